@@ -1,0 +1,1 @@
+//! The replicated state machine that says what is committed.

@@ -1,0 +1,1 @@
+//! Describes, starts, watches and stops the processes of a cluster.

@@ -1,0 +1,1 @@
+//! Pipelines, workers, barriers and the coordinator.

@@ -1,0 +1,1 @@
+//! Kafka's record batches, and a client that can be simulated.

@@ -1,0 +1,1 @@
+//! The transactional output store.

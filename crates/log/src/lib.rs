@@ -1,0 +1,1 @@
+//! The input log, a broker that speaks the Kafka protocol.

@@ -1,0 +1,1 @@
+//! The servers that replicate the catalog, and their client.

@@ -1,0 +1,1 @@
+//! A seeded world of clocks, networks and disks that fail.

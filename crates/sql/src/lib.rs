@@ -1,0 +1,1 @@
+//! SQL over the ledger, through the PostgreSQL protocol.

@@ -1,0 +1,1 @@
+//! Keyed state, hot in memory and cold in immutable files.

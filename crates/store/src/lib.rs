@@ -1,0 +1,1 @@
+//! Replicated, checksummed bulk storage.

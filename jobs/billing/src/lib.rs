@@ -1,0 +1,1 @@
+//! Kelvane Power's billing job.
