@@ -1,1 +1,33 @@
 //! The replicated state machine that says what is committed.
+//!
+//! Bulk bytes lie in extents on the stores. The [`Catalog`] holds the little that gives them meaning, and
+//! every voter computes the same one by applying the same [`Command`]s in the same order. It does no I/O,
+//! and reads no clock but the one that comes with each command.
+
+pub mod extents;
+pub mod job;
+pub mod ledger;
+pub mod log;
+mod operations;
+pub mod sessions;
+mod token;
+
+use serde::{Deserialize, Serialize};
+
+pub use operations::{AnyCommand, AnyQuery, Command, Context, Query};
+pub use token::{Key, Token, TokenRange, Tokenizer};
+
+/// All of a cluster's metadata.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    /// The processes that have joined.
+    pub sessions: sessions::Sessions,
+    /// Where bulk bytes lie, and who needs them.
+    pub extents: extents::Extents,
+    /// Topics, offsets and producers.
+    pub log: log::Log,
+    /// Tables, transactions and epochs.
+    pub ledger: ledger::Ledger,
+    /// The job's generation and its latest checkpoint.
+    pub job: job::Job,
+}

@@ -1,1 +1,18 @@
 //! The clock, network and disk of one process, behind an interface that can be simulated.
+//!
+//! A Weir process is one thread that does all of its I/O through a [`Host`]. In production the host
+//! stands on the operating system ([`real`]). In the simulator it stands on a seeded model of one, so
+//! the very same code runs under faults that replay exactly.
+
+mod disk;
+pub mod faults;
+mod host;
+mod network;
+pub mod real;
+pub mod rpc;
+mod time;
+
+pub use disk::{Disk, Durability, File};
+pub use host::{Host, Platform, Task};
+pub use network::{Address, Connection, Frame, FrameReceiver, FrameSender, Listener};
+pub use time::{Backoff, Moment, TimedOut};

@@ -1,0 +1,7 @@
+//! Extents.
+
+use serde::{Deserialize, Serialize};
+
+/// Extents.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Extents {}

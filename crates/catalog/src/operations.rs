@@ -1,0 +1,118 @@
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::sessions::SessionId;
+use crate::{Catalog, extents, job, ledger, log, sessions};
+
+/// A change to the catalog.
+pub trait Command: Into<AnyCommand> {
+    /// What the sender is told. A command that can be refused has a `Result` here, and then changes nothing.
+    type Reply: Serialize + DeserializeOwned;
+
+    /// Makes the change. It must be deterministic, and must not panic whatever the command holds, since
+    /// every voter would meet the same panic again after each restart.
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply;
+}
+
+/// A question to the catalog.
+pub trait Query: Into<AnyQuery> {
+    /// The answer.
+    type Reply: Serialize + DeserializeOwned;
+
+    /// Answers it.
+    fn answer(&self, catalog: &Catalog) -> Self::Reply;
+}
+
+/// The circumstances of a command.
+#[derive(Clone, Copy, Debug)]
+pub struct Context {
+    /// Who sent it.
+    pub session: SessionId,
+    /// Its place in the order of all commands. It only grows.
+    pub index: u64,
+    /// Milliseconds since 1970 by the leader's clock, never decreasing. No promise may rest on it.
+    pub now_ms: i64,
+}
+
+macro_rules! one_of {
+    ($(#[$doc:meta])* $any:ident { $($module:ident::$name:ident,)* }) => {
+        $(#[$doc])*
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        #[allow(missing_docs, clippy::large_enum_variant)]
+        pub enum $any {
+            $($name($module::$name),)*
+        }
+
+        $(impl From<$module::$name> for $any {
+            fn from(operation: $module::$name) -> $any {
+                $any::$name(operation)
+            }
+        })*
+    };
+}
+
+macro_rules! commands {
+    ($($module:ident::$name:ident,)*) => {
+        one_of! {
+            /// Any [`Command`], as it is sent and logged.
+            AnyCommand { $($module::$name,)* }
+        }
+
+        impl AnyCommand {
+            /// Applies the command, and encodes its reply.
+            pub fn apply(self, catalog: &mut Catalog, context: &Context) -> Vec<u8> {
+                match self {
+                    $(AnyCommand::$name(command) => encode(&command.apply(catalog, context)),)*
+                }
+            }
+        }
+    };
+}
+
+macro_rules! queries {
+    ($($module:ident::$name:ident,)*) => {
+        one_of! {
+            /// Any [`Query`], as it is sent.
+            AnyQuery { $($module::$name,)* }
+        }
+
+        impl AnyQuery {
+            /// Encodes the answer.
+            pub fn answer(&self, catalog: &Catalog) -> Vec<u8> {
+                match self {
+                    $(AnyQuery::$name(query) => encode(&query.answer(catalog)),)*
+                }
+            }
+        }
+    };
+}
+
+fn encode(reply: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(reply).expect("a reply can always be encoded")
+}
+
+commands! {
+    // Sessions.
+
+    // Extents.
+
+    // The log.
+
+    // The ledger.
+
+    // The job.
+    job::BeginGeneration,
+}
+
+queries! {
+    // Sessions.
+
+    // Extents.
+
+    // The log.
+
+    // The ledger.
+
+    // The job.
+    job::JobState,
+}

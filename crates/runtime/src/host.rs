@@ -1,0 +1,145 @@
+use std::io;
+use std::pin::{Pin, pin};
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::{AbortHandle, Abortable, Either, LocalBoxFuture, select};
+use tokio::sync::oneshot;
+
+use crate::{Address, Connection, Disk, Listener, Moment, TimedOut};
+
+/// A process's handle on the world. Clones are cheap, and stay on the process's one thread.
+#[derive(Clone)]
+pub struct Host(Rc<dyn Platform>);
+
+impl Host {
+    /// A host that stands on `platform`.
+    pub fn new(platform: Rc<dyn Platform>) -> Host {
+        Host(platform)
+    }
+
+    /// The steady clock, for timeouts and measurements.
+    pub fn now(&self) -> Moment {
+        self.0.now()
+    }
+
+    /// Milliseconds since 1970. It may jump either way, so no promise may rest on it.
+    pub fn wall_clock_ms(&self) -> i64 {
+        self.0.wall_clock_ms()
+    }
+
+    /// 64 random bits.
+    pub fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    /// Waits for `duration`.
+    pub fn sleep(&self, duration: Duration) -> LocalBoxFuture<'static, ()> {
+        self.sleep_until(self.now() + duration)
+    }
+
+    /// Waits until the steady clock reads `deadline`.
+    pub fn sleep_until(&self, deadline: Moment) -> LocalBoxFuture<'static, ()> {
+        self.0.sleep_until(deadline)
+    }
+
+    /// Lets timers, sockets and other tasks have their turn. Long computations call this every few milliseconds.
+    pub fn yield_now(&self) -> LocalBoxFuture<'static, ()> {
+        self.0.yield_now()
+    }
+
+    /// Runs `future` for at most `limit`, and then cancels it.
+    pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Result<T, TimedOut> {
+        match select(pin!(future), self.sleep(limit)).await {
+            Either::Left((value, _)) => Ok(value),
+            Either::Right(_) => Err(TimedOut),
+        }
+    }
+
+    /// Runs `future` beside the caller until it ends or the task is dropped. A panic in it stops the process.
+    pub fn spawn<T: 'static>(&self, future: impl Future<Output = T> + 'static) -> Task<T> {
+        let (abort, registration) = AbortHandle::new_pair();
+        let (sender, result) = oneshot::channel();
+        self.0.spawn(Box::pin(async move {
+            if let Ok(value) = Abortable::new(future, registration).await {
+                // A detached task has nobody to tell.
+                let _ = sender.send(value);
+            }
+        }));
+        Task { abort: Some(abort), result }
+    }
+
+    /// Listens on `address`. A connection that brings a frame of over `largest_frame` bytes fails.
+    pub async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
+        self.0.listen(address, largest_frame).await
+    }
+
+    /// Connects to `address`, which may take for ever. The limit is as in [`Host::listen`].
+    pub async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
+        self.0.connect(address, largest_frame).await
+    }
+
+    /// The process's own folder.
+    pub fn disk(&self) -> Rc<dyn Disk> {
+        self.0.disk()
+    }
+}
+
+/// What a [`Host`] stands on: the operating system, or the simulator.
+#[async_trait(?Send)]
+pub trait Platform {
+    /// See [`Host::now`].
+    fn now(&self) -> Moment;
+    /// See [`Host::wall_clock_ms`].
+    fn wall_clock_ms(&self) -> i64;
+    /// See [`Host::random`].
+    fn random(&self) -> u64;
+    /// See [`Host::sleep_until`].
+    fn sleep_until(&self, deadline: Moment) -> LocalBoxFuture<'static, ()>;
+    /// See [`Host::yield_now`].
+    fn yield_now(&self) -> LocalBoxFuture<'static, ()>;
+    /// Runs `future` until it ends or the process does.
+    fn spawn(&self, future: LocalBoxFuture<'static, ()>);
+    /// See [`Host::listen`].
+    async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>>;
+    /// See [`Host::connect`].
+    async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection>;
+    /// See [`Host::disk`].
+    fn disk(&self) -> Rc<dyn Disk>;
+}
+
+/// Work that runs in the background. Await it for its result, or drop it to cancel it.
+#[must_use = "dropping a task cancels it"]
+pub struct Task<T = ()> {
+    abort: Option<AbortHandle>,
+    result: oneshot::Receiver<T>,
+}
+
+impl<T> Task<T> {
+    /// Lets the work run on by itself.
+    pub fn detach(mut self) {
+        self.abort = None;
+    }
+}
+
+impl<T> Future for Task<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        match Pin::new(&mut self.result).poll(context) {
+            Poll::Ready(Ok(value)) => Poll::Ready(value),
+            // Work vanishes only when the whole process is going down, and this waiter with it.
+            Poll::Ready(Err(_)) | Poll::Pending => Poll::Pending,
+        }
+    }
+}
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        if let Some(abort) = &self.abort {
+            abort.abort();
+        }
+    }
+}

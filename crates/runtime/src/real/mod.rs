@@ -1,0 +1,120 @@
+//! The [`Host`] of a real process: one thread of tokio, TCP, and a folder.
+
+#![allow(clippy::disallowed_methods, reason = "this is the one place that reads real clocks and entropy")]
+
+mod disk;
+mod network;
+
+use std::io;
+use std::panic::AssertUnwindSafe;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use tokio::time::Instant;
+
+use crate::{Address, Connection, Disk, Host, Listener, Moment, Platform, faults};
+
+/// The most threads that wait on the disk at once.
+const DISK_THREADS: usize = 16;
+
+/// Runs `main` on this thread, with `folder` as its disk, and cancels its tasks when it returns.
+pub fn run<T>(folder: &Path, main: impl AsyncFnOnce(Host) -> T) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(DISK_THREADS)
+        .build()
+        .expect("the operating system has no room for an event loop");
+    if let Some(observer) = Environment::read() {
+        faults::observe(Some(Rc::new(observer)));
+    }
+    let host = Host::new(Rc::new(OperatingSystem { started: Instant::now(), folder: folder.to_owned() }));
+    let value = tokio::task::LocalSet::new().block_on(&runtime, main(host));
+    runtime.shutdown_background();
+    value
+}
+
+struct OperatingSystem {
+    started: Instant,
+    folder: PathBuf,
+}
+
+#[async_trait(?Send)]
+impl Platform for OperatingSystem {
+    fn now(&self) -> Moment {
+        Moment::after_start(self.started.elapsed())
+    }
+
+    fn wall_clock_ms(&self) -> i64 {
+        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as i64)
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn sleep_until(&self, deadline: Moment) -> LocalBoxFuture<'static, ()> {
+        match self.started.checked_add(deadline.since_start()) {
+            Some(instant) => Box::pin(tokio::time::sleep_until(instant)),
+            None => Box::pin(std::future::pending()),
+        }
+    }
+
+    fn yield_now(&self) -> LocalBoxFuture<'static, ()> {
+        Box::pin(tokio::task::yield_now())
+    }
+
+    fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
+        tokio::task::spawn_local(AssertUnwindSafe(future).catch_unwind().map(|outcome| {
+            // Tokio would carry on without the task. After a broken invariant, nothing may carry on.
+            if outcome.is_err() {
+                std::process::exit(101);
+            }
+        }));
+    }
+
+    async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
+        network::listen(address, largest_frame).await
+    }
+
+    async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
+        network::connect(address, largest_frame).await
+    }
+
+    fn disk(&self) -> Rc<dyn Disk> {
+        Rc::new(disk::Folder(self.folder.clone()))
+    }
+}
+
+/// Faults that a test asks of a real process, as lists of names in its environment.
+struct Environment {
+    planted: String,
+    crash_at: String,
+}
+
+impl Environment {
+    fn read() -> Option<Environment> {
+        let variable = |name| std::env::var(name).unwrap_or_default();
+        let planted = if cfg!(feature = "planted-bugs") { variable("WEIR_PLANTED") } else { String::new() };
+        let crash_at = variable("WEIR_CRASH_AT");
+        (!planted.is_empty() || !crash_at.is_empty()).then_some(Environment { planted, crash_at })
+    }
+}
+
+impl faults::Observer for Environment {
+    fn is_planted(&self, name: &'static str) -> bool {
+        self.planted.split(',').any(|planted| planted == name)
+    }
+
+    fn reached(&self, _name: &'static str) {}
+
+    fn crash_point(&self, name: &'static str) {
+        if self.crash_at.split(',').any(|point| point == name) {
+            tracing::warn!("crashing at {name}, as WEIR_CRASH_AT asks");
+            std::process::exit(137);
+        }
+    }
+}

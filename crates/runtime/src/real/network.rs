@@ -1,0 +1,137 @@
+use std::io::{self, IoSlice};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::{Buf, BufMut, Bytes};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::{Address, Connection, Frame, FrameReceiver, FrameSender, Listener};
+
+/// Small frames arrive several to a read. What does not fit here is read straight into its own buffer.
+const READ_AHEAD: usize = 8 << 10;
+const LENGTH_BYTES: usize = 4;
+
+pub(super) async fn listen(address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
+    // A machine's own name often resolves to loopback on the machine itself, where nobody else could reach it.
+    let is_literal = address.host == "localhost" || address.host.parse::<std::net::IpAddr>().is_ok();
+    let interface = if is_literal { address.host.as_str() } else { "0.0.0.0" };
+    let listener = TcpListener::bind((interface, address.port))
+        .await
+        .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
+    Ok(Box::new(Port { listener, largest_frame }))
+}
+
+pub(super) async fn connect(address: &Address, largest_frame: usize) -> io::Result<Connection> {
+    frame(TcpStream::connect((address.host.as_str(), address.port)).await?, largest_frame)
+}
+
+fn frame(stream: TcpStream, largest_frame: usize) -> io::Result<Connection> {
+    stream.set_nodelay(true)?;
+    let (reader, writer) = stream.into_split();
+    let receiver = Receiver { reader, largest_frame, ahead: Vec::new(), taken: 0, partial: None };
+    Ok(Connection { sender: Box::new(Sender(writer)), receiver: Box::new(receiver) })
+}
+
+struct Port {
+    listener: TcpListener,
+    largest_frame: usize,
+}
+
+#[async_trait(?Send)]
+impl Listener for Port {
+    async fn accept(&mut self) -> Connection {
+        loop {
+            match self.listener.accept().await.and_then(|(stream, _)| frame(stream, self.largest_frame)) {
+                Ok(connection) => return connection,
+                Err(error) => {
+                    // Usually the process is out of file descriptors, which only time can cure.
+                    tracing::warn!("cannot accept a connection: {error}");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+}
+
+struct Sender(OwnedWriteHalf);
+
+#[async_trait(?Send)]
+impl FrameSender for Sender {
+    async fn send(&mut self, frames: Vec<Frame>) -> io::Result<()> {
+        let length = |frame: &Frame| u32::try_from(frame.iter().map(Bytes::len).sum::<usize>()).map(u32::to_be_bytes);
+        let lengths = frames.iter().map(length).collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?;
+        let mut slices = Vec::new();
+        for (length, frame) in lengths.iter().zip(&frames) {
+            slices.push(IoSlice::new(length));
+            slices.extend(frame.iter().filter(|piece| !piece.is_empty()).map(|piece| IoSlice::new(piece)));
+        }
+        let mut rest = &mut slices[..];
+        while !rest.is_empty() {
+            match self.0.write_vectored(rest).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => IoSlice::advance_slices(&mut rest, written),
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Receiver {
+    reader: OwnedReadHalf,
+    largest_frame: usize,
+    /// Bytes read from the socket, of which the first `taken` have been handed on.
+    ahead: Vec<u8>,
+    taken: usize,
+    /// The frame that is arriving, and its full length. Kept here so that a cancelled call loses nothing.
+    partial: Option<(Vec<u8>, usize)>,
+}
+
+#[async_trait(?Send)]
+impl FrameReceiver for Receiver {
+    async fn receive(&mut self) -> io::Result<Bytes> {
+        let (frame, length) = match &mut self.partial {
+            Some(partial) => partial,
+            None => {
+                let begun = self.begin_frame().await?;
+                self.partial.insert(begun)
+            }
+        };
+        while frame.len() < *length {
+            let missing = *length - frame.len();
+            some_bytes(self.reader.read_buf(&mut frame.limit(missing)).await?)?;
+        }
+        let frame = std::mem::take(frame);
+        self.partial = None;
+        Ok(frame.into())
+    }
+}
+
+impl Receiver {
+    async fn begin_frame(&mut self) -> io::Result<(Vec<u8>, usize)> {
+        while self.ahead.len() - self.taken < LENGTH_BYTES {
+            self.ahead.drain(..std::mem::take(&mut self.taken));
+            self.ahead.reserve_exact(READ_AHEAD - self.ahead.len());
+            some_bytes(self.reader.read_buf(&mut self.ahead).await?)?;
+        }
+        let mut unread = &self.ahead[self.taken..];
+        let length = unread.get_u32() as usize;
+        if length > self.largest_frame {
+            let problem = format!("a frame of {length} bytes is over the limit of {}", self.largest_frame);
+            return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
+        }
+        let mut frame = Vec::with_capacity(length);
+        frame.extend_from_slice(&unread[..length.min(unread.len())]);
+        self.taken += LENGTH_BYTES + frame.len();
+        Ok((frame, length))
+    }
+}
+
+fn some_bytes(count: usize) -> io::Result<()> {
+    if count == 0 {
+        Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the connection"))
+    } else {
+        Ok(())
+    }
+}

@@ -1,0 +1,73 @@
+//! Typed requests and replies between Weir's processes, many at a time on one connection.
+//!
+//! Each message has a small typed head and a bulk payload that is never copied. Nothing here retries, and
+//! a server must expect a request to be lost, to come twice, or to come very late.
+
+mod client;
+mod server;
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::mpsc;
+
+pub use client::{CallError, Client};
+pub use server::serve;
+
+use crate::{Frame, FrameSender};
+
+/// One kind of server, by what it is asked and what it answers.
+pub trait Service: 'static {
+    /// Tells this service and this version of its messages from all others.
+    const TAG: [u8; 4];
+    /// The largest message in either direction, in bytes.
+    const LARGEST_MESSAGE: usize;
+    /// The head of a request.
+    type Request: Serialize + DeserializeOwned + 'static;
+    /// The head of a reply.
+    type Reply: Serialize + DeserializeOwned + 'static;
+}
+
+/// Keeps one cluster's messages out of another that has come to use the same port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Realm(pub u64);
+
+/// How many messages may wait to be written to one connection.
+const SEND_QUEUE: usize = 64;
+
+/// The tag, the realm, the call's number, and the length of the head.
+const PREFIX_BYTES: usize = 4 + 8 + 8 + 4;
+
+fn encode<S: Service>(realm: Realm, call: u64, head: &impl Serialize, payload: Vec<Bytes>) -> Frame {
+    let mut bytes = Vec::with_capacity(128);
+    bytes.put_slice(&S::TAG);
+    bytes.put_u64(realm.0);
+    bytes.put_u64(call);
+    bytes.put_u32(0);
+    let mut bytes = postcard::to_extend(head, bytes).expect("a message can always be encoded");
+    let head_length = (bytes.len() - PREFIX_BYTES) as u32;
+    bytes[PREFIX_BYTES - 4..PREFIX_BYTES].copy_from_slice(&head_length.to_be_bytes());
+    std::iter::once(bytes.into()).chain(payload).collect()
+}
+
+/// The call's number, the head and the payload, or `None` for garbage.
+fn decode<S: Service, Head: DeserializeOwned>(realm: Realm, mut frame: Bytes) -> Option<(u64, Head, Bytes)> {
+    if frame.try_get_u32().ok()?.to_be_bytes() != S::TAG || frame.try_get_u64().ok()? != realm.0 {
+        return None;
+    }
+    let call = frame.try_get_u64().ok()?;
+    let head_length = frame.try_get_u32().ok()? as usize;
+    let head = postcard::from_bytes(frame.get(..head_length)?).ok()?;
+    Some((call, head, frame.slice(head_length..)))
+}
+
+/// Writes queued frames, as many to a system call as are waiting, until the queue or the connection closes.
+pub async fn drain(mut queue: mpsc::Receiver<Frame>, mut sender: Box<dyn FrameSender>) -> std::io::Result<()> {
+    loop {
+        let mut frames = Vec::new();
+        if queue.recv_many(&mut frames, SEND_QUEUE).await == 0 {
+            return Ok(());
+        }
+        sender.send(frames).await?;
+    }
+}
