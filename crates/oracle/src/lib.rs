@@ -1,0 +1,134 @@
+//! `docs/billing.md` as a function from the log to the ledger, for judging what Weir wrote.
+//!
+//! The code is plain, does no I/O, and shares nothing with the engine or the billing job. It takes one epoch at a
+//! time, and keeps the meters' and accounts' totals but none of the log. Large epochs are spread over threads, which
+//! changes no answer.
+//!
+//! ```
+//! use weir_oracle::{HeldRow, LogSlice, Oracle, Position, Rows, Topic};
+//!
+//! let mut log = LogSlice::default();
+//! let position = Position { topic: Topic::Readings, partition: 0, offset: 0 };
+//! log.push(position, 900_000, Some(br#"{"meter":17,"at":900,"milli_wh":2780}"#));
+//!
+//! // With no contract and no price, the reading is held.
+//! let held = vec![HeldRow { meter: 17, epoch: 1, readings: 1, milli_wh: 2780 }];
+//! let differences = Oracle::default().check_epoch(1, log, Rows { held, ..Rows::default() });
+//! assert!(differences.is_empty(), "{differences}");
+//! ```
+
+mod accounts;
+mod compare;
+mod history;
+mod interleave;
+mod json;
+mod meters;
+mod periods;
+mod rows;
+mod shards;
+mod validate;
+
+use std::collections::BTreeMap;
+
+pub use compare::Differences;
+pub use history::History;
+pub use rows::{BillRow, HeldRow, IntervalRow, Money, Position, Reason, RejectRow, Rows, Topic};
+pub use validate::LogSlice;
+
+use accounts::Accounts;
+use interleave::Claims;
+use meters::Meters;
+use periods::Tariffs;
+
+const INTERVAL_SECONDS: i64 = 900;
+const DAY_SECONDS: i64 = 86_400;
+
+/// Follows the log epoch by epoch, and knows what each must write.
+#[derive(Default)]
+pub struct Oracle {
+    epoch: u64,
+    tariffs: Tariffs,
+    meters: Meters,
+    accounts: Accounts,
+    /// For each value that the specification leaves open, whether the ledger first called it malformed.
+    precedents: BTreeMap<(Topic, Vec<u8>), bool>,
+}
+
+impl Oracle {
+    /// An oracle for a job that started from the made-up `history` of `meters`.
+    pub fn with_history(history: History, meters: impl IntoIterator<Item = i64>) -> Oracle {
+        Oracle { meters: Meters::imported(history, meters), ..Oracle::default() }
+    }
+
+    /// Compares the rows that `epoch` wrote (its rows in the `_changes` tables and in `rejects`) with those it had to.
+    ///
+    /// `log` holds the records that this epoch covers and the one before did not.
+    pub fn check_epoch(&mut self, epoch: u64, log: LogSlice, mut written: Rows) -> Differences {
+        let due = self.apply_epoch(epoch, log, &written.rejects);
+        let mut differences = Differences::default();
+        written.sort();
+        differences.repeated_keys(&written.held);
+        // A row of `held` may be written again unchanged.
+        written.held.retain(|row| {
+            let is_due = due.held.binary_search_by_key(&row.meter, |due| due.meter).is_ok();
+            is_due || row.normalized() != self.meters.held_row(row.meter, epoch)
+        });
+        written.held.iter_mut().for_each(|row| *row = row.normalized());
+        differences.between_rows(&due, &written);
+        differences
+    }
+
+    /// Moves on by one epoch, and returns the rows that it must write, sorted by key.
+    ///
+    /// Where the specification allows several answers, this takes one that explains `claimed`, the rejects that the
+    /// ledger shows for this epoch. Whatever is claimed, the answer is a lawful one.
+    ///
+    /// # Panics
+    /// If epochs do not come in order.
+    pub fn apply_epoch(&mut self, epoch: u64, mut log: LogSlice, claimed: &[RejectRow]) -> Rows {
+        assert!(epoch > self.epoch, "epoch {epoch} follows epoch {}", self.epoch);
+        self.epoch = epoch;
+        let claims = Claims::new(claimed);
+        log.settle_open_values(&claims, &mut self.precedents);
+
+        // Totals do not depend on how topics interleave, so the terms may all come first.
+        let mut rejects = log.rejects;
+        let has_new_prices = self.tariffs.add(log.prices, &claims, &mut rejects);
+        let context = meters::Context { epoch, claims: &claims, tariffs: &self.tariffs, has_new_prices };
+        let output = self.meters.apply(log.contracts, log.readings, &context);
+        rejects.extend(output.rejects);
+
+        let mut rows = Rows {
+            bills: self.accounts.post(epoch, output.charges),
+            intervals: output.intervals,
+            held: output.held,
+            rejects: rejects.into_iter().map(|(position, reason)| RejectRow { position, epoch, reason }).collect(),
+        };
+        rows.sort();
+        rows
+    }
+
+    /// Compares the tables `bills`, `intervals` and `held` with the totals so far. `tables.rejects` is ignored.
+    ///
+    /// The ledger may have moved on meanwhile: of a row that a later epoch wrote, only the presence counts.
+    pub fn check_tables(&self, mut tables: Rows) -> Differences {
+        let mut due = Rows {
+            bills: self.accounts.rows(),
+            intervals: self.meters.interval_rows(),
+            held: self.meters.held_rows(self.epoch),
+            rejects: Vec::new(),
+        };
+        tables.rejects.clear();
+        tables.sort();
+        due.sort();
+        compare::drop_rewritten(&mut due.bills, &mut tables.bills, self.epoch);
+        compare::drop_rewritten(&mut due.intervals, &mut tables.intervals, self.epoch);
+        compare::drop_rewritten(&mut due.held, &mut tables.held, self.epoch);
+        tables.held.retain(|row| row.readings != 0);
+        tables.held.iter_mut().for_each(|row| row.epoch = self.epoch);
+
+        let mut differences = Differences::default();
+        differences.between_rows(&due, &tables);
+        differences
+    }
+}

@@ -1,0 +1,84 @@
+//! Stage 3's terms: contracts and prices, which may not overlap.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::interleave::{self, Claims, Memory};
+use crate::validate::{Contract, Price};
+use crate::{Position, Reason};
+
+/// The accepted prices of every tariff.
+#[derive(Default)]
+pub(crate) struct Tariffs(BTreeMap<i64, Periods<Price>>);
+
+impl Tariffs {
+    /// Returns whether there were any prices.
+    pub fn add(
+        &mut self,
+        mut prices: Vec<(Position, Price)>,
+        claims: &Claims,
+        rejects: &mut Vec<(Position, Reason)>,
+    ) -> bool {
+        prices.sort_unstable_by_key(|(position, price)| (price.tariff, *position));
+        for of_tariff in prices.chunk_by(|a, b| a.1.tariff == b.1.tariff) {
+            interleave::judge(self.0.entry(of_tariff[0].1.tariff).or_default(), of_tariff, claims, rejects);
+        }
+        !prices.is_empty()
+    }
+
+    pub fn price(&self, tariff: i64, time: i64) -> Option<i64> {
+        Some(self.0.get(&tariff)?.covering(time)?.price)
+    }
+}
+
+pub(crate) trait Period: Copy {
+    fn times(&self) -> Range<i64>;
+}
+
+impl Period for Price {
+    fn times(&self) -> Range<i64> {
+        self.from..self.until
+    }
+}
+
+impl Period for Contract {
+    fn times(&self) -> Range<i64> {
+        self.from..self.until
+    }
+}
+
+/// Periods that do not overlap, in order.
+pub(crate) struct Periods<T>(Vec<T>);
+
+impl<T> Default for Periods<T> {
+    fn default() -> Self {
+        Periods(Vec::new())
+    }
+}
+
+impl<T: Period> Periods<T> {
+    pub fn covering(&self, time: i64) -> Option<&T> {
+        self.0.get(self.count_ended_by(time)).filter(|period| period.times().contains(&time))
+    }
+
+    fn count_ended_by(&self, time: i64) -> usize {
+        self.0.partition_point(|period| period.times().end <= time)
+    }
+}
+
+impl<T: Period> Memory<T> for Periods<T> {
+    fn reason_to_reject(&self, record: &T) -> Option<Reason> {
+        let next = self.0.get(self.count_ended_by(record.times().start))?;
+        (next.times().start < record.times().end).then_some(Reason::Overlap)
+    }
+
+    fn accept(&mut self, record: &T) {
+        // Most meters have one contract, and a vector would make room for four.
+        self.0.reserve_exact(usize::from(self.0.is_empty()));
+        self.0.insert(self.count_ended_by(record.times().start), *record);
+    }
+
+    fn time_of(record: &T) -> i64 {
+        record.times().start
+    }
+}
