@@ -4,6 +4,8 @@
 //! every voter computes the same one by applying the same [`Command`]s in the same order. It does no I/O,
 //! and reads no clock but the one that comes with each command.
 
+pub mod changes;
+mod events;
 pub mod extents;
 pub mod job;
 pub mod ledger;
@@ -14,12 +16,15 @@ mod token;
 
 use serde::{Deserialize, Serialize};
 
+pub use events::Event;
 pub use operations::{AnyCommand, AnyQuery, Command, Context, Query};
 pub use token::{Key, Token, TokenRange, Tokenizer};
 
 /// All of a cluster's metadata.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
+    /// What is needed to apply each command once.
+    pub history: changes::History,
     /// The processes that have joined.
     pub sessions: sessions::Sessions,
     /// Where bulk bytes lie, and who needs them.

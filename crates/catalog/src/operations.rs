@@ -92,8 +92,6 @@ fn encode(reply: &impl Serialize) -> Vec<u8> {
 }
 
 commands! {
-    // Sessions.
-
     // Extents.
 
     // The log.
@@ -106,6 +104,7 @@ commands! {
 
 queries! {
     // Sessions.
+    sessions::ListSessions,
 
     // Extents.
 

@@ -1,1 +1,16 @@
 //! The servers that replicate the catalog, and their client.
+//!
+//! A few *voters* ([`serve`]) keep the catalog with Raft. Every other process joins them as a [`Meta`],
+//! through which it changes the catalog exactly once, reads it, and waits for it to change.
+
+mod client;
+mod identity;
+mod protocol;
+mod server;
+mod voters;
+
+pub use client::{Ended, Meta};
+pub use identity::Identity;
+pub use protocol::VoterStatus;
+pub use server::{ServeError, Settings, format, serve};
+pub use voters::Voters;

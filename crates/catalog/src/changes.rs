@@ -1,0 +1,193 @@
+//! What the voters' log holds, and how each command comes to be applied exactly once.
+//!
+//! A client numbers its commands and sends each until it has a reply, so the log may hold one many times.
+//! The first is applied and its reply is kept. The others get that reply, until the client has settled it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_runtime::Address;
+use weir_runtime::faults::{planted, reached};
+
+use crate::sessions::{NodeId, Session, SessionId};
+use crate::{AnyCommand, Catalog, Context, Event};
+
+/// One entry of the voters' log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly every change is a submission")]
+pub enum Change {
+    /// Begins a session.
+    Register(Registration),
+    /// Applies a command, unless it has been applied.
+    Submit(Submission),
+    /// Marks a session down.
+    MarkDown(SessionId),
+    /// Marks a session up again.
+    MarkUp(SessionId),
+    /// Ends a session.
+    End(SessionId),
+    /// Lets time pass.
+    Tick,
+    /// Stops the catalog for good, because a client has seen changes that it has lost.
+    Halt(Rewound),
+}
+
+/// A request for a session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Registration {
+    /// Who asks.
+    pub node: NodeId,
+    /// The zone of its machine.
+    pub zone: String,
+    /// Where it listens.
+    pub address: Option<Address>,
+    /// Random for each run of the process, so that asking twice gives one session.
+    pub nonce: u64,
+    /// The session to end. Naming it keeps a dead process's late request from ending its successor's.
+    pub replaces: Option<SessionId>,
+}
+
+/// A command, with its place among its session's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    /// Who sends it.
+    pub session: SessionId,
+    /// Its number, which the session uses once.
+    pub sequence: u64,
+    /// The sender waits for no command with a lower number than this.
+    pub settled_below: u64,
+    /// The command.
+    pub command: AnyCommand,
+}
+
+/// What came of a [`Change`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The session is open.
+    Registered(SessionId),
+    /// The node has this other session, which the registration did not name.
+    Occupied(SessionId),
+    /// The command's encoded reply.
+    Replied(Bytes),
+    /// There is nothing to tell, or nobody waits for it.
+    Done,
+    /// The session has ended, and nothing was applied.
+    SessionEnded,
+    /// The catalog has stopped, and nothing was applied.
+    Halted(Rewound),
+}
+
+/// The catalog has lost changes that it once committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error(
+    "the cluster's metadata has gone backwards: a process saw change {seen}, and the voters later had only {found}. \
+     Several voters must have returned with old disks at once. The cluster has stopped rather than give wrong \
+     answers. Stop it, and put back the voters' newest folders"
+)]
+pub struct Rewound {
+    /// The index that a client had seen.
+    pub seen: u64,
+    /// The index that the voters had reached.
+    pub found: u64,
+}
+
+/// What the catalog remembers of changes, in order to apply each once.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    now_ms: i64,
+    halted: Option<Rewound>,
+    senders: BTreeMap<SessionId, Sender>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Sender {
+    nonce: u64,
+    settled_below: u64,
+    replies: BTreeMap<u64, Bytes>,
+}
+
+impl History {
+    /// Why the catalog has stopped, if it has.
+    pub fn halted(&self) -> Option<Rewound> {
+        self.halted
+    }
+}
+
+impl Catalog {
+    /// Applies the change at `index` of the log, which the leader stamped with its clock.
+    pub fn apply(&mut self, index: u64, stamp_ms: i64, change: Change) -> Outcome {
+        if let Some(rewound) = self.history.halted {
+            return Outcome::Halted(rewound);
+        }
+        self.history.now_ms = self.history.now_ms.max(stamp_ms);
+        let context = Context { session: SessionId::default(), index, now_ms: self.history.now_ms };
+        match change {
+            Change::Register(registration) => return self.register(registration, context),
+            Change::Submit(submission) => return self.submit(submission, context),
+            Change::MarkDown(session) => self.mark(false, Context { session, ..context }),
+            Change::MarkUp(session) => self.mark(true, Context { session, ..context }),
+            Change::End(session) => self.end(Context { session, ..context }),
+            Change::Tick => self.announce(Event::Tick, &context),
+            Change::Halt(rewound) => {
+                self.history.halted = Some(rewound);
+                return Outcome::Halted(rewound);
+            }
+        }
+        Outcome::Done
+    }
+
+    fn register(&mut self, registration: Registration, context: Context) -> Outcome {
+        let Registration { node, zone, address, nonce, replaces } = registration;
+        let is_repeat = |session: &&Session| session.node == node && self.history.senders[&session.id].nonce == nonce;
+        if let Some(session) = self.sessions.iter().find(is_repeat) {
+            return Outcome::Registered(session.id);
+        }
+        if let Some(previous) = self.sessions.of_node(&node).map(|session| session.id) {
+            if replaces != Some(previous) {
+                return Outcome::Occupied(previous);
+            }
+            self.end(Context { session: previous, ..context });
+        }
+        let id = SessionId(self.sessions.newest.0 + 1);
+        self.sessions.newest = id;
+        self.sessions.open.insert(id, Session { id, node, zone, address, is_up: true, since_ms: context.now_ms });
+        self.history.senders.insert(id, Sender { nonce, ..Sender::default() });
+        self.announce(Event::SessionStarted(id), &Context { session: id, ..context });
+        Outcome::Registered(id)
+    }
+
+    fn submit(&mut self, submission: Submission, context: Context) -> Outcome {
+        let Submission { session, sequence, settled_below, command } = submission;
+        let Some(sender) = self.history.senders.get_mut(&session) else { return Outcome::SessionEnded };
+        sender.settled_below = sender.settled_below.max(settled_below);
+        sender.replies.retain(|&kept, _| kept >= settled_below);
+        if sequence < sender.settled_below {
+            reached("meta-settled-command-returns");
+            return Outcome::Done;
+        }
+        if let Some(reply) = sender.replies.get(&sequence).filter(|_| !planted("meta-applies-twice")) {
+            reached("meta-command-repeated");
+            return Outcome::Replied(reply.clone());
+        }
+        let reply = Bytes::from(command.apply(self, &Context { session, ..context }));
+        self.history.senders.entry(session).or_default().replies.insert(sequence, reply.clone());
+        Outcome::Replied(reply)
+    }
+
+    fn mark(&mut self, is_up: bool, context: Context) {
+        let id = context.session;
+        let Some(session) = self.sessions.open.get_mut(&id).filter(|session| session.is_up != is_up) else { return };
+        (session.is_up, session.since_ms) = (is_up, context.now_ms);
+        self.announce(if is_up { Event::SessionUp(id) } else { Event::SessionDown(id) }, &context);
+    }
+
+    fn end(&mut self, context: Context) {
+        let id = context.session;
+        let Some(session) = self.sessions.open.get_mut(&id) else { return };
+        session.is_up = false;
+        self.announce(Event::SessionEnded(id), &context);
+        self.sessions.open.remove(&id);
+        self.history.senders.remove(&id);
+    }
+}

@@ -1,0 +1,185 @@
+//! The processes that have joined the cluster.
+//!
+//! Each run of a process has one session, by which the others find it. The voters' leader marks a silent
+//! session *down*, which is only a hint and may be undone, and later *ends* it, which is for ever: no
+//! command of an ended session is applied.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::Address;
+use weir_runtime::rpc::Realm;
+
+use crate::{Catalog, Query};
+
+/// Every session that has not ended.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sessions {
+    pub(crate) open: BTreeMap<SessionId, Session>,
+    pub(crate) newest: SessionId,
+}
+
+impl Sessions {
+    /// The session `id`, unless it has ended.
+    pub fn get(&self, id: SessionId) -> Option<&Session> {
+        self.open.get(&id)
+    }
+
+    /// Every session that has not ended, oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = &Session> {
+        self.open.values()
+    }
+
+    /// The sessions of `role` that are up, oldest first.
+    pub fn up(&self, role: Role) -> impl Iterator<Item = &Session> {
+        self.iter().filter(move |session| session.is_up && session.node.role == role)
+    }
+
+    /// Whether `id` has neither ended nor fallen silent.
+    pub fn is_up(&self, id: SessionId) -> bool {
+        self.get(id).is_some_and(|session| session.is_up)
+    }
+
+    /// Whether `id` once began and is now over.
+    pub fn has_ended(&self, id: SessionId) -> bool {
+        id <= self.newest && !self.open.contains_key(&id)
+    }
+
+    /// The session that `node` has now, if any. Tools are never the same node twice.
+    pub fn of_node(&self, node: &NodeId) -> Option<&Session> {
+        self.iter().find(|session| session.node == *node && node.role != Role::Tool)
+    }
+}
+
+/// One run of one process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Session {
+    /// Names this run, and no other.
+    pub id: SessionId,
+    /// Names the process across its runs.
+    pub node: NodeId,
+    /// The zone of its machine.
+    pub zone: String,
+    /// Where it listens, if it does.
+    pub address: Option<Address>,
+    /// Whether the leader has heard from it lately.
+    pub is_up: bool,
+    /// When it began, or last went up or down, by [`Context::now_ms`](crate::Context::now_ms).
+    pub since_ms: i64,
+}
+
+/// Names a session. A later session has a greater id, and none is 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionId(pub u64);
+
+/// Names a process across its restarts.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId {
+    /// The name of its machine.
+    pub machine: String,
+    /// What it does.
+    pub role: Role,
+    /// Tells it from others of its role on its machine.
+    pub index: u32,
+}
+
+/// What the process of a session does. Voters have no sessions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Keeps copies of extents.
+    Store,
+    /// Speaks the Kafka protocol.
+    Log,
+    /// Serves the ledger's tables.
+    Ledger,
+    /// Runs the job's checkpoints, or stands ready to.
+    Coordinator,
+    /// Runs a share of the job.
+    Worker,
+    /// A command or a test. Any number may run under one name.
+    Tool,
+}
+
+/// A random number that tells a cluster from all others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct ClusterId(pub u128);
+
+impl ClusterId {
+    /// What this cluster's messages are marked with.
+    pub fn realm(self) -> Realm {
+        Realm(self.0 as u64 ^ (self.0 >> 64) as u64)
+    }
+}
+
+/// Asks for the sessions that have not ended, oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ListSessions {
+    /// Leaves out all other roles.
+    pub role: Option<Role>,
+}
+
+impl Query for ListSessions {
+    type Reply = Vec<Session>;
+
+    fn answer(&self, catalog: &Catalog) -> Vec<Session> {
+        let is_wanted = |session: &&Session| self.role.is_none_or(|role| role == session.node.role);
+        catalog.sessions.iter().filter(is_wanted).cloned().collect()
+    }
+}
+
+impl fmt::Display for SessionId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "session {}", self.0)
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} {} of {}", self.role, self.index, self.machine)
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Role::Store => "store",
+            Role::Log => "log",
+            Role::Ledger => "ledger",
+            Role::Coordinator => "coordinator",
+            Role::Worker => "worker",
+            Role::Tool => "tool",
+        })
+    }
+}
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}", self.0)
+    }
+}
+
+impl std::str::FromStr for ClusterId {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<ClusterId, String> {
+        let parsed = u128::from_str_radix(text, 16).map(ClusterId);
+        parsed.map_err(|_| format!("`{text}` is not a cluster id: write up to 32 hexadecimal digits"))
+    }
+}
+
+impl TryFrom<String> for ClusterId {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<ClusterId, String> {
+        text.parse()
+    }
+}
+
+impl From<ClusterId> for String {
+    fn from(id: ClusterId) -> String {
+        id.to_string()
+    }
+}

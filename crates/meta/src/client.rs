@@ -1,0 +1,225 @@
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tokio::sync::{Notify, Semaphore};
+use weir_catalog::changes::{Change, Outcome, Registration, Rewound, Submission};
+use weir_catalog::sessions::{ClusterId, SessionId};
+use weir_catalog::{Command, Query};
+use weir_runtime::rpc::Realm;
+use weir_runtime::{Host, Moment, Task};
+
+use crate::protocol::{Ask, beat_interval, digest, encode};
+use crate::voters::decode;
+use crate::{Identity, Voters};
+
+/// How many commands a session may have under way. This bounds the replies that the catalog keeps for it.
+const MOST_COMMANDS: usize = 64;
+
+/// A process's session with the voters. Clones share it, and it is kept alive until the last is dropped.
+///
+/// Calls retry until they have a definite answer, so they wait for as long as the voters are away, and for
+/// ever once the session has [ended](Meta::ended). All may be cancelled.
+#[derive(Clone)]
+pub struct Meta {
+    shared: Rc<Shared>,
+    _beats: Rc<Task>,
+}
+
+/// Why a session is over. Its process must stop, and may start again.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Ended {
+    /// The voters ended it.
+    #[error("{0} has ended, because this process was out of touch for too long or was started a second time")]
+    Expired(SessionId),
+    /// The voters have lost what they had committed.
+    #[error(transparent)]
+    Rewound(Rewound),
+}
+
+struct Shared {
+    host: Host,
+    identity: Identity,
+    voters: Voters,
+    session: SessionId,
+    next_sequence: Cell<u64>,
+    unsettled: RefCell<BTreeSet<u64>>,
+    room: Semaphore,
+    /// When the latest request that was answered was begun.
+    last_sign_of_life: Cell<Moment>,
+    ended: OnceCell<Ended>,
+    on_end: Notify,
+}
+
+impl Meta {
+    /// Begins a session, which ends any earlier one of the same node.
+    pub async fn join(host: &Host, identity: Identity) -> Meta {
+        let voters = Voters::new(host, identity.cluster, &identity.voters);
+        let registered = register(&voters, &identity, host.random()).await;
+        let shared = Rc::new(Shared {
+            host: host.clone(),
+            identity,
+            voters,
+            session: registered.unwrap_or_default(),
+            next_sequence: Cell::new(0),
+            unsettled: RefCell::default(),
+            room: Semaphore::new(MOST_COMMANDS),
+            last_sign_of_life: Cell::new(host.now()),
+            ended: registered.err().map_or_else(OnceCell::new, |rewound| Ended::Rewound(rewound).into()),
+            on_end: Notify::new(),
+        });
+        Meta { _beats: Rc::new(host.spawn(shared.clone().beat())), shared }
+    }
+
+    /// Applies `command` exactly once.
+    ///
+    /// Commands that are under way together may be applied in any order. One that is cancelled is applied
+    /// at most once, and never after a command that was begun once all before it had returned or been cancelled.
+    pub async fn execute<C: Command>(&self, command: C) -> C::Reply {
+        let shared = &*self.shared;
+        let _room = shared.room.acquire().await;
+        let sequence = shared.next_sequence.replace(shared.next_sequence.get() + 1);
+        let unsettled = Unsettled::new(&shared.unsettled, sequence);
+        let submission = Submission {
+            session: shared.session,
+            sequence,
+            settled_below: unsettled.oldest(),
+            command: command.into(),
+        };
+        decode(shared.ask(Ask::Change, encode(&Change::Submit(submission))).await)
+    }
+
+    /// Answers `query` from a catalog that holds every command which had been applied when the call began.
+    pub async fn query<Q: Query>(&self, query: Q) -> Q::Reply {
+        decode(self.shared.ask(Ask::Query, encode(&query.into())).await)
+    }
+
+    /// Waits until the answer to `query` is something other than `unlike`, and returns it.
+    ///
+    /// The answer is no older than anything that this session had been told before the call, but need not be
+    /// the newest, and answers in between may be skipped. Waiting sends no messages. The leader works the answer
+    /// out up to ten times a second while the catalog is changing, so it should be cheap and small.
+    pub async fn watch<Q: Query>(&self, query: Q, unlike: &Q::Reply) -> Q::Reply {
+        let (ask, query) = (Ask::Watch { unlike: digest(&encode(unlike)) }, encode(&query.into()));
+        loop {
+            match self.shared.ask(ask, query.clone()).await {
+                Outcome::Done => {}
+                outcome => return decode(outcome),
+            }
+        }
+    }
+
+    /// Waits until the session is found to be over. A role's main returns when this does.
+    pub async fn ended(&self) -> Ended {
+        loop {
+            match self.shared.ended.get() {
+                Some(ended) => return ended.clone(),
+                None => self.shared.on_end.notified().await,
+            }
+        }
+    }
+
+    /// Ends the session now, rather than leaving it to expire.
+    pub async fn leave(self) {
+        let shared = &self.shared;
+        shared.voters.ask(None, Ask::Change, encode(&Change::End(shared.session))).await;
+        shared.end(Ended::Expired(shared.session));
+    }
+
+    /// The session's id.
+    pub fn session(&self) -> SessionId {
+        self.shared.session
+    }
+
+    /// Who this process is.
+    pub fn identity(&self) -> &Identity {
+        &self.shared.identity
+    }
+
+    /// The cluster's id.
+    pub fn cluster(&self) -> ClusterId {
+        self.shared.identity.cluster
+    }
+
+    /// What the cluster's messages are marked with.
+    pub fn realm(&self) -> Realm {
+        self.cluster().realm()
+    }
+
+    /// The voters themselves, for their status.
+    pub fn voters(&self) -> &Voters {
+        &self.shared.voters
+    }
+}
+
+async fn register(voters: &Voters, identity: &Identity, nonce: u64) -> Result<SessionId, Rewound> {
+    let (zone, address) = (identity.zone.clone(), identity.address.clone());
+    let mut registration = Registration { node: identity.node(), zone, address, nonce, replaces: None };
+    loop {
+        match voters.ask(None, Ask::Change, encode(&Change::Register(registration.clone()))).await {
+            Outcome::Registered(session) => return Ok(session),
+            Outcome::Occupied(previous) => registration.replaces = Some(previous),
+            Outcome::Halted(rewound) => return Err(rewound),
+            outcome => panic!("the voters answered a registration with {outcome:?}"),
+        }
+    }
+}
+
+impl Shared {
+    async fn ask(&self, ask: Ask, payload: Bytes) -> Outcome {
+        if self.ended.get().is_none() {
+            let started = self.host.now();
+            match self.voters.ask(Some(self.session), ask, payload).await {
+                Outcome::SessionEnded => self.end(Ended::Expired(self.session)),
+                Outcome::Halted(rewound) => self.end(Ended::Rewound(rewound)),
+                outcome => {
+                    self.last_sign_of_life.set(self.last_sign_of_life.get().max(started));
+                    return outcome;
+                }
+            }
+        }
+        std::future::pending().await
+    }
+
+    fn end(&self, ended: Ended) {
+        self.ended.get_or_init(|| ended);
+        self.on_end.notify_waiters();
+    }
+
+    /// Gives a sign of life whenever no other request has.
+    async fn beat(self: Rc<Self>) {
+        let interval = beat_interval(self.identity.role);
+        loop {
+            let due = self.last_sign_of_life.get() + interval;
+            if self.host.now() < due {
+                self.host.sleep_until(due).await;
+            } else {
+                self.ask(Ask::Beat, Bytes::new()).await;
+            }
+        }
+    }
+}
+
+/// A command that is waited for, until this is dropped.
+struct Unsettled<'a> {
+    all: &'a RefCell<BTreeSet<u64>>,
+    sequence: u64,
+}
+
+impl Unsettled<'_> {
+    fn new(all: &RefCell<BTreeSet<u64>>, sequence: u64) -> Unsettled<'_> {
+        all.borrow_mut().insert(sequence);
+        Unsettled { all, sequence }
+    }
+
+    fn oldest(&self) -> u64 {
+        self.all.borrow().first().copied().unwrap_or(self.sequence)
+    }
+}
+
+impl Drop for Unsettled<'_> {
+    fn drop(&mut self) {
+        self.all.borrow_mut().remove(&self.sequence);
+    }
+}

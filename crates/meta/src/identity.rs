@@ -1,0 +1,35 @@
+use serde::{Deserialize, Serialize};
+use weir_catalog::sessions::{ClusterId, NodeId, Role};
+use weir_runtime::Address;
+
+/// All that a process needs in order to join its cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// Where its voters listen, in the order of their slots.
+    pub voters: Vec<Address>,
+    /// The name of the process's machine.
+    pub machine: String,
+    /// The zone of that machine.
+    pub zone: String,
+    /// What the process does.
+    pub role: Role,
+    /// Tells it from others of its role on its machine.
+    pub index: u32,
+    /// Where it listens, if it does.
+    pub address: Option<Address>,
+}
+
+impl Identity {
+    /// The identity of a command or a test, which listens nowhere.
+    pub fn tool(cluster: ClusterId, voters: Vec<Address>) -> Identity {
+        let (machine, zone) = (String::new(), String::new());
+        Identity { cluster, voters, machine, zone, role: Role::Tool, index: 0, address: None }
+    }
+
+    /// The process's name across its restarts.
+    pub fn node(&self) -> NodeId {
+        NodeId { machine: self.machine.clone(), role: self.role, index: self.index }
+    }
+}

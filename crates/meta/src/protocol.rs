@@ -1,0 +1,93 @@
+//! What is said on a voter's port.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use siphasher::sip128::SipHasher13;
+use weir_catalog::changes::Outcome;
+use weir_catalog::sessions::{Role, SessionId};
+use weir_runtime::rpc::Service;
+
+pub(crate) struct MetaService;
+
+impl Service for MetaService {
+    const TAG: [u8; 4] = *b"WME1";
+    // A snapshot of the catalog travels as one message.
+    const LARGEST_MESSAGE: usize = 1 << 30;
+    type Request = Request;
+    type Reply = Reply;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// The payload is an envelope from another voter. There is no reply.
+    Peer,
+    /// Any voter answers this at once.
+    Status,
+    /// Only the leader answers this.
+    Leader(Caller, Ask),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Caller {
+    /// Every request is a sign of this session's life.
+    pub session: Option<SessionId>,
+    /// The highest index of the log that the caller has been told of.
+    pub seen: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Ask {
+    /// Nothing but the sign of life.
+    Beat,
+    /// The payload is a change.
+    Change,
+    /// The payload is a query.
+    Query,
+    /// The payload is a query, to be answered once the answer has another digest.
+    Watch { unlike: u128 },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Status(VoterStatus),
+    /// Ask again, and of this slot if one is named. A change may or may not have been made.
+    Retry(Option<usize>),
+    /// What came of it, as of this index of the log.
+    Outcome(u64, Outcome),
+}
+
+/// How one voter is doing, by its own account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterStatus {
+    /// It leads, and is serving.
+    pub is_leader: bool,
+    /// It is waiting at the boot gate for enough other voters to answer.
+    pub is_gated: bool,
+    /// It may not vote freely yet: it is gated, or its log may lack what it once acknowledged.
+    pub is_catching_up: bool,
+    /// Its Raft term.
+    pub term: u64,
+    /// The index of the last change that it has applied.
+    pub applied: u64,
+}
+
+/// The longest that the leader holds a watch before it has the caller ask again.
+pub(crate) const LONGEST_WATCH: Duration = Duration::from_secs(20);
+
+/// How often a process of `role` gives a sign of life. Workers are many, and their coordinator watches them itself.
+pub(crate) fn beat_interval(role: Role) -> Duration {
+    match role {
+        Role::Store | Role::Log | Role::Ledger | Role::Coordinator => Duration::from_millis(500),
+        Role::Worker | Role::Tool => Duration::from_secs(5),
+    }
+}
+
+pub(crate) fn digest(answer: &[u8]) -> u128 {
+    SipHasher13::new().hash(answer).as_u128()
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("a message can always be encoded").into()
+}
