@@ -1,0 +1,86 @@
+use bytes::BufMut;
+
+use super::{ATTRIBUTES, Batch, CHECKSUM, Compression, HEADER_BYTES, LEADER_EPOCH, LENGTH, Sequence, checksum, varint};
+
+/// Gathers records into a [`Batch`]. It keeps its buffer from one batch to the next.
+#[derive(Default)]
+pub struct BatchBuilder {
+    records: Vec<u8>,
+    count: i32,
+    base_timestamp: i64,
+    max_timestamp: i64,
+}
+
+impl BatchBuilder {
+    /// Adds a record.
+    #[inline]
+    pub fn push(&mut self, timestamp: i64, key: Option<&[u8]>, value: Option<&[u8]>) {
+        if self.count == 0 {
+            (self.base_timestamp, self.max_timestamp) = (timestamp, timestamp);
+        }
+        self.max_timestamp = self.max_timestamp.max(timestamp);
+        let (time_delta, offset_delta) = (timestamp.wrapping_sub(self.base_timestamp), i64::from(self.count));
+        let size = 2 + varint::size(time_delta) + varint::size(offset_delta) + field_size(key) + field_size(value);
+
+        let output = &mut self.records;
+        varint::write(output, size as i64);
+        output.push(0); // No attributes.
+        varint::write(output, time_delta);
+        varint::write(output, offset_delta);
+        for field in [key, value] {
+            varint::write(output, field.map_or(-1, |bytes| bytes.len() as i64));
+            output.extend_from_slice(field.unwrap_or_default());
+        }
+        output.push(0); // No headers.
+        self.count += 1;
+    }
+
+    /// Whether there are no records yet.
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// The size of the records so far, before compression.
+    pub fn size(&self) -> usize {
+        self.records.len()
+    }
+
+    /// Makes a batch, with base offset 0, of the records so far, and starts afresh. Panics if there are none.
+    pub fn finish(&mut self, compression: Compression, sequence: Option<Sequence>) -> Batch {
+        assert!(!self.is_empty(), "a batch needs a record");
+        let sequence = sequence.unwrap_or(Sequence { producer: -1, epoch: -1, first: -1 });
+        let mut bytes = Vec::with_capacity(HEADER_BYTES);
+        bytes.put_i64(0); // The base offset.
+        bytes.put_i32(0); // The length, set below.
+        bytes.put_i32(-1); // No leader epoch.
+        bytes.put_u8(2); // The format.
+        bytes.put_u32(0); // The checksum, set below.
+        bytes.put_i16(compression as i16);
+        bytes.put_i32(self.count - 1);
+        bytes.put_i64(self.base_timestamp);
+        bytes.put_i64(self.max_timestamp);
+        bytes.put_i64(sequence.producer);
+        bytes.put_i16(sequence.epoch);
+        bytes.put_i32(sequence.first);
+        bytes.put_i32(self.count);
+        compression.compress(&self.records, &mut bytes);
+        seal(&mut bytes);
+
+        self.records.clear();
+        self.count = 0;
+        Batch(bytes.into())
+    }
+}
+
+/// Fills in the length and the checksum.
+pub(super) fn seal(batch: &mut [u8]) {
+    let length = i32::try_from(batch.len() - LEADER_EPOCH).expect("a batch is smaller than 2 GiB");
+    batch[LENGTH..LEADER_EPOCH].copy_from_slice(&length.to_be_bytes());
+    let checksum = checksum(batch);
+    batch[CHECKSUM..ATTRIBUTES].copy_from_slice(&checksum.to_be_bytes());
+}
+
+#[inline]
+fn field_size(field: Option<&[u8]>) -> usize {
+    field.map_or(1, |bytes| varint::size(bytes.len() as i64) + bytes.len())
+}

@@ -1,0 +1,178 @@
+//! Kafka's record batches (format version 2): a 61-byte header, then records that may be compressed.
+
+mod builder;
+mod compression;
+mod reader;
+#[cfg(test)]
+mod tests;
+mod varint;
+
+use bytes::Bytes;
+
+pub use builder::BatchBuilder;
+pub use compression::Compression;
+pub use reader::{BatchReader, Record, Records};
+
+/// The size of a batch's header.
+pub const HEADER_BYTES: usize = 61;
+
+// Where the header's fields start.
+const LENGTH: usize = 8;
+const LEADER_EPOCH: usize = 12;
+const MAGIC: usize = 16;
+const CHECKSUM: usize = 17;
+const ATTRIBUTES: usize = 21;
+const LAST_OFFSET_DELTA: usize = 23;
+const BASE_TIMESTAMP: usize = 27;
+const MAX_TIMESTAMP: usize = 35;
+const PRODUCER_ID: usize = 43;
+const PRODUCER_EPOCH: usize = 51;
+const BASE_SEQUENCE: usize = 53;
+const RECORD_COUNT: usize = 57;
+
+// The bits of the attributes.
+const CODEC_MASK: i16 = 0b111;
+const APPEND_TIME: i16 = 1 << 3;
+const TRANSACTIONAL: i16 = 1 << 4;
+const CONTROL: i16 = 1 << 5;
+
+/// One whole batch, as it is on the wire. A [`BatchReader`] gives its records.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch(Bytes);
+
+/// Which idempotent producer sent a batch, and the number of its first record in that producer's stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sequence {
+    /// The id that a broker gave the producer.
+    pub producer: i64,
+    /// Raised by the producer when it starts counting again.
+    pub epoch: i16,
+    /// The first record's number, which wraps from `i32::MAX` to 0.
+    pub first: i32,
+}
+
+/// Why bytes are not a valid batch.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BatchError {
+    /// The bytes are damaged or cut short.
+    #[error("the record batch is corrupt: {0}")]
+    Corrupt(&'static str),
+    /// The bytes are as they were sent, but break the format's rules.
+    #[error("the record batch is invalid: {0}")]
+    Invalid(&'static str),
+    /// The batch is in a format from before Kafka 0.11.
+    #[error("record format {0} is not supported; use a client for Kafka 0.11 or later")]
+    UnsupportedFormat(u8),
+    /// The batch names a codec that does not exist.
+    #[error("compression codec {0} is unknown; use gzip, snappy, lz4, zstd or none")]
+    UnknownCodec(i16),
+    /// Something is larger than its limit.
+    #[error("{what} is larger than the limit of {limit} bytes; send smaller ones")]
+    TooLarge {
+        /// What is too large.
+        what: &'static str,
+        /// The limit, in bytes.
+        limit: usize,
+    },
+}
+
+impl Batch {
+    /// Takes the first batch off `bytes`. Gives `None` if they hold no whole batch: Kafka may cut a fetch's last short.
+    pub fn split_from(bytes: &mut Bytes) -> Result<Option<Batch>, BatchError> {
+        let Some(&format) = bytes.get(MAGIC) else { return Ok(None) };
+        if format != 2 {
+            return Err(BatchError::UnsupportedFormat(format));
+        }
+        let length = i64::from(i32::from_be_bytes(field(bytes, LENGTH))) + LEADER_EPOCH as i64;
+        if length < HEADER_BYTES as i64 {
+            return Err(BatchError::Corrupt("it is shorter than a header"));
+        }
+        Ok((length as usize <= bytes.len()).then(|| Batch(bytes.split_to(length as usize))))
+    }
+
+    /// Gives the batch that starts `bytes` its place in a partition. The checksum does not cover these fields.
+    pub fn place(bytes: &mut [u8], base_offset: i64) {
+        bytes[..LENGTH].copy_from_slice(&base_offset.to_be_bytes());
+        bytes[LEADER_EPOCH..MAGIC].copy_from_slice(&(-1i32).to_be_bytes());
+    }
+
+    /// Checks the batch's CRC.
+    pub fn verify_checksum(&self) -> Result<(), BatchError> {
+        let matches = checksum(&self.0) == u32::from_be_bytes(field(&self.0, CHECKSUM));
+        if matches { Ok(()) } else { Err(BatchError::Corrupt("its checksum does not match")) }
+    }
+
+    /// The whole batch, header included.
+    pub fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+
+    /// The offset of the first record.
+    pub fn base_offset(&self) -> i64 {
+        i64::from_be_bytes(field(&self.0, 0))
+    }
+
+    /// The offset that follows the batch.
+    pub fn next_offset(&self) -> i64 {
+        self.base_offset().wrapping_add(i64::from(self.last_offset_delta()) + 1)
+    }
+
+    /// How many records the header claims.
+    pub fn record_count(&self) -> i32 {
+        i32::from_be_bytes(field(&self.0, RECORD_COUNT))
+    }
+
+    /// The highest timestamp, as the header claims it.
+    pub fn max_timestamp(&self) -> i64 {
+        i64::from_be_bytes(field(&self.0, MAX_TIMESTAMP))
+    }
+
+    /// The producer and its sequence number, unless the producer is not idempotent.
+    pub fn sequence(&self) -> Option<Sequence> {
+        let producer = i64::from_be_bytes(field(&self.0, PRODUCER_ID));
+        (producer >= 0).then(|| Sequence {
+            producer,
+            epoch: i16::from_be_bytes(field(&self.0, PRODUCER_EPOCH)),
+            first: i32::from_be_bytes(field(&self.0, BASE_SEQUENCE)),
+        })
+    }
+
+    /// How the records are compressed.
+    pub fn compression(&self) -> Result<Compression, BatchError> {
+        Compression::from_code(self.attributes() & CODEC_MASK)
+    }
+
+    /// Whether the batch marks the end of a transaction, and so holds no data.
+    pub fn is_control(&self) -> bool {
+        self.attributes() & CONTROL != 0
+    }
+
+    /// Whether the batch belongs to a Kafka transaction.
+    pub fn is_transactional(&self) -> bool {
+        self.attributes() & TRANSACTIONAL != 0
+    }
+
+    fn last_offset_delta(&self) -> i32 {
+        i32::from_be_bytes(field(&self.0, LAST_OFFSET_DELTA))
+    }
+
+    fn attributes(&self) -> i16 {
+        i16::from_be_bytes(field(&self.0, ATTRIBUTES))
+    }
+}
+
+impl Sequence {
+    /// The sequence of the batch that follows one of `count` records.
+    #[must_use]
+    pub fn after(self, count: i32) -> Sequence {
+        Sequence { first: self.first.wrapping_add(count) & i32::MAX, ..self }
+    }
+}
+
+fn field<const N: usize>(bytes: &[u8], start: usize) -> [u8; N] {
+    bytes[start..start + N].try_into().expect("the slice has N bytes")
+}
+
+fn checksum(batch: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(&batch[ATTRIBUTES..])
+}

@@ -1,0 +1,94 @@
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+const MAX_RECORD_BYTES: usize = 1 << 20;
+
+fn sample(compression: Compression, count: i64) -> Batch {
+    let mut builder = BatchBuilder::default();
+    for index in 0..count {
+        let value = format!("value {index}");
+        builder.push(1_000 - index, (index % 3 > 0).then_some(b"key"), (index % 5 > 0).then_some(value.as_bytes()));
+    }
+    builder.finish(compression, Some(Sequence { producer: 7, epoch: 0, first: 3 }))
+}
+
+/// Changes a batch as a faulty producer would: before the checksum is made.
+fn altered(batch: &Batch, change: impl FnOnce(&mut Vec<u8>)) -> Batch {
+    let mut bytes = batch.0.to_vec();
+    change(&mut bytes);
+    builder::seal(&mut bytes);
+    Batch(bytes.into())
+}
+
+#[test]
+fn every_codec_gives_back_the_records_from_the_wanted_offset() {
+    let mut reader = BatchReader::default();
+    for compression in Compression::ALL {
+        let batch = altered(&sample(compression, 20_000), |bytes| Batch::place(bytes, 100));
+        assert_eq!(reader.validate(&batch, MAX_RECORD_BYTES), Ok(1_000));
+        assert_eq!(batch.next_offset(), 20_100);
+        let records: Vec<_> = reader.records(&batch, 105).unwrap().map(Result::unwrap).collect();
+        assert_eq!(records.len(), 19_995);
+        assert_eq!(records[0], Record { offset: 105, timestamp: 995, key: Some(b"key"), value: None });
+        assert_eq!(records[1], Record { offset: 106, timestamp: 994, key: None, value: Some(b"value 6") });
+    }
+}
+
+#[test]
+fn a_batch_that_is_cut_short_is_left_for_the_next_fetch() {
+    let batch = sample(Compression::None, 3);
+    for cut in 0..batch.0.len() {
+        let mut bytes = Bytes::from([&batch.0[..], &batch.0[..cut]].concat());
+        assert_eq!(Batch::split_from(&mut bytes), Ok(Some(batch.clone())));
+        assert_eq!(Batch::split_from(&mut bytes), Ok(None));
+    }
+}
+
+#[test]
+fn a_control_batch_has_no_records() {
+    let batch = altered(&sample(Compression::None, 1), |bytes| bytes[ATTRIBUTES + 1] |= CONTROL as u8);
+    assert_eq!(BatchReader::default().records(&batch, 0).unwrap().count(), 0);
+}
+
+#[test]
+fn a_count_that_lies_is_refused() {
+    for claimed in [-1i32, 0, 2, 4, i32::MAX] {
+        let batch = altered(&sample(Compression::Lz4, 3), |bytes| {
+            bytes[RECORD_COUNT..][..4].copy_from_slice(&claimed.to_be_bytes());
+            bytes[LAST_OFFSET_DELTA..][..4].copy_from_slice(&(claimed - 1).to_be_bytes());
+        });
+        assert!(matches!(BatchReader::default().validate(&batch, MAX_RECORD_BYTES), Err(BatchError::Invalid(_))));
+    }
+}
+
+#[test]
+fn a_bomb_is_refused_before_it_fills_memory() {
+    for compression in &Compression::ALL[1..] {
+        let mut builder = BatchBuilder::default();
+        builder.push(0, None, Some(&vec![0; 8 << 20]));
+        let mut reader = BatchReader::with_limit(1 << 20);
+        let outcome = reader.validate(&builder.finish(*compression, None), usize::MAX);
+        assert!(matches!(outcome, Err(BatchError::TooLarge { .. })), "{compression:?}: {outcome:?}");
+        assert!(reader.buffer_bytes() < 2 << 20);
+    }
+}
+
+#[test]
+fn whatever_passes_validation_can_be_read() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut reader = BatchReader::with_limit(1 << 20);
+    for compression in Compression::ALL {
+        let original = sample(compression, 20);
+        for _ in 0..20_000 {
+            let batch = altered(&original, |bytes| {
+                let position = random.random_range(ATTRIBUTES..bytes.len());
+                bytes[position] = random.random();
+            });
+            if reader.validate(&batch, MAX_RECORD_BYTES).is_ok() {
+                let offsets = reader.records(&batch, 0).unwrap().map(|record| record.unwrap().offset);
+                assert!(offsets.eq(0..batch.next_offset()));
+            }
+        }
+    }
+}

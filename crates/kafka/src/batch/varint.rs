@@ -1,0 +1,51 @@
+//! The zigzag variable-length integers inside records.
+
+#[inline(always)]
+pub(super) fn read(input: &mut &[u8]) -> Option<i64> {
+    // Nearly all lengths and deltas take one byte or two.
+    let (raw, rest) = match **input {
+        [low, ref rest @ ..] if low < 0x80 => (u64::from(low), rest),
+        [low, high, ref rest @ ..] if high < 0x80 => (u64::from(low & 0x7f) | u64::from(high) << 7, rest),
+        _ => read_long(input)?,
+    };
+    *input = rest;
+    Some((raw >> 1) as i64 ^ -((raw & 1) as i64))
+}
+
+/// Reads a 32-bit field. Java's reader gives up after five bytes, so this one must too.
+#[inline(always)]
+pub(super) fn read_short(input: &mut &[u8]) -> Option<i32> {
+    let before = input.len();
+    let value = read(input)?;
+    if before.wrapping_sub(input.len()) > 5 { None } else { i32::try_from(value).ok() }
+}
+
+fn read_long(input: &[u8]) -> Option<(u64, &[u8])> {
+    let mut raw = 0;
+    for (index, &byte) in input.iter().take(10).enumerate() {
+        raw |= u64::from(byte & 0x7f) << (7 * index);
+        if byte < 0x80 {
+            return Some((raw, &input[index + 1..]));
+        }
+    }
+    None
+}
+
+#[inline]
+pub(super) fn write(output: &mut Vec<u8>, value: i64) {
+    let mut raw = zigzag(value);
+    while raw >= 0x80 {
+        output.push(raw as u8 | 0x80);
+        raw >>= 7;
+    }
+    output.push(raw as u8);
+}
+
+#[inline]
+pub(super) fn size(value: i64) -> usize {
+    (zigzag(value) | 1).ilog2() as usize / 7 + 1
+}
+
+fn zigzag(value: i64) -> u64 {
+    ((value << 1) ^ (value >> 63)) as u64
+}

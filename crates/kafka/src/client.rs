@@ -1,0 +1,163 @@
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+
+use kafka_protocol::messages::{
+    CreateTopicsRequest, MetadataRequest, MetadataResponse, TopicName, create_topics_request::CreatableTopic,
+    metadata_request::MetadataRequestTopic,
+};
+use kafka_protocol::protocol::StrBytes;
+use weir_runtime::{Address, Host};
+
+use crate::{Connection, Error, ErrorCode, TopicPartition, Versioned};
+
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// A handle on one Kafka cluster, for all that is not reading or writing records. Clones are cheap.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) host: Host,
+    /// Every broker heard of, with those that failed last at the back.
+    brokers: Rc<RefCell<Vec<Address>>>,
+}
+
+/// What a broker said about some topics.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Metadata {
+    /// The brokers that are up.
+    pub brokers: Vec<Address>,
+    /// For each of the topics that exists, the leader of each partition, if it has one.
+    pub leaders: BTreeMap<String, Vec<Option<Address>>>,
+}
+
+impl Client {
+    /// A client that finds the cluster through any of `bootstrap`. Panics if that is empty.
+    pub fn new(host: &Host, mut bootstrap: Vec<Address>) -> Client {
+        assert!(!bootstrap.is_empty(), "a Kafka client needs the address of a broker");
+        let first = host.random() as usize % bootstrap.len();
+        bootstrap.rotate_left(first);
+        Client { host: host.clone(), brokers: Rc::new(RefCell::new(bootstrap)) }
+    }
+
+    /// Asks who leads the partitions of `topics`.
+    pub async fn metadata(&self, topics: &[&str]) -> Result<Metadata, Error> {
+        let topics = topics.iter().map(|name| MetadataRequestTopic::default().with_name(Some(topic_name(name))));
+        let request =
+            MetadataRequest::default().with_topics(Some(topics.collect())).with_allow_auto_topic_creation(false);
+        let metadata = self.retry(async |limit| Metadata::read(self.ask_any(&request, limit).await?)).await?;
+
+        let mut known = self.brokers.borrow_mut();
+        let new: Vec<_> = metadata.brokers.iter().filter(|broker| !known.contains(broker)).cloned().collect();
+        known.extend(new);
+        Ok(metadata)
+    }
+
+    /// How many partitions `topic` has.
+    pub async fn partition_count(&self, topic: &str) -> Result<i32, Error> {
+        let count = self.metadata(&[topic]).await?.leaders.get(topic).map(|leaders| leaders.len() as i32);
+        count.ok_or_else(|| Error::UnknownTopic(topic.to_owned()))
+    }
+
+    /// Creates `topic` unless it exists, and gives the number of partitions that it has.
+    pub async fn create_topic(&self, topic: &str, partitions: i32) -> Result<i32, Error> {
+        let wanted = CreatableTopic::default().with_name(topic_name(topic)).with_num_partitions(partitions);
+        let request = CreateTopicsRequest::default().with_topics(vec![wanted.with_replication_factor(-1)]);
+        self.retry(async |limit| {
+            for result in self.ask_any(&request, limit).await?.topics {
+                if result.error_code != ErrorCode::TopicAlreadyExists.code() {
+                    Error::check(result.error_code, format_args!("to create the topic `{topic}`"))?;
+                }
+            }
+            // News of a topic takes a moment to reach all of Apache Kafka's brokers.
+            self.partition_count(topic).await.map_err(Error::unanswered)
+        })
+        .await
+    }
+
+    /// Repeats `attempt` until it has a lasting outcome. Its time limit grows, in case the cluster is only slow.
+    pub(crate) async fn retry<T>(&self, attempt: impl AsyncFn(Duration) -> Result<T, Error>) -> Result<T, Error> {
+        let mut limit = Duration::from_secs(1);
+        loop {
+            match attempt(limit).await {
+                Err(error) if error.is_retriable() => tracing::debug!(%error, "asking Kafka again"),
+                outcome => return outcome,
+            }
+            self.host.sleep(limit / 10).await;
+            limit = (limit + limit / 8).min(Duration::from_secs(5));
+        }
+    }
+
+    pub(crate) async fn ask_any<R: Versioned>(&self, request: &R, limit: Duration) -> Result<R::Response, Error> {
+        let broker = self.brokers.borrow()[0].clone();
+        self.ask(&broker, request, limit).await
+    }
+
+    /// Such requests are rare, so each has a connection of its own.
+    pub(crate) async fn ask<R: Versioned>(
+        &self,
+        broker: &Address,
+        request: &R,
+        limit: Duration,
+    ) -> Result<R::Response, Error> {
+        let exchange = async { Connection::open(&self.host, broker).await?.call(request).await };
+        self.within(limit, exchange).await.inspect_err(|_| self.suspect(broker))
+    }
+
+    pub(crate) async fn within<T>(
+        &self,
+        limit: Duration,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        self.host.timeout(limit, work).await.unwrap_or_else(|_| Err(Error::unanswered("the broker is silent")))
+    }
+
+    /// Makes `broker` the last choice for questions that any broker can answer.
+    pub(crate) fn suspect(&self, broker: &Address) {
+        self.brokers.borrow_mut().sort_by_key(|known| known == broker);
+    }
+}
+
+impl Metadata {
+    /// The broker that leads `partition`, if it exists and has a leader.
+    pub fn leader(&self, partition: &TopicPartition) -> Option<&Address> {
+        self.leaders.get(&partition.topic)?.get(partition.partition as usize)?.as_ref()
+    }
+
+    fn read(response: MetadataResponse) -> Result<Metadata, Error> {
+        let mut brokers = BTreeMap::new();
+        for broker in &response.brokers {
+            brokers.insert(broker.node_id, broker_address(&broker.host, broker.port)?);
+        }
+        let mut leaders = BTreeMap::new();
+        for mut topic in response.topics {
+            let name = topic.name.unwrap_or_default().to_string();
+            if topic.error_code != ErrorCode::UnknownTopicOrPartition.code() {
+                Error::check(topic.error_code, format_args!("to describe the topic `{name}`"))?;
+                topic.partitions.sort_by_key(|partition| partition.partition_index);
+                let addresses = topic.partitions.iter().map(|partition| brokers.get(&partition.leader_id).cloned());
+                leaders.insert(name, addresses.collect());
+            }
+        }
+        Ok(Metadata { brokers: brokers.into_values().collect(), leaders })
+    }
+}
+
+pub(crate) fn broker_address(host: &str, port: i32) -> Result<Address, Error> {
+    Ok(Address::new(host, u16::try_from(port).map_err(Error::unanswered)?))
+}
+
+pub(crate) fn topic_name(name: &str) -> TopicName {
+    TopicName(StrBytes::from_string(name.to_owned()))
+}
+
+/// Gathers neighbouring items of one topic, which is how requests list partitions.
+pub(crate) fn by_topic<'a, T>(
+    items: impl IntoIterator<Item = (&'a TopicPartition, T)>,
+) -> impl Iterator<Item = (TopicName, Vec<T>)> {
+    let mut topics: Vec<(TopicName, Vec<T>)> = Vec::new();
+    for (partition, item) in items {
+        match topics.last_mut() {
+            Some((name, items)) if name.as_str() == partition.topic => items.push(item),
+            _ => topics.push((topic_name(&partition.topic), vec![item])),
+        }
+    }
+    topics.into_iter()
+}

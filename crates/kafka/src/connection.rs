@@ -1,0 +1,87 @@
+use bytes::{Bytes, BytesMut};
+use kafka_protocol::messages::{
+    CreateTopicsRequest, FetchRequest, FindCoordinatorRequest, InitProducerIdRequest, ListOffsetsRequest,
+    MetadataRequest, OffsetCommitRequest, OffsetFetchRequest, ProduceRequest, RequestHeader, ResponseHeader,
+};
+use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
+use weir_runtime::{Address, Host};
+
+use crate::Error;
+
+const LARGEST_RESPONSE: usize = 256 << 20;
+
+/// A connection to one broker, which answers requests in the order sent. It has no time limits and never retries.
+pub struct Connection {
+    link: weir_runtime::Connection,
+    sent: i32,
+    received: i32,
+}
+
+/// A request that this client knows, with a version that every broker from Kafka 2.4 to 4 speaks.
+pub trait Versioned: Request {
+    /// The version to send.
+    const VERSION: i16;
+}
+
+macro_rules! versions {
+    ($($request:ty => $version:literal,)*) => {
+        $(impl Versioned for $request { const VERSION: i16 = $version; })*
+    };
+}
+
+versions! {
+    CreateTopicsRequest => 4,
+    FetchRequest => 11,
+    FindCoordinatorRequest => 2,
+    InitProducerIdRequest => 1,
+    ListOffsetsRequest => 4,
+    MetadataRequest => 7,
+    OffsetCommitRequest => 7,
+    OffsetFetchRequest => 5,
+    ProduceRequest => 8,
+}
+
+impl Connection {
+    /// Connects to `broker`.
+    pub async fn open(host: &Host, broker: &Address) -> Result<Connection, Error> {
+        let link = host.connect(broker, LARGEST_RESPONSE).await.map_err(Error::unanswered)?;
+        Ok(Connection { link, sent: 0, received: 0 })
+    }
+
+    /// Sends `request` and waits for its answer. No other request may be in flight.
+    pub async fn call<R: Versioned>(&mut self, request: &R) -> Result<R::Response, Error> {
+        self.send(request).await?;
+        self.receive::<R>().await
+    }
+
+    /// Sends `request`. If this is cancelled, the connection must not be used again.
+    pub async fn send<R: Versioned>(&mut self, request: &R) -> Result<(), Error> {
+        self.sent = self.sent.wrapping_add(1);
+        let frame = encode(request, self.sent).map_err(|cause| Error::Unsendable(cause.to_string()))?;
+        self.link.sender.send(vec![vec![frame]]).await.map_err(Error::unanswered)
+    }
+
+    /// Waits for the answer to the oldest request in flight, which must be an `R`. Cancel-safe.
+    pub async fn receive<R: Versioned>(&mut self) -> Result<R::Response, Error> {
+        let mut frame = self.link.receiver.receive().await.map_err(Error::unanswered)?;
+        self.received = self.received.wrapping_add(1);
+        let header = ResponseHeader::decode(&mut frame, R::Response::header_version(R::VERSION));
+        if header.map_err(Error::unanswered)?.correlation_id != self.received {
+            return Err(Error::unanswered("the broker answered another request"));
+        }
+        R::Response::decode(&mut frame, R::VERSION).map_err(Error::unanswered)
+    }
+}
+
+fn encode<R: Versioned>(request: &R, correlation_id: i32) -> anyhow::Result<Bytes> {
+    let header = RequestHeader::default()
+        .with_request_api_key(R::KEY)
+        .with_request_api_version(R::VERSION)
+        .with_correlation_id(correlation_id)
+        .with_client_id(Some(StrBytes::from_static_str("weir")));
+    let header_version = R::header_version(R::VERSION);
+    let mut frame = BytesMut::with_capacity(header.compute_size(header_version)? + request.compute_size(R::VERSION)?);
+    header.encode(&mut frame, header_version)?;
+    request.encode(&mut frame, R::VERSION)?;
+    Ok(frame.freeze())
+}

@@ -1,0 +1,259 @@
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use kafka_protocol::messages::{
+    FetchRequest, FetchResponse,
+    fetch_request::{FetchPartition, FetchTopic},
+    fetch_response::PartitionData,
+};
+use tokio::sync::{Notify, mpsc};
+use weir_runtime::{Address, Task};
+
+use crate::client::by_topic;
+use crate::routing::{Lanes, route};
+use crate::{Batch, BatchError, Client, Connection, Error, ErrorCode, TopicPartition};
+
+pub(crate) const READ_COMMITTED: i8 = 1;
+
+/// Reads assigned partitions from given offsets, with one fetch in flight to each broker.
+///
+/// It follows leaders by itself, and never skips or repeats a record. It holds at most one response for each broker,
+/// and two more. Dropping it stops the fetching.
+pub struct Consumer {
+    responses: mpsc::Receiver<Result<Vec<Fetched>, Error>>,
+    ready: VecDeque<Fetched>,
+    /// For each partition, the offset after what was handed out, and the high watermark that came with it.
+    progress: Vec<(i64, Option<i64>)>,
+    failure: Option<Error>,
+    _fetching: Task<()>,
+}
+
+/// How a [`Consumer`] fetches.
+#[derive(Clone, Debug)]
+pub struct ConsumerSettings {
+    /// How long a broker may wait for `min_bytes` to gather.
+    pub max_wait: Duration,
+    /// How much is worth an answer before then.
+    pub min_bytes: usize,
+    /// The most in one answer, unless its first batch alone is larger.
+    pub max_bytes: usize,
+    /// The most for one partition in one answer, with the same exception.
+    pub max_partition_bytes: usize,
+    /// How long past `max_wait` a broker may be silent before the consumer leaves it. Doubles while that recurs.
+    pub patience: Duration,
+}
+
+impl Default for ConsumerSettings {
+    fn default() -> Self {
+        ConsumerSettings {
+            max_wait: Duration::from_millis(500),
+            min_bytes: 1,
+            max_bytes: 8 << 20,
+            max_partition_bytes: 1 << 20,
+            patience: Duration::from_millis(1500),
+        }
+    }
+}
+
+/// The next stretch of one partition.
+#[derive(Clone, Debug)]
+pub struct Fetched {
+    /// The partition's index in the list that the consumer was given.
+    pub index: usize,
+    /// The first offset of the stretch. The first batch may start earlier: pass this to [`crate::BatchReader::records`].
+    pub from_offset: i64,
+    /// The offset after the stretch, and the `from_offset` of the next.
+    pub next_offset: i64,
+    /// Where the partition ended when the broker answered.
+    pub high_watermark: i64,
+    /// Batches in order, with checksums verified, and without markers or aborted transactions. May be empty, as it is
+    /// in the first answer for a partition that has nothing to read.
+    pub batches: Vec<Batch>,
+}
+
+impl Consumer {
+    /// Starts reading each partition of `assignment` at its offset. It waits for topics that do not exist yet.
+    pub fn new(client: &Client, settings: ConsumerSettings, assignment: Vec<(TopicPartition, i64)>) -> Consumer {
+        let (output, responses) = mpsc::channel(1);
+        let progress = assignment.iter().map(|(_, offset)| (*offset, None)).collect();
+        let fetcher = Fetcher {
+            client: client.clone(),
+            cursors: assignment.iter().map(|(_, offset)| Cell::new((*offset, None))).collect(),
+            partitions: assignment.into_iter().map(|(partition, _)| partition).collect(),
+            patience: Default::default(),
+            settings,
+            output,
+        };
+        let fetching = client.host.spawn(async move {
+            let error = route(&fetcher.client, &fetcher.partitions, &fetcher).await;
+            let _ = fetcher.output.send(Err(error)).await;
+        });
+        Consumer { responses, ready: VecDeque::new(), progress, failure: None, _fetching: fetching }
+    }
+
+    /// Waits for the next stretch of any partition. Cancel-safe. After an error, it gives that error for ever.
+    pub async fn next(&mut self) -> Result<Fetched, Error> {
+        loop {
+            if let Some(fetched) = self.ready.pop_front() {
+                self.progress[fetched.index] = (fetched.next_offset, Some(fetched.high_watermark));
+                return Ok(fetched);
+            }
+            if let Some(error) = &self.failure {
+                return Err(error.clone());
+            }
+            match self.responses.recv().await.expect("fetching ends only with an error") {
+                Ok(stretches) => self.ready = stretches.into(),
+                Err(error) => self.failure = Some(error),
+            }
+        }
+    }
+
+    /// How many records the log had beyond those handed out, when last heard. `None` until all partitions were heard.
+    pub fn backlog(&self) -> Option<u64> {
+        self.progress.iter().map(|&(offset, end)| Some((end? - offset).max(0) as u64)).sum()
+    }
+
+    /// Whether all that the log had, when last heard, was handed out.
+    pub fn is_caught_up(&self) -> bool {
+        self.backlog() == Some(0)
+    }
+}
+
+struct Fetcher {
+    client: Client,
+    settings: ConsumerSettings,
+    partitions: Vec<TopicPartition>,
+    /// Like [`Consumer::progress`], for what was sent to `output`.
+    cursors: Vec<Cell<(i64, Option<i64>)>>,
+    /// Longer limits, for brokers whose last fetch got no answer in time.
+    patience: RefCell<BTreeMap<Address, Duration>>,
+    output: mpsc::Sender<Result<Vec<Fetched>, Error>>,
+}
+
+impl Lanes for Fetcher {
+    async fn serve(&self, broker: &Address, partitions: Vec<usize>, stop: &Notify) -> Result<(), Error> {
+        tokio::select! {
+            biased;
+            () = stop.notified() => Ok(()),
+            outcome = self.fetch_from(broker, partitions) => outcome,
+        }
+    }
+}
+
+impl Fetcher {
+    async fn fetch_from(&self, broker: &Address, mut order: Vec<usize>) -> Result<(), Error> {
+        let indexes: BTreeMap<_, _> =
+            order.iter().map(|&i| ((self.partitions[i].topic.as_str(), self.partitions[i].partition), i)).collect();
+        let mut connection = self.patiently(broker, Connection::open(&self.client.host, broker)).await?;
+        loop {
+            let response = self.patiently(broker, connection.call(&self.request(&order))).await?;
+            self.patience.borrow_mut().remove(broker);
+            let (stretches, outcome) = self.read(response, &indexes);
+            // Partitions that were served go last, so that a size limit starves none.
+            let served: BTreeSet<_> = stretches.iter().filter(|s| !s.batches.is_empty()).map(|s| s.index).collect();
+            order.sort_by_key(|index| served.contains(index));
+            self.deliver(stretches).await;
+            outcome?;
+        }
+    }
+
+    /// Limits the time for `work`, but so that a broker that is only slow gets enough in the end.
+    async fn patiently<T>(&self, broker: &Address, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let patience = self.patience.borrow().get(broker).copied().unwrap_or(self.settings.patience);
+        self.client.host.timeout(self.settings.max_wait + patience, work).await.unwrap_or_else(|_| {
+            self.patience.borrow_mut().insert(broker.clone(), (patience * 2).min(self.settings.patience * 8));
+            Err(Error::unanswered("the broker is silent"))
+        })
+    }
+
+    fn request(&self, order: &[usize]) -> FetchRequest {
+        let narrow = |bytes: usize| i32::try_from(bytes).unwrap_or(i32::MAX);
+        let entries = order.iter().map(|&index| {
+            let entry = FetchPartition::default()
+                .with_partition(self.partitions[index].partition)
+                .with_fetch_offset(self.cursors[index].get().0)
+                .with_partition_max_bytes(narrow(self.settings.max_partition_bytes));
+            (&self.partitions[index], entry)
+        });
+        let topics = by_topic(entries).map(|(name, all)| FetchTopic::default().with_topic(name).with_partitions(all));
+        // The first answer comes at once, so that the caller soon knows how far behind it is.
+        let is_first = order.iter().any(|&index| self.cursors[index].get().1.is_none());
+        FetchRequest::default()
+            .with_max_wait_ms(if is_first { 0 } else { self.settings.max_wait.as_millis() as i32 })
+            .with_min_bytes(narrow(self.settings.min_bytes))
+            .with_max_bytes(narrow(self.settings.max_bytes))
+            .with_isolation_level(READ_COMMITTED)
+            .with_topics(topics.collect())
+    }
+
+    /// Gives the news in `response`, and the last error in it.
+    fn read(
+        &self,
+        response: FetchResponse,
+        indexes: &BTreeMap<(&str, i32), usize>,
+    ) -> (Vec<Fetched>, Result<(), Error>) {
+        let mut outcome = Error::check(response.error_code, "a fetch");
+        let mut stretches = Vec::new();
+        for topic in response.responses {
+            for data in topic.partitions {
+                let Some(&index) = indexes.get(&(topic.topic.as_str(), data.partition_index)) else { continue };
+                match self.read_partition(index, data) {
+                    Ok(new) if (new.next_offset, Some(new.high_watermark)) == self.cursors[index].get() => {}
+                    Ok(new) => stretches.push(new),
+                    Err(error) => outcome = Err(error),
+                }
+            }
+        }
+        (stretches, outcome)
+    }
+
+    fn read_partition(&self, index: usize, data: PartitionData) -> Result<Fetched, Error> {
+        let (partition, offset) = (&self.partitions[index], self.cursors[index].get().0);
+        if data.error_code == ErrorCode::OffsetOutOfRange.code() {
+            return Err(Error::OffsetOutOfRange { partition: partition.clone(), offset });
+        }
+        Error::check(data.error_code, format_args!("to read {partition}"))?;
+        let high_watermark = if data.last_stable_offset >= 0 { data.last_stable_offset } else { data.high_watermark };
+        let (batches, next_offset) = committed_batches(data, offset).map_err(|cause| Error::Unreadable {
+            partition: partition.clone(),
+            offset,
+            cause,
+        })?;
+        Ok(Fetched { index, from_offset: offset, next_offset, high_watermark, batches })
+    }
+
+    /// Cursors move in the same step as the handing over, so a lane can be stopped at any moment.
+    async fn deliver(&self, stretches: Vec<Fetched>) {
+        if !stretches.is_empty()
+            && let Ok(room) = self.output.reserve().await
+        {
+            for stretch in &stretches {
+                self.cursors[stretch.index].set((stretch.next_offset, Some(stretch.high_watermark)));
+            }
+            room.send(Ok(stretches));
+        }
+    }
+}
+
+/// The batches that hold committed data at `next_offset` or later, and the offset that follows all whole batches.
+fn committed_batches(data: PartitionData, mut next_offset: i64) -> Result<(Vec<Batch>, i64), BatchError> {
+    let mut aborted = data.aborted_transactions.unwrap_or_default();
+    let mut bytes = data.records.unwrap_or_default();
+    let mut aborting = BTreeSet::new();
+    let mut batches = Vec::new();
+    while let Some(batch) = Batch::split_from(&mut bytes)? {
+        batch.verify_checksum()?;
+        let begun = aborted.extract_if(.., |transaction| transaction.first_offset < batch.next_offset());
+        aborting.extend(begun.map(|transaction| transaction.producer_id.0));
+        let producer = batch.sequence().map_or(-1, |sequence| sequence.producer);
+        let is_new = batch.next_offset() > next_offset;
+        next_offset = next_offset.max(batch.next_offset());
+        if batch.is_control() {
+            aborting.remove(&producer);
+        } else if is_new && !(batch.is_transactional() && aborting.contains(&producer)) {
+            batches.push(batch);
+        }
+    }
+    Ok((batches, next_offset))
+}

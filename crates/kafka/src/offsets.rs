@@ -1,0 +1,133 @@
+//! The client's questions about offsets.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kafka_protocol::messages::{
+    BrokerId, FindCoordinatorRequest, GroupId, ListOffsetsRequest, OffsetCommitRequest, OffsetFetchRequest,
+    list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic},
+    offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic},
+    offset_fetch_request::OffsetFetchRequestTopic,
+};
+use kafka_protocol::protocol::StrBytes;
+use weir_runtime::Address;
+
+use crate::client::{broker_address, by_topic};
+use crate::consumer::READ_COMMITTED;
+use crate::{Client, Error, TopicPartition, Versioned};
+
+/// A place in a partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Position {
+    /// The first offset that the log still holds.
+    Earliest,
+    /// The offset that the next record will get.
+    Latest,
+    /// The first record whose timestamp is this or later. The offset is -1 if there is none.
+    Timestamp(i64),
+}
+
+impl Client {
+    /// The offset at `position` in each of `partitions`, in their order.
+    pub async fn list_offsets(&self, partitions: &[TopicPartition], position: Position) -> Result<Vec<i64>, Error> {
+        self.retry(async |limit| {
+            let mut offsets = BTreeMap::new();
+            for (leader, led) in self.by_leader(partitions).await? {
+                for topic in self.ask(&leader, &list_request(led, position), limit).await?.topics {
+                    for answer in topic.partitions {
+                        let partition = TopicPartition::new(topic.name.as_str(), answer.partition_index);
+                        Error::check(answer.error_code, format_args!("to list the offsets of {partition}"))?;
+                        offsets.insert(partition, answer.offset);
+                    }
+                }
+            }
+            let offsets = partitions.iter().map(|partition| offsets.get(partition).copied());
+            offsets.collect::<Option<_>>().ok_or_else(|| Error::unanswered("a partition was left out"))
+        })
+        .await
+    }
+
+    /// Records how far `group` has read. In Weir's log, a group whose id starts with `hold:` holds retention back.
+    pub async fn commit_offsets(&self, group: &str, offsets: &[(TopicPartition, i64)]) -> Result<(), Error> {
+        let entries = offsets.iter().map(|(partition, offset)| {
+            let entry = OffsetCommitRequestPartition::default().with_partition_index(partition.partition);
+            (partition, entry.with_committed_offset(*offset))
+        });
+        let topics = by_topic(entries)
+            .map(|(name, entries)| OffsetCommitRequestTopic::default().with_name(name).with_partitions(entries));
+        let request = OffsetCommitRequest::default().with_group_id(group_id(group)).with_topics(topics.collect());
+        self.retry(async |limit| {
+            let response = self.ask_coordinator(group, &request, limit).await?;
+            let mut answers = response.topics.iter().flat_map(|topic| &topic.partitions);
+            answers.try_for_each(|answer| Error::check(answer.error_code, format_args!("the offsets of `{group}`")))
+        })
+        .await
+    }
+
+    /// The offset that `group` last committed, if any, for each of `partitions`, in their order.
+    pub async fn fetch_offsets(&self, group: &str, partitions: &[TopicPartition]) -> Result<Vec<Option<i64>>, Error> {
+        let topics = by_topic(partitions.iter().map(|partition| (partition, partition.partition)))
+            .map(|(name, numbers)| OffsetFetchRequestTopic::default().with_name(name).with_partition_indexes(numbers));
+        let request = OffsetFetchRequest::default().with_group_id(group_id(group)).with_topics(Some(topics.collect()));
+        self.retry(async |limit| {
+            let response = self.ask_coordinator(group, &request, limit).await?;
+            Error::check(response.error_code, format_args!("to give the offsets of `{group}`"))?;
+            let mut offsets = BTreeMap::new();
+            for topic in response.topics {
+                for answer in topic.partitions {
+                    Error::check(answer.error_code, format_args!("to give the offsets of `{group}`"))?;
+                    let partition = TopicPartition::new(topic.name.as_str(), answer.partition_index);
+                    offsets.insert(partition, answer.committed_offset);
+                }
+            }
+            Ok(partitions.iter().map(|key| offsets.get(key).copied().filter(|&offset| offset >= 0)).collect())
+        })
+        .await
+    }
+
+    async fn by_leader<'a>(
+        &self,
+        partitions: &'a [TopicPartition],
+    ) -> Result<BTreeMap<Address, BTreeSet<&'a TopicPartition>>, Error> {
+        let topics: BTreeSet<_> = partitions.iter().map(|partition| partition.topic.as_str()).collect();
+        let metadata = self.metadata(&Vec::from_iter(topics)).await?;
+        let mut led: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        for partition in partitions {
+            let leader = metadata.leaders.get(&partition.topic).and_then(|all| all.get(partition.partition as usize));
+            let leader = leader.ok_or_else(|| Error::UnknownTopic(partition.to_string()))?;
+            let leader = leader.clone().ok_or_else(|| Error::unanswered(format_args!("{partition} has no leader")))?;
+            led.entry(leader).or_default().insert(partition);
+        }
+        Ok(led)
+    }
+
+    async fn ask_coordinator<R: Versioned>(
+        &self,
+        group: &str,
+        request: &R,
+        limit: Duration,
+    ) -> Result<R::Response, Error> {
+        let found = self.ask_any(&FindCoordinatorRequest::default().with_key(group_id(group).0), limit).await?;
+        Error::check(found.error_code, format_args!("to find the coordinator of `{group}`"))?;
+        self.ask(&broker_address(&found.host, found.port)?, request, limit).await
+    }
+}
+
+fn list_request(partitions: BTreeSet<&TopicPartition>, position: Position) -> ListOffsetsRequest {
+    let timestamp = match position {
+        Position::Earliest => -2,
+        Position::Latest => -1,
+        Position::Timestamp(timestamp) => timestamp.max(0),
+    };
+    let entry = ListOffsetsPartition::default().with_timestamp(timestamp);
+    let entries = partitions.into_iter().map(|key| (key, entry.clone().with_partition_index(key.partition)));
+    let topics = by_topic(entries).map(|(name, all)| ListOffsetsTopic::default().with_name(name).with_partitions(all));
+    ListOffsetsRequest::default()
+        .with_replica_id(BrokerId(-1))
+        .with_isolation_level(READ_COMMITTED)
+        .with_topics(topics.collect())
+}
+
+fn group_id(group: &str) -> GroupId {
+    GroupId(StrBytes::from_string(group.to_owned()))
+}
