@@ -1,0 +1,59 @@
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::LocalBoxFuture;
+use weir_runtime::{Address, Connection, Disk, Listener, Moment, Platform};
+
+use crate::process::Life;
+use crate::{disk, network};
+
+/// 1 January 2027, where every wall clock starts.
+const START_MS: i64 = 1_798_761_600_000;
+
+/// Real timers fire up to a millisecond late, and that is one source of different orders of events.
+const TIMER_LATENESS: std::ops::Range<Duration> = Duration::from_micros(1)..Duration::from_millis(1);
+
+/// The world as one run of one process sees it.
+pub(crate) struct SimulatedPlatform(pub(crate) Rc<Life>);
+
+#[async_trait(?Send)]
+impl Platform for SimulatedPlatform {
+    fn now(&self) -> Moment {
+        Moment::after_start(self.0.world.now() - self.0.started)
+    }
+
+    fn wall_clock_ms(&self) -> i64 {
+        START_MS + self.0.world.now().as_millis() as i64 + self.0.process.machine.clock_error_ms.get()
+    }
+
+    fn random(&self) -> u64 {
+        self.0.world.random.borrow_mut().u64(..)
+    }
+
+    fn sleep_until(&self, deadline: Moment) -> LocalBoxFuture<'static, ()> {
+        let world = &self.0.world;
+        Box::pin(world.sleep((deadline - self.now()).saturating_add(world.duration(TIMER_LATENESS))))
+    }
+
+    fn yield_now(&self) -> LocalBoxFuture<'static, ()> {
+        self.sleep_until(self.now())
+    }
+
+    fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
+        self.0.world.executor.spawn(&self.0, future);
+    }
+
+    async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
+        network::listen(&self.0, address, largest_frame)
+    }
+
+    async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
+        network::connect(&self.0, address, largest_frame).await
+    }
+
+    fn disk(&self) -> Rc<dyn Disk> {
+        Rc::new(disk::Folder(self.0.clone()))
+    }
+}

@@ -1,0 +1,183 @@
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::task::Waker;
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use weir_runtime::Host;
+
+use crate::disk::DiskState;
+use crate::machine::MachineState;
+use crate::network::Sockets;
+use crate::platform::SimulatedPlatform;
+use crate::world::World;
+use crate::{Machine, SimulatedDisk};
+
+const RESTART_DELAY: std::ops::Range<Duration> = Duration::from_millis(50)..Duration::from_millis(500);
+
+/// A program on a [`Machine`], with its own folder. Its supervisor restarts it whenever it exits or crashes.
+#[derive(Clone)]
+pub struct Process {
+    pub(crate) world: Rc<World>,
+    pub(crate) state: Rc<ProcessState>,
+}
+
+pub(crate) type Main = Rc<dyn Fn(Host) -> LocalBoxFuture<'static, ()>>;
+
+pub(crate) struct ProcessState {
+    name: String,
+    /// `machine/name`.
+    pub(crate) title: String,
+    pub(crate) machine: Rc<MachineState>,
+    pub(crate) disk: Rc<DiskState>,
+    main: RefCell<Option<Main>>,
+    life: RefCell<Option<Rc<Life>>>,
+    is_wanted: Cell<bool>,
+    starts: Cell<u64>,
+}
+
+/// One run of a process, from its start to its death.
+pub(crate) struct Life {
+    pub(crate) world: Rc<World>,
+    pub(crate) process: Rc<ProcessState>,
+    pub(crate) started: Duration,
+    pub(crate) sockets: Sockets,
+    /// While the process is paused, the tasks that would have run.
+    pub(crate) paused: RefCell<Option<Vec<Waker>>>,
+    is_alive: Cell<bool>,
+}
+
+impl Life {
+    pub(crate) fn is_alive(&self) -> bool {
+        self.is_alive.get()
+    }
+
+    pub(crate) fn handle(&self) -> Process {
+        Process { world: self.world.clone(), state: self.process.clone() }
+    }
+}
+
+impl Process {
+    pub(crate) fn new(machine: &Machine, name: &str, main: Main) -> Process {
+        let state = ProcessState {
+            name: name.to_owned(),
+            title: format!("{}/{name}", machine.name()),
+            machine: machine.state.clone(),
+            disk: Rc::default(),
+            main: RefCell::new(Some(main)),
+            life: RefCell::default(),
+            is_wanted: Cell::new(false),
+            starts: Cell::new(0),
+        };
+        Process { world: machine.world.clone(), state: Rc::new(state) }
+    }
+
+    /// Its name on its machine.
+    pub fn name(&self) -> &str {
+        &self.state.name
+    }
+
+    /// The machine that it runs on.
+    pub fn machine(&self) -> Machine {
+        Machine { world: self.world.clone(), state: self.state.machine.clone() }
+    }
+
+    /// Its folder, to look into or to harm.
+    pub fn disk(&self) -> SimulatedDisk {
+        SimulatedDisk { world: self.world.clone(), state: self.state.disk.clone() }
+    }
+
+    /// The host of its present run, through which the story can act as the process. Panics if it is down.
+    pub fn host(&self) -> Host {
+        let life = self.life().unwrap_or_else(|| panic!("{self} is not running"));
+        Host::new(Rc::new(SimulatedPlatform(life)))
+    }
+
+    /// Whether it is alive, paused or not.
+    pub fn is_running(&self) -> bool {
+        self.life().is_some()
+    }
+
+    /// How many times it has been started.
+    pub fn starts(&self) -> u64 {
+        self.state.starts.get()
+    }
+
+    /// Kills it, and lets the supervisor restart it within half a second. Unsynced writes survive.
+    pub fn crash(&self) {
+        let Some(life) = self.state.life.take() else { return };
+        tracing::info!("{self} dies");
+        life.is_alive.set(false);
+        life.sockets.close_all(&self.state.machine);
+        self.world.executor.cancel(&life);
+        let (process, starts) = (self.clone(), self.starts());
+        self.world.after(self.world.duration(RESTART_DELAY), move || {
+            if process.state.is_wanted.get() && process.starts() == starts {
+                process.start();
+            }
+        });
+    }
+
+    /// Kills it, and keeps it down until [`Process::start`] or [`Machine::start`].
+    pub fn stop(&self) {
+        self.state.is_wanted.set(false);
+        self.crash();
+    }
+
+    /// Starts it now, unless it is running or its machine has no power.
+    pub fn start(&self) {
+        self.state.is_wanted.set(true);
+        let Some(main) = self.state.main.borrow().clone() else { return };
+        if self.is_running() || !self.state.machine.has_power.get() {
+            return;
+        }
+        tracing::info!("{self} starts");
+        let life = Rc::new(Life {
+            world: self.world.clone(),
+            process: self.state.clone(),
+            started: self.world.now(),
+            sockets: Sockets::default(),
+            paused: RefCell::default(),
+            is_alive: Cell::new(true),
+        });
+        self.state.life.replace(Some(life.clone()));
+        self.state.starts.set(self.starts() + 1);
+        let (host, process) = (self.host(), self.clone());
+        let supervised = async move {
+            main(host).await;
+            process.crash();
+        };
+        self.world.executor.spawn(&life, Box::pin(supervised));
+    }
+
+    /// Freezes it, as SIGSTOP does. Its clock runs on, and its sockets stay open and fill.
+    pub fn pause(&self) {
+        if let Some(life) = self.life() {
+            tracing::info!("{self} is paused");
+            life.paused.borrow_mut().get_or_insert_default();
+        }
+    }
+
+    /// Wakes it from a pause.
+    pub fn resume(&self) {
+        if let Some(sleepers) = self.life().and_then(|life| life.paused.take()) {
+            tracing::info!("{self} resumes");
+            sleepers.into_iter().for_each(Waker::wake);
+        }
+    }
+
+    pub(crate) fn life(&self) -> Option<Rc<Life>> {
+        self.state.life.borrow().clone()
+    }
+
+    pub(crate) fn dismantle(&self) {
+        self.stop();
+        self.state.main.take();
+    }
+}
+
+impl std::fmt::Display for Process {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.state.title)
+    }
+}

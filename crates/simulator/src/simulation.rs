@@ -1,0 +1,195 @@
+use std::cell::Cell;
+use std::ops::{Range, RangeInclusive};
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_runtime::Host;
+
+use crate::world::World;
+use crate::{Machine, NetworkFaults, Process};
+
+/// A story's handle on its world. Clones are cheap.
+#[derive(Clone)]
+pub struct Simulation {
+    pub(crate) world: Rc<World>,
+    pub(crate) story: Process,
+}
+
+impl Simulation {
+    pub(crate) fn new(world: &Rc<World>) -> Simulation {
+        Simulation { world: world.clone(), story: Machine::named(world, "story").client("story") }
+    }
+
+    /// The seed that decides everything.
+    pub fn seed(&self) -> u64 {
+        self.world.seed
+    }
+
+    /// The machine called `name`, which is made if it is new.
+    pub fn machine(&self, name: &str) -> Machine {
+        Machine::named(&self.world, name)
+    }
+
+    /// The story's own host, on a machine called `story`. Partitions and crash points spare it.
+    pub fn host(&self) -> Host {
+        self.story.host()
+    }
+
+    /// Virtual time since the story began.
+    pub fn elapsed(&self) -> Duration {
+        self.world.now()
+    }
+
+    /// Lets the world run for `duration`.
+    pub async fn sleep(&self, duration: Duration) {
+        self.world.sleep(duration).await;
+    }
+
+    /// Awaits `future`, and fails the seed if `what` takes longer than `limit`.
+    pub async fn within<T>(&self, limit: Duration, what: &str, future: impl Future<Output = T>) -> T {
+        self.host().timeout(limit, future).await.unwrap_or_else(|_| panic!("waited {limit:?} in vain for {what}"))
+    }
+
+    /// Lets the world run until `condition` holds, looking every 10 ms. Fails the seed after `limit`.
+    pub async fn until(&self, limit: Duration, what: &str, mut condition: impl FnMut() -> bool) {
+        let watch = async {
+            while !condition() {
+                self.sleep(Duration::from_millis(10)).await;
+            }
+        };
+        self.within(limit, what, watch).await;
+    }
+
+    /// Changes the virtual time, an hour by default, after which a story fails for never ending.
+    pub fn set_time_limit(&self, limit: Duration) {
+        self.world.time_limit.set(limit);
+    }
+}
+
+/// Random choices.
+impl Simulation {
+    /// True with `probability`.
+    pub fn chance(&self, probability: f64) -> bool {
+        self.world.chance(probability)
+    }
+
+    /// A number in `range`.
+    pub fn number(&self, range: RangeInclusive<u64>) -> u64 {
+        self.world.random.borrow_mut().u64(range)
+    }
+
+    /// A duration in `range`.
+    pub fn duration(&self, range: Range<Duration>) -> Duration {
+        self.world.duration(range)
+    }
+
+    /// One of `choices`, which must not be empty.
+    pub fn pick<T: Clone>(&self, choices: &[T]) -> T {
+        choices[self.world.up_to(choices.len() - 1)].clone()
+    }
+
+    /// Puts `items` in a random order.
+    pub fn shuffle<T>(&self, items: &mut [T]) {
+        self.world.random.borrow_mut().shuffle(items);
+    }
+}
+
+/// The network.
+impl Simulation {
+    /// Sets what befalls frames from now on.
+    pub fn set_network_faults(&self, faults: NetworkFaults) {
+        self.world.network.faults.set(faults);
+    }
+
+    /// Sets how many unread bytes a connection holds before its sender must wait. The default is 256 KiB.
+    pub fn set_socket_buffer(&self, bytes: usize) {
+        self.world.network.socket_buffer.set(bytes);
+    }
+
+    /// Exempts a port from [`NetworkFaults::repeat`], for a protocol in which a frame means nothing by itself.
+    pub fn never_repeat_to(&self, port: u16) {
+        self.world.network.never_repeated.borrow_mut().insert(port);
+    }
+
+    /// Holds up all that `from` sends to `to`, until [`Simulation::heal`].
+    pub fn cut_one_way(&self, from: &Machine, to: &Machine) {
+        if from.state.number != to.state.number {
+            tracing::debug!("{} cannot reach {}", from.name(), to.name());
+            self.world.network.cuts.borrow_mut().insert((from.state.number, to.state.number));
+        }
+    }
+
+    /// Cuts `side` off from every other machine but the story's, both ways, on top of earlier cuts.
+    pub fn partition(&self, side: &[Machine]) {
+        tracing::info!("{:?} are cut off", side.iter().map(Machine::name).collect::<Vec<_>>());
+        let everyone = self.world.machines.borrow().clone();
+        for state in everyone.into_iter().skip(1) {
+            let other = Machine { world: self.world.clone(), state };
+            if side.iter().all(|inside| inside.name() != other.name()) {
+                for inside in side {
+                    self.cut_one_way(inside, &other);
+                    self.cut_one_way(&other, inside);
+                }
+            }
+        }
+    }
+
+    /// Cuts `machine` off from every other machine, the story's too.
+    pub fn isolate(&self, machine: &Machine) {
+        self.partition(std::slice::from_ref(machine));
+        self.cut_one_way(machine, &self.story.machine());
+        self.cut_one_way(&self.story.machine(), machine);
+    }
+
+    /// Ends the cuts that involve `machine`.
+    pub fn reconnect(&self, machine: &Machine) {
+        tracing::info!("{} is connected again", machine.name());
+        let number = machine.state.number;
+        self.world.network.cuts.borrow_mut().retain(|&(from, to)| from != number && to != number);
+        self.world.network.retransmit(&self.world);
+    }
+
+    /// Ends all cuts. What they held up arrives within a second or so, however old it is.
+    pub fn heal(&self) {
+        tracing::info!("the network heals");
+        self.world.network.cuts.take();
+        self.world.network.retransmit(&self.world);
+    }
+}
+
+/// The named places of [`weir_runtime::faults`].
+impl Simulation {
+    /// Switches on the planted bug `name`.
+    pub fn plant(&self, name: &str) {
+        self.world.probes.planted.borrow_mut().push(name.to_owned());
+    }
+
+    /// How often the rare state or the crash point `name` has been reached.
+    pub fn times_reached(&self, name: &str) -> u64 {
+        let probes = &self.world.probes;
+        [&probes.reached, &probes.crash_points].iter().filter_map(|counts| counts.borrow().get(name).copied()).sum()
+    }
+
+    /// Calls `hook` whenever a process passes any crash point. The hook may cause any fault, and if it kills
+    /// that process or cuts its power, the process goes no further.
+    pub fn on_crash_point(&self, hook: impl Fn(&'static str, &Process) + 'static) {
+        self.world.probes.hooks.borrow_mut().push(Rc::new(hook));
+    }
+
+    /// Calls `fault` once, the next time that a process passes the crash point `name`.
+    pub fn at_crash_point(&self, name: &str, fault: impl FnOnce(&Process) + 'static) {
+        let (name, fault) = (name.to_owned(), Cell::new(Some(fault)));
+        self.on_crash_point(move |point, process| {
+            if point == name
+                && let Some(fault) = fault.take()
+            {
+                fault(process);
+            }
+        });
+    }
+
+    /// Crashes the next process that passes the crash point `name`.
+    pub fn crash_at(&self, name: &str) {
+        self.at_crash_point(name, Process::crash);
+    }
+}
