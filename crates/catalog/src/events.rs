@@ -27,7 +27,7 @@ impl Catalog {
 
 const LISTENERS: &[fn(&mut Catalog, Event, &Context)] = &[
     // Extents.
-
+    crate::extents::handle_event,
     // The log.
 
     // The ledger.

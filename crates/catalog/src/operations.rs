@@ -93,6 +93,16 @@ fn encode(reply: &impl Serialize) -> Vec<u8> {
 
 commands! {
     // Extents.
+    extents::AllocateExtent,
+    extents::ConfirmSpan,
+    extents::DropHold,
+    extents::JoinAsStore,
+    extents::StoreReady,
+    extents::GiveUpOnStore,
+    extents::ReportDamage,
+    extents::ClaimRepairs,
+    extents::FinishRepair,
+    extents::AbandonRepair,
 
     // The log.
 
@@ -107,6 +117,12 @@ queries! {
     sessions::ListSessions,
 
     // Extents.
+    extents::Locate,
+    extents::Census,
+    extents::ListCopies,
+    extents::NewsFor,
+    extents::DutiesSince,
+    extents::CanRepair,
 
     // The log.
 

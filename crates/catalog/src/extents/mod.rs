@@ -1,7 +1,248 @@
-//! Extents.
+//! Where bulk bytes lie, and who needs them.
+//!
+//! An extent lives while its writer's session *holds* it or something in the catalog *references* it.
+//! Its writer syncs bytes on every copy, and then a command *confirms* them. So the catalog always knows
+//! how much of an extent counts, and may *seal* it at that length at any time without asking anybody.
+//! It does so whenever a copy is in doubt, and the writer then moves to another extent.
+//!
+//! Other modules' commands first check all that they name, and only then change anything:
+//!
+//! ```
+//! # use weir_catalog::{Catalog, extents::{Refusal, Span}};
+//! fn keep(catalog: &mut Catalog, span: Span) -> Result<(), Refusal> {
+//!     catalog.extents.check(span)?;
+//!     catalog.extents.retain(span.extent);
+//!     Ok(())
+//! }
+//! ```
+
+mod duties;
+mod placement;
+mod reading;
+mod repair;
+mod span;
+mod stores;
+mod writing;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::faults::{planted, reached};
 
-/// Extents.
+pub use duties::{Duties, DutiesSince, Duty, News, NewsFor};
+pub use placement::Layout;
+pub use reading::{Census, Health, ListCopies, Locate, Location, Replica};
+pub use repair::{AbandonRepair, CanRepair, ClaimRepairs, FinishRepair, Repair, ReportDamage};
+pub use span::{BLOCK_BYTES, CopyId, ExtentId, Span};
+pub use stores::{GiveUpOnStore, JoinAsStore, StoreId, StoreReady};
+pub use writing::{AllocateExtent, ConfirmSpan, DropHold, TooFewStores};
+
+use crate::sessions::SessionId;
+use crate::{Catalog, Context, Event};
+use repair::Urgency;
+use stores::Store;
+
+/// Every extent that lives, and every store that has ever joined.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Extents {}
+pub struct Extents {
+    extents: BTreeMap<ExtentId, Extent>,
+    /// Indexed by [`StoreId`].
+    stores: Vec<Store>,
+    layout: Layout,
+    holds: BTreeSet<(SessionId, ExtentId)>,
+    /// The extents that need another copy, most urgent first.
+    repair_queue: BTreeSet<(Urgency, ExtentId)>,
+    last_extent: ExtentId,
+    last_copy: CopyId,
+}
+
+/// Why a command may not name some bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Nobody held or referenced the extent.
+    #[error("{0} has been deleted, because nothing kept it alive")]
+    Gone(ExtentId),
+    /// The bytes were never confirmed, or their extent was sealed before they could be.
+    #[error("{0} are not confirmed as durable; write them again")]
+    Unconfirmed(Span),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Extent {
+    confirmed_bytes: u64,
+    is_open: bool,
+    /// The writer's hold counts as one.
+    references: u64,
+    copies: Vec<Placement>,
+    failed_repairs: u8,
+    queued_at: Option<Urgency>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Placement {
+    id: CopyId,
+    store: StoreId,
+    state: CopyState,
+}
+
+/// What the catalog believes of a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyState {
+    /// It has every confirmed byte.
+    Sound,
+    /// It is absent, short or corrupt. Its good blocks may be the last, so it stays until it is replaced.
+    Damaged,
+    /// Its store is fetching it.
+    Wanted,
+}
+
+pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, _context: &Context) {
+    if let Event::SessionEnded(session) = event {
+        catalog.extents.end_session(session);
+    }
+}
+
+impl Extents {
+    /// Whether `span` is alive and confirmed, so that a command may reference it.
+    pub fn check(&self, span: Span) -> Result<(), Refusal> {
+        let extent = self.extents.get(&span.extent).ok_or(Refusal::Gone(span.extent))?;
+        if span.end() > extent.confirmed_bytes {
+            return Err(Refusal::Unconfirmed(span));
+        }
+        Ok(())
+    }
+
+    /// Whether [`Extents::confirm`] may be called for `span`, which its writer has synced on every copy.
+    pub fn check_confirm(&self, span: Span) -> Result<(), Refusal> {
+        let extent = self.extents.get(&span.extent).ok_or(Refusal::Gone(span.extent))?;
+        if extent.is_open || planted("catalog-confirms-sealed-extent") {
+            return Ok(());
+        }
+        self.check(span).inspect_err(|_| reached("extent-sealed-before-confirmation"))
+    }
+
+    /// Makes `span`, and all before it in its extent, count as durable.
+    ///
+    /// # Panics
+    /// Unless [`Extents::check_confirm`] allows it.
+    pub fn confirm(&mut self, span: Span) {
+        self.check_confirm(span).expect("a span is checked before it is confirmed");
+        let extent = self.extent_mut(span.extent);
+        let before = extent.confirmed_bytes;
+        extent.confirmed_bytes = before.max(span.end());
+        for copy in &self.extents[&span.extent].copies {
+            let placed_bytes = &mut self.stores[copy.store.index()].placed_bytes;
+            *placed_bytes = placed_bytes.saturating_add(span.end().saturating_sub(before));
+        }
+        if before == 0 {
+            self.review(span.extent);
+        }
+    }
+
+    /// Adds a reference, which keeps `extent` alive until a matching [`Extents::release`].
+    ///
+    /// # Panics
+    /// If the extent is gone: check first.
+    pub fn retain(&mut self, extent: ExtentId) {
+        self.extent_mut(extent).references += 1;
+    }
+
+    /// Takes back a reference. When none is left and the writer has let go, the extent is deleted.
+    ///
+    /// # Panics
+    /// If the extent is gone, which means that it was released more often than it was retained.
+    pub fn release(&mut self, id: ExtentId) {
+        let extent = self.extent_mut(id);
+        extent.references -= 1;
+        if extent.references == 0 {
+            self.drop_copies(id, |_| true);
+            self.enqueue(id, None);
+            self.extents.remove(&id);
+        }
+    }
+
+    /// Whether `extent` is alive.
+    pub fn contains(&self, extent: ExtentId) -> bool {
+        self.extents.contains_key(&extent)
+    }
+
+    /// Whether more bytes of `extent` may yet be confirmed.
+    pub fn is_open(&self, extent: ExtentId) -> bool {
+        self.extents.get(&extent).is_some_and(|extent| extent.is_open)
+    }
+
+    /// How far `extent` is confirmed, if it is alive.
+    pub fn confirmed_bytes(&self, extent: ExtentId) -> Option<u64> {
+        self.extents.get(&extent).map(|extent| extent.confirmed_bytes)
+    }
+
+    /// Lets go of all that `session` held, and stops trusting its copies if it was a store.
+    fn end_session(&mut self, session: SessionId) {
+        let held = self.holds.range((session, ExtentId(0))..=(session, ExtentId(u64::MAX)));
+        for (_, extent) in held.copied().collect::<Vec<_>>() {
+            self.drop_hold(session, extent);
+        }
+        if let Some(store) = self.store_of(session) {
+            self.distrust(store);
+        }
+    }
+
+    fn drop_hold(&mut self, session: SessionId, extent: ExtentId) {
+        if self.holds.remove(&(session, extent)) {
+            self.seal(extent);
+            self.release(extent);
+        }
+    }
+
+    /// Fixes the extent's length at what is confirmed.
+    fn seal(&mut self, id: ExtentId) {
+        let extent = self.extent_mut(id);
+        if !std::mem::take(&mut extent.is_open) {
+            return;
+        }
+        if extent.confirmed_bytes == 0 {
+            self.drop_copies(id, |_| true);
+        }
+        for copy in &self.extents[&id].copies {
+            self.stores[copy.store.index()].note_change(copy.id);
+        }
+    }
+
+    fn add_copy(&mut self, id: ExtentId, store: StoreId, state: CopyState) -> CopyId {
+        self.last_copy.0 += 1;
+        let copy = Placement { id: self.last_copy, store, state };
+        let extent = self.extent_mut(id);
+        extent.copies.push(copy);
+        let bytes = extent.confirmed_bytes;
+        let store = &mut self.stores[store.index()];
+        store.copies.insert(copy.id, id);
+        store.placed_bytes = store.placed_bytes.saturating_add(bytes);
+        store.note_change(copy.id);
+        copy.id
+    }
+
+    fn drop_copies(&mut self, id: ExtentId, is_dropped: impl Fn(&Placement) -> bool) {
+        let extent = self.extents.get_mut(&id).expect("only a live extent has copies");
+        for copy in extent.copies.extract_if(.., |copy| is_dropped(copy)) {
+            let store = &mut self.stores[copy.store.index()];
+            store.copies.remove(&copy.id);
+            store.placed_bytes = store.placed_bytes.saturating_sub(extent.confirmed_bytes);
+            store.note_change(copy.id);
+        }
+    }
+
+    /// Changes a copy's state if it is `from`, and says whether it was.
+    fn change_state(&mut self, id: ExtentId, copy: CopyId, from: CopyState, to: CopyState) -> bool {
+        let mut copies = self.extents.get_mut(&id).into_iter().flat_map(|extent| &mut extent.copies);
+        let Some(placement) = copies.find(|placement| placement.id == copy && placement.state == from) else {
+            return false;
+        };
+        placement.state = to;
+        self.stores[placement.store.index()].note_change(copy);
+        true
+    }
+
+    fn extent_mut(&mut self, id: ExtentId) -> &mut Extent {
+        self.extents.get_mut(&id).unwrap_or_else(|| panic!("{id} is used after its last reference was released"))
+    }
+}

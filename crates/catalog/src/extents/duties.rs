@@ -1,0 +1,106 @@
+//! What a store should have on its disk.
+
+use serde::{Deserialize, Serialize};
+
+use super::stores::Store;
+use super::{CopyId, CopyState, ExtentId, Extents, StoreId};
+use crate::{Catalog, Query};
+
+/// Asks for a store's [`News`], which is small enough to watch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewsFor(pub StoreId);
+
+/// All that may call for a store to act.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct News {
+    /// Grows whenever its duties change.
+    pub revision: u64,
+    /// Whether the catalog counts on it.
+    pub is_trusted: bool,
+    /// Whether the catalog takes it for full.
+    pub is_full: bool,
+    /// Stores that are not ready, but have not been given up on.
+    pub absent: Vec<StoreId>,
+    /// Whether any extent waits for a store to copy it.
+    pub has_repairs: bool,
+}
+
+impl Query for NewsFor {
+    type Reply = News;
+
+    fn answer(&self, Catalog { extents, sessions, .. }: &Catalog) -> News {
+        let absent = extents.each_store().filter(|(_, store)| !store.is_given_up && !store.is_ready(sessions));
+        extents.stores.get(self.0.index()).map_or_else(News::default, |store| News {
+            revision: store.revision,
+            is_trusted: store.is_trusted(),
+            is_full: store.is_full,
+            absent: absent.map(|(id, _)| id).collect(),
+            has_repairs: !extents.repair_queue.is_empty(),
+        })
+    }
+}
+
+/// Asks how a store's duties have changed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DutiesSince {
+    /// Who asks.
+    pub store: StoreId,
+    /// The revision of the last answer that it took in, if any.
+    pub revision: Option<u64>,
+}
+
+/// The answer to [`DutiesSince`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Duties {
+    /// To be sent with the next question.
+    pub revision: u64,
+    /// Whether `changes` lists every duty, and not just those that changed.
+    pub is_whole_list: bool,
+    /// Each copy's duty, or `None` for a copy that has been dropped.
+    pub changes: Vec<(CopyId, Option<Duty>)>,
+    /// Every copy up to this one has been allocated. One that is not a duty now never will be.
+    pub last_copy: CopyId,
+}
+
+/// A copy that a store must keep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duty {
+    /// What it is a copy of.
+    pub extent: ExtentId,
+    /// How much of it counts, once that is final.
+    pub sealed_bytes: Option<u64>,
+    /// What the catalog believes of it.
+    pub state: CopyState,
+}
+
+impl Query for DutiesSince {
+    /// `None` for a store that has never joined.
+    type Reply = Option<Duties>;
+
+    fn answer(&self, catalog: &Catalog) -> Option<Duties> {
+        let extents = &catalog.extents;
+        let store = extents.stores.get(self.store.index())?;
+        let with_duty = |copy: &CopyId| (*copy, extents.duty(store, *copy));
+        let behind = self.revision.and_then(|revision| store.revision.checked_sub(revision));
+        let skipped = behind.and_then(|behind| store.changes.len().checked_sub(behind as usize));
+        Some(Duties {
+            revision: store.revision,
+            is_whole_list: skipped.is_none(),
+            changes: match skipped {
+                Some(skipped) => store.changes.range(skipped..).map(with_duty).collect(),
+                None => store.copies.keys().map(with_duty).collect(),
+            },
+            last_copy: extents.last_copy,
+        })
+    }
+}
+
+impl Extents {
+    fn duty(&self, store: &Store, copy: CopyId) -> Option<Duty> {
+        let id = *store.copies.get(&copy)?;
+        let extent = &self.extents[&id];
+        let placement = extent.copies.iter().find(|placement| placement.id == copy);
+        let state = placement.expect("a store's copies are its extents' copies").state;
+        Some(Duty { extent: id, sealed_bytes: extent.sealed_bytes(), state })
+    }
+}

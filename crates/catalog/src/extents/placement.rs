@@ -1,0 +1,81 @@
+//! Which stores get an extent's copies.
+
+use std::hash::Hasher;
+
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+use super::{Extents, StoreId};
+use crate::sessions::Sessions;
+
+const COPIES: usize = 3;
+
+/// The size of a cluster by its configuration, which the stores that happen to be up cannot tell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// How many machines run a store.
+    pub machines: usize,
+    /// How many different zones they are in.
+    pub zones: usize,
+}
+
+impl Layout {
+    /// How many copies a whole extent has.
+    pub fn copies(self) -> usize {
+        self.machines.clamp(1, COPIES)
+    }
+
+    /// With fewer copies than this, nothing is written.
+    pub fn fewest_copies(self) -> usize {
+        self.copies().min(2)
+    }
+}
+
+impl Extents {
+    /// Up to a whole set of stores for a new extent, with the store of machine `home` first.
+    pub(super) fn place(&self, sessions: &Sessions, home: Option<&str>, avoid: &[StoreId], seed: u64) -> Vec<StoreId> {
+        let usable =
+            self.each_store().filter(|(id, store)| store.is_ready(sessions) && !store.is_full && !avoid.contains(id));
+        let mut candidates: Vec<StoreId> = usable.map(|(id, _)| id).collect();
+        candidates.sort_by_cached_key(|id| shuffle_key(*id, seed));
+        let at_home = candidates.iter().find(|id| Some(self.stores[id.index()].machine.as_str()) == home);
+        let mut chosen: Vec<StoreId> = at_home.copied().into_iter().collect();
+        while chosen.len() < self.layout.copies() {
+            // The emptier of two drawn at random: the emptiest of all would get every new extent at once.
+            let pick = |fits: &dyn Fn(StoreId, StoreId) -> bool| {
+                let fitting = candidates.iter().filter(|id| chosen.iter().all(|other| fits(**id, *other)));
+                fitting.take(2).min_by_key(|id| self.stores[id.index()].placed_bytes).copied()
+            };
+            let in_new_zone = pick(&|one, other| !self.share_zone(one, other));
+            let Some(next) = in_new_zone.or_else(|| pick(&|one, other| self.fail_apart(one, other))) else { break };
+            chosen.push(next);
+        }
+        chosen
+    }
+
+    /// Whether copies on these two stores count as two. With too few zones, different machines must do.
+    pub(super) fn fail_apart(&self, one: StoreId, other: StoreId) -> bool {
+        one != other && (self.layout.zones < self.layout.copies() || !self.share_zone(one, other))
+    }
+
+    /// The first of `items` from each group of stores that may fail together.
+    pub(super) fn independent<T>(&self, items: impl Iterator<Item = T>, store: impl Fn(&T) -> StoreId) -> Vec<T> {
+        let mut kept = Vec::new();
+        for item in items {
+            if kept.iter().all(|other| self.fail_apart(store(&item), store(other))) {
+                kept.push(item);
+            }
+        }
+        kept
+    }
+
+    fn share_zone(&self, one: StoreId, other: StoreId) -> bool {
+        self.stores[one.index()].zone == self.stores[other.index()].zone
+    }
+}
+
+fn shuffle_key(store: StoreId, seed: u64) -> u64 {
+    let mut hasher = SipHasher13::new_with_keys(seed, 0);
+    hasher.write(&store.0.to_le_bytes());
+    hasher.finish()
+}

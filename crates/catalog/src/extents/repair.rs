@@ -1,0 +1,193 @@
+//! Replacing lost copies.
+//!
+//! The catalog keeps a queue of extents that are short of a copy, and each store claims from it when it
+//! has hands free. So the work spreads by itself, and a slow store gets little of it. An old copy is
+//! dropped only once a whole set of sound ones exists without it.
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::faults::{planted, reached};
+
+use super::{CopyId, CopyState, Extent, ExtentId, Extents, Location, Placement, Span, StoreId};
+use crate::sessions::Sessions;
+use crate::{Catalog, Command, Context, Query};
+
+/// A store looks at this many extents at the head of the queue, and as many again somewhere further on.
+const SEARCH_LENGTH: usize = 256;
+/// A claim ends at this many extents, or once it has this many bytes.
+const CLAIM_EXTENTS: usize = 32;
+const CLAIM_BYTES: u64 = 64 << 20;
+
+/// The order of repair. Extents that cannot be repaired sink, so that they never hold up the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Urgency {
+    failed_repairs: u8,
+    copies: u8,
+}
+
+impl Extents {
+    /// Drops the extent's spare copies, or queues it for repair, as its copies and their stores now stand.
+    pub(super) fn review(&mut self, id: ExtentId) {
+        let wanted = self.layout.copies();
+        let extent = &self.extents[&id];
+        let is_safe = |copy: &&Placement| {
+            let is_sound = copy.state == CopyState::Sound
+                || (copy.state == CopyState::Wanted && planted("catalog-drops-copy-before-replacement"));
+            is_sound && self.stores[copy.store.index()].is_trusted()
+        };
+        let safe = self.independent(extent.copies.iter().filter(is_safe), |copy| copy.store);
+        if safe.len() >= wanted && extent.copies.len() > wanted {
+            let kept: Vec<CopyId> = safe.iter().take(wanted).map(|copy| copy.id).collect();
+            self.drop_copies(id, |copy| !kept.contains(&copy.id));
+        }
+        let extent = &self.extents[&id];
+        let copies = self.independent(self.expected_copies(extent), |copy| copy.store).len();
+        let urgency = Urgency { failed_repairs: extent.failed_repairs, copies: copies as u8 };
+        self.enqueue(id, (copies < wanted && extent.confirmed_bytes > 0).then_some(urgency));
+    }
+
+    pub(super) fn enqueue(&mut self, id: ExtentId, urgency: Option<Urgency>) {
+        if let Some(old) = std::mem::replace(&mut self.extent_mut(id).queued_at, urgency) {
+            self.repair_queue.remove(&(old, id));
+        }
+        self.repair_queue.extend(urgency.map(|urgency| (urgency, id)));
+    }
+
+    /// Some queued extents that `store` could take a copy of. The search is short however long the queue.
+    fn repairs_for(&self, sessions: &Sessions, store: StoreId, seed: u64) -> impl Iterator<Item = ExtentId> {
+        let is_able = self.stores[store.index()].is_ready(sessions) && !self.stores[store.index()].is_full;
+        let elsewhere = self.repair_queue.last().into_iter().flat_map(move |(last, _)| {
+            let failed_repairs = ((seed >> 56) % (u64::from(last.failed_repairs) + 1)) as u8;
+            let urgency = Urgency { failed_repairs, copies: (seed >> 48) as u8 % 3 };
+            self.repair_queue.range((urgency, ExtentId(seed % (self.last_extent.0 + 1)))..).take(SEARCH_LENGTH)
+        });
+        let searched = self.repair_queue.iter().take(SEARCH_LENGTH).chain(elsewhere).take_while(move |_| is_able);
+        searched.map(|(_, id)| *id).filter(move |id| {
+            let extent = &self.extents[id];
+            let is_source = |copy: &Placement| {
+                copy.state != CopyState::Wanted && sessions.is_up(self.stores[copy.store.index()].session)
+            };
+            self.expected_copies(extent).all(|copy| self.fail_apart(copy.store, store))
+                && extent.copies.iter().any(is_source)
+        })
+    }
+
+    /// The copies that need no replacement. That includes those on a store that may be back in a moment.
+    fn expected_copies<'a>(&'a self, extent: &'a Extent) -> impl Iterator<Item = &'a Placement> {
+        let is_expected =
+            |copy: &&Placement| copy.state != CopyState::Damaged && !self.stores[copy.store.index()].is_given_up;
+        extent.copies.iter().filter(is_expected)
+    }
+}
+
+/// Asks whether [`ClaimRepairs`] would find anything, which costs the voters less than trying it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CanRepair {
+    /// Who would claim.
+    pub store: StoreId,
+    /// As in [`ClaimRepairs`].
+    pub seed: u64,
+}
+
+impl Query for CanRepair {
+    type Reply = bool;
+
+    fn answer(&self, Catalog { extents, sessions, .. }: &Catalog) -> bool {
+        self.store.index() < extents.stores.len()
+            && extents.repairs_for(sessions, self.store, self.seed).next().is_some()
+    }
+}
+
+/// Gives the sender, a store, some copies to fetch. It ends each with [`FinishRepair`] or [`AbandonRepair`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClaimRepairs {
+    /// Any number. It picks the part of the queue that is searched after its head.
+    pub seed: u64,
+}
+
+/// A copy to fetch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Repair {
+    /// The new copy.
+    pub copy: CopyId,
+    /// The bytes to fetch.
+    pub span: Span,
+    /// Where they are.
+    pub sources: Location,
+}
+
+impl Command for ClaimRepairs {
+    type Reply = Vec<Repair>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Vec<Repair> {
+        let Catalog { extents, sessions, .. } = catalog;
+        let Some(store) = extents.store_of(context.session) else { return Vec::new() };
+        let (mut repairs, mut bytes) = (Vec::<Repair>::new(), 0u64);
+        for id in extents.repairs_for(sessions, store, self.seed).take(CLAIM_EXTENTS).collect::<Vec<_>>() {
+            if bytes >= CLAIM_BYTES || repairs.iter().any(|repair| repair.span.extent == id) {
+                continue;
+            }
+            extents.seal(id);
+            let span = Span { extent: id, offset: 0, length: extents.extents[&id].confirmed_bytes };
+            let sources = extents.locate(sessions, id).expect("a queued extent is alive");
+            repairs.push(Repair { copy: extents.add_copy(id, store, CopyState::Wanted), span, sources });
+            extents.review(id);
+            bytes = bytes.saturating_add(span.length);
+        }
+        repairs
+    }
+}
+
+/// The sender has verified and synced these copies. One that is no longer wanted is ignored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinishRepair(pub Vec<(ExtentId, CopyId)>);
+
+impl Command for FinishRepair {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, _context: &Context) {
+        for (extent, copy) in self.0 {
+            if catalog.extents.change_state(extent, copy, CopyState::Wanted, CopyState::Sound) {
+                reached("copy-repaired");
+                catalog.extents.extent_mut(extent).failed_repairs = 0;
+                catalog.extents.review(extent);
+            }
+        }
+    }
+}
+
+/// The sender could not fetch these copies. Their extents go to the back of the queue.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AbandonRepair(pub Vec<(ExtentId, CopyId)>);
+
+impl Command for AbandonRepair {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, _context: &Context) {
+        let extents = &mut catalog.extents;
+        for (id, copy) in self.0 {
+            let Some(extent) = extents.extents.get_mut(&id) else { continue };
+            reached("repair-abandoned");
+            extent.failed_repairs = extent.failed_repairs.saturating_add(1);
+            extents.drop_copies(id, |placement| placement.id == copy && placement.state == CopyState::Wanted);
+            extents.review(id);
+        }
+    }
+}
+
+/// These copies are absent, short or corrupt. Anybody may say so.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportDamage(pub Vec<(ExtentId, CopyId)>);
+
+impl Command for ReportDamage {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, _context: &Context) {
+        for (extent, copy) in self.0 {
+            if catalog.extents.change_state(extent, copy, CopyState::Sound, CopyState::Damaged) {
+                reached("copy-damaged");
+                catalog.extents.seal(extent);
+                catalog.extents.review(extent);
+            }
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! The stores, and how far their copies are trusted.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::Address;
+use weir_runtime::faults::{planted, reached};
+
+use super::{CopyId, CopyState, ExtentId, Extents, Layout};
+use crate::sessions::{SessionId, Sessions};
+use crate::{Catalog, Command, Context};
+
+/// A store that is further behind than this many changes is sent its whole list of duties.
+const REMEMBERED_CHANGES: usize = 1024;
+
+/// The store of one machine, through all its restarts and changes of disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StoreId(pub u32);
+
+impl StoreId {
+    pub(super) fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Store {
+    pub(super) machine: String,
+    pub(super) zone: String,
+    pub(super) address: Address,
+    pub(super) session: SessionId,
+    /// This session has compared its disk with `copies`, and reported what is lacking.
+    pub(super) is_checked: bool,
+    /// It has been away for so long that its copies are being replaced.
+    pub(super) is_given_up: bool,
+    pub(super) is_full: bool,
+    pub(super) copies: BTreeMap<CopyId, ExtentId>,
+    pub(super) placed_bytes: u64,
+    /// How many changes `copies` has seen. The last of them are in `changes`.
+    pub(super) revision: u64,
+    pub(super) changes: VecDeque<CopyId>,
+}
+
+impl Store {
+    /// Whether its copies were there when it was last heard from.
+    pub(super) fn is_trusted(&self) -> bool {
+        self.is_checked && !self.is_given_up
+    }
+
+    pub(super) fn is_ready(&self, sessions: &Sessions) -> bool {
+        self.is_trusted() && sessions.is_up(self.session)
+    }
+
+    pub(super) fn note_change(&mut self, copy: CopyId) {
+        if self.changes.len() == REMEMBERED_CHANGES {
+            self.changes.pop_front();
+        }
+        self.changes.push_back(copy);
+        self.revision += 1;
+    }
+}
+
+impl Extents {
+    pub(super) fn each_store(&self) -> impl Iterator<Item = (StoreId, &Store)> {
+        (0..).map(StoreId).zip(&self.stores)
+    }
+
+    pub(super) fn store_of(&self, session: SessionId) -> Option<StoreId> {
+        self.each_store().find_map(|(id, store)| (store.session == session).then_some(id))
+    }
+
+    /// Any restart may be a return from an old or empty disk, which has forgotten what it acknowledged.
+    pub(super) fn distrust(&mut self, id: StoreId) {
+        self.stores[id.index()].is_checked = false;
+        if !planted("catalog-trusts-restarted-store") {
+            self.stop_writes_to(id);
+        }
+    }
+
+    fn stop_writes_to(&mut self, store: StoreId) {
+        for extent in self.extents_on(store) {
+            self.seal(extent);
+            self.drop_copies(extent, |copy| copy.store == store && copy.state == CopyState::Wanted);
+            self.review(extent);
+        }
+    }
+
+    fn extents_on(&self, store: StoreId) -> Vec<ExtentId> {
+        self.stores[store.index()].copies.values().copied().collect()
+    }
+}
+
+/// Makes the sender its machine's store. Its copies count as missing until it sends [`StoreReady`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JoinAsStore {
+    /// The size of the cluster, by its configuration.
+    pub layout: Layout,
+}
+
+impl Command for JoinAsStore {
+    /// `None` if the sender's session has no address.
+    type Reply = Option<StoreId>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Option<StoreId> {
+        let session = catalog.sessions.get(context.session)?;
+        let (zone, address) = (session.zone.clone(), session.address.clone()?);
+        let extents = &mut catalog.extents;
+        let known = extents.each_store().find_map(|(id, store)| (store.machine == session.node.machine).then_some(id));
+        let id = known.unwrap_or(StoreId(extents.stores.len() as u32));
+        if let Some(store) = extents.stores.get_mut(id.index()) {
+            (store.zone, store.address, store.session) = (zone, address, context.session);
+        } else {
+            extents.stores.push(Store {
+                machine: session.node.machine.clone(),
+                zone,
+                address,
+                session: context.session,
+                is_checked: false,
+                is_given_up: false,
+                is_full: false,
+                copies: BTreeMap::new(),
+                placed_bytes: 0,
+                revision: 0,
+                changes: VecDeque::new(),
+            });
+        }
+        if std::mem::replace(&mut extents.layout, self.layout) != self.layout {
+            extents.extents.keys().copied().collect::<Vec<_>>().into_iter().for_each(|extent| extents.review(extent));
+        }
+        extents.distrust(id);
+        Some(id)
+    }
+}
+
+/// The sender, a store, has reported every copy that it lacks. It says so again when it was given up on,
+/// and when its disk fills or empties.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreReady {
+    /// Whether it should be spared new copies.
+    pub is_full: bool,
+}
+
+impl Command for StoreReady {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) {
+        let extents = &mut catalog.extents;
+        let Some(id) = extents.store_of(context.session) else { return };
+        let store = &mut extents.stores[id.index()];
+        let was_trusted = store.is_trusted();
+        (store.is_checked, store.is_given_up, store.is_full) = (true, false, self.is_full);
+        if !was_trusted {
+            extents.extents_on(id).into_iter().for_each(|extent| extents.review(extent));
+        }
+    }
+}
+
+/// Starts replacing the copies of a store that has been away for long. Does nothing if it is back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GiveUpOnStore(pub StoreId);
+
+impl Command for GiveUpOnStore {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, _context: &Context) {
+        let Some(store) = catalog.extents.stores.get_mut(self.0.index()) else { return };
+        if !store.is_given_up && !store.is_ready(&catalog.sessions) {
+            reached("store-given-up");
+            store.is_given_up = true;
+            catalog.extents.stop_writes_to(self.0);
+        }
+    }
+}

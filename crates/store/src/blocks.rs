@@ -1,0 +1,73 @@
+//! The format of an extent, on disk and on the wire.
+//!
+//! An extent is a sequence of 4096-byte blocks: 4092 bytes of data, then a CRC-32C. The CRC also
+//! covers the extent's id and the block's number, so a block that is sound but in the wrong place
+//! fails too. An append pads its last block with zeros: no block is ever written twice, and a torn
+//! write cannot harm bytes that were acknowledged earlier.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use weir_catalog::extents::{BLOCK_BYTES, ExtentId, Span};
+
+/// The size of a block with its checksum.
+pub(crate) const STORED_BYTES: usize = 4096;
+const DATA_BYTES: usize = BLOCK_BYTES as usize;
+
+/// The most blocks that one request or reply carries.
+pub(crate) const PIECE_BLOCKS: u64 = 256;
+
+/// Takes the data for `count` blocks from `data`, and encodes them as the blocks from `first` on.
+pub(crate) fn encode(extent: ExtentId, first: u64, count: u64, data: &mut impl Buf) -> Bytes {
+    let mut stored = BytesMut::with_capacity(count as usize * STORED_BYTES);
+    for number in first..first + count {
+        let start = stored.len();
+        let length = data.remaining().min(DATA_BYTES);
+        stored.put((&mut *data).take(length));
+        stored.put_bytes(0, DATA_BYTES - length);
+        stored.put_u32_le(checksum(extent, number, &stored[start..]));
+    }
+    stored.freeze()
+}
+
+/// How many blocks at the start of `stored` are whole and sound, as the blocks from `first` on.
+pub(crate) fn count_sound(extent: ExtentId, first: u64, stored: &[u8]) -> u64 {
+    let is_sound = |(block, number): &(&[u8], u64)| {
+        let (data, expected) = block.split_at(DATA_BYTES);
+        checksum(extent, *number, data).to_le_bytes() == expected
+    };
+    let blocks = stored.chunks_exact(STORED_BYTES).zip(first..);
+    blocks.take_while(is_sound).count() as u64
+}
+
+/// Adds to `output` those bytes of `span` that lie in `stored`, the blocks from `first` on.
+pub(crate) fn decode(span: Span, first: u64, stored: &[u8], output: &mut BytesMut) {
+    for (block, number) in stored.chunks_exact(STORED_BYTES).zip(first..) {
+        output.extend_from_slice(&block[part_of_block(span, number)]);
+    }
+}
+
+/// Where in block `number` the bytes of `span` are.
+pub(crate) fn part_of_block(span: Span, number: u64) -> Range<usize> {
+    let base = number * BLOCK_BYTES;
+    let within = |offset: u64| offset.saturating_sub(base).min(BLOCK_BYTES) as usize;
+    within(span.offset)..within(span.end())
+}
+
+/// Cuts `blocks` into pieces that each fit one message.
+pub(crate) fn pieces(blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let end = blocks.end;
+    let starts = blocks.step_by(PIECE_BLOCKS as usize);
+    starts.map(move |start| start..end.min(start + PIECE_BLOCKS))
+}
+
+/// The size of `count` blocks with their checksums, and so the file offset of block `count`.
+pub(crate) fn stored_bytes(count: u64) -> u64 {
+    count * STORED_BYTES as u64
+}
+
+fn checksum(extent: ExtentId, number: u64, data: &[u8]) -> u32 {
+    // Odd multipliers: blocks whose places differ in only one of the two never share a seed.
+    let seed = (extent.0 as u32).wrapping_mul(0x9e37_79b1) ^ (number as u32).wrapping_mul(0x85eb_ca6b);
+    crc_fast::crc32_iscsi(data) ^ seed
+}
