@@ -30,28 +30,30 @@ pub(crate) fn encode(extent: ExtentId, first: u64, count: u64, data: &mut impl B
     stored.freeze()
 }
 
-/// How many blocks at the start of `stored` are whole and sound, as the blocks from `first` on.
-pub(crate) fn count_sound(extent: ExtentId, first: u64, stored: &[u8]) -> u64 {
-    let is_sound = |(block, number): &(&[u8], u64)| {
+/// Whether `stored` is exactly these blocks of `extent`.
+pub(crate) fn are_sound(extent: ExtentId, blocks: Range<u64>, stored: &[u8]) -> bool {
+    let is_sound = |(block, number): (&[u8], u64)| {
         let (data, expected) = block.split_at(DATA_BYTES);
-        checksum(extent, *number, data).to_le_bytes() == expected
+        checksum(extent, number, data).to_le_bytes() == expected
     };
-    let blocks = stored.chunks_exact(STORED_BYTES).zip(first..);
-    blocks.take_while(is_sound).count() as u64
+    let is_whole = stored.len() as u64 == stored_bytes(blocks.end - blocks.start);
+    is_whole && stored.chunks_exact(STORED_BYTES).zip(blocks).all(is_sound)
 }
 
-/// Adds to `output` those bytes of `span` that lie in `stored`, the blocks from `first` on.
-pub(crate) fn decode(span: Span, first: u64, stored: &[u8], output: &mut BytesMut) {
+/// Copies what the blocks from `first` on have of `span` to its place in `output`, which grows as needed.
+pub(crate) fn decode(span: Span, first: u64, stored: &[u8], output: &mut Vec<u8>) {
     for (block, number) in stored.chunks_exact(STORED_BYTES).zip(first..) {
-        output.extend_from_slice(&block[part_of_block(span, number)]);
+        let base = number * BLOCK_BYTES;
+        let within = |offset: u64| offset.saturating_sub(base).min(BLOCK_BYTES) as usize;
+        let data = &block[within(span.offset)..within(span.end())];
+        let position = base.saturating_sub(span.offset) as usize;
+        if position == output.len() {
+            output.extend_from_slice(data);
+        } else {
+            output.resize(output.len().max(position + data.len()), 0);
+            output[position..][..data.len()].copy_from_slice(data);
+        }
     }
-}
-
-/// Where in block `number` the bytes of `span` are.
-pub(crate) fn part_of_block(span: Span, number: u64) -> Range<usize> {
-    let base = number * BLOCK_BYTES;
-    let within = |offset: u64| offset.saturating_sub(base).min(BLOCK_BYTES) as usize;
-    within(span.offset)..within(span.end())
 }
 
 /// Cuts `blocks` into pieces that each fit one message.
@@ -63,7 +65,7 @@ pub(crate) fn pieces(blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> {
 
 /// The size of `count` blocks with their checksums, and so the file offset of block `count`.
 pub(crate) fn stored_bytes(count: u64) -> u64 {
-    count * STORED_BYTES as u64
+    count.saturating_mul(STORED_BYTES as u64)
 }
 
 fn checksum(extent: ExtentId, number: u64, data: &[u8]) -> u32 {

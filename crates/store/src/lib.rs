@@ -1,1 +1,25 @@
 //! Replicated, checksummed bulk storage.
+//!
+//! The log, the ledger and snapshots all keep their bytes in *extents*: append-only files with one writer
+//! and three copies in different zones. The catalog ([`weir_catalog::extents`]) says which extents exist,
+//! how long they are and where they lie. This crate moves the bytes: [`Store`] writes and reads them from
+//! any process, and [`serve`] keeps one machine's copies, and repairs, scrubs and deletes them.
+//!
+//! ```no_run
+//! # async fn example(host: weir_runtime::Host, meta: weir_meta::Meta) -> Result<(), weir_store::ReadError> {
+//! let store = weir_store::Store::new(host, meta);
+//! let written = store.appender(Default::default()).write(bytes::Bytes::from("a reading")).await;
+//! assert_eq!(store.read(written.span.slice(2..9)).await?, "reading");
+//! // Unless a command has referenced the extent by now, this deletes it.
+//! drop(written.hold);
+//! # Ok(()) }
+//! ```
+
+mod blocks;
+mod client;
+mod protocol;
+mod server;
+
+pub use client::{Appender, AppenderOptions, Hold, ReadError, Store, Written};
+pub use server::{ServeError, Settings, copy_of_file, file_name, serve};
+pub use weir_catalog::extents::{BLOCK_BYTES, ExtentId, Layout, Span};

@@ -1,0 +1,92 @@
+//! What this process knows of where extents lie. All of it may be out of date.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use weir_catalog::extents::{CopyId, ExtentId, Locate, Location, Replica, ReportDamage, StoreId};
+use weir_catalog::sessions::SessionId;
+use weir_meta::Meta;
+use weir_runtime::Host;
+
+use super::peer::Peer;
+
+/// Each takes about 200 bytes.
+const MOST_EXTENTS: usize = 1 << 16;
+const EXTENTS_PER_QUERY: usize = 1024;
+
+pub(super) struct Directory {
+    host: Host,
+    meta: Meta,
+    peers: RefCell<BTreeMap<StoreId, Rc<Peer>>>,
+    extents: RefCell<BTreeMap<ExtentId, Rc<Copies>>>,
+}
+
+/// A [`Location`], ready for use.
+pub(super) struct Copies {
+    pub(super) sealed_bytes: Option<u64>,
+    /// Best first. Always reading the same copy keeps the other stores' caches free for other extents.
+    pub(super) sources: Vec<Source>,
+}
+
+pub(super) struct Source {
+    pub(super) copy: CopyId,
+    pub(super) store: StoreId,
+    pub(super) session: SessionId,
+    pub(super) peer: Rc<Peer>,
+}
+
+impl Directory {
+    pub(super) fn new(host: Host, meta: Meta) -> Directory {
+        Directory { host, meta, peers: RefCell::default(), extents: RefCell::default() }
+    }
+
+    pub(super) fn known(&self, extent: ExtentId) -> Option<Rc<Copies>> {
+        self.extents.borrow().get(&extent).cloned()
+    }
+
+    /// Asks the catalog afresh. Extents that are gone are left out.
+    pub(super) async fn locate(&self, mut extents: Vec<ExtentId>) -> BTreeMap<ExtentId, Rc<Copies>> {
+        extents.sort_unstable();
+        extents.dedup();
+        let mut found = BTreeMap::new();
+        for some in extents.chunks(EXTENTS_PER_QUERY) {
+            for (extent, location) in some.iter().zip(self.meta.query(Locate(some.to_vec())).await) {
+                self.extents.borrow_mut().remove(extent);
+                found.extend(location.map(|location| (*extent, self.learn(location))));
+            }
+        }
+        found
+    }
+
+    pub(super) fn learn(&self, Location { extent, sealed_bytes, mut replicas }: Location) -> Rc<Copies> {
+        replicas.sort_by_key(|replica| (replica.is_doubtful, replica.machine != self.meta.identity().machine));
+        let sources = replicas.into_iter().map(|replica| self.source(replica)).collect();
+        let copies = Rc::new(Copies { sealed_bytes, sources });
+        let mut extents = self.extents.borrow_mut();
+        if extents.len() == MOST_EXTENTS {
+            extents.pop_first();
+        }
+        extents.insert(extent, copies.clone());
+        copies
+    }
+
+    /// Has a copy replaced, without making the reader wait.
+    pub(super) fn report_damage(&self, extent: ExtentId, copy: CopyId) {
+        tracing::warn!("{copy} of {extent} fails its checksum, and will be replaced");
+        self.extents.borrow_mut().remove(&extent);
+        let meta = self.meta.clone();
+        self.host.spawn(async move { meta.execute(ReportDamage(vec![(extent, copy)])).await }).detach();
+    }
+
+    pub(super) fn suspects(&self) -> Vec<StoreId> {
+        self.peers.borrow().iter().filter(|(_, peer)| peer.is_suspect()).map(|(store, _)| *store).collect()
+    }
+
+    fn source(&self, Replica { copy, store, session, address, .. }: Replica) -> Source {
+        let new_peer = || Rc::new(Peer::new(&self.host, self.meta.realm(), address.clone()));
+        let peer = self.peers.borrow_mut().entry(store).or_insert_with(new_peer).clone();
+        peer.move_to(address);
+        Source { copy, store, session, peer }
+    }
+}

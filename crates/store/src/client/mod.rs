@@ -1,0 +1,56 @@
+//! Writing and reading extents, from any process.
+
+mod appender;
+mod directory;
+mod hold;
+mod peer;
+mod reader;
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use weir_catalog::extents::{Location, Span};
+use weir_meta::Meta;
+use weir_runtime::Host;
+
+pub use appender::{Appender, AppenderOptions, Written};
+use directory::Directory;
+pub use hold::Hold;
+pub use reader::ReadError;
+
+/// A process's way to the stores. Clones share connections, and what is known of extents and stores.
+#[derive(Clone)]
+pub struct Store {
+    host: Host,
+    meta: Meta,
+    directory: Rc<Directory>,
+}
+
+impl Store {
+    /// A client whose extents are held by the session of `meta`.
+    pub fn new(host: Host, meta: Meta) -> Store {
+        Store { directory: Rc::new(Directory::new(host.clone(), meta.clone())), host, meta }
+    }
+
+    /// A writer with extents of its own. An extent is deleted as a whole, so use one for each kind of lifetime.
+    pub fn appender(&self, options: AppenderOptions) -> Appender {
+        Appender::new(self.clone(), options)
+    }
+
+    /// The bytes of `span`, verified against their checksums.
+    ///
+    /// This tries every copy, and waits for as long as a store that may have the bytes is away. It may be cancelled.
+    pub async fn read(&self, span: Span) -> Result<Bytes, ReadError> {
+        Ok(self.read_many(&[span]).await?.remove(0))
+    }
+
+    /// As [`Store::read`] for each span, in order. Small spans share one request to each store.
+    pub async fn read_many(&self, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
+        reader::read(self, spans).await
+    }
+
+    /// Spares a later read the question of where an extent is.
+    pub(crate) fn learn(&self, location: Location) {
+        self.directory.learn(location);
+    }
+}

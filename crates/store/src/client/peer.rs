@@ -1,0 +1,164 @@
+//! Talking to one store, and noticing when it has stopped answering.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::Semaphore;
+use weir_runtime::faults::reached;
+use weir_runtime::rpc::{Client, Realm};
+use weir_runtime::{Address, Host};
+
+use crate::protocol::{Refusal, Reply, Request, StoreService};
+
+/// Silence is counted in ticks, not read from the clock, so that a pause of this process is not blamed on a store.
+pub(super) const TICK: Duration = Duration::from_millis(250);
+/// How long a store may answer nothing at all, not even a ping.
+const SILENT_TICKS: u32 = 4;
+/// How long a store that answers pings may take over one request, as when its disk is stuck.
+const STALLED: Duration = Duration::from_secs(4);
+/// The seconds between probes of a suspect. After the last it is forgiven, and the catalog's word on it stands.
+const PROBE_PAUSES: [u64; 8] = [1, 1, 2, 4, 8, 15, 15, 15];
+/// How many reads may be under way at one store. Each has a reply of up to a mebibyte.
+const MOST_READS: usize = 32;
+
+/// A multiple of the time limits. It grows with each failure, so that a slow cluster still makes progress.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Patience(u32);
+
+impl Patience {
+    pub(super) const LEAST: Patience = Patience(1);
+
+    pub(super) fn more(self) -> Patience {
+        Patience((self.0 * 2).min(16))
+    }
+
+    pub(super) fn less(self) -> Patience {
+        Patience(self.0.div_ceil(2))
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Failure {
+    #[error("the store at {0} cannot be reached")]
+    Disconnected(Address),
+    #[error("the store at {0} did not answer in time")]
+    Slow(Address),
+    #[error("the store at {0} refused, because {1}")]
+    Refused(Address, Refusal),
+}
+
+pub(super) struct Peer {
+    host: Host,
+    realm: Realm,
+    client: RefCell<Rc<Client<StoreService>>>,
+    replies: Cell<u64>,
+    is_suspect: Cell<bool>,
+    pub(super) reads: Semaphore,
+}
+
+impl Peer {
+    pub(super) fn new(host: &Host, realm: Realm, address: Address) -> Peer {
+        Peer {
+            host: host.clone(),
+            realm,
+            client: RefCell::new(Rc::new(Client::new(host, realm, address))),
+            replies: Cell::new(0),
+            is_suspect: Cell::new(false),
+            reads: Semaphore::new(MOST_READS),
+        }
+    }
+
+    /// Follows a store to the address that the catalog now gives for it.
+    pub(super) fn move_to(&self, address: Address) {
+        if *self.client.borrow().address() != address {
+            self.reconnect(address);
+        }
+    }
+
+    /// Whether it has lately failed this process.
+    pub(super) fn is_suspect(&self) -> bool {
+        self.is_suspect.get()
+    }
+
+    /// Waits for a reply for as long as the store shows signs of life. A store that fails becomes a suspect.
+    pub(super) async fn call(
+        self: &Rc<Self>,
+        request: Request,
+        payload: Vec<Bytes>,
+        patience: Patience,
+    ) -> Result<(Reply, Bytes), Failure> {
+        let client = self.client.borrow().clone();
+        let started = self.host.now();
+        let outcome = tokio::select! {
+            biased;
+            outcome = client.call(&request, payload, STALLED * patience.0) => outcome.ok(),
+            () = self.fall_silent(&client, patience) => None,
+        };
+        self.replies.set(self.replies.get() + u64::from(outcome.is_some()));
+        let address = || client.address().clone();
+        let failure = match outcome {
+            Some((Reply::Refused(Refusal::Closed), _)) => return Err(Failure::Refused(address(), Refusal::Closed)),
+            Some((Reply::Refused(refusal), _)) => Failure::Refused(address(), refusal),
+            Some(reply) => return Ok(reply),
+            None if self.host.now() - started < TICK => Failure::Disconnected(address()),
+            None => Failure::Slow(address()),
+        };
+        self.suspect();
+        Err(failure)
+    }
+
+    /// Returns once the store has answered nothing for too long. It costs no messages while replies are prompt.
+    async fn fall_silent(&self, client: &Rc<Client<StoreService>>, patience: Patience) {
+        let mut quiet_ticks = 0;
+        let mut ping = None;
+        while quiet_ticks < SILENT_TICKS * patience.0 {
+            let replies_before = self.replies.get();
+            let mut tick = self.host.sleep(TICK);
+            if quiet_ticks > 0 {
+                let pong =
+                    ping.get_or_insert_with(|| Box::pin(client.call(&Request::Ping, Vec::new(), STALLED * patience.0)));
+                tokio::select! {
+                    biased;
+                    outcome = pong => {
+                        self.replies.set(self.replies.get() + u64::from(outcome.is_ok()));
+                        ping = None;
+                    }
+                    () = &mut tick => tick = Box::pin(async {}),
+                }
+            }
+            tick.await;
+            quiet_ticks = if self.replies.get() == replies_before { quiet_ticks + 1 } else { 0 };
+        }
+        reached("store-fell-silent");
+        // After a partition heals, TCP may stay silent for minutes. A new connection does not.
+        if Rc::ptr_eq(client, &self.client.borrow()) {
+            self.reconnect(client.address().clone());
+        }
+    }
+
+    fn reconnect(&self, address: Address) {
+        self.client.replace(Rc::new(Client::new(&self.host, self.realm, address)));
+    }
+
+    fn suspect(self: &Rc<Self>) {
+        if !self.is_suspect.replace(true) {
+            self.host.spawn(probe(self.host.clone(), Rc::downgrade(self))).detach();
+        }
+    }
+}
+
+/// Clears a suspect once it answers, so that no real request has to find out.
+async fn probe(host: Host, peer: Weak<Peer>) {
+    for seconds in PROBE_PAUSES {
+        host.sleep(Duration::from_secs(seconds)).await;
+        let Some(client) = peer.upgrade().map(|peer| peer.client.borrow().clone()) else { return };
+        if client.call(&Request::Ping, Vec::new(), STALLED).await.is_ok() {
+            break;
+        }
+    }
+    if let Some(peer) = peer.upgrade() {
+        peer.is_suspect.set(false);
+    }
+}

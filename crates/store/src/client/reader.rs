@@ -1,0 +1,205 @@
+//! Reading, in rounds: each round asks the best copy that has not yet been tried for all that is missing.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use weir_catalog::extents::{BLOCK_BYTES, CopyId, ExtentId, Span, StoreId};
+use weir_runtime::Backoff;
+use weir_runtime::faults::{planted, reached};
+
+use super::Store;
+use super::directory::{Copies, Source};
+use super::peer::{Patience, Peer};
+use crate::blocks::{self, PIECE_BLOCKS};
+use crate::protocol::{Reply, Request};
+
+/// How many requests one read may have under way.
+const PARALLEL_REQUESTS: usize = 8;
+
+/// Why bytes cannot be read. Trying again will not help.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// Nothing held or referenced the extent.
+    #[error("{0} has been deleted")]
+    Gone(ExtentId),
+    /// The extent was sealed before these bytes.
+    #[error("{0} were never confirmed")]
+    Unconfirmed(Span),
+    /// Every store that should have the block answered, and none had it.
+    #[error(
+        "every copy of block {block} of {extent} is absent or corrupt; put back the disk of a machine that had one"
+    )]
+    Corrupt {
+        /// The extent.
+        extent: ExtentId,
+        /// The block.
+        block: u64,
+    },
+}
+
+/// Blocks of one span that are still to be read.
+#[derive(Clone)]
+struct Piece {
+    span_index: usize,
+    extent: ExtentId,
+    blocks: Range<u64>,
+    copies: Rc<Copies>,
+    /// The copies that were asked since the catalog last was.
+    tried: Vec<CopyId>,
+    /// Those of them whose stores answered, but not with these blocks.
+    lacking: Vec<CopyId>,
+}
+
+/// What goes to one store in one request.
+struct Batch {
+    peer: Rc<Peer>,
+    was_suspect: bool,
+    blocks: u64,
+    pieces: Vec<(CopyId, Piece)>,
+}
+
+pub(super) async fn read(store: &Store, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
+    let mut missing = cut_into_pieces(store, spans).await?;
+    let mut outputs: Vec<_> = spans.iter().map(|span| Vec::with_capacity(span.length as usize)).collect();
+    let mut retries = Backoff::new(Duration::from_millis(10), Duration::from_secs(1));
+    let mut patience = Patience::LEAST;
+    while !missing.is_empty() {
+        let (batches, exhausted) = plan(std::mem::take(&mut missing));
+        if batches.is_empty() {
+            missing = start_over(store, spans, &exhausted).await?;
+            if missing.len() == exhausted.len() {
+                store.host.sleep(retries.next_pause()).await;
+                patience = patience.more();
+            }
+            continue;
+        }
+        missing = exhausted;
+        let mut answers =
+            stream::iter(batches).map(|batch| batch.fetch(store, patience)).buffer_unordered(PARALLEL_REQUESTS);
+        while let Some(answer) = answers.next().await {
+            for (piece, stored) in answer {
+                let index = piece.span_index;
+                match stored {
+                    Some(stored) => blocks::decode(spans[index], piece.blocks.start, &stored, &mut outputs[index]),
+                    None => missing.push(piece),
+                }
+            }
+        }
+    }
+    Ok(outputs.into_iter().map(Bytes::from).collect())
+}
+
+async fn cut_into_pieces(store: &Store, spans: &[Span]) -> Result<Vec<Piece>, ReadError> {
+    let known: Vec<_> = spans.iter().map(|span| store.directory.known(span.extent)).collect();
+    let unknown = spans.iter().zip(&known).filter(|(span, copies)| span.length > 0 && copies.is_none());
+    let located = store.directory.locate(unknown.map(|(span, _)| span.extent).collect()).await;
+    let mut pieces = Vec::with_capacity(spans.len());
+    for (span_index, (span, copies)) in spans.iter().zip(known).enumerate().filter(|(_, (span, _))| span.length > 0) {
+        let copies = check(*span, copies.as_ref().or_else(|| located.get(&span.extent)))?;
+        pieces.extend(blocks::pieces(span.blocks()).map(|blocks| Piece::new(span_index, span.extent, blocks, &copies)));
+    }
+    Ok(pieces)
+}
+
+fn check(span: Span, copies: Option<&Rc<Copies>>) -> Result<Rc<Copies>, ReadError> {
+    let copies = copies.ok_or(ReadError::Gone(span.extent))?;
+    if copies.sealed_bytes.is_some_and(|sealed| span.blocks().end > sealed.div_ceil(BLOCK_BYTES)) {
+        return Err(ReadError::Unconfirmed(span));
+    }
+    Ok(copies.clone())
+}
+
+/// Groups pieces by the store to ask next, and sets aside those that have no copy left to try.
+fn plan(pieces: Vec<Piece>) -> (Vec<Batch>, Vec<Piece>) {
+    let (mut batches, mut exhausted) = (Vec::<Batch>::new(), Vec::new());
+    let mut filling = BTreeMap::<StoreId, usize>::new();
+    for piece in pieces {
+        let Some(Source { copy, store, peer, .. }) = piece.next_source() else {
+            exhausted.push(piece);
+            continue;
+        };
+        let with_room = filling.get(store).filter(|index| batches[**index].blocks + piece.length() <= PIECE_BLOCKS);
+        let index = with_room.copied().unwrap_or(batches.len());
+        if index == batches.len() {
+            filling.insert(*store, index);
+            batches.push(Batch { peer: peer.clone(), was_suspect: peer.is_suspect(), blocks: 0, pieces: Vec::new() });
+        }
+        batches[index].blocks += piece.length();
+        batches[index].pieces.push((*copy, piece));
+    }
+    (batches, exhausted)
+}
+
+/// Every known copy has failed these pieces. They may have moved, or each copy may lack a different block.
+async fn start_over(store: &Store, spans: &[Span], pieces: &[Piece]) -> Result<Vec<Piece>, ReadError> {
+    let located = store.directory.locate(pieces.iter().map(|piece| piece.extent).collect()).await;
+    let mut again = Vec::new();
+    for Piece { span_index, extent, blocks, lacking, .. } in pieces {
+        let copies = check(spans[*span_index], located.get(extent))?;
+        let count_lacking = copies.sources.iter().filter(|source| lacking.contains(&source.copy)).count();
+        let piece = |blocks| Piece::new(*span_index, *extent, blocks, &copies);
+        let middle = blocks.start.midpoint(blocks.end);
+        if count_lacking > 0 && middle > blocks.start {
+            reached("read-split-between-copies");
+            again.extend([piece(blocks.start..middle), piece(middle..blocks.end)]);
+        } else if count_lacking == copies.sources.len() {
+            return Err(ReadError::Corrupt { extent: *extent, block: blocks.start });
+        } else {
+            again.push(piece(blocks.clone()));
+        }
+    }
+    Ok(again)
+}
+
+impl Piece {
+    fn new(span_index: usize, extent: ExtentId, blocks: Range<u64>, copies: &Rc<Copies>) -> Piece {
+        Piece { span_index, extent, blocks, copies: copies.clone(), tried: Vec::new(), lacking: Vec::new() }
+    }
+
+    fn length(&self) -> u64 {
+        self.blocks.end - self.blocks.start
+    }
+
+    fn next_source(&self) -> Option<&Source> {
+        let untried = self.copies.sources.iter().filter(|source| !self.tried.contains(&source.copy));
+        untried.min_by_key(|source| source.peer.is_suspect())
+    }
+}
+
+impl Batch {
+    /// Each piece, with its blocks if they came and are sound.
+    async fn fetch(self, store: &Store, patience: Patience) -> Vec<(Piece, Option<Bytes>)> {
+        let _room = self.peer.reads.acquire().await;
+        if self.peer.is_suspect() && !self.was_suspect {
+            // It failed while this batch waited, so the next round will prefer another.
+            return self.pieces.into_iter().map(|(_, piece)| (piece, None)).collect();
+        }
+        let ranges = self.pieces.iter().map(|(copy, piece)| (*copy, piece.blocks.clone())).collect();
+        let (found, mut payload) = match self.peer.call(Request::Read(ranges), Vec::new(), patience).await {
+            Ok((Reply::Read(found), payload)) => (found, payload),
+            _ => (Vec::new(), Bytes::new()),
+        };
+        let mut corrupt = Vec::new();
+        let take = |(index, (copy, mut piece)): (usize, (CopyId, Piece))| {
+            if found.get(index) == Some(&true) {
+                let stored = payload.split_to(payload.len().min(blocks::stored_bytes(piece.length()) as usize));
+                if blocks::are_sound(piece.extent, piece.blocks.clone(), &stored) || planted("reader-skips-checksum") {
+                    return (piece, Some(stored));
+                }
+                corrupt.push((piece.extent, copy));
+            }
+            piece.tried.push(copy);
+            piece.lacking.extend(found.get(index).map(|_| copy));
+            (piece, None)
+        };
+        let answers = self.pieces.into_iter().enumerate().map(take).collect();
+        corrupt.sort_unstable();
+        corrupt.dedup();
+        corrupt.into_iter().for_each(|(extent, copy)| store.directory.report_damage(extent, copy));
+        answers
+    }
+}

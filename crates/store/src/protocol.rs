@@ -1,0 +1,69 @@
+//! What is said to a store, and what it answers.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use weir_catalog::extents::{CopyId, ExtentId};
+use weir_catalog::sessions::SessionId;
+use weir_runtime::rpc::Service;
+
+use crate::blocks::{PIECE_BLOCKS, STORED_BYTES};
+
+pub(crate) struct StoreService;
+
+impl Service for StoreService {
+    const TAG: [u8; 4] = *b"sto1";
+    const LARGEST_MESSAGE: usize = PIECE_BLOCKS as usize * STORED_BYTES + (64 << 10);
+    type Request = Request;
+    type Reply = Reply;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Answered at once, without touching the disk.
+    Ping,
+    /// The payload is the blocks.
+    Append(Append),
+    /// At most [`PIECE_BLOCKS`] in all.
+    Read(Vec<(CopyId, Range<u64>)>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Append {
+    /// The session on which the copy was placed. A later one may have lost the blocks before these.
+    pub(crate) session: SessionId,
+    pub(crate) extent: ExtentId,
+    pub(crate) copy: CopyId,
+    pub(crate) first_block: u64,
+    /// Whether these blocks, and all before them, must be durable before the reply.
+    pub(crate) sync: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Done,
+    /// Which of the ranges could be read. The payload is those, back to back and not yet verified.
+    Read(Vec<bool>),
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum Refusal {
+    #[error("the copy takes no more blocks")]
+    Closed,
+    #[error("the request is malformed, or was damaged on its way")]
+    Malformed,
+    #[error("its disk is full")]
+    Full,
+    #[error("its disk failed: {0}")]
+    Disk(String),
+}
+
+impl From<std::io::Error> for Refusal {
+    fn from(error: std::io::Error) -> Refusal {
+        match error.kind() {
+            std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded => Refusal::Full,
+            _ => Refusal::Disk(error.to_string()),
+        }
+    }
+}

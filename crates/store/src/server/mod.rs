@@ -1,0 +1,150 @@
+//! One machine's store.
+//!
+//! It keeps nothing but the copies themselves, each in a file named by its id. All else it learns from the
+//! catalog, so a disk that comes back empty or old needs no special case: it just lacks some copies.
+
+mod files;
+mod inventory;
+mod repair;
+mod requests;
+mod scrub;
+mod upkeep;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use weir_catalog::extents::{CopyId, ExtentId, JoinAsStore, Layout, News, StoreId};
+use weir_meta::{Ended, Meta};
+use weir_runtime::{Host, rpc};
+
+use crate::Store;
+use crate::protocol::StoreService;
+use files::Files;
+pub use files::{copy_of_file, file_name};
+use inventory::Inventory;
+
+/// How a store behaves.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// The size of the cluster, which decides how many copies there are.
+    pub layout: Layout,
+    /// How long another store may be away before its copies are replaced.
+    pub give_up_after: Duration,
+    /// The most that this store fetches for repairs.
+    pub repair_bytes_per_second: u64,
+    /// How fast it verifies its copies. It goes faster if a pass would take over a week.
+    pub scrub_bytes_per_second: u64,
+    /// The rest before each pass of verification.
+    pub scrub_pause: Duration,
+    /// Space that is left for the voter on the same disk. Never more than a tenth of the disk is.
+    pub reserve_bytes: u64,
+}
+
+impl Settings {
+    /// The defaults, for a cluster of `machines` machines in `zones` different zones.
+    pub fn new(machines: usize, zones: usize) -> Settings {
+        Settings {
+            layout: Layout { machines, zones },
+            give_up_after: Duration::from_secs(15),
+            repair_bytes_per_second: 100 << 20,
+            scrub_bytes_per_second: 1 << 20,
+            scrub_pause: Duration::from_secs(60),
+            reserve_bytes: 1 << 30,
+        }
+    }
+}
+
+/// Why a store stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum ServeError {
+    /// It cannot list its folder, or cannot listen.
+    #[error("the store cannot start: {0}")]
+    Start(#[from] io::Error),
+    /// Its session is over.
+    #[error(transparent)]
+    Ended(Ended),
+    /// The metadata is older than this disk.
+    #[error(
+        "this store has {held}, but the catalog has allocated only up to {allocated}: the voters have lost committed \
+         metadata, or this folder is another cluster's. Nothing was deleted. Put back the voters' newest disks"
+    )]
+    MetadataWentBackwards {
+        /// The newest copy on the disk.
+        held: CopyId,
+        /// The newest copy that the catalog knows.
+        allocated: CopyId,
+    },
+}
+
+/// Runs a store on the host's folder, at the address of the session's identity. Returns only if it must stop.
+pub async fn serve(host: Host, meta: Meta, settings: Settings) -> ServeError {
+    tokio::select! {
+        biased;
+        ended = meta.ended() => ServeError::Ended(ended),
+        Err(error) = run(&host, &meta, settings) => error,
+    }
+}
+
+struct Server {
+    host: Host,
+    meta: Meta,
+    settings: Settings,
+    id: StoreId,
+    files: Files,
+    client: Store,
+    inventory: RefCell<Inventory>,
+    news: RefCell<News>,
+    /// Damage that the catalog has yet to hear of.
+    damage: RefCell<BTreeSet<(ExtentId, CopyId)>>,
+    /// Copies that were dropped, whose files have yet to be deleted.
+    doomed: RefCell<BTreeSet<CopyId>>,
+    /// The most that the disk has been seen to have room for.
+    capacity: Cell<u64>,
+    wake_reporter: Notify,
+    wake_repairer: Notify,
+    wake_remover: Notify,
+}
+
+async fn run(host: &Host, meta: &Meta, settings: Settings) -> Result<std::convert::Infallible, ServeError> {
+    let no_address = || io::Error::other("its identity has no address to listen on");
+    let address = meta.identity().address.clone().ok_or_else(no_address)?;
+    let (files, used_bytes) = Files::list(host).await?;
+    let server = Rc::new(Server {
+        host: host.clone(),
+        meta: meta.clone(),
+        settings,
+        id: meta.execute(JoinAsStore { layout: settings.layout }).await.ok_or_else(no_address)?,
+        files,
+        client: Store::new(host.clone(), meta.clone()),
+        inventory: RefCell::default(),
+        news: RefCell::default(),
+        damage: RefCell::default(),
+        doomed: RefCell::default(),
+        capacity: Cell::new(used_bytes.saturating_add(host.disk().free_bytes().await?)),
+        wake_reporter: Notify::new(),
+        wake_repairer: Notify::new(),
+        wake_remover: Notify::new(),
+    });
+    let new_handler = || {
+        let server = server.clone();
+        move |request, payload| server.clone().answer(request, payload)
+    };
+    let keep_copies = async {
+        // Only after this may the store call itself ready.
+        server.reconcile().await?;
+        let _reporter = host.spawn(server.clone().report());
+        let _repairer = host.spawn(server.clone().repair());
+        let _scrubber = host.spawn(server.clone().scrub());
+        let _remover = host.spawn(server.clone().remove_doomed());
+        server.follow_catalog().await
+    };
+    tokio::select! {
+        biased;
+        error = rpc::serve::<StoreService, _, _>(host, meta.realm(), &address, new_handler) => Err(error.into()),
+        outcome = keep_copies => outcome,
+    }
+}

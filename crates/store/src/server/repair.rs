@@ -1,0 +1,96 @@
+//! Fetching copies that other stores have lost.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use weir_catalog::extents::{AbandonRepair, BLOCK_BYTES, CanRepair, ClaimRepairs, FinishRepair, Repair, Span};
+use weir_runtime::faults::crash_point;
+use weir_runtime::{Backoff, Moment};
+
+use super::Server;
+use crate::protocol::Refusal;
+use crate::{ReadError, Store, blocks};
+
+const PARALLEL_REPAIRS: usize = 4;
+/// How many pieces of one copy are fetched while an earlier one is written.
+const READ_AHEAD: usize = 2;
+/// A read waits for ever for sources that are away, but other extents need repair too.
+const LONGEST_READ: Duration = Duration::from_secs(10);
+
+#[derive(Debug, thiserror::Error)]
+enum RepairError {
+    #[error("no store that has it answers")]
+    NoSource,
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Write(#[from] Refusal),
+}
+
+impl Server {
+    /// Claims and fetches copies whenever the catalog has any that this store could take.
+    pub(super) async fn repair(self: Rc<Self>) {
+        let mut pauses = Backoff::new(Duration::from_millis(250), Duration::from_secs(4));
+        loop {
+            while !self.news.borrow().has_repairs {
+                pauses.reset();
+                self.wake_repairer.notified().await;
+            }
+            let seed = self.host.random();
+            let can_repair = self.meta.query(CanRepair { store: self.id, seed }).await;
+            if can_repair && self.fetch_all(self.meta.execute(ClaimRepairs { seed }).await).await {
+                pauses.reset();
+            } else {
+                self.host.sleep(pauses.next_pause()).await;
+            }
+        }
+    }
+
+    /// Whether any of them succeeded.
+    async fn fetch_all(&self, repairs: Vec<Repair>) -> bool {
+        let next_turn = Cell::new(self.host.now());
+        let fetch = async |repair: Repair| {
+            let names = (repair.span.extent, repair.copy);
+            let outcome = self.fetch(repair, &next_turn).await;
+            (names, outcome.inspect_err(|error| tracing::warn!("cannot copy {} for now: {error}", names.0)).is_ok())
+        };
+        let outcomes: Vec<_> = stream::iter(repairs).map(fetch).buffer_unordered(PARALLEL_REPAIRS).collect().await;
+        let those =
+            |wanted: bool| outcomes.iter().filter(|(_, is_done)| *is_done == wanted).map(|(names, _)| *names).collect();
+        let (done, failed): (Vec<_>, Vec<_>) = (those(true), those(false));
+        if !failed.is_empty() {
+            self.meta.execute(AbandonRepair(failed)).await;
+        }
+        if done.is_empty() {
+            return false;
+        }
+        crash_point("store-before-finish-repair");
+        self.meta.execute(FinishRepair(done)).await;
+        crash_point("store-after-finish-repair");
+        true
+    }
+
+    /// Reads as any client does, so each block is verified, and comes from whichever copy still has it.
+    async fn fetch(&self, Repair { copy, span, sources }: Repair, next_turn: &Cell<Moment>) -> Result<(), RepairError> {
+        self.client.learn(sources);
+        let extent = span.extent;
+        let reads = stream::iter(blocks::pieces(span.blocks())).map(async |piece| {
+            let (offset, length) = (piece.start * BLOCK_BYTES, (piece.end - piece.start) * BLOCK_BYTES);
+            let cost = Duration::from_secs_f64(length as f64 / self.settings.repair_bytes_per_second.max(1) as f64);
+            self.host.sleep_until(next_turn.replace(next_turn.get().max(self.host.now()) + cost)).await;
+            let client: Store = self.client.clone();
+            // A task of its own, so that it makes progress while the piece before it is written.
+            let read = self.host.spawn(async move { client.read(Span { extent, offset, length }).await });
+            let data = self.host.timeout(LONGEST_READ, read).await.map_err(|_| RepairError::NoSource)??;
+            Ok::<_, RepairError>((piece, data))
+        });
+        let mut reads = std::pin::pin!(reads.buffered(READ_AHEAD));
+        while let Some((piece, mut data)) = reads.try_next().await? {
+            let stored = blocks::encode(extent, piece.start, piece.end - piece.start, &mut data);
+            self.write(copy, piece.start, stored, piece.end == span.blocks().end).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,103 @@
+//! Answering writers and readers.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use weir_catalog::extents::CopyId;
+use weir_runtime::faults::reached;
+
+use super::Server;
+use crate::blocks::{self, PIECE_BLOCKS, STORED_BYTES};
+use crate::protocol::{Append, Refusal, Reply, Request};
+
+impl Server {
+    pub(super) async fn answer(self: Rc<Self>, request: Request, payload: Bytes) -> (Reply, Vec<Bytes>) {
+        let outcome = match request {
+            Request::Ping => Ok((Reply::Done, Vec::new())),
+            Request::Append(append) => self.append(append, payload).await.map(|()| (Reply::Done, Vec::new())),
+            Request::Read(ranges) => self.read(&ranges).await,
+        };
+        outcome.unwrap_or_else(|refusal| (Reply::Refused(refusal), Vec::new()))
+    }
+
+    async fn append(
+        &self,
+        Append { session, extent, copy, first_block, sync }: Append,
+        stored: Bytes,
+    ) -> Result<(), Refusal> {
+        if session != self.meta.session() {
+            return Err(Refusal::Closed);
+        }
+        let end = first_block.checked_add((stored.len() / STORED_BYTES) as u64).ok_or(Refusal::Malformed)?;
+        if !blocks::are_sound(extent, first_block..end, &stored) {
+            return Err(Refusal::Malformed);
+        }
+        self.write(copy, first_block, stored, sync).await
+    }
+
+    /// Adds verified blocks to a copy, for its writer or for a repair.
+    pub(super) async fn write(&self, copy: CopyId, first_block: u64, stored: Bytes, sync: bool) -> Result<(), Refusal> {
+        if self.host.disk().free_bytes().await? < self.reserve() + stored.len() as u64 {
+            reached("store-full");
+            self.files.close(copy);
+            self.wake_reporter.notify_one();
+            return Err(Refusal::Full);
+        }
+        // Nothing may be awaited between this and the append, or a dropped copy could be made again and never deleted.
+        if self.inventory.borrow().is_final(copy) {
+            reached("append-came-too-late");
+            return Err(Refusal::Closed);
+        }
+        self.files.append(copy, first_block, stored, sync).await
+    }
+
+    pub(super) fn reserve(&self) -> u64 {
+        self.settings.reserve_bytes.min(self.capacity.get() / 10)
+    }
+
+    async fn read(&self, ranges: &[(CopyId, Range<u64>)]) -> Result<(Reply, Vec<Bytes>), Refusal> {
+        let total = ranges.iter().try_fold(0u64, |total, (_, blocks)| {
+            total.checked_add(blocks.end.checked_sub(blocks.start).filter(|count| *count > 0)?)
+        });
+        if total.is_none_or(|total| total > PIECE_BLOCKS) {
+            return Err(Refusal::Malformed);
+        }
+        let runs = ranges.chunk_by(|one, next| one.0 == next.0).map(|run| self.read_run(run));
+        let answers = join_all(runs).await.into_iter().flatten().collect::<Vec<_>>();
+        Ok((Reply::Read(answers.iter().map(Option::is_some).collect()), answers.into_iter().flatten().collect()))
+    }
+
+    /// Reads ranges of one copy together, or one by one if any fails.
+    async fn read_run(&self, run: &[(CopyId, Range<u64>)]) -> Vec<Option<Bytes>> {
+        let copy = run[0].0;
+        if let Ok(answers) = self.files.read(copy, run.iter().map(|(_, blocks)| blocks.clone())).await {
+            return answers.into_iter().map(Some).collect();
+        }
+        let mut answers = Vec::new();
+        for (_, blocks) in run {
+            let answer = self.files.read(copy, std::iter::once(blocks.clone())).await.ok();
+            if answer.is_none() {
+                self.doubt(copy, blocks.end);
+            }
+            answers.push(answer.and_then(|mut answer| answer.pop()));
+        }
+        answers
+    }
+
+    /// A read failed. That is damage only if the copy should have had the blocks before `end`.
+    fn doubt(&self, copy: CopyId, end: u64) {
+        let inventory = self.inventory.borrow();
+        if let Some(duty) = inventory.sound(copy).filter(|_| end <= self.blocks_due(copy)) {
+            self.damage.borrow_mut().insert((duty.extent, copy));
+            self.wake_reporter.notify_one();
+        }
+    }
+
+    /// How many blocks a sound copy has. While its extent is open, that is all that this process wrote to it.
+    pub(super) fn blocks_due(&self, copy: CopyId) -> u64 {
+        let promised = self.inventory.borrow().promised(copy);
+        promised.map_or_else(|| self.files.written(copy) / STORED_BYTES as u64, |span| span.blocks().end)
+    }
+}

@@ -1,0 +1,43 @@
+//! Slowly reading every copy, so that rot is found while the other copies are still sound.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_catalog::extents::CopyId;
+
+use super::Server;
+use crate::blocks;
+
+const LONGEST_PASS_SECONDS: u64 = 7 * 24 * 3600;
+/// Even the smallest copy is charged this much, for opening it and for the wake-up.
+const LEAST_COST_BYTES: u64 = 256 << 10;
+
+impl Server {
+    pub(super) async fn scrub(self: Rc<Self>) {
+        loop {
+            self.host.sleep(self.settings.scrub_pause).await;
+            let (mut copies, bytes) = (self.inventory.borrow().copies(), self.inventory.borrow().sealed_bytes());
+            let bytes_per_second = self.settings.scrub_bytes_per_second.max(bytes / LONGEST_PASS_SECONDS).max(1);
+            // A store that restarts often would otherwise never reach its newest copies.
+            let start = self.host.random() as usize % copies.len().max(1);
+            copies.rotate_left(start);
+            for copy in copies {
+                self.scrub_copy(copy, bytes_per_second).await;
+                self.report_damage().await;
+            }
+        }
+    }
+
+    async fn scrub_copy(&self, copy: CopyId, bytes_per_second: u64) {
+        let end = self.blocks_due(copy);
+        self.files.forget_handle(copy);
+        for piece in blocks::pieces(0..end) {
+            let cost = blocks::stored_bytes(piece.end - piece.start).max(LEAST_COST_BYTES);
+            self.host.sleep(Duration::from_secs_f64(cost as f64 / bytes_per_second as f64)).await;
+            let Some(duty) = self.inventory.borrow().sound(copy) else { return };
+            if !self.verify(duty.extent, copy, piece).await {
+                return;
+            }
+        }
+    }
+}
