@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 use weir_runtime::Address;
 use weir_runtime::rpc::Realm;
 
@@ -102,7 +103,8 @@ pub enum Role {
     Tool,
 }
 
-/// A random number that tells a cluster from all others.
+/// A random number that tells a cluster from all others. It is also the secret that places keys, so the
+/// cluster's users must not see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct ClusterId(pub u128);
@@ -110,7 +112,7 @@ pub struct ClusterId(pub u128);
 impl ClusterId {
     /// What this cluster's messages are marked with.
     pub fn realm(self) -> Realm {
-        Realm(self.0 as u64 ^ (self.0 >> 64) as u64)
+        Realm(SipHasher13::new_with_key(&self.0.to_le_bytes()).hash(b"realm"))
     }
 }
 

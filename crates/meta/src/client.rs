@@ -6,7 +6,8 @@ use bytes::Bytes;
 use tokio::sync::{Notify, Semaphore};
 use weir_catalog::changes::{Change, Outcome, Registration, Rewound, Submission};
 use weir_catalog::sessions::{ClusterId, SessionId};
-use weir_catalog::{Command, Query};
+use weir_catalog::{Command, Query, Tokenizer};
+use weir_consensus::TICK;
 use weir_runtime::rpc::Realm;
 use weir_runtime::{Host, Moment, Task};
 
@@ -104,7 +105,7 @@ impl Meta {
         let (ask, query) = (Ask::Watch { unlike: digest(&encode(unlike)) }, encode(&query.into()));
         loop {
             match self.shared.ask(ask, query.clone()).await {
-                Outcome::Done => {}
+                Outcome::Done => self.shared.host.sleep(TICK).await,
                 outcome => return decode(outcome),
             }
         }
@@ -145,6 +146,11 @@ impl Meta {
     /// What the cluster's messages are marked with.
     pub fn realm(&self) -> Realm {
         self.cluster().realm()
+    }
+
+    /// Places keys, the same way in every process of the cluster.
+    pub fn tokenizer(&self) -> Tokenizer {
+        Tokenizer::new(self.cluster().0)
     }
 
     /// The voters themselves, for their status.

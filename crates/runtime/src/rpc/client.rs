@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 
-use super::{Realm, SEND_QUEUE, Service, decode, drain, encode};
+use super::{NO_REPLY, Realm, SEND_QUEUE, Service, decode, drain, encode};
 use crate::{Address, Frame, FrameReceiver, Host, Task};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -86,6 +86,13 @@ impl<S: Service> Client<S> {
                 Err(CallError::TimedOut(self.address.clone()))
             }
         }
+    }
+
+    /// Sends a request that gets no reply, or drops it if too many are waiting to leave.
+    ///
+    /// The server calls its handler, and drops the future that it returns.
+    pub fn tell(&self, request: &S::Request, payload: Vec<Bytes>) {
+        let _ = self.connected().0.try_send(encode::<S>(self.realm, NO_REPLY, request, payload));
     }
 
     fn connected(&self) -> (mpsc::Sender<Frame>, Rc<Calls<S>>) {

@@ -35,6 +35,9 @@ pub struct Realm(pub u64);
 /// How many messages may wait to be written to one connection.
 const SEND_QUEUE: usize = 64;
 
+/// The number of a request that wants no reply.
+const NO_REPLY: u64 = u64::MAX;
+
 /// The tag, the realm, the call's number, and the length of the head.
 const PREFIX_BYTES: usize = 4 + 8 + 8 + 4;
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::{Semaphore, mpsc};
 
-use super::{Realm, SEND_QUEUE, Service, decode, drain, encode};
+use super::{NO_REPLY, Realm, SEND_QUEUE, Service, decode, drain, encode};
 use crate::{Address, Connection, Host};
 
 /// A connection with this many requests under way is not read until one ends.
@@ -52,6 +52,9 @@ async fn converse<S, Answer>(
             let permit = room.clone().acquire_owned().await.ok()?;
             let (call, request, payload) = decode::<S, _>(realm, receiver.receive().await.ok()?)?;
             let (answer, replies) = (handler(request, payload), replies.clone());
+            if call == NO_REPLY {
+                continue;
+            }
             host.spawn(async move {
                 let (head, payload) = answer.await;
                 let _ = replies.send(encode::<S>(realm, call, &head, payload)).await;

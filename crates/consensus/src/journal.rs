@@ -1,0 +1,127 @@
+//! A voter's one file: its owner, a snapshot, and then ballots and entries in the order in which they came.
+//!
+//! Each record follows its length and its checksum. Reading stops at the first bad one. There is no need to
+//! tell a torn tail from damage in the middle: either leaves an older state, which the gate is there for.
+
+use bytes::{Buf, Bytes};
+use crc_fast::CrcAlgorithm;
+use raft::eraftpb::Entry;
+use serde::{Deserialize, Serialize};
+use weir_runtime::faults::reached;
+
+use crate::LogId;
+use crate::gate::Memory;
+use crate::log::Log;
+
+/// Whose journal it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    /// Tells the cluster from others.
+    pub cluster: u64,
+    /// How many voters it has.
+    pub voters: usize,
+    /// Which of them this is, from 0.
+    pub slot: usize,
+}
+
+/// The journal is another voter's.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it belongs to {found}, and this is {expected}. Nothing was changed. Correct the configuration, or start with an \
+     empty folder"
+)]
+pub struct ForeignJournal {
+    found: Owner,
+    expected: Owner,
+}
+
+/// What a voter has promised.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ballot {
+    pub term: u64,
+    pub vote: u64,
+    pub gate: Memory,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Record {
+    Owner(Owner),
+    Snapshot(LogId, Bytes),
+    Ballot(Ballot),
+    Entry(LogId, Bytes),
+}
+
+const HEADER_BYTES: usize = 8;
+
+/// The journal with which a voter of a new cluster starts.
+pub fn founding_journal(owner: Owner) -> Bytes {
+    whole(owner, &Ballot { term: 0, vote: 0, gate: Memory::founding(owner.voters) }, &Log::new(owner.voters)).into()
+}
+
+/// A journal that holds just this state.
+pub(crate) fn whole(owner: Owner, ballot: &Ballot, log: &Log) -> Vec<u8> {
+    let mut journal = Vec::new();
+    Record::Owner(owner).add_to(&mut journal);
+    // The ballot comes after, so that a voter whose snapshot is damaged counts as empty.
+    Record::Snapshot(log.snapshot_id, log.snapshot.clone()).add_to(&mut journal);
+    Record::Ballot(ballot.clone()).add_to(&mut journal);
+    log.after_snapshot().for_each(|entry| Record::entry(entry).add_to(&mut journal));
+    journal
+}
+
+/// The state that the sound part of `journal` holds.
+pub(crate) fn read(expected: Owner, mut journal: &[u8]) -> Result<(Ballot, Log), ForeignJournal> {
+    let mut ballot = Ballot { term: 0, vote: 0, gate: Memory::blank(expected.voters) };
+    let mut log = Log::new(expected.voters);
+    while let Some(record) = Record::take_from(&mut journal) {
+        match record {
+            Record::Owner(found) if found != expected => return Err(ForeignJournal { found, expected }),
+            Record::Owner(_) => {}
+            Record::Snapshot(id, snapshot) => log.restore(id, snapshot),
+            Record::Ballot(newer) => ballot = newer,
+            Record::Entry(LogId { term, index }, data) => log.put(Entry { term, index, data, ..Entry::default() }),
+        }
+    }
+    if !journal.is_empty() {
+        reached("voter-cuts-journal");
+        tracing::warn!("dropping the last {} bytes of the journal, which are torn or damaged", journal.len());
+    }
+    Ok((ballot, log))
+}
+
+impl Record {
+    pub fn entry(entry: &Entry) -> Record {
+        Record::Entry(LogId { term: entry.term, index: entry.index }, entry.data.clone())
+    }
+
+    pub fn add_to(&self, journal: &mut Vec<u8>) {
+        let start = journal.len();
+        journal.extend([0; HEADER_BYTES]);
+        postcard::to_io(self, &mut *journal).expect("a record can always be encoded");
+        let (header, body) = journal[start..].split_at_mut(HEADER_BYTES);
+        let length = u32::try_from(body.len()).expect("a record is under 4 GiB");
+        header[..4].copy_from_slice(&length.to_le_bytes());
+        header[4..].copy_from_slice(&checksum(body).to_le_bytes());
+    }
+
+    fn take_from(journal: &mut &[u8]) -> Option<Record> {
+        let mut rest = *journal;
+        let (length, expected) = (rest.try_get_u32_le().ok()?, rest.try_get_u32_le().ok()?);
+        let (body, rest) = rest.split_at_checked(length as usize)?;
+        if body.is_empty() || checksum(body) != expected {
+            return None;
+        }
+        *journal = rest;
+        Some(postcard::from_bytes(body).expect("the journal was written by another version of Weir: run that one"))
+    }
+}
+
+fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32
+}
+
+impl std::fmt::Display for Owner {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "voter {} of {} in cluster {:016x}", self.slot + 1, self.voters, self.cluster)
+    }
+}

@@ -1,0 +1,105 @@
+//! What voters send each other, and when.
+//!
+//! A commit needs only a majority, and a message and a sync cost the same for one entry as for ten. So a
+//! leader writes at once to just enough followers, the *eager* ones, and to the others once a tick. A follower
+//! that falls behind loses its place to one that has not. Raft sees only a slow network.
+
+use bytes::Bytes;
+use protobuf::Message as _;
+use raft::eraftpb::Message;
+use raft::{ProgressState, Raft};
+use serde::{Deserialize, Serialize};
+
+use crate::gate::{Incarnation, Report};
+use crate::log::Log;
+use crate::raft_id;
+
+/// A follower that has said nothing for this many ticks has missed a heartbeat.
+const SILENT_TICKS: u64 = 3;
+
+/// Everything that one voter has for another at one moment. It may be lost, repeated or delayed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub(crate) from: usize,
+    pub(crate) stamp: Vec<Incarnation>,
+    pub(crate) letters: Vec<Letter>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Letter {
+    Probe,
+    Report(Report),
+    /// Says nothing, to a voter that needs to see the stamp.
+    Notice,
+    Raft(Bytes),
+}
+
+impl Letter {
+    pub fn raft(message: &Message) -> Letter {
+        Letter::Raft(message.write_to_bytes().expect("a message can always be encoded").into())
+    }
+}
+
+pub(crate) struct Outbox {
+    slot: usize,
+    peers: Vec<Peer>,
+    /// Where the log ended at the previous tick. A prompt follower has come this far by the next.
+    mark: u64,
+}
+
+#[derive(Clone, Default)]
+struct Peer {
+    letters: Vec<Letter>,
+    is_lazy: bool,
+    is_due: bool,
+    silent_ticks: u64,
+}
+
+impl Outbox {
+    pub fn new(slot: usize, voters: usize) -> Outbox {
+        Outbox { slot, peers: vec![Peer::default(); voters], mark: 0 }
+    }
+
+    pub fn post(&mut self, to: usize, letter: Letter) {
+        let peer = &mut self.peers[to];
+        peer.is_due |= !peer.is_lazy;
+        peer.letters.push(letter);
+    }
+
+    pub fn heard_from(&mut self, slot: usize) {
+        self.peers[slot].silent_ticks = 0;
+    }
+
+    pub fn discard_letters(&mut self, to: usize) {
+        self.peers[to] = Peer::default();
+    }
+
+    /// Makes all letters due, and chooses who is lazy until the next tick.
+    pub fn tick(&mut self, raft: &Raft<Log>) {
+        let mut prompt = Vec::new();
+        for (slot, peer) in self.peers.iter_mut().enumerate().filter(|(slot, _)| *slot != self.slot) {
+            let progress = raft.prs().get(raft_id(slot)).expect("the voters never change");
+            let keeps_up = progress.state == ProgressState::Replicate && progress.matched >= self.mark;
+            if raft.leader_id == raft.id && keeps_up && peer.silent_ticks < SILENT_TICKS {
+                prompt.push((peer.is_lazy, slot));
+            }
+            (peer.is_lazy, peer.is_due, peer.silent_ticks) = (false, true, peer.silent_ticks + 1);
+        }
+        prompt.sort_unstable();
+        for (_, slot) in prompt.into_iter().skip(self.peers.len() / 2) {
+            self.peers[slot].is_lazy = true;
+        }
+        self.mark = raft.raft_log.last_index();
+    }
+
+    pub fn take(&mut self, stamp: &[Incarnation]) -> Vec<(usize, Envelope)> {
+        let mut envelopes = Vec::new();
+        for (to, peer) in self.peers.iter_mut().enumerate() {
+            if std::mem::take(&mut peer.is_due) && !peer.letters.is_empty() {
+                let letters = std::mem::take(&mut peer.letters);
+                envelopes.push((to, Envelope { from: self.slot, stamp: stamp.to_vec(), letters }));
+            }
+        }
+        envelopes
+    }
+}

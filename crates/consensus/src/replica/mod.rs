@@ -1,0 +1,209 @@
+mod receive;
+mod settle;
+mod tick;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft::{Config, RawNode, StateRole};
+use weir_runtime::faults::planted;
+
+use crate::gate::{Gate, reports_needed};
+use crate::journal::{self, Ballot};
+use crate::log::Log;
+use crate::outbox::{Letter, Outbox};
+use crate::writes::Writes;
+use crate::{Envelope, ForeignJournal, LogId, Owner, Write, raft_id, slot_of};
+
+/// How often [`Replica::tick`] is due. Ticks that a pause has missed must not be made up.
+pub const TICK: Duration = Duration::from_millis(100);
+
+const HEARTBEAT_TICKS: usize = 2;
+/// A leader that no majority has answered for this long steps down. Its followers support no rival for as long.
+const LOYAL_TICKS: usize = 7;
+const MOST_APPENDS_IN_FLIGHT: usize = 256;
+
+/// One voter.
+///
+/// After any number of inputs, call [`Replica::settle`] and then take the events, the envelopes and the write.
+pub struct Replica {
+    owner: Owner,
+    gate: Gate,
+    node: RawNode<Log>,
+    /// The last ballot that was given to the journal.
+    ballot: Ballot,
+    writes: Writes,
+    outbox: Outbox,
+    /// Letters that may leave once the present state is durable.
+    promises: Vec<(usize, Letter)>,
+    events: VecDeque<Event>,
+    /// The index of the last entry that was made an event.
+    delivered: u64,
+    /// After this many ticks without a leader, the voter campaigns.
+    patience: usize,
+    read_rounds: u64,
+}
+
+/// What the replicated state machine must do next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Start over from the snapshot that was taken at this entry.
+    Restore(LogId, Bytes),
+    /// Apply this committed entry. A leader's first is empty.
+    Apply(LogId, Bytes),
+    /// A majority has confirmed the leader since this round began.
+    ReadConfirmed {
+        /// What [`Replica::begin_read`] returned.
+        round: u64,
+        /// A state that has applied this entry is new enough.
+        index: u64,
+    },
+}
+
+impl Replica {
+    /// Starts from the bytes of a journal, which may be empty, old, torn or damaged. `nonce` must be random.
+    pub fn boot(owner: Owner, journal: &[u8], nonce: u64) -> Result<Replica, ForeignJournal> {
+        let (ballot, log) = journal::read(owner, journal)?;
+        let mut gate = Gate::boot(owner.slot, ballot.gate.clone(), nonce, reports_needed(owner.voters));
+        if planted("voter-skips-catch-up") {
+            let memory = crate::gate::Memory { owed: Some(LogId::START), ..ballot.gate.clone() };
+            gate = Gate::boot(owner.slot, memory, nonce, 0);
+        }
+        // What was read may not be synced, and may be followed by rubbish.
+        let mut writes = Writes::default();
+        writes.replace(journal::whole(owner, &ballot, &log));
+        let delivered = log.snapshot_id.index;
+        let restore = (delivered > 0).then(|| Event::Restore(log.snapshot_id, log.snapshot.clone()));
+        let silence = slog::Logger::root(slog::Discard, slog::o!());
+        let mut node = RawNode::new(&config(owner, delivered), log, &silence).expect("the configuration is valid");
+        (node.raft.term, node.raft.vote) = (ballot.term, ballot.vote);
+        Ok(Replica {
+            owner,
+            gate,
+            node,
+            ballot,
+            writes,
+            outbox: Outbox::new(owner.slot, owner.voters),
+            promises: Vec::new(),
+            events: restore.into_iter().collect(),
+            delivered,
+            // Nobody is disturbed by an early campaign, which begins by asking whether it would win.
+            patience: 1 + owner.slot,
+            read_rounds: 0,
+        })
+    }
+
+    /// Adds an entry, if this voter leads and has room. It is committed if an [`Event::Apply`] has the same id.
+    pub fn propose(&mut self, data: Vec<u8>) -> Option<LogId> {
+        self.leading()?;
+        self.node.propose(Vec::new(), data).ok()?;
+        Some(self.last())
+    }
+
+    /// Asks a majority whether this voter still leads, and returns the round that may be confirmed.
+    pub fn begin_read(&mut self) -> Option<u64> {
+        self.leading()?;
+        self.read_rounds += 1;
+        self.node.read_index(self.read_rounds.to_le_bytes().to_vec());
+        Some(self.read_rounds)
+    }
+
+    /// Replaces the log with `snapshot`, which is the state after every event so far.
+    pub fn compact(&mut self, snapshot: Bytes) {
+        assert!(self.events.is_empty(), "a snapshot was taken with events outstanding");
+        if self.delivered > self.node.store().snapshot_id.index {
+            self.node.mut_store().compact(self.delivered, snapshot);
+            self.rewrite_journal();
+        }
+    }
+
+    /// Whether the log has outgrown both `threshold` bytes and its snapshot.
+    pub fn is_worth_compacting(&self, threshold: u64) -> bool {
+        let log = self.node.store();
+        self.writes.appended_bytes > threshold.max(log.snapshot.len() as u64) && self.delivered > log.snapshot_id.index
+    }
+
+    /// The next thing for the state machine to do.
+    pub fn take_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// What to send, and to which slots.
+    pub fn take_envelopes(&mut self) -> Vec<(usize, Envelope)> {
+        // Stamping late is safe: letters are discarded when either end's incarnation changes.
+        self.outbox.take(&self.gate.memory().incarnations)
+    }
+
+    /// What to write next. There is none until the one before has been [written](Replica::written).
+    pub fn take_write(&mut self) -> Option<Write> {
+        self.writes.start()
+    }
+
+    /// The write is durable.
+    pub fn written(&mut self) {
+        let waiting = self.writes.finish();
+        self.release(waiting);
+    }
+
+    /// The term in which this voter leads, once it has committed an entry in it.
+    pub fn leading(&self) -> Option<u64> {
+        let raft = &self.node.raft;
+        (raft.state == StateRole::Leader && raft.apply_to_current_term()).then_some(raft.term)
+    }
+
+    /// The slot of a leader that was heard from lately.
+    pub fn leader(&self) -> Option<usize> {
+        let raft = &self.node.raft;
+        let is_fresh = raft.state == StateRole::Leader || raft.election_elapsed <= 2 * HEARTBEAT_TICKS;
+        (raft.leader_id != raft::INVALID_ID && is_fresh).then(|| slot_of(raft.leader_id))
+    }
+
+    /// The voter's term.
+    pub fn term(&self) -> u64 {
+        self.node.raft.term
+    }
+
+    /// The voter's boot gate.
+    pub fn gate(&self) -> &Gate {
+        &self.gate
+    }
+
+    fn last(&self) -> LogId {
+        let log = &self.node.raft.raft_log;
+        LogId { term: log.last_term(), index: log.last_index() }
+    }
+
+    fn rewrite_journal(&mut self) {
+        self.writes.replace(journal::whole(self.owner, &self.ballot, self.node.store()));
+    }
+
+    fn step_down(&mut self) {
+        let term = self.term();
+        self.node.raft.become_follower(term, raft::INVALID_ID);
+    }
+
+    fn others(&self) -> impl Iterator<Item = usize> + use<> {
+        let own = self.owner.slot;
+        (0..self.owner.voters).filter(move |&slot| slot != own)
+    }
+}
+
+fn config(owner: Owner, applied: u64) -> Config {
+    // The library would time elections with the system's randomness, and without asking the gate.
+    const NEVER: usize = usize::MAX / 2;
+    Config {
+        applied,
+        heartbeat_tick: HEARTBEAT_TICKS,
+        election_tick: LOYAL_TICKS,
+        min_election_tick: NEVER,
+        max_election_tick: NEVER + 1,
+        check_quorum: true,
+        pre_vote: true,
+        skip_bcast_commit: true,
+        max_size_per_msg: 256 << 10,
+        max_inflight_msgs: MOST_APPENDS_IN_FLIGHT,
+        max_uncommitted_size: 64 << 20,
+        ..Config::new(raft_id(owner.slot))
+    }
+}

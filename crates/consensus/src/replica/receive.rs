@@ -1,0 +1,96 @@
+//! Every message passes the gate before raft-rs sees it.
+
+use protobuf::Message as _;
+use raft::eraftpb::{Message, MessageType};
+use raft::{Progress, StateRole};
+use weir_runtime::faults::{planted, reached};
+
+use super::{MOST_APPENDS_IN_FLIGHT, Replica};
+use crate::gate::Report;
+use crate::outbox::Letter;
+use crate::{Envelope, LogId, raft_id};
+
+impl Replica {
+    /// Takes in what another voter sent.
+    pub fn receive(&mut self, Envelope { from, stamp, letters }: Envelope) {
+        if stamp.len() != self.owner.voters || from >= self.owner.voters || from == self.owner.slot {
+            return;
+        }
+        let heard = self.gate.hear(from, &stamp);
+        if heard.is_superseded {
+            reached("voter-superseded");
+            self.step_down();
+            self.others().for_each(|slot| self.discard_letters(slot));
+            self.probe();
+        }
+        heard.restarted.iter().for_each(|&slot| self.forget(slot));
+        if heard.is_current {
+            self.outbox.heard_from(from);
+        } else if letters.iter().any(|letter| !matches!(letter, Letter::Notice)) {
+            self.outbox.post(from, Letter::Notice);
+        }
+        for letter in letters {
+            match letter {
+                Letter::Probe if heard.is_from_newest => self.answer_probe(from),
+                Letter::Report(report) if heard.is_current => self.take_report(from, report),
+                Letter::Raft(bytes) if heard.is_current && self.gate.is_open() => self.step(from, &bytes),
+                _ => {}
+            }
+        }
+    }
+
+    /// Stops counting on anything that the voter `slot` said before it started again.
+    fn forget(&mut self, slot: usize) {
+        self.discard_letters(slot);
+        let raft = &mut self.node.raft;
+        match raft.state {
+            _ if planted("voter-counts-old-incarnation") => {}
+            StateRole::Leader => {
+                reached("leader-resets-follower");
+                let fresh = Progress::new(raft.raft_log.last_index() + 1, MOST_APPENDS_IN_FLIGHT);
+                *raft.mut_prs().get_mut(raft_id(slot)).expect("the voters never change") = fresh;
+            }
+            StateRole::Candidate | StateRole::PreCandidate => self.step_down(),
+            StateRole::Follower => {}
+        }
+    }
+
+    fn discard_letters(&mut self, to: usize) {
+        self.node.raft.msgs.retain(|message| message.to != raft_id(to));
+        self.promises.retain(|(addressee, _)| *addressee != to);
+        self.writes.discard_letters(to);
+        self.outbox.discard_letters(to);
+    }
+
+    fn answer_probe(&mut self, from: usize) {
+        let report = self.gate.answer(self.term(), self.last());
+        self.promises.extend(report.map(|report| (from, Letter::Report(report))));
+    }
+
+    fn take_report(&mut self, from: usize, report: Report) {
+        // A high floor guards against more than the gate promises, so it is given up only when it is in the way.
+        if self.gate.is_open() && !self.is_stuck_below_floor() {
+            return;
+        }
+        if let Some(reported) = self.gate.take_report(from, report) {
+            let raft = &mut self.node.raft;
+            let term = raft.term.max(reported);
+            raft.become_follower(term, raft::INVALID_ID);
+            // A vote for itself in a term that it will never campaign in is a vote for nobody.
+            raft.vote = raft.id;
+            tracing::info!("passed the boot gate in term {term}");
+        }
+    }
+
+    fn step(&mut self, from: usize, bytes: &[u8]) {
+        let Ok(message) = Message::parse_from_bytes(bytes) else { return };
+        let asks_support = matches!(message.msg_type, MessageType::MsgRequestVote | MessageType::MsgRequestPreVote);
+        if asks_support && !self.gate.allows(LogId { term: message.log_term, index: message.index }) {
+            return reached("voter-refuses-below-floor");
+        }
+        if message.from == raft_id(from) {
+            // It fails only for kinds of message that no voter sends.
+            let _ = self.node.step(message);
+        }
+    }
+}

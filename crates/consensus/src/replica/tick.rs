@@ -1,0 +1,61 @@
+//! What a voter does as time passes. None of it is needed for safety.
+
+use std::ops::Range;
+
+use raft::StateRole;
+use weir_runtime::faults::reached;
+
+use super::{LOYAL_TICKS, Replica};
+use crate::outbox::Letter;
+
+/// How long a follower waits for its leader. It starts after the others' loyalty has run out.
+const PATIENCE_TICKS: Range<usize> = LOYAL_TICKS + 1..13;
+/// A voter below its floor that has had no leader for this long asks for a lower one.
+const STUCK_TICKS: usize = 15;
+/// A leader whose disk takes this long over a write makes way for another.
+const STALLED_DISK_TICKS: u64 = 30;
+
+impl Replica {
+    /// Lets one [`TICK`](super::TICK) pass. `random` spreads elections out.
+    pub fn tick(&mut self, random: u64) {
+        self.writes.tick();
+        self.outbox.tick(&self.node.raft);
+        if !self.gate.is_open() {
+            return self.probe();
+        }
+        self.node.tick();
+        if self.node.raft.state == StateRole::Leader {
+            if self.writes.ticks > STALLED_DISK_TICKS {
+                reached("leader-disk-stalls");
+                self.step_down();
+            }
+        } else if self.is_stuck_below_floor() {
+            reached("voter-asks-for-lower-floor");
+            self.probe();
+        } else if self.should_campaign() {
+            self.redraw_patience(random);
+            self.node.raft.election_elapsed = 0;
+            self.node.campaign().expect("a voter may always campaign");
+        } else if self.leader().is_some() {
+            self.redraw_patience(random);
+        }
+    }
+
+    pub(super) fn probe(&mut self) {
+        self.others().for_each(|slot| self.outbox.post(slot, Letter::Probe));
+    }
+
+    pub(super) fn is_stuck_below_floor(&self) -> bool {
+        !self.gate.is_caught_up() && self.node.raft.election_elapsed >= STUCK_TICKS
+    }
+
+    fn should_campaign(&self) -> bool {
+        // The library insists that a new leader's log is already durable.
+        let is_settled = self.writes.is_idle() && !self.node.has_ready();
+        self.node.raft.election_elapsed >= self.patience && self.gate.is_caught_up() && is_settled
+    }
+
+    fn redraw_patience(&mut self, random: u64) {
+        self.patience = PATIENCE_TICKS.start + (random % PATIENCE_TICKS.len() as u64) as usize;
+    }
+}

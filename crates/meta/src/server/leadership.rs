@@ -1,0 +1,197 @@
+use std::collections::{BTreeMap, VecDeque};
+
+use weir_catalog::changes::{Change, Outcome, Rewound};
+use weir_catalog::{AnyQuery, Catalog};
+use weir_consensus::{LogId, TICK};
+use weir_runtime::faults::{planted, reached};
+
+use super::presence::{ConnectionId, Presence};
+use super::voter::{Call, Responder, State};
+use crate::protocol::{Ask, LONGEST_WATCH, Reply, digest, encode};
+
+/// How often the catalog is told that time passes.
+const CATALOG_TICKS: u64 = 20;
+const WATCH_TICKS: u64 = (LONGEST_WATCH.as_millis() / TICK.as_millis()) as u64;
+/// Callers do not say when they give a watch up, so a connection's oldest make room for its newest.
+const MOST_WATCHES: usize = 64;
+
+/// All that a voter keeps while it leads, in one term. The requests that it holds are bounded by connection.
+pub(super) struct Leadership {
+    pub term: u64,
+    ticks: u64,
+    now_ms: i64,
+    proposals: BTreeMap<LogId, Responder>,
+    /// One round is under way at a time. Reads that come meanwhile share the next.
+    round: Option<Round>,
+    next_reads: Vec<Read>,
+    watches: BTreeMap<ConnectionId, VecDeque<Watch>>,
+    presence: Presence,
+}
+
+struct Round {
+    number: u64,
+    confirmed_at: Option<u64>,
+    reads: Vec<Read>,
+}
+
+enum Read {
+    Query(Box<AnyQuery>, Responder),
+    /// A caller has seen an index beyond the leader's. Either the leader is deposed, or the log has gone backwards.
+    Doubt(u64, Responder),
+}
+
+struct Watch {
+    query: AnyQuery,
+    unlike: u128,
+    responder: Responder,
+    expires_at_tick: u64,
+    checked_at_index: u64,
+    check_from_tick: u64,
+}
+
+impl Leadership {
+    pub fn new(term: u64, catalog: &Catalog) -> Leadership {
+        Leadership {
+            term,
+            ticks: 0,
+            now_ms: 0,
+            proposals: BTreeMap::new(),
+            round: None,
+            next_reads: Vec::new(),
+            watches: BTreeMap::new(),
+            presence: Presence::taking_over(&catalog.sessions),
+        }
+    }
+
+    pub fn handle(&mut self, state: &mut State, call: Call, now_ms: i64) {
+        let Call { connection, caller, ask, payload, responder } = call;
+        self.now_ms = now_ms;
+        if let Some(rewound) = state.catalog.history.halted() {
+            return respond(responder, state.applied, Outcome::Halted(rewound));
+        }
+        if caller.seen > state.applied {
+            return self.next_reads.push(Read::Doubt(caller.seen, responder));
+        }
+        if let Some(session) = caller.session {
+            if state.catalog.sessions.has_ended(session) {
+                return respond(responder, state.applied, Outcome::SessionEnded);
+            }
+            self.presence.heard(session, connection);
+        }
+        match ask {
+            Ask::Beat => respond(responder, state.applied, Outcome::Done),
+            // An entry that cannot be read would stop every voter.
+            Ask::Change if postcard::from_bytes::<Change>(&payload).is_err() => {}
+            Ask::Change => self.proposals.extend(state.propose(&payload, now_ms).map(|id| (id, responder))),
+            Ask::Query => {
+                self.next_reads.extend(postcard::from_bytes(&payload).map(|query| Read::Query(query, responder)));
+            }
+            Ask::Watch { unlike } => {
+                let Ok(query) = postcard::from_bytes(&payload) else { return };
+                let expires_at_tick = self.ticks + WATCH_TICKS;
+                let watch =
+                    Watch { query, unlike, responder, expires_at_tick, checked_at_index: 0, check_from_tick: 0 };
+                let watches = self.watches.entry(connection).or_default();
+                watches.push_back(watch);
+                if let Some(oldest) = (watches.len() > MOST_WATCHES).then(|| watches.pop_front()).flatten() {
+                    respond(oldest.responder, state.applied, Outcome::Done);
+                }
+            }
+        }
+    }
+
+    pub fn disconnected(&mut self, connection: ConnectionId) {
+        self.watches.remove(&connection);
+        self.presence.disconnected(connection);
+    }
+
+    pub fn tick(&mut self, state: &mut State, now_ms: i64) {
+        (self.ticks, self.now_ms) = (self.ticks + 1, now_ms);
+        if state.catalog.history.halted().is_some() {
+            return;
+        }
+        let time_passes = self.ticks.is_multiple_of(CATALOG_TICKS).then_some(Change::Tick);
+        for change in self.presence.tick(&state.catalog.sessions).into_iter().chain(time_passes) {
+            state.propose(&encode(&change), now_ms);
+        }
+    }
+
+    pub fn applied(&mut self, id: LogId, outcome: Outcome) {
+        if let Some(responder) = self.proposals.remove(&id) {
+            respond(responder, id.index, outcome);
+        }
+    }
+
+    /// Begins a round if reads are waiting for one, and says whether it did.
+    pub fn begin_read(&mut self, state: &mut State) -> bool {
+        self.answer_reads(state);
+        if self.round.is_some() || self.next_reads.is_empty() {
+            return false;
+        }
+        let reads = std::mem::take(&mut self.next_reads);
+        let confirmed_at = planted("meta-reads-unconfirmed").then_some(0);
+        self.round = state.replica.begin_read().map(|number| Round { number, confirmed_at, reads });
+        true
+    }
+
+    pub fn read_confirmed(&mut self, number: u64, index: u64) {
+        if let Some(round) = self.round.as_mut().filter(|round| round.number == number) {
+            round.confirmed_at = Some(index);
+        }
+    }
+
+    /// Answers the reads and the watches that can be answered.
+    pub fn answer(&mut self, state: &mut State) {
+        self.answer_reads(state);
+        let is_due = |watch: &Watch| {
+            let may_have_changed = watch.checked_at_index < state.applied && watch.check_from_tick <= self.ticks;
+            may_have_changed || watch.expires_at_tick <= self.ticks
+        };
+        for watches in self.watches.values_mut().filter(|watches| watches.iter().any(is_due)) {
+            let check = |watch| if is_due(&watch) { watch.check(state, self.ticks) } else { Some(watch) };
+            *watches = std::mem::take(watches).into_iter().filter_map(check).collect();
+        }
+    }
+
+    fn answer_reads(&mut self, state: &mut State) {
+        let is_ripe = |round: &mut Round| round.confirmed_at.is_some_and(|index| index <= state.applied);
+        let Some(round) = self.round.take_if(is_ripe) else { return };
+        for read in round.reads {
+            match read {
+                Read::Query(query, responder) => {
+                    respond(responder, state.applied, Outcome::Replied(query.answer(&state.catalog).into()));
+                }
+                Read::Doubt(seen, responder) if seen > state.applied => {
+                    reached("meta-finds-itself-rewound");
+                    let rewound = Rewound { seen, found: state.applied };
+                    tracing::error!("{rewound}");
+                    let id = state.propose(&encode(&Change::Halt(rewound)), self.now_ms);
+                    self.proposals.extend(id.map(|id| (id, responder)));
+                }
+                Read::Doubt(..) => {}
+            }
+        }
+    }
+}
+
+impl Watch {
+    /// Answers the watch, or gives it back.
+    fn check(self, state: &State, tick: u64) -> Option<Watch> {
+        let answer = self.query.answer(&state.catalog);
+        if digest(&answer) != self.unlike {
+            respond(self.responder, state.applied, Outcome::Replied(answer.into()));
+        } else if self.expires_at_tick <= tick {
+            respond(self.responder, state.applied, Outcome::Done);
+        } else {
+            // A new watch hears of the first change at once.
+            let check_from_tick = if self.checked_at_index == 0 { tick } else { tick + 1 };
+            return Some(Watch { checked_at_index: state.applied, check_from_tick, ..self });
+        }
+        None
+    }
+}
+
+fn respond(responder: Responder, index: u64, outcome: Outcome) {
+    // The caller may have gone.
+    let _ = responder.send(Reply::Outcome(index, outcome));
+}

@@ -1,0 +1,219 @@
+//! A voter's process: the sockets, the disk and the clock around a [`Voter`].
+
+mod journal;
+mod leadership;
+mod presence;
+mod voter;
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, oneshot};
+use weir_catalog::sessions::ClusterId;
+use weir_consensus::{Owner, Replica, TICK, founding_journal};
+use weir_runtime::{Address, Host, rpc};
+
+use self::journal::Journal;
+use self::presence::ConnectionId;
+use self::voter::{Call, Voter};
+use crate::protocol::{MetaService, Reply, Request, encode};
+
+/// How often a link that is in use is tried, and how long that may take besides the bytes that are ahead of it.
+const LINK_CHECK: Duration = Duration::from_secs(2);
+const SLOWEST_LINK_BYTES_PER_MS: u64 = 1000;
+
+/// Which voter of which cluster a process is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// Where all of its voters listen. Neither their number nor their order may ever change.
+    pub voters: Vec<Address>,
+    /// This voter's place in that list.
+    pub slot: usize,
+    /// How much log may pile up before a snapshot replaces it.
+    pub compact_after_bytes: u64,
+}
+
+impl Settings {
+    /// The usual settings for the voter that listens on `voters[slot]`.
+    pub fn new(cluster: ClusterId, voters: Vec<Address>, slot: usize) -> Settings {
+        Settings { cluster, voters, slot, compact_after_bytes: 4 << 20 }
+    }
+
+    fn owner(&self) -> Owner {
+        assert!(self.slot < self.voters.len(), "there is no voter {} among {}", self.slot, self.voters.len());
+        Owner { cluster: self.cluster.realm().0, voters: self.voters.len(), slot: self.slot }
+    }
+}
+
+/// Why a voter stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum ServeError {
+    /// Its port could not be had.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(Address, io::Error),
+    /// Its folder failed, or is not its own.
+    #[error("cannot use the voter's folder: {0}")]
+    Disk(#[from] io::Error),
+}
+
+/// Makes the host's empty folder that of a founding voter. Do this once for each voter, when the cluster is created.
+///
+/// Never do it for a voter that has lost its disk: that one is simply served, and catches up from the others.
+/// Fails with [`io::ErrorKind::AlreadyExists`] if the folder holds a voter.
+pub async fn format(host: &Host, settings: &Settings) -> io::Result<()> {
+    Journal::new(host.disk()).found(founding_journal(settings.owner())).await
+}
+
+/// Runs a voter, until it fails.
+pub async fn serve(host: &Host, settings: Settings) -> ServeError {
+    let journal = Journal::new(host.disk());
+    let server = match Server::boot(host, &settings, &journal).await {
+        Ok(server) => Rc::new(server),
+        Err(error) => return error.into(),
+    };
+    let _checks: Vec<_> = (0..settings.voters.len()).map(|slot| host.spawn(server.clone().check_link(slot))).collect();
+    let _ticks = host.spawn(server.clone().keep_time());
+    let _settling = host.spawn(server.clone().keep_settling());
+    let writing = host.spawn(server.clone().keep_writing(journal));
+    let address = &settings.voters[settings.slot];
+    let mut connections = 0;
+    let new_handler = || {
+        connections += 1;
+        let visitor = Visitor { server: server.clone(), connection: ConnectionId(connections) };
+        move |request, payload| visitor.handle(request, payload)
+    };
+    tokio::select! {
+        biased;
+        error = rpc::serve::<MetaService, _, _>(host, settings.cluster.realm(), address, new_handler) => {
+            ServeError::Listen(address.clone(), error)
+        }
+        error = writing => error.into(),
+    }
+}
+
+struct Server {
+    host: Host,
+    voter: RefCell<Voter>,
+    links: Vec<Link>,
+    has_input: Notify,
+    write: Cell<Option<weir_consensus::Write>>,
+    has_write: Notify,
+}
+
+/// The way to another voter.
+struct Link {
+    client: rpc::Client<MetaService>,
+    unchecked_bytes: Cell<u64>,
+    is_used: Notify,
+}
+
+impl Server {
+    async fn boot(host: &Host, settings: &Settings, journal: &Journal) -> io::Result<Server> {
+        let replica =
+            Replica::boot(settings.owner(), &journal.read().await?, host.random()).map_err(io::Error::other)?;
+        let link = |address: &Address| Link {
+            client: rpc::Client::new(host, settings.cluster.realm(), address.clone()),
+            unchecked_bytes: Cell::new(0),
+            is_used: Notify::new(),
+        };
+        // Taking a snapshot holds a voter up, so they do not all take theirs at the same entry.
+        let compact_after_bytes = settings.compact_after_bytes / 8 * (8 + settings.slot as u64);
+        Ok(Server {
+            host: host.clone(),
+            voter: RefCell::new(Voter::new(replica, compact_after_bytes)),
+            links: settings.voters.iter().map(link).collect(),
+            has_input: Notify::new(),
+            write: Cell::new(None),
+            has_write: Notify::new(),
+        })
+    }
+
+    fn feed(&self, input: impl FnOnce(&mut Voter)) {
+        input(&mut self.voter.borrow_mut());
+        self.has_input.notify_one();
+    }
+
+    async fn keep_time(self: Rc<Self>) {
+        loop {
+            self.feed(|voter| voter.tick(self.host.random(), self.host.wall_clock_ms()));
+            self.host.sleep(TICK).await;
+        }
+    }
+
+    /// A task of its own, so that all inputs which arrive together share their messages and their sync.
+    async fn keep_settling(self: Rc<Self>) {
+        loop {
+            self.has_input.notified().await;
+            let (envelopes, write) = self.voter.borrow_mut().settle();
+            for (to, envelope) in envelopes {
+                let (link, bytes) = (&self.links[to], encode(&envelope));
+                link.unchecked_bytes.update(|unchecked| unchecked + bytes.len() as u64);
+                link.client.tell(&Request::Peer, vec![bytes]);
+                link.is_used.notify_one();
+            }
+            if write.is_some() {
+                self.write.set(write);
+                self.has_write.notify_one();
+            }
+        }
+    }
+
+    async fn keep_writing(self: Rc<Self>, mut journal: Journal) -> io::Error {
+        loop {
+            self.has_write.notified().await;
+            match journal.write(self.write.take().expect("a write was announced")).await {
+                Ok(()) => self.feed(Voter::written),
+                Err(error) => return error,
+            }
+        }
+    }
+
+    /// Envelopes get no reply, so only a call that times out can show that a connection needs replacing.
+    async fn check_link(self: Rc<Self>, slot: usize) {
+        let link = &self.links[slot];
+        loop {
+            link.is_used.notified().await;
+            let backlog = Duration::from_millis(link.unchecked_bytes.take() / SLOWEST_LINK_BYTES_PER_MS);
+            let pause = self.host.sleep(LINK_CHECK);
+            let _ = link.client.call(&Request::Status, Vec::new(), LINK_CHECK + backlog).await;
+            pause.await;
+        }
+    }
+}
+
+/// The far end of one connection, until it closes.
+struct Visitor {
+    server: Rc<Server>,
+    connection: ConnectionId,
+}
+
+impl Visitor {
+    fn handle(&self, request: Request, payload: Bytes) -> impl Future<Output = (Reply, Vec<Bytes>)> + use<> {
+        let (responder, reply) = oneshot::channel();
+        self.server.feed(|voter| match request {
+            Request::Peer => voter.receive(&payload),
+            Request::Status => drop(responder.send(Reply::Status(voter.status()))),
+            Request::Leader(caller, ask) => {
+                let call = Call { connection: self.connection, caller, ask, payload, responder };
+                voter.handle(call, self.server.host.wall_clock_ms());
+            }
+        });
+        // Whatever a leader leaves unanswered, such as all that it holds when it is deposed, is asked again.
+        async { (reply.await.unwrap_or(Reply::Retry(None)), Vec::new()) }
+    }
+}
+
+impl Drop for Visitor {
+    fn drop(&mut self) {
+        // A crash in the middle of a step drops connections too, and then nobody needs to know.
+        if let Ok(mut voter) = self.server.voter.try_borrow_mut() {
+            voter.disconnected(self.connection);
+        }
+    }
+}

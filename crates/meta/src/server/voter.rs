@@ -1,0 +1,151 @@
+use bytes::{Buf, Bytes};
+use tokio::sync::oneshot;
+use weir_catalog::Catalog;
+use weir_consensus::{Envelope, Event, LogId, Replica, Write};
+
+use super::leadership::Leadership;
+use super::presence::ConnectionId;
+use crate::VoterStatus;
+use crate::protocol::{Ask, Caller, Reply, encode};
+
+/// A replica of the catalog, and its service to clients while it leads. It does no I/O.
+pub(super) struct Voter {
+    state: State,
+    leadership: Option<Leadership>,
+    compact_after_bytes: u64,
+}
+
+pub(super) struct State {
+    pub replica: Replica,
+    pub catalog: Catalog,
+    /// The index of the last entry in the catalog.
+    pub applied: u64,
+}
+
+/// A request for the leader.
+pub(super) struct Call {
+    pub connection: ConnectionId,
+    pub caller: Caller,
+    pub ask: Ask,
+    pub payload: Bytes,
+    pub responder: Responder,
+}
+
+/// Dropping it tells the caller to ask again.
+pub(super) type Responder = oneshot::Sender<Reply>;
+
+impl Voter {
+    pub fn new(replica: Replica, compact_after_bytes: u64) -> Voter {
+        Voter {
+            state: State { replica, catalog: Catalog::default(), applied: 0 },
+            leadership: None,
+            compact_after_bytes,
+        }
+    }
+
+    pub fn receive(&mut self, envelope: &[u8]) {
+        if let Ok(envelope) = postcard::from_bytes(envelope) {
+            self.state.replica.receive(envelope);
+            self.notice_deposal();
+        }
+    }
+
+    pub fn handle(&mut self, call: Call, now_ms: i64) {
+        match &mut self.leadership {
+            Some(leadership) => leadership.handle(&mut self.state, call, now_ms),
+            None => drop(call.responder.send(Reply::Retry(self.state.replica.leader()))),
+        }
+    }
+
+    pub fn disconnected(&mut self, connection: ConnectionId) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.disconnected(connection);
+        }
+    }
+
+    pub fn tick(&mut self, random: u64, now_ms: i64) {
+        self.state.replica.tick(random);
+        self.notice_deposal();
+        if let Some(leadership) = &mut self.leadership {
+            leadership.tick(&mut self.state, now_ms);
+        }
+    }
+
+    pub fn written(&mut self) {
+        self.state.replica.written();
+    }
+
+    /// Acts on all inputs so far, and says what to send and what to write.
+    pub fn settle(&mut self) -> (Vec<(usize, Envelope)>, Option<Write>) {
+        self.apply_events();
+        if let Some(leadership) = &mut self.leadership {
+            // A lone voter confirms a read at once.
+            if leadership.begin_read(&mut self.state) {
+                self.apply_events();
+            }
+        } else if let Some(term) = self.state.replica.leading() {
+            tracing::info!("leading in term {term}");
+            self.leadership = Some(Leadership::new(term, &self.state.catalog));
+        }
+        if let Some(leadership) = &mut self.leadership {
+            leadership.answer(&mut self.state);
+        }
+        let State { replica, catalog, .. } = &mut self.state;
+        if replica.is_worth_compacting(self.compact_after_bytes) {
+            replica.compact(encode(catalog));
+        }
+        (replica.take_envelopes(), replica.take_write())
+    }
+
+    pub fn status(&self) -> VoterStatus {
+        let State { replica, applied, .. } = &self.state;
+        VoterStatus {
+            is_leader: self.leadership.is_some(),
+            is_gated: !replica.gate().is_open(),
+            is_catching_up: !replica.gate().is_caught_up(),
+            term: replica.term(),
+            applied: *applied,
+        }
+    }
+
+    fn notice_deposal(&mut self) {
+        if self.leadership.take_if(|leadership| self.state.replica.leading() != Some(leadership.term)).is_some() {
+            tracing::info!("no longer leading");
+        }
+    }
+
+    fn apply_events(&mut self) {
+        self.state.replica.settle();
+        while let Some(event) = self.state.replica.take_event() {
+            match event {
+                Event::Restore(id, snapshot) => {
+                    (self.state.catalog, self.state.applied) =
+                        (postcard::from_bytes(&snapshot).expect(FOREIGN), id.index);
+                }
+                Event::Apply(id, entry) => self.apply(id, &entry),
+                Event::ReadConfirmed { round, index } => {
+                    self.leadership.iter_mut().for_each(|leadership| leadership.read_confirmed(round, index));
+                }
+            }
+        }
+    }
+
+    fn apply(&mut self, id: LogId, mut entry: &[u8]) {
+        assert_eq!(id.index, self.state.applied + 1, "entries are applied in order");
+        self.state.applied = id.index;
+        let Ok(stamp_ms) = entry.try_get_i64_le() else { return };
+        let outcome = self.state.catalog.apply(id.index, stamp_ms, postcard::from_bytes(entry).expect(FOREIGN));
+        if let Some(leadership) = &mut self.leadership {
+            leadership.applied(id, outcome);
+        }
+    }
+}
+
+const FOREIGN: &str = "the catalog was written by another version of Weir: run that one";
+
+impl State {
+    /// Proposes an encoded change, stamped with the leader's clock.
+    pub fn propose(&mut self, change: &[u8], now_ms: i64) -> Option<LogId> {
+        self.replica.propose([&now_ms.to_le_bytes(), change].concat())
+    }
+}
