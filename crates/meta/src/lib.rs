@@ -7,10 +7,14 @@ mod client;
 mod identity;
 mod protocol;
 mod server;
+#[cfg(feature = "simulator")]
+mod simulated;
 mod voters;
 
 pub use client::{Ended, Meta};
 pub use identity::Identity;
 pub use protocol::VoterStatus;
 pub use server::{ServeError, Settings, format, serve};
+#[cfg(feature = "simulator")]
+pub use simulated::SimulatedVoters;
 pub use voters::Voters;

@@ -1,0 +1,130 @@
+//! What clients see of sessions, watches and failover, one story at a time.
+
+use std::time::Duration;
+
+use weir_catalog::job::{BeginGeneration, JobState};
+use weir_catalog::sessions::{ListSessions, Role, SessionId};
+use weir_meta::{Ended, Meta, SimulatedVoters};
+use weir_simulator::{Machine, Simulation, check_seeds};
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+async fn start(simulation: &Simulation, count: usize) -> (Vec<Machine>, SimulatedVoters, Meta) {
+    let machines: Vec<_> = (0..count).map(|slot| simulation.machine(&format!("m{slot}"))).collect();
+    let voters = SimulatedVoters::start(simulation, &machines).await;
+    let meta = Meta::join(&simulation.host(), voters.tool()).await;
+    (machines, voters, meta)
+}
+
+/// Waits until the session is up (`Some(true)`), down, or has ended (`None`).
+async fn until_session(meta: &Meta, id: SessionId, wanted: Option<bool>) {
+    let mut sessions = meta.query(ListSessions::default()).await;
+    while sessions.iter().find(|session| session.id == id).map(|session| session.is_up) != wanted {
+        sessions = meta.watch(ListSessions::default(), &sessions).await;
+    }
+}
+
+#[test]
+fn a_silent_session_goes_down_comes_back_and_at_last_ends() {
+    check_seeds(0..20, async |simulation| {
+        let (_, voters, meta) = start(&simulation, 3).await;
+        let machine = simulation.machine("far");
+        let process = machine.client("store");
+        let store = Meta::join(&process.host(), voters.identity(&machine, Role::Store, 0, None)).await;
+        process.pause();
+        simulation.within(seconds(2), "going down", until_session(&meta, store.session(), Some(false))).await;
+        process.resume();
+        simulation.within(seconds(2), "coming up", until_session(&meta, store.session(), Some(true))).await;
+        process.pause();
+        let paused_at = simulation.elapsed();
+        simulation.within(seconds(62), "ending", until_session(&meta, store.session(), None)).await;
+        assert!(simulation.elapsed() - paused_at > seconds(59));
+        process.resume();
+        assert_eq!(
+            simulation.within(seconds(2), "hearing of it", store.ended()).await,
+            Ended::Expired(store.session())
+        );
+        assert!(simulation.host().timeout(seconds(5), store.execute(BeginGeneration)).await.is_err());
+        assert_eq!(meta.query(JobState).await.generation.0, 0);
+    });
+}
+
+#[test]
+fn service_resumes_soon_after_losing_any_voter_and_no_live_session_goes_down() {
+    check_seeds(0..200, async |simulation| {
+        let (machines, voters, _) = start(&simulation, 5).await;
+        let identity = voters.identity(&simulation.machine("story"), Role::Log, 0, None);
+        let meta = Meta::join(&simulation.host(), identity).await;
+        simulation.sleep(simulation.duration(seconds(1)..seconds(3))).await;
+        let logs = ListSessions { role: Some(Role::Log) };
+        let before = meta.query(logs.clone()).await;
+        let leader = voters.whole().await;
+        let victim = if simulation.chance(0.7) { machines[leader].clone() } else { simulation.pick(&machines) };
+        simulation.pick(&[Machine::stop as fn(&Machine), Machine::pause, Machine::cut_power, Machine::wipe])(&victim);
+        simulation.within(seconds(4), "a command", meta.execute(BeginGeneration)).await;
+        simulation.sleep(seconds(5)).await;
+        assert_eq!(meta.query(logs).await, before);
+    });
+}
+
+#[test]
+fn a_watch_outlives_its_leader() {
+    check_seeds(0..50, async |simulation| {
+        let (machines, voters, meta) = start(&simulation, 3).await;
+        let before = meta.query(JobState).await;
+        let change = async {
+            simulation.sleep(simulation.duration(seconds(0)..seconds(50))).await;
+            machines[voters.whole().await].cut_power();
+            Meta::join(&simulation.host(), voters.tool()).await.execute(BeginGeneration).await;
+        };
+        let both = futures::future::join(meta.watch(JobState, &before), change);
+        assert_eq!(simulation.within(seconds(65), "the watch", both).await.0.generation.0, 1);
+    });
+}
+
+#[test]
+fn a_cluster_whose_disks_all_went_back_stops_for_good_and_says_why() {
+    check_seeds(0..20, async |simulation| {
+        let (machines, voters, meta) = start(&simulation, 3).await;
+        let images: Vec<_> = machines.iter().map(Machine::image).collect();
+        for _ in 0..50 {
+            meta.execute(BeginGeneration).await;
+        }
+        for (machine, image) in machines.iter().zip(&images) {
+            machine.restore(image);
+            machine.start();
+        }
+        assert!(matches!(simulation.within(seconds(20), "noticing", meta.ended()).await, Ended::Rewound(_)));
+        let newcomer = Meta::join(&simulation.host(), voters.tool()).await;
+        assert!(matches!(newcomer.ended().await, Ended::Rewound(_)));
+        assert!(voters.observer().query(JobState).await.is_err());
+    });
+}
+
+#[test]
+fn a_wiped_majority_forms_no_cluster() {
+    check_seeds(0..30, async |simulation| {
+        let count = simulation.pick(&[1, 3, 5]);
+        let (mut machines, voters, meta) = start(&simulation, count).await;
+        meta.execute(BeginGeneration).await;
+        simulation.shuffle(&mut machines);
+        let wiped = &machines[..simulation.number(count as u64 / 2 + 1..=count as u64) as usize];
+        wiped.iter().for_each(Machine::wipe);
+        wiped.iter().for_each(Machine::start);
+        assert!(simulation.host().timeout(seconds(60), meta.query(JobState)).await.is_err());
+        let statuses = voters.observer().status(seconds(1)).await;
+        assert_eq!(statuses.iter().flatten().filter(|status| status.is_gated).count(), wiped.len());
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_stalls_makes_way() {
+    check_seeds(0..20, async |simulation| {
+        let (machines, voters, meta) = start(&simulation, 5).await;
+        let stalled = weir_simulator::DiskFaults { delay: seconds(100_000), ..Default::default() };
+        machines[voters.whole().await].set_disk_faults(stalled);
+        simulation.within(seconds(8), "a command", meta.execute(BeginGeneration)).await;
+    });
+}
