@@ -1,1 +1,20 @@
 //! Keyed state, hot in memory and cold in immutable files.
+//!
+//! A worker owns one range of tokens, which may be another one after every restore. It keeps two kinds of state:
+//!
+//! - A [`Table`] is hot. It is always in memory, and a snapshot copies out the entries that changed.
+//! - An [`Archive`] is cold, and may be far larger than memory. It lies in sorted runs that are written once and
+//!   read on demand, so neither a snapshot nor a restore feels its size.
+//!
+//! A snapshot of either ends in a small *manifest*. The checkpoint that keeps a manifest must reference its
+//! `spans()`; nothing here ever deletes anything. To restore, give a new owner the manifests of all the old ones.
+
+mod archive;
+mod encoding;
+mod index;
+mod storage;
+mod table;
+
+pub use archive::{Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup};
+pub use storage::{FileWriter, Files, Holds, StateError, Storage};
+pub use table::{Entry, Table, TableManifest, TableSnapshot};

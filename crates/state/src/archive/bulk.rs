@@ -1,0 +1,106 @@
+//! Builds an archive straight from sorted input.
+
+use std::marker::PhantomData;
+use std::ops::Range;
+use std::rc::Rc;
+
+use serde::Serialize;
+use weir_catalog::{Key, Token, TokenRange};
+
+use super::position::Position;
+use super::writer::RunWriter;
+use super::{ArchiveOptions, ArchiveSnapshot};
+use crate::Storage;
+use crate::encoding::encode;
+
+const ENTRIES_BETWEEN_YIELDS: usize = 32_768;
+
+/// Writes the first contents of an [`Archive`](super::Archive) as one run, in a few MB of memory.
+///
+/// Keys must come in order of token. For input in any other order, `put` it into an archive.
+pub struct BulkWriter<K, V> {
+    storage: Storage,
+    range: TokenRange,
+    writer: RunWriter,
+    /// The latest token. Its entries are kept until the next, since they may come in any order.
+    token: Token,
+    entries: Vec<Entry>,
+    bytes: Vec<u8>,
+    entries_since_yield: usize,
+    types: PhantomData<fn(K, V)>,
+}
+
+struct Entry {
+    key: Range<usize>,
+    slot: u64,
+    value: Range<usize>,
+}
+
+impl<K: Key, V: Serialize> BulkWriter<K, V> {
+    /// A writer for the keys in `range`.
+    pub fn new(storage: &Storage, range: TokenRange, options: ArchiveOptions) -> BulkWriter<K, V> {
+        BulkWriter {
+            storage: storage.clone(),
+            range,
+            writer: RunWriter::new(storage.files.writer().into(), options.part_bytes, None),
+            token: range.first,
+            entries: Vec::new(),
+            bytes: Vec::new(),
+            entries_since_yield: 0,
+            types: PhantomData,
+        }
+    }
+
+    /// Adds slots of `key`, in any order.
+    ///
+    /// # Panics
+    /// If the key's token is below an earlier key's or outside the range, or, later, if a slot was given twice.
+    pub async fn add(&mut self, key: &K, slots: impl IntoIterator<Item = (u64, V)>) {
+        let token = key.token(&self.storage.tokenizer);
+        assert!((self.token..=self.range.last).contains(&token), "key {key:?} is out of order, or another worker's");
+        if token != self.token {
+            self.write_token().await;
+            self.token = token;
+        }
+        let key = self.append(key);
+        for (slot, value) in slots {
+            let value = self.append(&value);
+            self.entries.push(Entry { key: key.clone(), slot, value });
+        }
+    }
+
+    /// The size of the run so far.
+    pub fn bytes(&self) -> u64 {
+        self.writer.bytes()
+    }
+
+    /// Makes the run durable, and gives it in the form that [`Archive::open`](super::Archive::open) takes.
+    pub async fn finish(mut self) -> ArchiveSnapshot {
+        self.write_token().await;
+        ArchiveSnapshot::of(self.writer.finish(self.range, 0).await.map(Rc::new).as_slice())
+    }
+
+    #[inline]
+    fn append(&mut self, value: &impl Serialize) -> Range<usize> {
+        let start = self.bytes.len();
+        encode(value, &mut self.bytes);
+        start..self.bytes.len()
+    }
+
+    async fn write_token(&mut self) {
+        let position = |entry: &Entry| Position::new(self.token, &self.bytes[entry.key.clone()], entry.slot);
+        self.entries.sort_unstable_by(|left, right| {
+            if left.key == right.key { right.slot.cmp(&left.slot) } else { position(left).cmp(&position(right)) }
+        });
+        self.entries_since_yield += self.entries.len() + 1;
+        for entry in self.entries.drain(..) {
+            self.writer.push(position(&entry), &self.bytes[entry.value]);
+        }
+        self.bytes.clear();
+        self.writer.write_if_due().await;
+        if self.entries_since_yield >= ENTRIES_BETWEEN_YIELDS {
+            self.entries_since_yield = 0;
+            self.storage.host.yield_now().await;
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! What keeps indexes and blocks in memory.
+//!
+//! A run points at them weakly, so finding one takes no lookup here, and whoever else has an `Rc` pins it.
+
+use std::collections::VecDeque;
+use std::rc::{Rc, Weak};
+
+use super::part::{Block, PartIndex};
+use super::run::Run;
+
+#[derive(Default)]
+pub struct Cache {
+    /// Oldest first.
+    indexes: VecDeque<Rc<PartIndex>>,
+    index_bytes: usize,
+    blocks: VecDeque<Rc<Block>>,
+    block_bytes: usize,
+}
+
+impl Cache {
+    pub fn memory_bytes(&self) -> usize {
+        self.index_bytes + self.block_bytes
+    }
+
+    pub fn add_index(&mut self, index: Rc<PartIndex>) {
+        self.index_bytes += index.memory_bytes();
+        self.indexes.push_back(index);
+    }
+
+    /// Keeps a copy of a block, since `bytes` may be a sliver of a large reply.
+    pub fn add_block(&mut self, index: &PartIndex, number: usize, bytes: &[u8]) -> Rc<Block> {
+        let block = Rc::new(Block(bytes.into()));
+        index.cached(number).replace(Rc::downgrade(&block));
+        self.block_bytes += bytes.len();
+        self.blocks.push_back(block.clone());
+        block
+    }
+
+    /// Forgets the indexes of runs that are gone. Their blocks soon age out.
+    pub fn forget(&mut self, runs: &[Rc<Run>]) {
+        let parts = runs.iter().filter_map(|run| run.parts()).flatten();
+        let mut gone: Vec<_> = parts.map(|part| Weak::as_ptr(&part.index.borrow())).collect();
+        gone.sort_unstable();
+        self.indexes.retain(|index| gone.binary_search(&Rc::as_ptr(index)).is_err());
+        self.index_bytes = self.indexes.iter().map(|index| index.memory_bytes()).sum();
+    }
+
+    /// Evicts down to `limit` bytes, of which `block_limit` may be blocks. An index is worth far more than a block.
+    pub fn shrink(&mut self, limit: usize, block_limit: usize) {
+        while (self.block_bytes > block_limit || self.memory_bytes() > limit)
+            && let Some(block) = self.blocks.pop_front()
+        {
+            self.block_bytes -= block.0.len();
+        }
+        while self.index_bytes > limit
+            && let Some(index) = self.indexes.pop_front()
+        {
+            if index.was_used.replace(false) {
+                self.indexes.push_back(index);
+            } else {
+                self.index_bytes -= index.memory_bytes();
+            }
+        }
+    }
+}

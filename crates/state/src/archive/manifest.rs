@@ -1,0 +1,80 @@
+//! What a checkpoint keeps of an archive.
+
+use std::rc::Rc;
+
+use serde::{Deserialize, Serialize};
+use weir_catalog::TokenRange;
+use weir_catalog::extents::Span;
+use weir_runtime::faults::planted;
+
+use super::run::{Run, SavedRun};
+use crate::Holds;
+use crate::storage::cover_by_extent;
+
+/// A durable snapshot of an archive.
+#[derive(Clone, Default)]
+pub struct ArchiveSnapshot {
+    /// What the checkpoint keeps.
+    pub manifest: ArchiveManifest,
+    /// Keep these until the checkpoint is complete or given up: compaction may drop the archive's own at any time.
+    pub holds: Holds,
+}
+
+/// Where one worker's archive lies at one checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveManifest {
+    /// In order of sequence, and oldest first.
+    runs: Vec<SavedRun>,
+}
+
+impl ArchiveSnapshot {
+    pub(super) fn of(runs: &[Rc<Run>]) -> ArchiveSnapshot {
+        let mut holds = Holds::default();
+        if !planted("archive-snapshot-holds-nothing") {
+            runs.iter().for_each(|run| holds.add(&run.holds));
+        }
+        ArchiveSnapshot { manifest: ArchiveManifest { runs: runs.iter().map(|run| run.saved.clone()).collect() }, holds }
+    }
+}
+
+impl ArchiveManifest {
+    /// The bytes that a checkpoint with this manifest must keep alive, as one span for each extent.
+    pub fn spans(&self) -> Vec<Span> {
+        cover_by_extent(self.runs.iter().flat_map(|run| run.spans.iter().copied()))
+    }
+
+    /// The worker's share of its runs' bytes.
+    pub fn bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.bytes).sum()
+    }
+
+    /// The number of runs.
+    pub fn runs(&self) -> usize {
+        self.runs.len()
+    }
+}
+
+/// The runs that a new owner of `range` starts with.
+pub(super) fn inherit<'a>(manifests: impl IntoIterator<Item = &'a ArchiveManifest>, range: TokenRange) -> Vec<SavedRun> {
+    let all = manifests.into_iter().flat_map(|manifest| &manifest.runs);
+    let mut clipped: Vec<SavedRun> = all.filter_map(|run| run.clip(range)).collect();
+    // A stable sort keeps each old owner's order, and brings runs of like age, and so of like size, together.
+    clipped.sort_by_key(|run| run.sequence);
+    let mut runs: Vec<SavedRun> = Vec::new();
+    for run in clipped {
+        match earlier_view_to_join(&mut runs, &run) {
+            Some(view) => (view.range.last, view.bytes) = (run.range.last, view.bytes + run.bytes),
+            None => runs.push(run),
+        }
+    }
+    runs
+}
+
+/// The view of the same bytes that ends where `run` starts, if `run` can move back to it without passing an older one.
+///
+/// Without this, every change of owners would leave the oldest runs in more pieces.
+fn earlier_view_to_join<'a>(runs: &'a mut [SavedRun], run: &SavedRun) -> Option<&'a mut SavedRun> {
+    (runs.iter_mut().rev())
+        .take_while(|other| other.sequence == run.sequence && other.range.intersection(run.range).is_none())
+        .find(|other| other.directory == run.directory && other.range.last.0.checked_add(1) == Some(run.range.first.0))
+}

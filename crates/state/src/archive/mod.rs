@@ -1,0 +1,187 @@
+//! Cold state: a log-structured merge tree of immutable runs in the store.
+//!
+//! Puts gather in a [`buffer`], which a snapshot or a lack of room turns into a [`run`]. A lookup tries the buffers
+//! and then the runs, newest first. A run's indexes and blocks are read when first needed and kept in a [`cache`],
+//! and [`compaction`] keeps the runs few. After a change of owners, workers share runs, each seeing its own tokens.
+
+mod block;
+mod buffer;
+mod bulk;
+mod cache;
+mod compaction;
+mod fetch;
+mod filter;
+mod flush;
+mod manifest;
+mod merge;
+mod part;
+mod position;
+mod run;
+mod tree;
+mod writer;
+
+use std::marker::PhantomData;
+use std::rc::Rc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use weir_catalog::{Key, TokenRange};
+use weir_runtime::Task;
+
+pub use self::bulk::BulkWriter;
+pub use self::fetch::Fetched;
+pub use self::manifest::{ArchiveManifest, ArchiveSnapshot};
+use self::position::Position;
+use self::tree::Tree;
+use crate::Storage;
+use crate::encoding::{decode, encode, expect_end};
+
+/// A map from a key and a *slot*, which is usually a time, to a value. It may be far larger than memory.
+///
+/// Dropping it stops its background work.
+pub struct Archive<K, V> {
+    tree: Rc<Tree>,
+    /// Room to encode a key and a value in.
+    scratch: Vec<u8>,
+    _background: Vec<Task>,
+    types: PhantomData<fn(K, V)>,
+}
+
+/// What an [`Archive`] can say without waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lookup<V> {
+    /// The slot's value.
+    Found(V),
+    /// The slot has no value.
+    Absent,
+    /// Only the store knows. Call [`Archive::fetch`], and ask again.
+    NotInMemory,
+}
+
+/// The settings of an [`Archive`]. They may differ after a restore.
+#[derive(Clone, Copy, Debug)]
+pub struct ArchiveOptions {
+    /// The memory for unwritten puts, indexes, filters and cached blocks. Compaction needs a few MB more.
+    pub memory_bytes: usize,
+    /// A slot that is more than this below its key's highest may vanish. Until it does, it keeps its newest value.
+    pub retention: Option<u64>,
+    /// The most that one compaction writes in a second.
+    pub compaction_bytes_per_second: u64,
+    /// The data that one index and filter cover, and that compaction reads at a time.
+    pub part_bytes: usize,
+}
+
+impl Default for ArchiveOptions {
+    fn default() -> ArchiveOptions {
+        ArchiveOptions {
+            memory_bytes: 64 << 20,
+            retention: None,
+            compaction_bytes_per_second: 32 << 20,
+            part_bytes: 512 << 10,
+        }
+    }
+}
+
+/// How large an [`Archive`] is, and what it has done since it was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ArchiveUsage {
+    /// What counts against [`ArchiveOptions::memory_bytes`].
+    pub memory_bytes: usize,
+    /// This worker's share of the runs.
+    pub stored_bytes: u64,
+    /// The number of runs.
+    pub runs: usize,
+    /// The slots that had to be fetched.
+    pub fetched_slots: u64,
+    /// What was read to fetch them.
+    pub fetched_bytes: u64,
+    /// What was written for puts.
+    pub flushed_bytes: u64,
+    /// What compaction wrote.
+    pub compacted_bytes: u64,
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned> Archive<K, V> {
+    /// The keys in `range`, from the manifests that all workers gave at one checkpoint, or none. Reads nothing.
+    ///
+    /// Later snapshots build on the same runs, so that checkpoint must stay referenced until a later one is.
+    pub fn open<'a>(
+        storage: &Storage,
+        range: TokenRange,
+        options: ArchiveOptions,
+        manifests: impl IntoIterator<Item = &'a ArchiveManifest>,
+    ) -> Archive<K, V> {
+        let tree = Rc::new(Tree::new(storage.clone(), range, options, manifest::inherit(manifests, range)));
+        let mut background = vec![storage.host.spawn(flush::run(tree.clone()))];
+        background.extend((0..compaction::LANES).map(|_| storage.host.spawn(compaction::run(tree.clone()))));
+        Archive { tree, scratch: Vec::new(), _background: background, types: PhantomData }
+    }
+
+    /// The value of `key` at `slot`, as far as memory knows.
+    ///
+    /// # Panics
+    /// If the value was saved as another type.
+    pub fn get(&mut self, key: &K, slot: u64) -> Lookup<V> {
+        self.scratch.clear();
+        encode(key, &mut self.scratch);
+        let position = Position::new(key.token(&self.tree.storage.tokenizer), &self.scratch, slot);
+        self.tree.get(position, |mut bytes| {
+            let value = decode(&mut bytes).and_then(|value| expect_end::<V>(bytes).map(|()| value));
+            value.unwrap_or_else(|error| panic!("{error}"))
+        })
+    }
+
+    /// Sets the value of `key` at `slot`. Between batches of puts, see [`Archive::is_full`].
+    ///
+    /// # Panics
+    /// If the key is outside the archive's range.
+    pub fn put(&mut self, key: &K, slot: u64, value: &V) {
+        let token = key.token(&self.tree.storage.tokenizer);
+        assert!(self.tree.range.contains(token), "key {key:?} belongs to another worker");
+        self.scratch.clear();
+        encode(key, &mut self.scratch);
+        let key_bytes = self.scratch.len();
+        encode(value, &mut self.scratch);
+        let (key, value) = self.scratch.split_at(key_bytes);
+        self.tree.put(Position::new(token, key, slot), value);
+    }
+
+    /// Brings slots into memory. From when the future ends until its result is dropped, `get` knows them all.
+    ///
+    /// The archive may be used meanwhile, and any number of fetches may overlap. It waits for as long as the store
+    /// cannot be read.
+    pub fn fetch<'a>(
+        &mut self,
+        slots: impl IntoIterator<Item = (&'a K, u64)>,
+    ) -> impl Future<Output = Fetched> + 'static {
+        let mut fetched = Fetched::new(self.tree.clone());
+        for (key, slot) in slots {
+            self.scratch.clear();
+            encode(key, &mut self.scratch);
+            fetched.add(Position::new(key.token(&self.tree.storage.tokenizer), &self.scratch, slot));
+        }
+        fetched.load()
+    }
+
+    /// Whether puts are so far ahead of the store that the caller should wait for [`Archive::room`].
+    pub fn is_full(&self) -> bool {
+        self.tree.is_full()
+    }
+
+    /// Waits until the archive is not full.
+    pub fn room(&self) -> impl Future<Output = ()> + use<K, V> {
+        flush::wait_for_room(self.tree.clone())
+    }
+
+    /// Takes a snapshot as of this call, in constant time. The future ends once the snapshot is durable.
+    ///
+    /// The archive writes the puts by itself, and may be used meanwhile. The future never ends if it is dropped.
+    pub fn snapshot(&mut self) -> impl Future<Output = ArchiveSnapshot> + use<K, V> {
+        flush::snapshot(&self.tree)
+    }
+
+    /// Sizes and counters.
+    pub fn usage(&self) -> ArchiveUsage {
+        self.tree.usage()
+    }
+}

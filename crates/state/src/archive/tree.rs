@@ -1,0 +1,165 @@
+//! An archive without its types, shared by its owner, its fetches and its background work.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use tokio::sync::{Notify, oneshot};
+use weir_catalog::TokenRange;
+
+use super::buffer::Buffer;
+use super::cache::Cache;
+use super::fetch::Pins;
+use super::position::Position;
+use super::run::{Piece, Probe, Run, SavedRun};
+use super::{ArchiveOptions, ArchiveSnapshot, ArchiveUsage, Lookup, block};
+use crate::{Holds, Storage};
+
+/// A buffer is sorted in one go, which must not hold the worker up for more than a few milliseconds.
+const LARGEST_BUFFER_BYTES: usize = 6 << 20;
+
+/// No cell stays borrowed across an `await`.
+pub struct Tree {
+    pub storage: Storage,
+    pub range: TokenRange,
+    pub options: ArchiveOptions,
+    active: RefCell<Buffer>,
+    /// Buffers on their way to the store, oldest first.
+    pub frozen: RefCell<VecDeque<Frozen>>,
+    /// Oldest first, wherever two have a key in common.
+    pub runs: RefCell<Vec<Rc<Run>>>,
+    pub pins: RefCell<Pins>,
+    pub cache: RefCell<Cache>,
+    counters: Cell<ArchiveUsage>,
+    pub froze: Notify,
+    pub runs_changed: Notify,
+}
+
+pub struct Frozen {
+    pub buffer: Rc<Buffer>,
+    /// Who waits for a snapshot that ends with this buffer.
+    pub snapshot: Option<oneshot::Sender<ArchiveSnapshot>>,
+}
+
+impl Tree {
+    pub fn new(storage: Storage, range: TokenRange, options: ArchiveOptions, runs: Vec<SavedRun>) -> Tree {
+        Tree {
+            storage,
+            range,
+            options,
+            active: RefCell::default(),
+            frozen: RefCell::default(),
+            runs: RefCell::new(runs.into_iter().map(|saved| Rc::new(Run::new(saved, Holds::default()))).collect()),
+            pins: RefCell::default(),
+            cache: RefCell::default(),
+            counters: Cell::default(),
+            froze: Notify::new(),
+            runs_changed: Notify::new(),
+        }
+    }
+
+    pub fn get<V>(&self, position: Position<'_>, read: impl FnOnce(&[u8]) -> V) -> Lookup<V> {
+        match self.pins.borrow().get(position) {
+            Lookup::Found(value) => Lookup::Found(read(value)),
+            Lookup::Absent => Lookup::Absent,
+            Lookup::NotInMemory => self.search(position, read, |_, _| ()),
+        }
+    }
+
+    /// Looks in the buffers and the runs, and tells `need` what to read in order to get further.
+    pub fn search<V>(
+        &self,
+        position: Position<'_>,
+        read: impl FnOnce(&[u8]) -> V,
+        mut need: impl FnMut(&Rc<Run>, Piece),
+    ) -> Lookup<V> {
+        let hash = position.hash();
+        let (active, frozen) = (self.active.borrow(), self.frozen.borrow());
+        let in_frozen = || frozen.iter().rev().find_map(|frozen| frozen.buffer.get(position, hash));
+        if let Some(value) = active.get(position, hash).or_else(in_frozen) {
+            return Lookup::Found(read(value));
+        }
+        // Past a run whose index is missing, the search goes on only to ask for the others' in the same round trip.
+        let mut is_sure = true;
+        for run in self.runs.borrow().iter().rev() {
+            match run.probe(position, hash) {
+                Probe::Absent => {}
+                Probe::Candidate(candidate) => match block::search(&candidate.0, position) {
+                    Some(value) if is_sure => return Lookup::Found(read(value)),
+                    Some(_) => break,
+                    None => {}
+                },
+                Probe::Needs(piece) => {
+                    let likely_has_it = matches!(piece, Piece::Block { .. });
+                    need(run, piece);
+                    is_sure = false;
+                    if likely_has_it {
+                        break;
+                    }
+                }
+            }
+        }
+        if is_sure { Lookup::Absent } else { Lookup::NotInMemory }
+    }
+
+    pub fn put(&self, position: Position<'_>, value: &[u8]) {
+        self.pins.borrow_mut().note_put(position, value);
+        let mut active = self.active.borrow_mut();
+        active.put(position, position.hash(), value);
+        if active.memory_bytes() >= self.buffer_limit() {
+            drop(active);
+            self.freeze(None);
+        }
+    }
+
+    /// Hands the puts so far to the flusher.
+    pub fn freeze(&self, snapshot: Option<oneshot::Sender<ArchiveSnapshot>>) {
+        self.frozen.borrow_mut().push_back(Frozen { buffer: Rc::new(self.active.take()), snapshot });
+        self.froze.notify_one();
+        self.shrink_cache();
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.frozen_bytes() > self.options.memory_bytes / 2
+    }
+
+    /// Evicts whatever does not fit the budget, beside a full buffer.
+    pub fn shrink_cache(&self) {
+        let taken = self.buffer_limit() + self.frozen_bytes() + self.directory_bytes();
+        self.cache.borrow_mut().shrink(self.options.memory_bytes.saturating_sub(taken), self.block_limit());
+    }
+
+    /// The most memory for blocks. Lookups are spread evenly over history, so more would save few reads.
+    pub fn block_limit(&self) -> usize {
+        self.options.memory_bytes / 4
+    }
+
+    pub fn count(&self, change: impl FnOnce(&mut ArchiveUsage)) {
+        let mut counters = self.counters.get();
+        change(&mut counters);
+        self.counters.set(counters);
+    }
+
+    pub fn usage(&self) -> ArchiveUsage {
+        let buffered = self.active.borrow().memory_bytes() + self.frozen_bytes();
+        ArchiveUsage {
+            memory_bytes: buffered + self.directory_bytes() + self.cache.borrow().memory_bytes(),
+            stored_bytes: self.runs.borrow().iter().map(|run| run.saved.bytes).sum(),
+            runs: self.runs.borrow().len(),
+            ..self.counters.get()
+        }
+    }
+
+    #[inline]
+    fn buffer_limit(&self) -> usize {
+        LARGEST_BUFFER_BYTES.min(self.options.memory_bytes / 4)
+    }
+
+    fn frozen_bytes(&self) -> usize {
+        self.frozen.borrow().iter().map(|frozen| frozen.buffer.memory_bytes()).sum()
+    }
+
+    fn directory_bytes(&self) -> usize {
+        self.runs.borrow().iter().map(|run| run.memory_bytes()).sum()
+    }
+}

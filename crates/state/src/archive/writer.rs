@@ -1,0 +1,177 @@
+//! Turns sorted entries into a run.
+
+use std::ops::Range;
+use std::rc::{Rc, Weak};
+
+use weir_catalog::TokenRange;
+use weir_catalog::extents::Span;
+use weir_runtime::faults::crash_point;
+
+use super::part::{PartBuilder, PartIndex};
+use super::position::{OwnedPosition, Position};
+use super::run::{Directory, Run, SavedPart, SavedRun};
+use super::tree::Tree;
+use crate::encoding::encode;
+use crate::storage::cover_by_extent;
+use crate::{FileWriter, Holds};
+
+/// Every write costs a sync and a command, so several parts go together.
+const PARTS_PER_WRITE: usize = 8;
+
+pub struct RunWriter {
+    file: Rc<dyn FileWriter>,
+    part_bytes: usize,
+    cache: Option<Caching>,
+    /// Bytes that are not written yet.
+    out: Vec<u8>,
+    part: PartBuilder,
+    part_first: OwnedPosition,
+    last: Option<OwnedPosition>,
+    slots: (u64, u64),
+    /// The finished parts in `out`.
+    unwritten: Vec<UnwrittenPart>,
+    written: Vec<SavedPart>,
+    indexes: Vec<Weak<PartIndex>>,
+    written_bytes: u64,
+    holds: Holds,
+}
+
+/// Where a new run's indexes, and perhaps its blocks, are cached as they are made, to save reading them back.
+pub struct Caching {
+    pub tree: Rc<Tree>,
+    pub blocks_too: bool,
+}
+
+struct UnwrittenPart {
+    first: OwnedPosition,
+    bytes: Range<u64>,
+    data_bytes: u64,
+}
+
+impl RunWriter {
+    pub fn new(file: Rc<dyn FileWriter>, part_bytes: usize, cache: Option<Caching>) -> RunWriter {
+        RunWriter {
+            file,
+            part_bytes,
+            cache,
+            out: Vec::new(),
+            part: PartBuilder::default(),
+            part_first: OwnedPosition::default(),
+            last: None,
+            slots: (u64::MAX, 0),
+            unwritten: Vec::new(),
+            written: Vec::new(),
+            indexes: Vec::new(),
+            written_bytes: 0,
+            holds: Holds::default(),
+        }
+    }
+
+    /// Adds an entry after all earlier ones. Every few thousand, call [`RunWriter::write_if_due`].
+    #[inline]
+    pub fn push(&mut self, position: Position<'_>, value: &[u8]) {
+        let same_key = self.follow(position);
+        if self.part.is_empty() {
+            self.part_first.set(position);
+        }
+        self.slots = (self.slots.0.min(position.slot()), self.slots.1.max(position.slot()));
+        self.part.push(&mut self.out, position, same_key, value);
+        if self.out.len() - self.part.start() >= self.part_bytes {
+            self.finish_part();
+        }
+    }
+
+    /// The size of the run so far.
+    pub fn bytes(&self) -> u64 {
+        self.written_bytes + self.out.len() as u64
+    }
+
+    /// Writes the finished parts, if there are enough of them.
+    pub async fn write_if_due(&mut self) {
+        if self.unwritten.len() >= PARTS_PER_WRITE {
+            self.write_parts().await;
+        }
+    }
+
+    /// The durable run, unless it is empty.
+    pub async fn finish(mut self, range: TokenRange, sequence: u64) -> Option<Run> {
+        self.last.as_ref()?;
+        self.write_parts().await;
+        let directory = if let [only] = self.written.as_slice() {
+            Directory::Inline(only.clone())
+        } else {
+            encode(&self.written, &mut self.out);
+            Directory::Stored(self.write().await)
+        };
+        let spans = cover_by_extent(self.written.iter().map(|part| part.span).chain([directory.span()]));
+        let slots = self.slots.0..=self.slots.1;
+        let run = Run::new(SavedRun { range, bytes: self.written_bytes, sequence, slots, directory, spans }, self.holds);
+        run.set_parts(self.written);
+        for (number, index) in self.indexes.into_iter().enumerate() {
+            run.part(number).index.replace(index);
+        }
+        Some(run)
+    }
+
+    /// Checks the order, and says whether the last entry had the same key.
+    #[inline]
+    fn follow(&mut self, position: Position<'_>) -> bool {
+        let Some(last) = &mut self.last else {
+            self.last = Some(position.into_owned());
+            return false;
+        };
+        let same_key = position.has_key_of(last.get());
+        if same_key {
+            assert!(position.slot() < last.get().slot(), "{position:?} follows {last:?} in a run");
+            last.set_slot(position.slot());
+        } else {
+            assert!(position > last.get(), "{position:?} follows {last:?} in a run");
+            last.set(position);
+        }
+        same_key
+    }
+
+    fn finish_part(&mut self) {
+        let start = self.part.start();
+        let index = self.part.finish(&self.out);
+        encode(&*index, &mut self.out);
+        self.unwritten.push(UnwrittenPart {
+            first: self.part_first.clone(),
+            bytes: start as u64..self.out.len() as u64,
+            data_bytes: index.data_bytes as u64,
+        });
+        let Some(Caching { tree, blocks_too }) = &self.cache else { return };
+        for block in (0..index.blocks()).filter(|_| *blocks_too) {
+            tree.cache.borrow_mut().add_block(&index, block, &self.out[start..][index.block_bytes(block)]);
+        }
+        self.indexes.push(Rc::downgrade(&index));
+        tree.cache.borrow_mut().add_index(index);
+        tree.shrink_cache();
+    }
+
+    async fn write_parts(&mut self) {
+        if !self.part.is_empty() {
+            self.finish_part();
+        }
+        if self.unwritten.is_empty() {
+            return;
+        }
+        let span = self.write().await;
+        let saved = |UnwrittenPart { first, bytes, data_bytes }| SavedPart { first, span: span.slice(bytes), data_bytes };
+        self.written.extend(self.unwritten.drain(..).map(saved));
+    }
+
+    async fn write(&mut self) -> Span {
+        let room = Vec::with_capacity(self.out.len() + self.out.len() / 16);
+        let bytes = std::mem::replace(&mut self.out, room);
+        crash_point("archive-before-write");
+        let (span, holds) = self.file.write(bytes.into()).await;
+        crash_point("archive-after-write");
+        // One hold keeps a whole extent.
+        if self.written.last().is_none_or(|part| part.span.extent != span.extent) {
+            self.holds.add(&holds);
+        }
+        self.written_bytes += span.length;
+        span
+    }
+}

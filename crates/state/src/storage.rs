@@ -1,0 +1,89 @@
+//! Where state is durable.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use weir_catalog::Tokenizer;
+use weir_catalog::extents::Span;
+use weir_runtime::Host;
+
+/// All that state needs of the world around it. Clones are cheap.
+#[derive(Clone)]
+pub struct Storage {
+    pub(crate) host: Host,
+    pub(crate) files: Rc<dyn Files>,
+    pub(crate) tokenizer: Tokenizer,
+}
+
+impl Storage {
+    /// State in `files`, which in a cluster is its [`weir_store::Store`], with keys placed by `tokenizer`.
+    pub fn new(host: Host, files: impl Files + 'static, tokenizer: Tokenizer) -> Storage {
+        Storage { host, files: Rc::new(files), tokenizer }
+    }
+}
+
+/// Durable, immutable bytes. Tests and benchmarks stand in for the store through this.
+#[async_trait(?Send)]
+pub trait Files {
+    /// The bytes of each span, in order.
+    async fn read_many(&self, spans: &[Span]) -> Result<Vec<Bytes>, StateError>;
+
+    /// A writer whose extents hold nobody else's bytes.
+    fn writer(&self) -> Box<dyn FileWriter>;
+}
+
+/// Appends to extents.
+#[async_trait(?Send)]
+pub trait FileWriter {
+    /// Makes `bytes` durable from the start of a block, however long that takes.
+    async fn write(&self, bytes: Bytes) -> (Span, Holds);
+}
+
+/// Keeps bytes alive that no checkpoint references yet, until the last clone is dropped.
+#[derive(Clone, Default)]
+pub struct Holds(Vec<Rc<dyn Any>>);
+
+impl Holds {
+    /// Holds whatever `guard` does.
+    pub fn of(guard: impl Any) -> Holds {
+        Holds(vec![Rc::new(guard)])
+    }
+
+    /// Also holds what `other` does.
+    pub fn add(&mut self, other: &Holds) {
+        self.0.extend(other.0.iter().cloned());
+    }
+}
+
+/// Why state could not be restored.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StateError {
+    /// The store no longer has the bytes, or every copy is damaged.
+    #[error("saved state cannot be read: {0}")]
+    Unreadable(String),
+    /// The bytes are intact, but were written for other types.
+    #[error(
+        "saved state does not decode as {type_name} ({cause}). Nothing was changed. Run the build of the job that saved it"
+    )]
+    WrongType {
+        /// The type that this build expects.
+        type_name: &'static str,
+        /// What the decoder said.
+        cause: postcard::Error,
+    },
+}
+
+/// One span for each extent, which covers all of `spans` in it.
+pub(crate) fn cover_by_extent(spans: impl IntoIterator<Item = Span>) -> Vec<Span> {
+    let mut covers = BTreeMap::new();
+    for span in spans {
+        let cover: &mut Span = covers.entry(span.extent).or_insert(span);
+        let end = (cover.offset + cover.length).max(span.offset + span.length);
+        cover.offset = cover.offset.min(span.offset);
+        cover.length = end - cover.offset;
+    }
+    covers.into_values().collect()
+}

@@ -1,0 +1,260 @@
+//! Hot state: a map in memory whose snapshots write what changed.
+//!
+//! Entries lie side by side in the order of their insertion, with a hash index and a bit each that says
+//! "changed". A snapshot writes the changed ones as a *delta*, and a table is restored by replaying its
+//! [`chain`] of deltas.
+
+mod bitmap;
+mod chain;
+mod restore;
+mod snapshot;
+
+use std::hint::black_box;
+use std::ops::{Deref, DerefMut};
+
+use weir_catalog::{Key, TokenRange, Tokenizer};
+
+use self::bitmap::Bitmap;
+use self::chain::{Chain, Label};
+pub use self::snapshot::{TableManifest, TableSnapshot};
+use crate::Storage;
+use crate::index::{Hash32, Index};
+
+/// A map from the keys in one range of tokens to their values, all in memory.
+///
+/// Any mutable access counts as a change.
+pub struct Table<K, V> {
+    tokenizer: Tokenizer,
+    range: TokenRange,
+    entries: Vec<(K, V)>,
+    index: Index,
+    changed: Bitmap,
+    /// For each entry, the delta that holds its newest saved copy.
+    homes: Vec<Label>,
+    /// The keys removed since the last snapshot, of which a delta may hold a copy.
+    removed: Vec<K>,
+    chain: Chain<K>,
+}
+
+/// How many keys' cache misses are overlapped at a time.
+const WARM_BATCH: usize = 64;
+
+impl<K: Key, V> Table<K, V> {
+    /// An empty table for the keys in `range`.
+    pub fn new(storage: &Storage, range: TokenRange) -> Table<K, V> {
+        Table {
+            tokenizer: storage.tokenizer,
+            range,
+            entries: Vec::new(),
+            index: Index::default(),
+            changed: Bitmap::default(),
+            homes: Vec::new(),
+            removed: Vec::new(),
+            chain: Chain::default(),
+        }
+    }
+
+    /// The number of keys.
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Whether there are no keys.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// The memory in use, apart from what keys and values point to.
+    pub fn memory_bytes(&self) -> usize {
+        self.entries.len() * (size_of::<(K, V)>() + size_of::<Label>()) + self.index.memory_bytes()
+    }
+
+    /// The value of `key`.
+    #[inline]
+    pub fn get(&self, key: &K) -> Option<&V> {
+        self.find(self.hash(key), key).map(|place| &self.entries[place].1)
+    }
+
+    /// The entry of `key`, if there is one.
+    #[inline]
+    pub fn existing_entry(&mut self, key: &K) -> Option<Entry<'_, V>> {
+        self.find(self.hash(key), key).map(|place| self.entry_at(place))
+    }
+
+    /// The entry of `key`, which is first given the default value if it has none.
+    ///
+    /// # Panics
+    /// If the key is outside the table's range.
+    #[inline]
+    pub fn entry(&mut self, key: &K) -> Entry<'_, V>
+    where
+        V: Default,
+    {
+        let hash = self.hash(key);
+        let place = self.find(hash, key).unwrap_or_else(|| self.add(hash, key.clone(), V::default()));
+        self.entry_at(place)
+    }
+
+    /// Sets the value of `key`, and returns the one before.
+    ///
+    /// # Panics
+    /// If the key is outside the table's range.
+    pub fn insert(&mut self, key: K, value: V) -> Option<V> {
+        let hash = self.hash(&key);
+        let Some(place) = self.find(hash, &key) else {
+            self.add(hash, key, value);
+            return None;
+        };
+        Some(std::mem::replace(&mut *self.entry_at(place), value))
+    }
+
+    /// Removes `key`, and returns its value.
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        let ((key, value), home) = self.take(key)?;
+        if home != Label::UNSAVED {
+            self.removed.push(key);
+        }
+        Some(value)
+    }
+
+    /// Loads the entries of `keys` into the processor's cache, with the misses overlapped.
+    ///
+    /// Call it for a few hundred keys just before accessing them. It changes nothing.
+    pub fn prefetch<'a>(&self, keys: impl IntoIterator<Item = &'a K>) {
+        let mut keys = keys.into_iter();
+        let mut hashes = [Hash32::default(); WARM_BATCH];
+        loop {
+            let count = hashes.iter_mut().zip(&mut keys).map(|(hash, key)| *hash = self.hash(key)).count();
+            self.warm(&hashes[..count]);
+            if count < WARM_BATCH {
+                return;
+            }
+        }
+    }
+
+    /// Every entry, in no useful order.
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.entries.iter().map(|(key, value)| (key, value))
+    }
+
+    /// How many entries have changed since the last snapshot.
+    pub fn changed_len(&self) -> usize {
+        self.changed.count()
+    }
+
+    /// Visits the entries that have changed since the last snapshot.
+    pub fn for_each_changed(&mut self, mut visit: impl FnMut(&K, &mut V)) {
+        for place in self.changed.iter() {
+            let (key, value) = &mut self.entries[place];
+            visit(key, value);
+        }
+    }
+
+    /// Visits every entry.
+    pub fn for_each(&mut self, mut visit: impl FnMut(&K, Entry<'_, V>)) {
+        for (place, (key, value)) in self.entries.iter_mut().enumerate() {
+            visit(key, Entry { value, changed: &mut self.changed, place });
+        }
+    }
+
+    /// Takes the place of a snapshot on a copy of a table that somebody else saves.
+    ///
+    /// If this copy ever does take a snapshot, it will write everything.
+    pub fn forget_changes(&mut self) {
+        self.changed.clear();
+        self.removed.clear();
+        self.chain.abandon();
+    }
+
+    #[inline]
+    fn hash(&self, key: &K) -> Hash32 {
+        Hash32::of(key.whole_hash(key.token(&self.tokenizer), &self.tokenizer))
+    }
+
+    #[inline]
+    fn find(&self, hash: Hash32, key: &K) -> Option<usize> {
+        self.index.find(hash, |place| self.entries[place].0 == *key)
+    }
+
+    #[inline]
+    fn entry_at(&mut self, place: usize) -> Entry<'_, V> {
+        Entry { value: &mut self.entries[place].1, changed: &mut self.changed, place }
+    }
+
+    fn warm(&self, hashes: &[Hash32]) {
+        self.index.warm(hashes);
+        let Some(last) = self.entries.len().checked_sub(1) else { return };
+        let mut places = [0; WARM_BATCH];
+        for (place, &hash) in places.iter_mut().zip(hashes) {
+            *place = self.index.find(hash, |_| true).unwrap_or(0);
+        }
+        // Comparing is how safe code loads a key. The next key too, since an entry may straddle two cache lines.
+        let same_as_next = |&&place: &&usize| self.entries[place].0 == self.entries[last.min(place + 1)].0;
+        black_box(places[..hashes.len()].iter().filter(same_as_next).count());
+    }
+
+    fn add(&mut self, hash: Hash32, key: K, value: V) -> usize {
+        assert!(self.range.contains(key.token(&self.tokenizer)), "key {key:?} belongs to another worker");
+        let place = self.push(hash, key, value, Label::UNSAVED);
+        self.changed.set(place, true);
+        place
+    }
+
+    fn push(&mut self, hash: Hash32, key: K, value: V, home: Label) -> usize {
+        let place = self.entries.len();
+        self.index.insert(hash, place);
+        self.entries.push((key, value));
+        self.homes.push(home);
+        self.chain.move_in(home, 1);
+        self.changed.make_room_for(place);
+        place
+    }
+
+    /// Takes an entry out, and fills its place with the last one.
+    fn take(&mut self, key: &K) -> Option<((K, V), Label)> {
+        let hash = self.hash(key);
+        let (place, last) = (self.find(hash, key)?, self.entries.len() - 1);
+        self.index.remove(hash, place);
+        if place != last {
+            self.index.relocate(self.hash(&self.entries[last].0), last, place);
+        }
+        self.changed.set(place, self.changed.get(last));
+        self.changed.set(last, false);
+        let home = self.homes.swap_remove(place);
+        self.chain.move_out(home);
+        Some((self.entries.swap_remove(place), home))
+    }
+}
+
+/// A value in a [`Table`]. Reading it is free; only a mutable access puts it in the next snapshot.
+pub struct Entry<'a, V> {
+    value: &'a mut V,
+    changed: &'a mut Bitmap,
+    place: usize,
+}
+
+impl<'a, V> Entry<'a, V> {
+    /// The value, which now counts as changed.
+    #[inline]
+    pub fn into_mut(self) -> &'a mut V {
+        self.changed.set(self.place, true);
+        self.value
+    }
+}
+
+impl<V> Deref for Entry<'_, V> {
+    type Target = V;
+
+    #[inline]
+    fn deref(&self) -> &V {
+        self.value
+    }
+}
+
+impl<V> DerefMut for Entry<'_, V> {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut V {
+        self.changed.set(self.place, true);
+        self.value
+    }
+}
