@@ -12,9 +12,11 @@
 mod archive;
 mod encoding;
 mod index;
+mod memory;
 mod storage;
 mod table;
 
 pub use archive::{Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup};
+pub use memory::{MemoryFiles, Traffic};
 pub use storage::{FileWriter, Files, Holds, StateError, Storage};
 pub use table::{Entry, Table, TableManifest, TableSnapshot};

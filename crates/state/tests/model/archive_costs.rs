@@ -1,0 +1,121 @@
+//! What archives write, keep and read, on traffic like billing's.
+
+use std::time::Duration;
+
+use weir_catalog::{Key, TokenRange};
+use weir_simulator::simulate;
+use weir_state::{Archive, ArchiveOptions, ArchiveSnapshot, BulkWriter, Lookup};
+
+use crate::{World, shares};
+
+const STEP: u64 = 900;
+const DAY: u64 = 96;
+const OPTIONS: ArchiveOptions = ArchiveOptions {
+    memory_bytes: 1 << 20,
+    retention: Some(35 * DAY * STEP),
+    compaction_bytes_per_second: 32 << 20,
+    part_bytes: 64 << 10,
+};
+
+type Value = [u8; 16];
+
+async fn import(world: &World, keys: u64, slots: u64) -> ArchiveSnapshot {
+    let mut keys: Vec<u64> = (0..keys).collect();
+    keys.sort_by_key(|key| key.token(&world.tokenizer));
+    let mut writer = BulkWriter::<u64, Value>::new(&world.storage, TokenRange::ALL, OPTIONS);
+    for key in keys {
+        writer.add(&key, (0..slots).map(|slot| (slot * STEP, [slot as u8; 16]))).await;
+    }
+    writer.finish().await
+}
+
+fn open(world: &World, snapshot: &ArchiveSnapshot) -> Archive<u64, Value> {
+    Archive::open(&world.storage, TokenRange::ALL, OPTIONS, [&snapshot.manifest])
+}
+
+#[test]
+fn history_costs_under_two_bytes_an_entry_beyond_its_values() {
+    simulate(1, async |simulation| {
+        let imported = import(&World::new(&simulation, 1 << 20), 1000, 10 * DAY).await;
+        assert!(imported.manifest.bytes() < 1000 * 10 * DAY * 18);
+    });
+}
+
+#[test]
+fn a_lookup_reads_one_block_and_a_miss_none_within_the_memory_budget() {
+    simulate(1, async |simulation| {
+        let world = World::new(&simulation, 1 << 20);
+        let imported = import(&world, 1000, 10 * DAY).await;
+        let mut archive = open(&world, &imported);
+        let mut blocks_read = 0;
+        for epoch in 0..40 {
+            let wanted: Vec<_> = (0..500).map(|_| (world.below(1000), world.below(10 * DAY) * STEP)).collect();
+            let before = archive.usage().fetched_bytes;
+            let _fetched = archive.fetch(wanted.iter().map(|(key, slot)| (key, *slot))).await;
+            blocks_read += u64::from(epoch >= 20) * (archive.usage().fetched_bytes - before) / 4092;
+            wanted.iter().for_each(|(key, slot)| archive.put(key, *slot, &[0; 16]));
+            archive.snapshot().await;
+            assert!(archive.usage().memory_bytes <= OPTIONS.memory_bytes);
+        }
+        assert!(blocks_read <= 20 * 500, "{blocks_read} blocks");
+        let unsure = (0..1000).filter(|key| archive.get(key, STEP + 1) != Lookup::Absent).count();
+        assert!(unsure < 30, "{unsure} of 1,000 misses needed a read");
+    });
+}
+
+#[test]
+fn a_snapshot_writes_the_same_whatever_the_history_and_never_waits_for_compaction() {
+    let snapshot_bytes = |slots| {
+        let story = async move |simulation| {
+            let world = World::new(&simulation, 1 << 20);
+            let imported = import(&world, 500, slots).await;
+            let mut archive = open(&world, &imported);
+            // Compaction cannot get anywhere.
+            world.files.fail_reads(true);
+            for epoch in 0..20 {
+                (0..500).for_each(|key| archive.put(&key, epoch * STEP, &[0; 16]));
+                simulation.within(Duration::from_millis(100), "a snapshot", archive.snapshot()).await;
+            }
+            archive.usage().flushed_bytes
+        };
+        simulate(1, story).value
+    };
+    assert_eq!(snapshot_bytes(0), snapshot_bytes(10 * DAY));
+}
+
+#[test]
+fn changing_owners_again_and_again_does_not_shred_runs() {
+    simulate(1, async |simulation| {
+        let world = World::new(&simulation, 1 << 20);
+        let imported = import(&world, 1000, DAY).await;
+        let mut manifests = vec![imported.manifest.clone()];
+        for workers in [120, 119, 1000, 7] {
+            let old = std::mem::take(&mut manifests);
+            for range in shares(workers) {
+                manifests.push(Archive::<u64, Value>::open(&world.storage, range, OPTIONS, &old).snapshot().await.manifest);
+            }
+            assert!(manifests.iter().all(|manifest| manifest.runs() == 1));
+        }
+    });
+}
+
+#[test]
+fn after_the_retention_bytes_runs_and_extents_level_off() {
+    simulate(1, async |simulation| {
+        const KEYS: u64 = 200;
+        let world = World::new(&simulation, 1 << 18);
+        let mut archive = open(&world, &ArchiveSnapshot::default());
+        for slot in 0..105 * DAY {
+            (0..KEYS).for_each(|key| archive.put(&key, slot * STEP, &[0; 16]));
+            let snapshot = archive.snapshot().await;
+            simulation.sleep(Duration::from_secs(1)).await;
+            let extents = world.files.extent_sizes();
+            let (stored, retained) = (extents.iter().sum::<u64>(), KEYS * 35 * DAY * 17);
+            assert!(stored < 3 * retained && extents.len() < 80, "{stored} B in {} extents", extents.len());
+            assert!(snapshot.manifest.runs() <= 25, "{} runs", snapshot.manifest.runs());
+        }
+        let oldest_kept = (70 * DAY - 1) * STEP;
+        let _fetched = archive.fetch([(&0, 0), (&0, oldest_kept)]).await;
+        assert_eq!((archive.get(&0, 0), archive.get(&0, oldest_kept)), (Lookup::Absent, Lookup::Found([0; 16])));
+    });
+}
