@@ -16,7 +16,9 @@ mod memory;
 mod storage;
 mod table;
 
-pub use archive::{Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup};
+pub use archive::{
+    Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup,
+};
 pub use memory::{MemoryFiles, Traffic};
 pub use storage::{FileWriter, Files, Holds, StateError, Storage};
 pub use table::{Entry, Table, TableManifest, TableSnapshot};

@@ -93,7 +93,9 @@ impl MemoryFiles {
         let extent = self.extent_of(span)?;
         let appends = extent.appends.borrow();
         let (offset, bytes) = appends.range(..=span.offset).next_back().expect("spans come from writes");
-        self.count(|traffic| (traffic.reads, traffic.read_bytes) = (traffic.reads + 1, traffic.read_bytes + span.length));
+        self.count(|traffic| {
+            (traffic.reads, traffic.read_bytes) = (traffic.reads + 1, traffic.read_bytes + span.length)
+        });
         Ok(bytes.slice((span.offset - offset) as usize..(span.end() - offset) as usize))
     }
 
@@ -145,7 +147,8 @@ impl FileWriter for MemoryWriter {
         self.files.delay().await;
         let open = self.open.take().filter(|extent| extent.end() < self.files.0.roll_bytes);
         let extent = open.unwrap_or_else(|| self.files.new_extent());
-        let span = Span { extent: extent.id, offset: extent.end().next_multiple_of(BLOCK_BYTES), length: bytes.len() as u64 };
+        let span =
+            Span { extent: extent.id, offset: extent.end().next_multiple_of(BLOCK_BYTES), length: bytes.len() as u64 };
         extent.appends.borrow_mut().insert(span.offset, bytes);
         self.files.count(|traffic| {
             traffic.writes += 1;

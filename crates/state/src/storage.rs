@@ -9,6 +9,7 @@ use bytes::Bytes;
 use weir_catalog::Tokenizer;
 use weir_catalog::extents::Span;
 use weir_runtime::Host;
+use weir_store::{Appender, AppenderOptions, Store, Written};
 
 /// All that state needs of the world around it. Clones are cheap.
 #[derive(Clone)]
@@ -19,7 +20,7 @@ pub struct Storage {
 }
 
 impl Storage {
-    /// State in `files`, which in a cluster is its [`weir_store::Store`], with keys placed by `tokenizer`.
+    /// State in `files`, which in a cluster is its [`Store`], with keys placed by `tokenizer`.
     pub fn new(host: Host, files: impl Files + 'static, tokenizer: Tokenizer) -> Storage {
         Storage { host, files: Rc::new(files), tokenizer }
     }
@@ -40,6 +41,26 @@ pub trait Files {
 pub trait FileWriter {
     /// Makes `bytes` durable from the start of a block, however long that takes.
     async fn write(&self, bytes: Bytes) -> (Span, Holds);
+}
+
+#[async_trait(?Send)]
+impl Files for Store {
+    async fn read_many(&self, spans: &[Span]) -> Result<Vec<Bytes>, StateError> {
+        Store::read_many(self, spans).await.map_err(|error| StateError::Unreadable(error.to_string()))
+    }
+
+    fn writer(&self) -> Box<dyn FileWriter> {
+        // An extent is freed only whole, so smaller ones keep less that is dead.
+        Box::new(self.appender(AppenderOptions { roll_bytes: 64 << 20, ..AppenderOptions::default() }))
+    }
+}
+
+#[async_trait(?Send)]
+impl FileWriter for Appender {
+    async fn write(&self, bytes: Bytes) -> (Span, Holds) {
+        let Written { span, hold } = Appender::write(self, bytes).await;
+        (span, Holds::of(hold))
+    }
 }
 
 /// Keeps bytes alive that no checkpoint references yet, until the last clone is dropped.
@@ -81,7 +102,7 @@ pub(crate) fn cover_by_extent(spans: impl IntoIterator<Item = Span>) -> Vec<Span
     let mut covers = BTreeMap::new();
     for span in spans {
         let cover: &mut Span = covers.entry(span.extent).or_insert(span);
-        let end = (cover.offset + cover.length).max(span.offset + span.length);
+        let end = cover.end().max(span.end());
         cover.offset = cover.offset.min(span.offset);
         cover.length = end - cover.offset;
     }

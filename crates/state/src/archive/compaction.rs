@@ -110,11 +110,13 @@ async fn merge(tree: &Rc<Tree>, plan: &Plan, file: Rc<dyn FileWriter>) -> Result
         });
         merge.refill().await?;
         writer.write_if_due().await;
-        let due = start + Duration::from_secs_f64(writer.bytes() as f64 / tree.options.compaction_bytes_per_second as f64);
+        let due =
+            start + Duration::from_secs_f64(writer.bytes() as f64 / tree.options.compaction_bytes_per_second as f64);
         if due > host.now() { host.sleep_until(due).await } else { host.yield_now().await }
     }
     let ranges = inputs.iter().map(|run| run.saved.range);
-    let hull = ranges.reduce(|left, right| TokenRange { first: left.first.min(right.first), last: left.last.max(right.last) });
+    let hull =
+        ranges.reduce(|left, right| TokenRange { first: left.first.min(right.first), last: left.last.max(right.last) });
     let (hull, newest) = hull.zip(inputs.last()).expect("a plan has inputs");
     Ok(writer.finish(hull, newest.saved.sequence).await)
 }

@@ -33,7 +33,10 @@ impl ArchiveSnapshot {
         if !planted("archive-snapshot-holds-nothing") {
             runs.iter().for_each(|run| holds.add(&run.holds));
         }
-        ArchiveSnapshot { manifest: ArchiveManifest { runs: runs.iter().map(|run| run.saved.clone()).collect() }, holds }
+        ArchiveSnapshot {
+            manifest: ArchiveManifest { runs: runs.iter().map(|run| run.saved.clone()).collect() },
+            holds,
+        }
     }
 }
 
@@ -55,7 +58,10 @@ impl ArchiveManifest {
 }
 
 /// The runs that a new owner of `range` starts with.
-pub(super) fn inherit<'a>(manifests: impl IntoIterator<Item = &'a ArchiveManifest>, range: TokenRange) -> Vec<SavedRun> {
+pub(super) fn inherit<'a>(
+    manifests: impl IntoIterator<Item = &'a ArchiveManifest>,
+    range: TokenRange,
+) -> Vec<SavedRun> {
     let all = manifests.into_iter().flat_map(|manifest| &manifest.runs);
     let mut clipped: Vec<SavedRun> = all.filter_map(|run| run.clip(range)).collect();
     // A stable sort keeps each old owner's order, and brings runs of like age, and so of like size, together.

@@ -30,7 +30,8 @@ impl<'a> Merge<'a> {
             let directories = storage.files.read_many(&spans).await?;
             unopened.iter().zip(directories).for_each(|(run, bytes)| run.set_directory(&bytes));
         }
-        let starved = layers.iter().rev().enumerate().map(|(age, runs)| Box::new(LayerReader::new(age, runs))).collect();
+        let starved =
+            layers.iter().rev().enumerate().map(|(age, runs)| Box::new(LayerReader::new(age, runs))).collect();
         let mut merge = Merge { storage, ready: Vec::new(), starved, last: None };
         merge.refill().await?;
         Ok(merge)

@@ -23,6 +23,7 @@ mod writer;
 use std::marker::PhantomData;
 use std::rc::Rc;
 
+use futures::future::LocalBoxFuture;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::{Key, TokenRange};
@@ -150,17 +151,14 @@ impl<K: Key, V: Serialize + DeserializeOwned> Archive<K, V> {
     ///
     /// The archive may be used meanwhile, and any number of fetches may overlap. It waits for as long as the store
     /// cannot be read.
-    pub fn fetch<'a>(
-        &mut self,
-        slots: impl IntoIterator<Item = (&'a K, u64)>,
-    ) -> impl Future<Output = Fetched> + 'static {
+    pub fn fetch<'a>(&mut self, slots: impl IntoIterator<Item = (&'a K, u64)>) -> LocalBoxFuture<'static, Fetched> {
         let mut fetched = Fetched::new(self.tree.clone());
         for (key, slot) in slots {
             self.scratch.clear();
             encode(key, &mut self.scratch);
             fetched.add(Position::new(key.token(&self.tree.storage.tokenizer), &self.scratch, slot));
         }
-        fetched.load()
+        Box::pin(fetched.load())
     }
 
     /// Whether puts are so far ahead of the store that the caller should wait for [`Archive::room`].

@@ -105,7 +105,8 @@ impl RunWriter {
         };
         let spans = cover_by_extent(self.written.iter().map(|part| part.span).chain([directory.span()]));
         let slots = self.slots.0..=self.slots.1;
-        let run = Run::new(SavedRun { range, bytes: self.written_bytes, sequence, slots, directory, spans }, self.holds);
+        let run =
+            Run::new(SavedRun { range, bytes: self.written_bytes, sequence, slots, directory, spans }, self.holds);
         run.set_parts(self.written);
         for (number, index) in self.indexes.into_iter().enumerate() {
             run.part(number).index.replace(index);
@@ -157,7 +158,8 @@ impl RunWriter {
             return;
         }
         let span = self.write().await;
-        let saved = |UnwrittenPart { first, bytes, data_bytes }| SavedPart { first, span: span.slice(bytes), data_bytes };
+        let saved =
+            |UnwrittenPart { first, bytes, data_bytes }| SavedPart { first, span: span.slice(bytes), data_bytes };
         self.written.extend(self.unwritten.drain(..).map(saved));
     }
 

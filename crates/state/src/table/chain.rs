@@ -94,7 +94,12 @@ impl<K> Chain<K> {
     /// Counts the entries whose home is not in the chain, and moves them out.
     pub fn evict_homeless(&mut self) -> usize {
         let in_use = self.labels_in_use();
-        self.residents.iter_mut().zip(in_use).filter(|(_, in_use)| !in_use).map(|(count, _)| std::mem::take(count)).sum()
+        self.residents
+            .iter_mut()
+            .zip(in_use)
+            .filter(|(_, in_use)| !in_use)
+            .map(|(count, _)| std::mem::take(count))
+            .sum()
     }
 
     /// Gives up the deltas that are not worth keeping, at a snapshot that `has_changes` of its own or not.

@@ -60,7 +60,13 @@ impl<K: Key, V: DeserializeOwned> Table<K, V> {
         self.entries.reserve(entries + entries / 16);
     }
 
-    async fn replay(&mut self, host: &Host, origin: Origin, section: Section, mut bytes: &[u8]) -> Result<(), StateError> {
+    async fn replay(
+        &mut self,
+        host: &Host,
+        origin: Origin,
+        section: Section,
+        mut bytes: &[u8],
+    ) -> Result<(), StateError> {
         for _ in 0..section.tombstones {
             self.replay_tombstone(origin, decode(&mut bytes)?);
         }

@@ -104,7 +104,8 @@ impl Job {
     async fn import(world: World, writers: usize, keys: u64, slots: u64) -> Job {
         let retention = world.simulation.chance(0.5).then_some(slots / 2 * STEP);
         let (archives, model, fetching, fetched, checkpoints, latest) = Default::default();
-        let mut job = Job { world, keys, newest_slot: slots, retention, archives, model, fetching, fetched, checkpoints, latest };
+        let mut job =
+            Job { world, keys, newest_slot: slots, retention, archives, model, fetching, fetched, checkpoints, latest };
         let mut names: Vec<Name> = (0..keys).map(name).collect();
         names.sort_by_key(|name| name.token(&job.world.tokenizer));
         let mut snapshots = Vec::new();

@@ -22,7 +22,7 @@ type Value = [u8; 16];
 async fn import(world: &World, keys: u64, slots: u64) -> ArchiveSnapshot {
     let mut keys: Vec<u64> = (0..keys).collect();
     keys.sort_by_key(|key| key.token(&world.tokenizer));
-    let mut writer = BulkWriter::<u64, Value>::new(&world.storage, TokenRange::ALL, OPTIONS);
+    let mut writer = BulkWriter::<u64, Value>::new(&world.storage, TokenRange::ALL, ArchiveOptions::default());
     for key in keys {
         writer.add(&key, (0..slots).map(|slot| (slot * STEP, [slot as u8; 16]))).await;
     }
@@ -92,7 +92,8 @@ fn changing_owners_again_and_again_does_not_shred_runs() {
         for workers in [120, 119, 1000, 7] {
             let old = std::mem::take(&mut manifests);
             for range in shares(workers) {
-                manifests.push(Archive::<u64, Value>::open(&world.storage, range, OPTIONS, &old).snapshot().await.manifest);
+                manifests
+                    .push(Archive::<u64, Value>::open(&world.storage, range, OPTIONS, &old).snapshot().await.manifest);
             }
             assert!(manifests.iter().all(|manifest| manifest.runs() == 1));
         }
@@ -103,6 +104,7 @@ fn changing_owners_again_and_again_does_not_shred_runs() {
 fn after_the_retention_bytes_runs_and_extents_level_off() {
     simulate(1, async |simulation| {
         const KEYS: u64 = 200;
+        simulation.set_time_limit(Duration::from_secs(20_000));
         let world = World::new(&simulation, 1 << 18);
         let mut archive = open(&world, &ArchiveSnapshot::default());
         for slot in 0..105 * DAY {

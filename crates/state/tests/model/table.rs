@@ -171,7 +171,9 @@ impl Job {
         self.model = self.latest.model.clone();
         self.changed.clear();
         assert_eq!(self.tables.iter().map(Table::len).sum::<usize>(), self.model.len());
-        assert!(self.model.iter().all(|(key, value)| self.tables[self.world.owner(key, workers)].get(key) == Some(value)));
+        assert!(
+            self.model.iter().all(|(key, value)| self.tables[self.world.owner(key, workers)].get(key) == Some(value))
+        );
     }
 
     async fn check_latest(&self) {

@@ -57,7 +57,8 @@ fn a_quiet_table_writes_nothing() {
 #[test]
 fn a_table_that_has_gone_quiet_lets_go_of_nearly_all_extents() {
     simulate(1, async |simulation| {
-        let (manifest, ..) = run(&World::new(&simulation, 1), 150, |epoch, key| epoch <= 25 && key % 100 == epoch).await;
+        let (manifest, ..) =
+            run(&World::new(&simulation, 1), 150, |epoch, key| epoch <= 25 && key % 100 == epoch).await;
         assert!(manifest.spans().len() <= 3, "{} extents", manifest.spans().len());
     });
 }
