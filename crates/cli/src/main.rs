@@ -1,3 +1,62 @@
 //! The `weir` command.
 
-fn main() {}
+mod cluster;
+mod roles;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A stream processor whose results are never lost or counted twice.
+#[derive(Parser)]
+#[command(name = "weir", version)]
+enum Command {
+    /// Start a cluster on this computer, or whatever of it is down, and return when it serves.
+    Up(cluster::Up),
+    /// Show a cluster's processes, addresses and health.
+    Status(cluster::Status),
+    /// Stop a cluster on this computer, and keep its data.
+    Down(cluster::Down),
+    /// Write a cluster.toml for real machines.
+    Configure(cluster::Configure),
+    /// Prepare a real machine's folder, once, when its cluster is founded.
+    ///
+    /// Never do this for a machine that has lost its disk. Just run it: it catches up from the others.
+    Format(cluster::Format),
+    /// Run one real machine's processes in the foreground, and restart those that die.
+    Machine(cluster::Machine),
+    #[command(flatten)]
+    Role(roles::Command),
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    let default_level = if matches!(command, Command::Machine(_) | Command::Role(_)) { "info" } else { "error" };
+    let filter = EnvFilter::try_from_env("WEIR_LOG").unwrap_or_else(|_| default_level.into());
+    let is_terminal = std::io::stderr().is_terminal();
+    let messages = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A full disk must not stop a process merely because it cannot complain.
+    messages.with_ansi(is_terminal).log_internal_errors(false).init();
+
+    let outcome = match command {
+        Command::Up(up) => up.run(),
+        Command::Status(status) => status.run(),
+        Command::Down(down) => down.run(),
+        Command::Configure(configure) => configure.run(),
+        Command::Format(format) => format.run(),
+        Command::Machine(machine) => machine.run(),
+        Command::Role(role) => role.run(),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,1 +1,52 @@
 //! Describes, starts, watches and stops the processes of a cluster.
+//!
+//! A [`Config`] describes real machines. On each, [`machine::run`] keeps one process per role alive. A
+//! [`LocalCluster`] is the same code on loopback, with levers for faults:
+//!
+//! ```no_run
+//! # use weir_cluster::{Layout, LocalCluster};
+//! # use std::time::Duration;
+//! # fn main() -> anyhow::Result<()> {
+//! let cluster = LocalCluster::temporary("target/release/weir", &Layout::default())?;
+//! cluster.wipe("m2")?;
+//! cluster.up()?;
+//! cluster.wait_until_whole(Duration::from_secs(60))?;
+//! # Ok(()) }
+//! ```
+//!
+//! It needs Linux, for `/proc` and for children that die with their parent.
+
+mod config;
+mod http;
+mod local;
+pub mod machine;
+mod process;
+mod status;
+mod usage;
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+pub use config::{Config, Machine, Node, Ports, Role, Settings};
+pub use local::{Backup, Layout, LocalCluster};
+pub use process::Process;
+pub use status::Status;
+pub use usage::{Usage, UsageMeter};
+
+/// Tries `attempt` until it gives something, for at most `patience`.
+fn wait_for<T>(patience: Duration, mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
+    let started = Instant::now();
+    loop {
+        let outcome = attempt();
+        if outcome.is_some() || started.elapsed() >= patience {
+            return outcome;
+        }
+        std::thread::sleep((started.elapsed() / 4).clamp(Duration::from_millis(5), Duration::from_millis(250)));
+    }
+}
+
+/// Makes the name `path` durable.
+fn sync_parent(path: &Path) -> std::io::Result<()> {
+    let path = std::path::absolute(path)?;
+    std::fs::File::open(path.parent().unwrap_or(&path))?.sync_all()
+}

@@ -1,0 +1,213 @@
+//! The commands that describe, start, show and stop clusters.
+
+use std::env::current_exe;
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use weir_cluster::{Config, Layout, LocalCluster, Role, Settings, machine};
+
+#[derive(Args)]
+pub struct Up {
+    /// The cluster's folder. If it holds no cluster, one is made.
+    #[arg(long)]
+    dir: PathBuf,
+    /// How many machines to simulate [default: 5]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    machines: Option<u16>,
+    #[command(flatten)]
+    options: Options,
+}
+
+/// What a new cluster may choose.
+#[derive(Args)]
+struct Options {
+    /// How many workers in all. With 0 there is no job, only the log and the ledger [default: one a machine]
+    #[arg(long)]
+    workers: Option<u16>,
+    /// How many partitions each topic has [default: 16]
+    #[arg(long)]
+    partitions: Option<u32>,
+    /// The time between checkpoints [default: 10s]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    interval: Option<Duration>,
+    /// The program of the job to run, in place of the billing job
+    #[arg(long, value_name = "PATH")]
+    job: Option<PathBuf>,
+    /// How long the log keeps records [default: 7days]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    retention: Option<Duration>,
+    /// How long the ledger's _changes tables keep what an epoch wrote [default: 2h]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    kept_changes: Option<Duration>,
+    /// How much memory each worker may use for state [default: 1024]
+    #[arg(long)]
+    worker_memory_mib: Option<u64>,
+}
+
+impl Options {
+    /// Takes from `base` what was not chosen.
+    fn settings(&self, base: Settings) -> Result<Settings> {
+        Ok(Settings {
+            job: self.job.as_ref().map(std::path::absolute).transpose()?.or(base.job),
+            interval: self.interval.unwrap_or(base.interval),
+            partitions: self.partitions.unwrap_or(base.partitions),
+            retention: self.retention.unwrap_or(base.retention),
+            kept_changes: self.kept_changes.unwrap_or(base.kept_changes),
+            worker_memory_mib: self.worker_memory_mib.unwrap_or(base.worker_memory_mib),
+        })
+    }
+}
+
+impl Up {
+    pub fn run(self) -> Result<()> {
+        if let Some(job) = &self.options.job {
+            ensure!(job.is_file(), "--job {} is not a program: build the job, and give its path", job.display());
+        }
+        let cluster = if LocalCluster::exists(&self.dir) { self.reopen()? } else { self.create()? };
+        let status = cluster.up()?;
+        let (broker, ledger) = (&status.kafka[0], &status.ledger[0]);
+        println!("The cluster in {} is up.", self.dir.display());
+        println!("  log      kcat -b {broker} -L");
+        println!("  ledger   psql -h {} -p {} -U weir weir", ledger.host, ledger.port);
+        println!("  console  {}", status.console);
+        status.problems.iter().for_each(|problem| println!("{problem}"));
+        Ok(())
+    }
+
+    fn create(&self) -> Result<LocalCluster> {
+        let machines = self.machines.unwrap_or(Layout::default().machines);
+        let workers = self.options.workers.unwrap_or(machines);
+        let layout = Layout { machines, workers, settings: self.options.settings(Settings::default())? };
+        LocalCluster::create(current_exe()?, &self.dir, &layout)
+    }
+
+    fn reopen(&self) -> Result<LocalCluster> {
+        let cluster = LocalCluster::open(current_exe()?, &self.dir)?;
+        let config = cluster.config();
+        let agrees = self.machines.is_none_or(|machines| usize::from(machines) == config.machines.len())
+            && self.options.workers.is_none_or(|workers| u32::from(workers) == config.workers())
+            && self.options.settings(config.settings.clone())? == config.settings;
+        ensure!(
+            agrees,
+            "the cluster in {} was made with other options. Nothing was changed. Leave the options out, or stop \
+             the cluster and edit its cluster.toml",
+            self.dir.display()
+        );
+        Ok(cluster)
+    }
+}
+
+#[derive(Args)]
+pub struct Status {
+    /// The folder of a cluster on this computer
+    #[arg(long, required_unless_present = "config")]
+    dir: Option<PathBuf>,
+    /// The cluster.toml of real machines
+    #[arg(long, conflicts_with = "dir")]
+    config: Option<PathBuf>,
+    /// Print JSON, not a table
+    #[arg(long)]
+    json: bool,
+}
+
+impl Status {
+    pub fn run(self) -> Result<()> {
+        let status = match self.dir {
+            Some(dir) => LocalCluster::open(current_exe()?, &dir)?.status(),
+            None => weir_cluster::Status::of(&Config::load(&self.config.context("give --dir or --config")?)?),
+        };
+        let report = if self.json { serde_json::to_string(&status)? } else { status.to_string() };
+        Ok(std::io::stdout().write_all(format!("{report}\n").as_bytes())?)
+    }
+}
+
+#[derive(Args)]
+pub struct Down {
+    /// The cluster's folder
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+impl Down {
+    pub fn run(self) -> Result<()> {
+        LocalCluster::open(current_exe()?, &self.dir)?.down()?;
+        println!("The cluster is down. `weir up --dir {}` starts it again.", self.dir.display());
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Configure {
+    /// The file to write
+    #[arg(long, default_value = "cluster.toml")]
+    config: PathBuf,
+    /// The machines' names or IP addresses. They are called m1, m2 and so on, in this order
+    #[arg(long, required = true, value_delimiter = ',')]
+    hosts: Vec<String>,
+    #[command(flatten)]
+    options: Options,
+}
+
+impl Configure {
+    pub fn run(self) -> Result<()> {
+        let workers = self.options.workers.unwrap_or(self.hosts.len().try_into()?);
+        let config = Config::spread(&self.hosts, workers, self.options.settings(Settings::default())?);
+        config.save(&self.config)?;
+        let (path, voters) = (self.config.display(), config.addresses(Role::Meta).len());
+        println!("Wrote {path}, with {} machines and {voters} voters. Copy it to each, and there:", self.hosts.len());
+        println!("  weir format  --config {path} --name mN --dir DATA    # once, to found the cluster");
+        println!("  weir machine --config {path} --name mN --dir DATA    # at every boot");
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Format {
+    #[command(flatten)]
+    place: Place,
+}
+
+#[derive(Args)]
+struct Place {
+    /// The cluster's description
+    #[arg(long)]
+    config: PathBuf,
+    /// This machine's name in it
+    #[arg(long)]
+    name: String,
+    /// The folder for all that this machine writes
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+impl Format {
+    pub fn run(self) -> Result<()> {
+        let Place { config, name, dir } = self.place;
+        machine::format(&Config::load(&config)?, &name, &dir)
+    }
+}
+
+#[derive(Args)]
+pub struct Machine {
+    #[command(flatten)]
+    place: Place,
+    /// End when standard input does, so as not to outlive a test or a demo
+    #[arg(long, hide = true)]
+    until_input_ends: bool,
+}
+
+impl Machine {
+    pub fn run(self) -> Result<()> {
+        if self.until_input_ends {
+            std::thread::spawn(|| {
+                let outcome = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+                std::process::exit(outcome.is_err().into());
+            });
+        }
+        let Place { config, name, dir } = self.place;
+        machine::run(&config, &name, &dir)
+    }
+}

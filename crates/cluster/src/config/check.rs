@@ -1,0 +1,95 @@
+//! What makes a description wrong. Every message names the field and the fix.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::{Config, Machine, Ports, Role, Settings};
+
+const SHORTEST_INTERVAL: Duration = Duration::from_millis(10);
+const MOST_PARTITIONS: u32 = 4096;
+const LEAST_WORKER_MEMORY_MIB: u64 = 16;
+const MOST_WORKER_MEMORY_MIB: u64 = 1 << 24;
+
+impl Config {
+    /// Refuses a cluster that could not work.
+    pub fn check(&self) -> Result<()> {
+        ensure!(!self.machines.is_empty(), "there is no `machine`: add at least one");
+        self.settings.check()?;
+        let mut names = BTreeSet::new();
+        for machine in &self.machines {
+            let name = &machine.name;
+            ensure!(names.insert(name), "two machines have the `name` \"{name}\": rename one");
+            machine.check().with_context(|| format!("in the machine \"{name}\""))?;
+        }
+        self.check_roles()?;
+        self.check_ports()
+    }
+
+    fn check_roles(&self) -> Result<()> {
+        let voters = self.machines_with(Role::Meta).count();
+        ensure!([1, 3, 5].contains(&voters), "{voters} machines have \"meta\" in their `roles`: give it to 1, 3 or 5");
+        let coordinator = (self.workers() > 0).then_some(Role::Coordinator);
+        for role in [Role::Store, Role::Log, Role::Ledger].into_iter().chain(coordinator) {
+            ensure!(self.machines_with(role).count() > 0, "no machine has \"{role}\" in its `roles`: add it to some");
+        }
+        ensure!(
+            self.workers() > 0 || self.machines_with(Role::Coordinator).count() == 0,
+            "no machine has `workers`: give some, or take \"coordinator\" out of all `roles` to run no job"
+        );
+        Ok(())
+    }
+
+    fn check_ports(&self) -> Result<()> {
+        let mut owners = BTreeMap::new();
+        for machine in &self.machines {
+            for node in machine.nodes().chain([Role::Machine.into()]) {
+                let (address, owner) = (machine.address(node), format!("{} of \"{}\"", node.name(), machine.name));
+                if let Some(other) = owners.insert(address.clone(), owner.clone()) {
+                    bail!("{owner} and {other} would both listen on {address}: change the `ports` of one");
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Settings {
+    fn check(&self) -> Result<()> {
+        ensure!(self.interval >= SHORTEST_INTERVAL, "`interval` is too short: make it {SHORTEST_INTERVAL:?} or more");
+        ensure!((1..=MOST_PARTITIONS).contains(&self.partitions), "`partitions` must be from 1 to {MOST_PARTITIONS}");
+        ensure!(!self.retention.is_zero(), "`retention` would keep no record: give a time, like \"7days\"");
+        ensure!(
+            (LEAST_WORKER_MEMORY_MIB..=MOST_WORKER_MEMORY_MIB).contains(&self.worker_memory_mib),
+            "`worker_memory_mib` must be from {LEAST_WORKER_MEMORY_MIB} to {MOST_WORKER_MEMORY_MIB}"
+        );
+        ensure!(self.job.as_ref().is_none_or(|path| path.is_absolute()), "`job` must be a path that starts with /");
+        Ok(())
+    }
+}
+
+impl Machine {
+    fn check(&self) -> Result<()> {
+        let is_word = |text: &str| !text.is_empty() && text.chars().all(|c| c.is_alphanumeric() || "-_".contains(c));
+        ensure!(is_word(&self.name), "`name` must be letters, digits, - and _");
+        ensure!(is_word(self.zone()), "`zone` must be letters, digits, - and _");
+        let is_reachable = match self.host.parse::<std::net::IpAddr>() {
+            Ok(address) => !address.is_unspecified(),
+            Err(_) => self.host.split('.').all(is_word),
+        };
+        ensure!(is_reachable, "`host` must be the name or IP address at which others reach it, without a port");
+
+        for (index, role) in self.roles.iter().enumerate() {
+            ensure!(*role != Role::Machine, "`roles` has \"machine\", which always runs: take it out");
+            ensure!(*role != Role::Worker, "`roles` has \"worker\": take it out, and set `workers` to their number");
+            ensure!(!self.roles[..index].contains(role), "`roles` has \"{role}\" twice: take one out");
+        }
+
+        let Ports { kafka, ledger, console, internal } = self.ports;
+        ensure!(![kafka, ledger, console, internal].contains(&0), "`ports` has a 0: give a fixed port");
+        let end = internal.checked_add(Ports::FIXED_INTERNAL).and_then(|port| port.checked_add(self.workers));
+        ensure!(end.is_some(), "`ports.internal` leaves no room for its workers' ports: lower it");
+        Ok(())
+    }
+}

@@ -1,0 +1,246 @@
+//! `cluster.toml`: the machines of a cluster, and its settings. Every machine has the same copy.
+
+mod check;
+mod role;
+#[cfg(test)]
+mod tests;
+
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use weir_catalog::sessions::ClusterId;
+use weir_meta::Identity;
+use weir_runtime::Address;
+
+pub use role::{Node, Role};
+
+/// The description of a cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// 128 random bits that tell this cluster from all others. They also key its hashes, so they are a secret.
+    pub id: ClusterId,
+    /// What applies to all machines.
+    #[serde(default)]
+    pub settings: Settings,
+    /// The machines. The order of those with the role `meta` numbers the voters, and must never change.
+    #[serde(rename = "machine")]
+    pub machines: Vec<Machine>,
+}
+
+/// What applies to all machines.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// The job's program, at the same absolute path on every machine. Without one, the billing job runs.
+    pub job: Option<PathBuf>,
+    /// The time between checkpoints.
+    #[serde(with = "humantime_serde")]
+    pub interval: Duration,
+    /// How many partitions a new topic of the job has.
+    pub partitions: u32,
+    /// How long the log keeps a record after appending it.
+    #[serde(with = "humantime_serde")]
+    pub retention: Duration,
+    /// How long the ledger's `_changes` tables keep what an epoch wrote.
+    #[serde(with = "humantime_serde")]
+    pub kept_changes: Duration,
+    /// How much memory each worker may use for state.
+    pub worker_memory_mib: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            job: None,
+            interval: Duration::from_secs(10),
+            partitions: 16,
+            retention: Duration::from_secs(7 * 24 * 3600),
+            kept_changes: Duration::from_secs(2 * 3600),
+            worker_memory_mib: 1024,
+        }
+    }
+}
+
+/// One machine: the unit of failure.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Machine {
+    /// Its name, for good.
+    pub name: String,
+    /// Machines that may fail together share a zone. By default each has its own.
+    pub zone: Option<String>,
+    /// The name or IP address at which it listens, and at which all others reach it.
+    pub host: String,
+    /// Which of `meta`, `store`, `log`, `ledger` and `coordinator` it runs.
+    pub roles: Vec<Role>,
+    /// How many workers it runs.
+    #[serde(default)]
+    pub workers: u16,
+    /// Where its processes listen.
+    #[serde(default)]
+    pub ports: Ports,
+}
+
+/// A machine's TCP ports.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Ports {
+    /// For Kafka clients.
+    pub kafka: u16,
+    /// For PostgreSQL clients.
+    pub ledger: u16,
+    /// For the status page.
+    pub console: u16,
+    /// The first of a run of ports for Weir's own traffic: three, and one more for each worker.
+    pub internal: u16,
+}
+
+impl Ports {
+    /// The internal ports that come before the workers'.
+    const FIXED_INTERNAL: u16 = 3;
+
+    /// How many ports [`Ports::starting_at`] takes.
+    pub(crate) fn count(workers: u16) -> u32 {
+        3 + u32::from(Self::FIXED_INTERNAL) + u32::from(workers)
+    }
+
+    /// Consecutive ports.
+    pub(crate) fn starting_at(first: u16) -> Ports {
+        Ports { kafka: first, ledger: first + 1, console: first + 2, internal: first + 3 }
+    }
+}
+
+impl Default for Ports {
+    fn default() -> Ports {
+        Ports { kafka: 9092, ledger: 5432, console: 8080, internal: 7400 }
+    }
+}
+
+impl Config {
+    /// A new cluster with one machine on each of `hosts`, named `m1`, `m2` and so on, and with a new id.
+    pub fn spread(hosts: &[String], workers: u16, settings: Settings) -> Config {
+        let voters = [5, 3, 1].into_iter().find(|&voters| voters <= hosts.len()).unwrap_or(0);
+        let machines = hosts.iter().enumerate().map(|(index, host)| {
+            let roles = [
+                (index < voters).then_some(Role::Meta),
+                Some(Role::Store),
+                Some(Role::Log),
+                Some(Role::Ledger),
+                (index < 5 && workers > 0).then_some(Role::Coordinator),
+            ];
+            Machine {
+                name: format!("m{}", index + 1),
+                zone: None,
+                host: host.clone(),
+                roles: roles.into_iter().flatten().collect(),
+                workers: (index..workers.into()).step_by(hosts.len()).count() as u16,
+                ports: Ports::default(),
+            }
+        });
+        Config { id: ClusterId(rand::random()), settings, machines: machines.collect() }
+    }
+
+    /// Reads and checks a file.
+    pub fn load(path: &Path) -> Result<Config> {
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        text.parse().with_context(|| format!("{} is not a valid description of a cluster", path.display()))
+    }
+
+    /// Checks this, and writes it durably to a file that must not exist yet.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        self.check()?;
+        let text = format!("{}\n{}", include_str!("header.toml"), toml::to_string(self)?);
+        let write = || {
+            let mut file = std::fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
+            file.write_all(text.as_bytes())?;
+            file.sync_all()?;
+            crate::sync_parent(path)
+        };
+        write().with_context(|| format!("cannot create {}", path.display()))
+    }
+
+    /// The machine called `name`.
+    pub fn machine(&self, name: &str) -> Result<&Machine> {
+        self.machines.iter().find(|machine| machine.name == name).with_context(|| {
+            let names: Vec<_> = self.machines.iter().map(|machine| machine.name.as_str()).collect();
+            format!("the cluster has no machine `{name}`: choose one of {}", names.join(", "))
+        })
+    }
+
+    /// The machines that run `role`, which is not `machine` or `worker`.
+    pub fn machines_with(&self, role: Role) -> impl Iterator<Item = &Machine> {
+        self.machines.iter().filter(move |machine| machine.roles.contains(&role))
+    }
+
+    /// Where the processes of `role` listen.
+    pub fn addresses(&self, role: Role) -> Vec<Address> {
+        self.machines_with(role).map(|machine| machine.address(role)).collect()
+    }
+
+    /// What `node` of `machine` needs in order to join the cluster. Voters and machines do not join.
+    pub fn identity(&self, machine: &Machine, node: Node) -> Option<Identity> {
+        Some(Identity {
+            cluster: self.id,
+            voters: self.addresses(Role::Meta),
+            machine: machine.name.clone(),
+            zone: machine.zone().to_owned(),
+            role: node.role.in_sessions()?,
+            index: node.index.into(),
+            address: Some(machine.address(node)),
+        })
+    }
+
+    /// The settings of `machine`'s voter, if it has one.
+    pub fn voter(&self, machine: &Machine) -> Option<weir_meta::Settings> {
+        let slot = self.machines_with(Role::Meta).position(|voter| voter.name == machine.name)?;
+        Some(weir_meta::Settings::new(self.id, self.addresses(Role::Meta), slot))
+    }
+
+    /// How many workers there are in all. With none, the cluster runs no job.
+    pub fn workers(&self) -> u32 {
+        self.machines.iter().map(|machine| u32::from(machine.workers)).sum()
+    }
+}
+
+impl std::str::FromStr for Config {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Config> {
+        let config: Config = toml::from_str(text)?;
+        config.check()?;
+        Ok(config)
+    }
+}
+
+impl Machine {
+    /// Its zone.
+    pub fn zone(&self) -> &str {
+        self.zone.as_deref().unwrap_or(&self.name)
+    }
+
+    /// The processes that it keeps running.
+    pub fn nodes(&self) -> impl Iterator<Item = Node> {
+        let workers = (0..self.workers).map(|index| Node { role: Role::Worker, index });
+        self.roles.iter().map(|&role| Node::from(role)).chain(workers)
+    }
+
+    /// Where one of its processes listens.
+    pub fn address(&self, node: impl Into<Node>) -> Address {
+        let Node { role, index } = node.into();
+        let port = match role {
+            Role::Machine => self.ports.console,
+            Role::Log => self.ports.kafka,
+            Role::Ledger => self.ports.ledger,
+            Role::Meta => self.ports.internal,
+            Role::Store => self.ports.internal + 1,
+            Role::Coordinator => self.ports.internal + 2,
+            Role::Worker => self.ports.internal + Ports::FIXED_INTERNAL + index,
+        };
+        Address::new(&self.host, port)
+    }
+}

@@ -1,0 +1,199 @@
+//! A cluster on this computer: one `weir machine` for each simulated machine, on loopback.
+
+mod levers;
+mod ports;
+mod up;
+
+use std::fs;
+use std::io::{PipeReader, PipeWriter};
+use std::path::{Path, PathBuf};
+use std::process::Child;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tempfile::TempDir;
+use weir_runtime::Address;
+
+pub use levers::Backup;
+
+use crate::process::ProcessTable;
+use crate::{Config, Ports, Process, Role, Settings, Status, machine};
+
+const CONFIG_FILE: &str = "cluster.toml";
+
+/// A cluster whose folder holds `cluster.toml`, and a folder for each machine.
+///
+/// Its methods block, so call them outside any async runtime.
+pub struct LocalCluster {
+    weir: PathBuf,
+    dir: PathBuf,
+    config: Config,
+    /// The machines that this process started, and so must reap.
+    children: Mutex<Vec<(String, Child)>>,
+    /// Machines that read from this pipe end when it closes, even if this process is killed.
+    lifeline: Option<(PipeReader, PipeWriter)>,
+    temporary: Option<TempDir>,
+}
+
+/// The size and settings of a new local cluster.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    /// How many machines. They are named `m1`, `m2` and so on.
+    pub machines: u16,
+    /// How many workers in all. With none there is no job, but there are the billing job's topics.
+    pub workers: u16,
+    /// The rest.
+    pub settings: Settings,
+}
+
+impl Default for Layout {
+    fn default() -> Layout {
+        Layout { machines: 5, workers: 5, settings: Settings::default() }
+    }
+}
+
+impl LocalCluster {
+    /// Starts a new cluster in a temporary folder, and waits until it serves. `weir` is the path of that program.
+    ///
+    /// Dropping it stops everything and deletes the folder. During a panic it first prints the ends of the logs.
+    pub fn temporary(weir: impl AsRef<Path>, layout: &Layout) -> Result<LocalCluster> {
+        let folder = tempfile::Builder::new().prefix("weir-").tempdir()?;
+        let mut cluster = LocalCluster::create(weir, folder.path(), layout)?.stopping_on_drop()?;
+        cluster.temporary = Some(folder);
+        cluster.up()?;
+        Ok(cluster)
+    }
+
+    /// Whether `dir` holds a cluster.
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(CONFIG_FILE).exists()
+    }
+
+    /// Describes and formats a new cluster in `dir`, on ports that are free. It starts nothing.
+    pub fn create(weir: impl AsRef<Path>, dir: &Path, layout: &Layout) -> Result<LocalCluster> {
+        ensure!(!LocalCluster::exists(dir), "{} already holds a cluster: choose another folder", dir.display());
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let dir = dir.canonicalize()?;
+        crate::sync_parent(&dir)?;
+
+        let hosts = vec!["127.0.0.1".to_owned(); layout.machines.into()];
+        let mut config = Config::spread(&hosts, layout.workers, layout.settings.clone());
+        let count = config.machines.iter().map(|machine| Ports::count(machine.workers)).sum();
+        let mut next_port = ports::claim(&dir, count)?;
+        for machine in &mut config.machines {
+            machine.ports = Ports::starting_at(next_port);
+            next_port += Ports::count(machine.workers) as u16;
+        }
+        config.check()?;
+
+        if let Some(used) = config.machines.iter().map(|machine| dir.join(&machine.name)).find(|dir| dir.exists()) {
+            bail!("{} exists, but {CONFIG_FILE} does not: put that back, or choose another folder", used.display());
+        }
+        for machine in &config.machines {
+            machine::format(&config, &machine.name, &dir.join(&machine.name))?;
+        }
+        // Written last: from here on, a folder that is missing is one that was wiped.
+        config.save(&dir.join(CONFIG_FILE))?;
+        LocalCluster::open(weir, &dir)
+    }
+
+    /// The cluster in `dir`, whether it runs or not. What it starts outlives this process.
+    pub fn open(weir: impl AsRef<Path>, dir: &Path) -> Result<LocalCluster> {
+        ensure!(LocalCluster::exists(dir), "there is no cluster in {0}: `weir up --dir {0}` makes one", dir.display());
+        Ok(LocalCluster {
+            weir: std::path::absolute(weir)?,
+            dir: dir.canonicalize()?,
+            config: Config::load(&dir.join(CONFIG_FILE))?,
+            children: Mutex::default(),
+            lifeline: None,
+            temporary: None,
+        })
+    }
+
+    /// Makes the cluster stop when this is dropped, or this process ends in any way.
+    pub fn stopping_on_drop(mut self) -> Result<LocalCluster> {
+        self.lifeline = Some(std::io::pipe()?);
+        Ok(self)
+    }
+
+    /// Its folder.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Its description.
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    /// The names of its machines.
+    pub fn machines(&self) -> impl Iterator<Item = &str> {
+        self.config.machines.iter().map(|machine| machine.name.as_str())
+    }
+
+    /// The log's brokers.
+    pub fn kafka(&self) -> Vec<Address> {
+        self.config.addresses(Role::Log)
+    }
+
+    /// The ledger's nodes.
+    pub fn ledger(&self) -> Vec<Address> {
+        self.config.addresses(Role::Ledger)
+    }
+
+    /// Its processes, machine by machine, with each machine's own first. This asks none of them.
+    pub fn processes(&self) -> Vec<Process> {
+        let table = ProcessTable::read();
+        let machines = self.config.machines.iter();
+        machines.flat_map(|machine| table.machine_in(machine, &self.dir.join(&machine.name))).collect()
+    }
+
+    /// How it is doing.
+    pub fn status(&self) -> Status {
+        Status::with_processes(&self.config, self.processes())
+    }
+
+    /// Waits until it is whole, and every process does its work.
+    pub fn wait_until_whole(&self, patience: Duration) -> Result<Status> {
+        self.wait_until("whole", patience, |status| status.is_whole() && status.problems.is_empty())
+    }
+
+    /// Waits for a status that satisfies `condition`, which the error calls `goal`.
+    pub fn wait_until(&self, goal: &str, patience: Duration, condition: impl Fn(&Status) -> bool) -> Result<Status> {
+        let reached = crate::wait_for(patience, || Some(self.status()).filter(&condition));
+        reached.with_context(|| format!("after {patience:?} the cluster is still not {goal}:\n{}", self.status()))
+    }
+
+    /// The last `lines` lines of every log that has any.
+    pub fn log_tails(&self, lines: usize) -> String {
+        let mut tails = String::new();
+        for machine in &self.config.machines {
+            for node in [Role::Machine.into()].into_iter().chain(machine.nodes()) {
+                tails += &self.log_tail(&machine.name, &node.name(), lines);
+            }
+        }
+        tails
+    }
+
+    fn log_tail(&self, machine: &str, node: &str, lines: usize) -> String {
+        let log = fs::read(machine::log_path(&self.dir.join(machine), node)).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let tail = log.lines().skip(log.lines().count().saturating_sub(lines));
+        tail.map(|line| format!("{machine} {node}: {line}\n")).collect()
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        if self.lifeline.is_none() {
+            return;
+        }
+        if let Err(error) = self.down() {
+            eprintln!("{error:#}");
+        }
+        if std::thread::panicking() {
+            eprint!("{}", self.log_tails(15));
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Starting machines, and waiting until they serve.
+
+use std::fs::File;
+use std::net::TcpStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use weir_runtime::real;
+
+use super::{CONFIG_FILE, LocalCluster};
+use crate::{Machine, Role, Status, machine};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const BILLING_TOPICS: [&str; 3] = ["readings", "contracts", "prices"];
+
+impl LocalCluster {
+    /// Starts every machine that is down, and waits until they serve and, if there is a job, an epoch is visible.
+    pub fn up(&self) -> Result<Status> {
+        let started = self.start_missing()?;
+        self.wait_for_machines(&started, |_| true)?;
+        if self.config.settings.job.is_none() {
+            self.create_topics()?;
+        }
+        self.wait_for_machines(&started, |status| self.config.workers() == 0 || status.epoch > Some(0))
+    }
+
+    /// Starts one machine, which must be down, and does not wait for it to serve.
+    pub fn start(&self, machine: &str) -> Result<()> {
+        self.start_with(machine, &[])
+    }
+
+    /// Like [`LocalCluster::start`], with more in the environment of the machine's processes, like `WEIR_CRASH_AT`.
+    pub fn start_with(&self, machine: &str, environment: &[(&str, &str)]) -> Result<()> {
+        let dir = self.dir.join(&self.config.machine(machine)?.name);
+        let log = machine::open_log(&dir, Role::Machine.name())?;
+        let mut command = Command::new(&self.weir);
+        command.arg("machine").arg("--config").arg(self.dir.join(CONFIG_FILE)).args(["--name", machine]);
+        command.arg("--dir").arg(&dir).envs(environment.iter().copied());
+        // In a group of its own, it does not get the signals that a terminal sends to this process.
+        command.current_dir(&self.dir).process_group(0).stdout(log.try_clone()?).stderr(log);
+        match &self.lifeline {
+            Some((reader, _)) => command.arg("--until-input-ends").stdin(reader.try_clone()?),
+            None => command.stdin(Stdio::null()),
+        };
+        let child = command.spawn().with_context(|| format!("cannot run {}", self.weir.display()))?;
+
+        let mut children = self.children.lock().expect("no holder of this lock panics");
+        children.retain_mut(|(_, child)| matches!(child.try_wait(), Ok(None)));
+        children.push((machine.to_owned(), child));
+        Ok(())
+    }
+
+    fn start_missing(&self) -> Result<Vec<&Machine>> {
+        // Two commands at once must not both find a machine down.
+        let lock = File::open(self.dir.join(CONFIG_FILE))?;
+        lock.lock()?;
+        let running = self.processes();
+        let is_down = |machine: &&Machine| !running.iter().any(|process| process.machine == machine.name);
+        let down: Vec<_> = self.config.machines.iter().filter(is_down).collect();
+        down.iter().try_for_each(|machine| self.start(&machine.name))?;
+        Ok(down)
+    }
+
+    fn wait_for_machines(&self, machines: &[&Machine], condition: impl Fn(&Status) -> bool) -> Result<Status> {
+        let outcome = crate::wait_for(PATIENCE, || {
+            if let Err(error) = self.check_not_ended(machines) {
+                return Some(Err(error));
+            }
+            let status = self.status();
+            let is_serving = |machine: &&Machine| !status.ailing.contains(&machine.name) && takes_clients(machine);
+            (status.epoch.is_some() && machines.iter().all(is_serving) && condition(&status)).then_some(Ok(status))
+        });
+        outcome.with_context(|| {
+            let (logs, status) = (self.log_tails(3), self.status());
+            format!("the cluster does not serve after {PATIENCE:?}. Its logs end:\n{logs}\n{status}")
+        })?
+    }
+
+    fn check_not_ended(&self, machines: &[&Machine]) -> Result<()> {
+        for (name, child) in self.children.lock().expect("no holder of this lock panics").iter_mut() {
+            if let Some(status) = child.try_wait()?.filter(|_| machines.iter().any(|machine| machine.name == *name)) {
+                bail!("machine {name} ended ({status}):\n{}", self.log_tail(name, Role::Machine.name(), 5));
+            }
+        }
+        Ok(())
+    }
+
+    fn create_topics(&self) -> Result<()> {
+        real::run(&self.dir, async |host| {
+            let client = weir_kafka::Client::new(&host, self.kafka());
+            for topic in BILLING_TOPICS {
+                let creating = client.create_topic(topic, self.config.settings.partitions as i32);
+                host.timeout(PATIENCE, creating)
+                    .await
+                    .with_context(|| format!("cannot create the topic {topic}"))??;
+            }
+            Ok(())
+        })
+    }
+}
+
+fn takes_clients(machine: &Machine) -> bool {
+    let roles = machine.roles.iter().filter(|role| matches!(role, Role::Log | Role::Ledger));
+    roles.map(|&role| machine.address(role)).all(|address| TcpStream::connect((&*address.host, address.port)).is_ok())
+}

@@ -1,0 +1,74 @@
+//! Keeps one process running.
+
+use std::ffi::OsString;
+use std::io;
+use std::path::PathBuf;
+use std::process::{ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use tokio::process::Command;
+
+use super::folder::{Folder, open_log};
+use crate::config::Node;
+use crate::process::NODE_VARIABLE;
+
+const FIRST_DELAY: Duration = Duration::from_millis(100);
+const LONGEST_DELAY: Duration = Duration::from_secs(5);
+/// A process that lived this long is not in a crash loop, and is restarted at once.
+const HEALTHY_LIFE: Duration = Duration::from_secs(10);
+
+/// How to start one of a machine's processes.
+pub(super) struct Program {
+    pub node: Node,
+    pub path: PathBuf,
+    pub arguments: Vec<OsString>,
+}
+
+impl Program {
+    /// Runs the program again whenever it ends. Cancelling kills it.
+    pub async fn keep_running(&self, folder: &Folder) {
+        let name = self.node.name();
+        let mut delay = Duration::ZERO;
+        loop {
+            let started = Instant::now();
+            let outcome = self.run_once(folder).await;
+            if started.elapsed() >= HEALTHY_LIFE {
+                delay = Duration::ZERO;
+            }
+            match outcome {
+                Ok(status) => tracing::warn!("{name} ended ({status}), see logs/{name}.log; restarting in {delay:?}"),
+                Err(error) => tracing::error!("cannot run {} as {name}: {error}", self.path.display()),
+            }
+            tokio::time::sleep(delay).await;
+            delay = (delay * 2).clamp(FIRST_DELAY, LONGEST_DELAY);
+        }
+    }
+
+    async fn run_once(&self, folder: &Folder) -> io::Result<ExitStatus> {
+        let name = self.node.name();
+        let home = folder.path.join(&name);
+        std::fs::create_dir_all(&home)?;
+        let log = open_log(&folder.path, &name)?;
+
+        let mut command = Command::new(&self.path);
+        command.args(&self.arguments).current_dir(home).env(NODE_VARIABLE, &name).kill_on_drop(true);
+        command.stdout(log.try_clone()?).stderr(log);
+        // The lock is an empty file. Holding it open keeps the folder locked until this child, too, is gone.
+        command.stdin(Stdio::from(folder.lock.try_clone()?));
+        die_with_this_thread(&mut command);
+        command.spawn()?.wait().await
+    }
+}
+
+/// Has Linux kill the child when the calling thread ends, however it ends.
+#[expect(unsafe_code, reason = "a job's program is not ours, so only the code between fork and exec can ask for this")]
+fn die_with_this_thread(command: &mut Command) {
+    let parent = getpid();
+    let arrange = move || {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
+    };
+    // SAFETY: `arrange` makes two system calls, and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(arrange) };
+}

@@ -1,0 +1,136 @@
+//! This computer's processes, as Linux shows them in `/proc`.
+//!
+//! Looking there, and not in a file of ids, still finds a machine that is paused or whose folder was wiped.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use rustix::process::{Pid, Signal};
+use serde::{Deserialize, Serialize};
+
+use crate::config::{Machine, Role};
+
+/// The variable in which a machine tells a process its name, like `worker-3`.
+pub(crate) const NODE_VARIABLE: &str = "WEIR_NODE";
+
+/// A running process of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Process {
+    /// The name of its machine.
+    pub machine: String,
+    /// What it does.
+    pub role: Role,
+    /// Its id on its computer.
+    pub pid: u32,
+    /// Its own folder. That of the role `machine` holds all the others.
+    pub dir: PathBuf,
+    /// Whether it leads the voters, or the job. Only a status report knows.
+    pub leader: bool,
+    /// Whether it is stopped by a signal.
+    pub paused: bool,
+    /// When it started, in clock ticks since boot, which tells it from a later process with its id.
+    #[serde(skip)]
+    pub(crate) started: u64,
+}
+
+impl Process {
+    /// Whether it has not ended. Only for processes on this computer.
+    pub fn is_running(&self) -> bool {
+        Stat::read(self.pid).is_some_and(|stat| stat.started == self.started)
+    }
+
+    pub(crate) fn signal(&self, signal: Signal) {
+        if let Some(pid) = Pid::from_raw(self.pid as i32).filter(|_| self.is_running()) {
+            // It may have ended just now, which serves any purpose of the signal.
+            let _ = rustix::process::kill_process(pid, signal);
+        }
+    }
+}
+
+/// All of this computer's processes at one moment.
+pub(crate) struct ProcessTable(Vec<Stat>);
+
+impl ProcessTable {
+    pub fn read() -> ProcessTable {
+        let entries = fs::read_dir("/proc").expect("Weir needs Linux's /proc").flatten();
+        ProcessTable(entries.filter_map(|entry| Stat::read(entry.file_name().to_str()?.parse().ok()?)).collect())
+    }
+
+    /// The processes of the machine that runs in the folder `dir`, the machine's own first.
+    pub fn machine_in(&self, machine: &Machine, dir: &Path) -> Vec<Process> {
+        // Between its fork and its exec a child looks like its parent, but it is never the older.
+        let candidates = self.0.iter().filter(|stat| runs_machine_in(stat.pid, dir));
+        let supervisor = candidates.min_by_key(|stat| (stat.started, stat.pid));
+        supervisor.map_or_else(Vec::new, |supervisor| self.family(supervisor.pid, machine, dir))
+    }
+
+    /// The process `supervisor`, which runs `machine` in `dir`, and then its children.
+    pub fn family(&self, supervisor: u32, machine: &Machine, dir: &Path) -> Vec<Process> {
+        let describe = |stat: &Stat, role, dir| {
+            let Stat { pid, started, paused, .. } = *stat;
+            Process { machine: machine.name.clone(), role, pid, dir, leader: false, paused, started }
+        };
+        let own = self.0.iter().filter(|stat| stat.pid == supervisor);
+        let children = self.0.iter().filter(|stat| stat.parent == supervisor).filter_map(|stat| {
+            let name = node_name(stat.pid)?;
+            let node = machine.nodes().find(|node| node.name() == name)?;
+            Some(describe(stat, node.role, dir.join(name)))
+        });
+        let mut family: Vec<_> = own.map(|stat| describe(stat, Role::Machine, dir.into())).chain(children).collect();
+        family.sort_by_key(|process| (process.role, process.dir.as_os_str().len(), process.dir.clone()));
+        family
+    }
+}
+
+fn runs_machine_in(pid: u32, dir: &Path) -> bool {
+    let command_line = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    let words: Vec<_> = command_line.split(|&byte| byte == 0).map(OsStr::from_bytes).collect();
+    let is_dir = |word| {
+        word == dir || Path::new(&format!("/proc/{pid}/cwd")).join(word).canonicalize().is_ok_and(|path| path == dir)
+    };
+    words.get(1).is_some_and(|&word| word == "machine")
+        && words.windows(2).any(|pair| pair[0] == "--dir" && is_dir(pair[1]))
+}
+
+fn node_name(pid: u32) -> Option<String> {
+    let environment = fs::read(format!("/proc/{pid}/environ")).ok()?;
+    let mut variables = environment.split(|&byte| byte == 0).flat_map(str::from_utf8);
+    variables.find_map(|variable| Some(variable.strip_prefix(NODE_VARIABLE)?.strip_prefix('=')?.to_owned()))
+}
+
+/// The fields of `/proc/PID/stat` that matter here.
+pub(crate) struct Stat {
+    pid: u32,
+    parent: u32,
+    paused: bool,
+    pub started: u64,
+    pub cpu_ticks: u64,
+    /// The time of its children that have ended.
+    pub reaped_cpu_ticks: u64,
+    pub resident_pages: u64,
+}
+
+impl Stat {
+    /// Returns nothing for a process that has ended, even if its parent has not yet noticed.
+    pub fn read(pid: u32) -> Option<Stat> {
+        let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        let (_, rest) = text.rsplit_once(") ")?;
+        let fields: Vec<_> = rest.split(' ').collect();
+        // Numbered as in proc_pid_stat(5).
+        let number = |field: usize| fields.get(field - 3)?.parse::<u64>().ok();
+        // A first thread that has ended shows as a zombie while the others may still hold files and ports.
+        let has_ended = matches!(fields[0], "Z" | "X") && number(20)? <= 1;
+        let stat = Stat {
+            pid,
+            parent: number(4)? as u32,
+            paused: fields[0] == "T",
+            started: number(22)?,
+            cpu_ticks: number(14)? + number(15)?,
+            reaped_cpu_ticks: number(16)? + number(17)?,
+            resident_pages: number(24)?,
+        };
+        (!has_ended).then_some(stat)
+    }
+}

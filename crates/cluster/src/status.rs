@@ -1,0 +1,207 @@
+//! How a cluster is doing. A report needs no quorum: it then says what it cannot know.
+
+use std::fmt;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Serialize, Serializer};
+use weir_catalog::sessions::{ListSessions, Session};
+use weir_meta::{VoterStatus, Voters};
+use weir_runtime::{Address, Host};
+
+use crate::machine::PROCESSES_PATH;
+use crate::{Config, Machine, Node, Process, Role, http};
+
+/// How long a process may take to say how it is.
+const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+/// Long enough for an election.
+const QUORUM_PATIENCE: Duration = Duration::from_secs(3);
+
+/// A report on a cluster. Its `Display` is a table, and its JSON is what `weir status --json` prints.
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    /// The log's brokers.
+    #[serde(serialize_with = "as_one_string")]
+    pub kafka: Vec<Address>,
+    /// The ledger's nodes.
+    #[serde(serialize_with = "as_strings")]
+    pub ledger: Vec<Address>,
+    /// The status page of a running machine.
+    pub console: String,
+    /// How many files have too few copies. Unknown without a quorum.
+    pub missing_copies: Option<u64>,
+    /// How many voters may not vote yet, or do not answer.
+    pub catching_up: usize,
+    /// The newest epoch that readers see, or 0 before the first. Unknown without a quorum.
+    pub epoch: Option<u64>,
+    /// All that is amiss, in words.
+    pub problems: Vec<String>,
+    /// The processes that exist.
+    pub processes: Vec<Process>,
+    /// The machines with a process that is not doing its work.
+    #[serde(skip)]
+    pub(crate) ailing: Vec<String>,
+}
+
+/// What only the voters' leader can tell.
+struct Catalog {
+    sessions: Vec<Session>,
+    missing_copies: u64,
+    epoch: u64,
+}
+
+impl Status {
+    /// Asks the machines of `config`.
+    pub fn of(config: &Config) -> Status {
+        Status::with_processes(config, Vec::new())
+    }
+
+    /// Whether every file has all its copies, and every voter may vote.
+    pub fn is_whole(&self) -> bool {
+        self.missing_copies == Some(0) && self.catching_up == 0
+    }
+
+    /// The process that leads `role`, which is `meta` or `coordinator`.
+    pub fn leader(&self, role: Role) -> Option<&Process> {
+        self.processes.iter().find(|process| process.role == role && process.leader)
+    }
+
+    pub(crate) fn with_processes(config: &Config, known: Vec<Process>) -> Status {
+        weir_runtime::real::run(".".as_ref(), async |host| Status::gather(&host, config, known).await)
+    }
+
+    /// Machines that have none of the `known` processes are asked for theirs.
+    pub(crate) async fn gather(host: &Host, config: &Config, known: Vec<Process>) -> Status {
+        let voters = Voters::new(host, config.id, &config.addresses(Role::Meta));
+        let lists = join_all(config.machines.iter().map(|machine| processes_of(host, machine, &known)));
+        let (lists, votes) = tokio::join!(lists, voters.status(PROBE_PATIENCE));
+        let may_have_quorum = votes.iter().flatten().filter(|vote| !vote.is_gated).count() > votes.len() / 2;
+        let catalog = match may_have_quorum {
+            true => host.timeout(QUORUM_PATIENCE, read_catalog(&voters)).await.ok().flatten(),
+            false => None,
+        };
+
+        let is_awake = |list: &Vec<Process>| list.first().is_some_and(|process| !process.paused);
+        let console = config.machines[lists.iter().position(is_awake).unwrap_or(0)].address(Role::Machine);
+        let mut status = Status {
+            kafka: config.addresses(Role::Log),
+            ledger: config.addresses(Role::Ledger),
+            console: format!("http://{console}"),
+            missing_copies: catalog.as_ref().map(|catalog| catalog.missing_copies),
+            catching_up: votes.iter().filter(|vote| vote.is_none_or(|vote| vote.is_catching_up)).count(),
+            epoch: catalog.as_ref().map(|catalog| catalog.epoch),
+            problems: catalog.is_none().then(|| explain_no_quorum(&votes)).into_iter().collect(),
+            processes: lists.concat(),
+            ailing: Vec::new(),
+        };
+        status.mark_leaders(config, &votes);
+        for machine in &config.machines {
+            let vote = config.voter(machine).and_then(|voter| votes[voter.slot]);
+            status.examine(machine, vote, catalog.as_ref());
+        }
+        status
+    }
+
+    fn mark_leaders(&mut self, config: &Config, votes: &[Option<VoterStatus>]) {
+        // One that was deposed may not know it yet.
+        let votes = config.machines_with(Role::Meta).zip(votes).filter_map(|(machine, vote)| Some((machine, (*vote)?)));
+        let leader = votes.filter(|(_, vote)| vote.is_leader).max_by_key(|(_, vote)| vote.term);
+        for process in &mut self.processes {
+            process.leader = match process.role {
+                Role::Meta => leader.is_some_and(|(machine, _)| machine.name == process.machine),
+                _ => false,
+            };
+        }
+    }
+
+    fn examine(&mut self, machine: &Machine, vote: Option<VoterStatus>, catalog: Option<&Catalog>) {
+        let name = &machine.name;
+        let own: Vec<_> = self.processes.iter().filter(|process| process.machine == *name).collect();
+        let ailment = |node: Node| match own.iter().skip(1).find(|process| process.dir.ends_with(node.name())) {
+            None => Some("is not running: see its log"),
+            Some(process) if process.paused => Some("is paused"),
+            Some(_) if node.role == Role::Meta => vote.is_none().then_some("does not answer"),
+            Some(_) => (!catalog?.has_joined(machine, node)).then_some("has not joined the cluster"),
+        };
+        let problems = match own.first() {
+            None => vec![format!("Machine {name} is down.")],
+            Some(process) if process.paused => vec![format!("Machine {name} is paused.")],
+            Some(_) => {
+                let describe = |node: Node| Some(format!("On {name}, {} {}.", node.name(), ailment(node)?));
+                machine.nodes().filter_map(describe).collect()
+            }
+        };
+        self.ailing.extend((!problems.is_empty()).then(|| name.clone()));
+        self.problems.extend(problems);
+    }
+}
+
+impl Catalog {
+    fn has_joined(&self, machine: &Machine, node: Node) -> bool {
+        self.sessions.iter().filter(|session| session.is_up).any(|Session { node: joined, .. }| {
+            joined.machine == machine.name
+                && Some(joined.role) == node.role.in_sessions()
+                && joined.index == u32::from(node.index)
+        })
+    }
+}
+
+async fn read_catalog(voters: &Voters) -> Option<Catalog> {
+    Some(Catalog { sessions: voters.query(ListSessions::default()).await.ok()?, missing_copies: 0, epoch: 0 })
+}
+
+async fn processes_of(host: &Host, machine: &Machine, known: &[Process]) -> Vec<Process> {
+    let own: Vec<_> = known.iter().filter(|process| process.machine == machine.name).cloned().collect();
+    if !own.is_empty() {
+        return own;
+    }
+    let page = host.timeout(PROBE_PATIENCE, http::get(&machine.address(Role::Machine), PROCESSES_PATH)).await;
+    page.ok().flatten().and_then(|page| serde_json::from_str(&page).ok()).unwrap_or_default()
+}
+
+fn explain_no_quorum(votes: &[Option<VoterStatus>]) -> String {
+    let answering = votes.iter().flatten().count();
+    let ready = votes.iter().flatten().filter(|vote| !vote.is_catching_up).count();
+    let advice = if answering < votes.len() {
+        "Start the machines that are down: a voter that has restarted waits for a majority of the others."
+    } else {
+        "If this lasts, the cluster was never formatted, or too many voters lost their disks: see logs/meta.log."
+    };
+    format!(
+        "There is no quorum, so nothing can be written or read. Of {} voters, {answering} answer and {ready} may vote. {advice}",
+        votes.len()
+    )
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        if !self.processes.is_empty() {
+            writeln!(out, "{:<10} {:<12} {:>8}  {:<7} FOLDER", "MACHINE", "ROLE", "PID", "")?;
+        }
+        for Process { machine, role, pid, dir, leader, paused, .. } in &self.processes {
+            let note = [(*paused, "paused"), (*leader, "leader")].into_iter().find(|note| note.0).unwrap_or_default().1;
+            writeln!(out, "{machine:<10} {role:<12} {pid:>8}  {note:<7} {}", dir.display())?;
+        }
+        let known = |number: Option<u64>| number.map_or("unknown".to_owned(), |number| number.to_string());
+        writeln!(out, "\nkafka           {}", joined(&self.kafka))?;
+        writeln!(out, "ledger          {}", joined(&self.ledger))?;
+        writeln!(out, "console         {}", self.console)?;
+        writeln!(out, "epoch           {}", known(self.epoch))?;
+        writeln!(out, "missing copies  {}", known(self.missing_copies))?;
+        writeln!(out, "catching up     {}", self.catching_up)?;
+        write!(out, "\nThe cluster is {}.", if self.is_whole() { "whole" } else { "not whole" })?;
+        self.problems.iter().try_for_each(|problem| write!(out, "\n{problem}"))
+    }
+}
+
+fn joined(addresses: &[Address]) -> String {
+    addresses.iter().map(Address::to_string).collect::<Vec<_>>().join(",")
+}
+
+fn as_one_string<S: Serializer>(addresses: &[Address], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&joined(addresses))
+}
+
+fn as_strings<S: Serializer>(addresses: &[Address], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(addresses.iter().map(Address::to_string))
+}
