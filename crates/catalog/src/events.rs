@@ -29,7 +29,7 @@ const LISTENERS: &[fn(&mut Catalog, Event, &Context)] = &[
     // Extents.
     crate::extents::handle_event,
     // The log.
-
+    crate::log::handle_event,
     // The ledger.
 
     // The job.

@@ -105,6 +105,12 @@ commands! {
     extents::AbandonRepair,
 
     // The log.
+    log::Append,
+    log::CommitOffsets,
+    log::CreateTopic,
+    log::DeleteGroup,
+    log::LogPolicy,
+    log::NewProducer,
 
     // The ledger.
 
@@ -125,6 +131,10 @@ queries! {
     extents::CanRepair,
 
     // The log.
+    log::CommittedOffsets,
+    log::FindRecords,
+    log::LayoutVersion,
+    log::Survey,
 
     // The ledger.
 

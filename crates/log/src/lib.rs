@@ -1,1 +1,101 @@
-//! The input log, a broker that speaks the Kafka protocol.
+//! The input log: a broker that speaks the Kafka protocol.
+//!
+//! A broker has no disk. It gathers the batches for all its partitions into one chunk, has the stores sync that on three
+//! machines, and then has the catalog give the batches their offsets ([`weir_catalog::log`]). Only then does it
+//! acknowledge or serve them. So when a broker fails, another takes its partitions with nothing to recover.
+//!
+//! ```text
+//! Produce ─► validate ─► staging ─► flusher ─► stores, then catalog ─► acknowledge
+//!                                      └─► tail ─► Fetch ◄─ history ◄─ catalog, index pages, stores
+//! ```
+
+mod api;
+mod broker;
+mod connection;
+mod flusher;
+mod history;
+mod pace;
+#[cfg(feature = "simulator")]
+mod simulated;
+mod staging;
+mod tail;
+mod view;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::{io, rc::Rc, time::Duration};
+
+use tokio::sync::Semaphore;
+pub use weir_catalog::log::{LogPolicy, Retention};
+use weir_meta::Meta;
+use weir_runtime::{Address, Host};
+use weir_store::{AppenderOptions, Store};
+
+use broker::Broker;
+#[cfg(feature = "simulator")]
+pub use simulated::SimulatedBrokers;
+
+/// How a broker runs.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Where to listen. Clients are told the address of the broker's session.
+    pub listen: Address,
+    /// Retention and the index's shape. These hold for the whole cluster: the broker that started last decides.
+    pub policy: LogPolicy,
+    /// The largest key and value, together, of one record.
+    pub max_record_bytes: usize,
+    /// The largest batch, as sent and also once decompressed.
+    pub max_batch_bytes: usize,
+    /// The time from one flush to the next, unless a client is held up or `flush_bytes` have gathered.
+    pub flush_interval: Duration,
+    /// The size at which a flush starts at once.
+    pub flush_bytes: usize,
+    /// How much of the newest data is kept in memory for consumers.
+    pub tail_bytes: usize,
+    /// When to move on to a new extent, which is the unit of deletion.
+    pub extents: AppenderOptions,
+    /// How long the broker may be out of touch with the catalog before it turns its clients away.
+    pub isolation_limit: Duration,
+    /// Further connections are closed at once.
+    pub max_connections: usize,
+}
+
+impl Settings {
+    /// The usual settings.
+    pub fn new(listen: Address) -> Settings {
+        Settings {
+            listen,
+            policy: LogPolicy::default(),
+            max_record_bytes: 1 << 20,
+            max_batch_bytes: 32 << 20,
+            flush_interval: Duration::from_millis(100),
+            flush_bytes: 4 << 20,
+            tail_bytes: 16 << 20,
+            extents: AppenderOptions { roll_bytes: 256 << 20, roll_age: Duration::from_secs(3600) },
+            isolation_limit: Duration::from_secs(3),
+            max_connections: 10_000,
+        }
+    }
+}
+
+/// Runs a broker. `meta` must have joined with the role `Log`, and with the address that Kafka clients are to use.
+///
+/// Returns only if the port cannot be opened. The caller stops it when the session [ends](Meta::ended).
+pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> io::Result<Infallible> {
+    let mut listener = host.listen(&settings.listen, settings.max_batch_bytes).await?;
+    meta.execute(settings.policy).await;
+    let broker = Rc::new(Broker::new(host.clone(), meta, store, settings));
+    broker.survey().await;
+
+    let _following = host.spawn(broker.clone().follow_layout());
+    let _guarding = host.spawn(broker.clone().guard_against_isolation());
+    let _flushing = host.spawn(flusher::run(broker.clone()));
+    let _dismissal = broker::Dismissal(broker.clone());
+    let seats = Arc::new(Semaphore::new(broker.settings.max_connections));
+    loop {
+        let link = listener.accept().await;
+        if let Ok(seat) = seats.clone().try_acquire_owned() {
+            host.spawn(connection::serve(broker.clone(), link, seat)).detach();
+        }
+    }
+}

@@ -128,6 +128,11 @@ impl Meta {
         shared.end(Ended::Expired(shared.session));
     }
 
+    /// When the latest request that the voters answered was begun. Beats keep it recent while they can be reached.
+    pub fn last_contact(&self) -> Moment {
+        self.shared.last_sign_of_life.get()
+    }
+
     /// The session's id.
     pub fn session(&self) -> SessionId {
         self.shared.session

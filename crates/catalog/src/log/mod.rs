@@ -1,7 +1,87 @@
-//! Log.
+//! The input log's topics, offsets and producers.
+//!
+//! Brokers put records in extents, and the catalog is the sequencer: one [`Append`] for a whole flush checks the
+//! producers' sequence numbers and gives out offsets. So a broker keeps nothing that a successor would need, and
+//! leadership ([`Layout`]) only says where clients should go.
+
+mod append;
+mod groups;
+mod index;
+mod layout;
+mod producers;
+mod retention;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-/// Log.
+use crate::sessions::{NodeId, Role};
+use crate::{Catalog, Command, Context, Event};
+pub use append::{Append, Appended, Fate, StagedBatch, StagedPage};
+pub use groups::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, HOLD_PREFIX, TooManyGroups};
+pub use index::{Bounds, Entry, FindRecords, Page, Want};
+pub use layout::{Broker, BrokerId, CreateTopic, Layout, LayoutVersion, PartitionId, Survey, Topic, TopicRefusal};
+pub use producers::{NewProducer, ProducerId, Sequence};
+pub use retention::Retention;
+
+/// The most that one tick adds to the log's clock.
+const LONGEST_TICK_MS: i64 = 60_000;
+
+/// Everything about the log but its records and the older pages of its index.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Log {}
+pub struct Log {
+    policy: LogPolicy,
+    layout: Layout,
+    broker_ids: BTreeMap<NodeId, BrokerId>,
+    /// Indexed by [`PartitionId`].
+    partitions: Vec<index::Partition>,
+    producers: producers::Producers,
+    groups: groups::Groups,
+    history: retention::History,
+    /// How long the cluster has run. Things expire by this, so that a wall clock that leaps ahead deletes nothing.
+    clock_ms: u64,
+    last_tick_ms: i64,
+}
+
+/// The settings that all brokers share. As a command, it replaces them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPolicy {
+    /// How much is kept.
+    pub retention: Retention,
+    /// How many entries make a page of the index.
+    pub page_entries: usize,
+}
+
+impl Default for LogPolicy {
+    fn default() -> LogPolicy {
+        LogPolicy { retention: Retention::default(), page_entries: 128 }
+    }
+}
+
+impl Command for LogPolicy {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, _: &Context) {
+        catalog.log.policy = LogPolicy { page_entries: self.page_entries.max(2), ..self };
+    }
+}
+
+pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Context) {
+    let Catalog { log, sessions, extents, .. } = catalog;
+    match event {
+        Event::Tick => {
+            log.clock_ms += context.now_ms.saturating_sub(log.last_tick_ms).clamp(0, LONGEST_TICK_MS) as u64;
+            log.last_tick_ms = context.now_ms;
+            log.producers.expire(log.clock_ms);
+            log.groups.expire(log.clock_ms);
+            log.apply_retention(extents, context.index);
+        }
+        Event::SessionStarted(id) | Event::SessionDown(id) | Event::SessionUp(id) | Event::SessionEnded(id) => {
+            if let Some(session) = sessions.get(id).filter(|session| session.node.role == Role::Log) {
+                log.update_broker(session, event);
+            }
+        }
+    }
+}

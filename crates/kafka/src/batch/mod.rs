@@ -83,11 +83,14 @@ impl Batch {
         if format != 2 {
             return Err(BatchError::UnsupportedFormat(format));
         }
-        let length = i64::from(i32::from_be_bytes(field(bytes, LENGTH))) + LEADER_EPOCH as i64;
-        if length < HEADER_BYTES as i64 {
-            return Err(BatchError::Corrupt("it is shorter than a header"));
-        }
-        Ok((length as usize <= bytes.len()).then(|| Batch(bytes.split_to(length as usize))))
+        let size = Batch::size_of_first(bytes).ok_or(BatchError::Corrupt("it is shorter than a header"))?;
+        Ok((size <= bytes.len()).then(|| Batch(bytes.split_to(size))))
+    }
+
+    /// The size that the batch which starts `bytes` claims, if that is a possible one.
+    pub fn size_of_first(bytes: &[u8]) -> Option<usize> {
+        let length = i32::from_be_bytes(field(bytes.get(..LEADER_EPOCH)?, LENGTH));
+        usize::try_from(length).ok().map(|length| LEADER_EPOCH + length).filter(|&size| size >= HEADER_BYTES)
     }
 
     /// Gives the batch that starts `bytes` its place in a partition. The checksum does not cover these fields.

@@ -1,0 +1,101 @@
+//! The offsets that groups of consumers have committed.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::PartitionId;
+use crate::{Catalog, Command, Context, Query};
+
+/// A group whose id starts with this never expires, and retention never passes its offsets.
+pub const HOLD_PREFIX: &str = "hold:";
+
+const IDLE_LIFETIME_MS: u64 = 7 * 86_400_000;
+const MOST_GROUPS: usize = 10_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Groups(BTreeMap<String, Group>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Group {
+    last_commit_ms: u64,
+    offsets: BTreeMap<PartitionId, Committed>,
+}
+
+/// How far a group has read one partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committed {
+    /// The next offset to read.
+    pub offset: i64,
+    /// Whatever the consumer wanted kept with it.
+    pub note: String,
+}
+
+impl Groups {
+    /// Whether a hold is in the way of making `starts` the partitions' oldest offsets.
+    pub fn hold_back(&self, starts: &[i64]) -> bool {
+        let holds = self.0.range(HOLD_PREFIX.to_owned()..).take_while(|(id, _)| id.starts_with(HOLD_PREFIX));
+        let mut offsets = holds.flat_map(|(_, group)| &group.offsets);
+        offsets.any(|(partition, held)| starts.get(partition.0 as usize).is_some_and(|&start| held.offset < start))
+    }
+
+    pub fn expire(&mut self, clock_ms: u64) {
+        self.0.retain(|id, group| id.starts_with(HOLD_PREFIX) || clock_ms - group.last_commit_ms < IDLE_LIFETIME_MS);
+    }
+}
+
+/// Sets some of a group's offsets. A negative one is removed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitOffsets {
+    /// The group's id.
+    pub group: String,
+    /// Its new offsets.
+    pub offsets: Vec<(PartitionId, Committed)>,
+}
+
+/// There is no room for another group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{MOST_GROUPS} groups have committed offsets in the last week; delete some, or reuse their ids")]
+pub struct TooManyGroups;
+
+impl Command for CommitOffsets {
+    type Reply = Result<(), TooManyGroups>;
+
+    fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+        let groups = &mut log.groups.0;
+        // Holds have room of their own, so that a flood of consumers cannot stop a job.
+        let room = if self.group.starts_with(HOLD_PREFIX) { 2 * MOST_GROUPS } else { MOST_GROUPS };
+        if groups.len() >= room && !groups.contains_key(&self.group) {
+            return Err(TooManyGroups);
+        }
+        let group = groups.entry(self.group).or_default();
+        group.last_commit_ms = log.clock_ms;
+        group.offsets.extend(self.offsets);
+        group.offsets.retain(|_, committed| committed.offset >= 0);
+        Ok(())
+    }
+}
+
+/// Forgets the group with this id, and so lifts its hold. Replies whether there was one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteGroup(pub String);
+
+impl Command for DeleteGroup {
+    type Reply = bool;
+
+    fn apply(self, catalog: &mut Catalog, _: &Context) -> bool {
+        catalog.log.groups.0.remove(&self.0).is_some()
+    }
+}
+
+/// Asks for all offsets of the group with this id.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommittedOffsets(pub String);
+
+impl Query for CommittedOffsets {
+    type Reply = BTreeMap<PartitionId, Committed>;
+
+    fn answer(&self, catalog: &Catalog) -> Self::Reply {
+        catalog.log.groups.0.get(&self.0).map(|group| group.offsets.clone()).unwrap_or_default()
+    }
+}

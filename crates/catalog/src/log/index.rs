@@ -1,0 +1,164 @@
+//! Where each partition's records lie.
+//!
+//! A partition's index is a B-tree that grows only on the right. The catalog holds just that right edge: once it has a
+//! page's worth of entries of one level, a broker stores them with its next flush, and one entry of the level above
+//! takes their place. So the catalog's share grows with the logarithm of the log's length.
+
+use serde::{Deserialize, Serialize};
+
+use super::{BrokerId, PartitionId, StagedPage};
+use crate::extents::Span;
+use crate::{Catalog, Query};
+
+/// A read takes whole entries, so batches stop being added to one at this size.
+const FULL_ENTRY_BYTES: u64 = 256 << 10;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Partition {
+    pub leader: Option<BrokerId>,
+    pub bounds: Bounds,
+    /// In order of offset, without gaps. Levels never rise from one to the next.
+    entries: Vec<Entry>,
+}
+
+/// The offsets that a partition holds. Both only grow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    /// The oldest that retention has left.
+    pub start: i64,
+    /// The one that the next record will get.
+    pub end: i64,
+}
+
+/// A stretch of one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// At level 0, `span` holds record batches, back to back. Above, it holds a page of entries of the level below.
+    pub level: u8,
+    /// See `level`.
+    pub span: Span,
+    /// The first offset.
+    pub base_offset: i64,
+    /// The offset after the last.
+    pub next_offset: i64,
+    /// The highest timestamp of any record.
+    pub max_timestamp: i64,
+    /// The size of all the record batches.
+    pub bytes: u64,
+}
+
+/// Entries that the catalog would like to be rid of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// Whose they are.
+    pub partition: PartitionId,
+    /// Neighbours of one level. Never empty.
+    pub entries: Vec<Entry>,
+}
+
+impl Partition {
+    /// Adds a batch at the end, and gives its offset.
+    pub fn push(&mut self, span: Span, records: u32, max_timestamp: i64) -> i64 {
+        let base_offset = self.bounds.end;
+        let next_offset = base_offset + i64::from(records);
+        self.bounds.end = next_offset;
+        match self.entries.last_mut() {
+            Some(last) if last.can_grow_by(span) => {
+                last.span.length += span.length;
+                last.bytes += span.length;
+                last.next_offset = next_offset;
+                last.max_timestamp = last.max_timestamp.max(max_timestamp);
+            }
+            _ => {
+                self.entries.push(Entry { level: 0, span, base_offset, next_offset, max_timestamp, bytes: span.length })
+            }
+        }
+        base_offset
+    }
+
+    /// The oldest entries of the highest level that has enough for a page.
+    pub fn full_page(&self, page_entries: usize) -> Option<&[Entry]> {
+        let mut rest = &self.entries[..];
+        while rest.len() >= page_entries {
+            let level_length = rest.partition_point(|entry| entry.level == rest[0].level);
+            if level_length >= page_entries {
+                return Some(&rest[..page_entries]);
+            }
+            rest = &rest[level_length..];
+        }
+        None
+    }
+
+    /// Swaps entries for the page that holds them, unless retention or another broker has changed them meanwhile.
+    pub fn fold(&mut self, page: &StagedPage, span: Span) {
+        let first = self.entries.partition_point(|entry| entry.level > page.level);
+        let end = self.entries.partition_point(|entry| entry.next_offset <= page.next_offset);
+        let Some(folded @ [oldest, .., newest]) = self.entries.get(first..end) else { return };
+        let (base_offset, next_offset) = (oldest.base_offset, newest.next_offset);
+        if (newest.level, base_offset, next_offset) == (page.level, page.base_offset, page.next_offset) {
+            let max_timestamp = folded.iter().map(|entry| entry.max_timestamp).fold(i64::MIN, i64::max);
+            let bytes = folded.iter().map(|entry| entry.bytes).sum();
+            let entry = Entry { level: page.level + 1, span, base_offset, next_offset, max_timestamp, bytes };
+            self.entries.splice(first..end, [entry]);
+        }
+    }
+
+    pub fn trim(&mut self, start: i64) {
+        self.bounds.start = start;
+        self.entries.retain(|entry| entry.next_offset > start);
+    }
+}
+
+impl Entry {
+    fn can_grow_by(&self, span: Span) -> bool {
+        let is_adjacent = self.span.extent == span.extent && self.span.offset + self.span.length == span.offset;
+        self.level == 0 && is_adjacent && self.bytes < FULL_ENTRY_BYTES
+    }
+}
+
+/// Records that a reader is looking for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Want {
+    /// Where to look.
+    pub partition: PartitionId,
+    /// The lowest offset of interest.
+    pub offset: i64,
+    /// Stretches whose timestamps are all lower are passed over.
+    pub timestamp: i64,
+    /// How much would be enough.
+    pub bytes: u64,
+}
+
+impl Want {
+    /// The first of `entries` that are needed. Reading their pages and selecting again leads down to the records.
+    pub fn select(&self, entries: impl IntoIterator<Item = Entry>) -> Vec<Entry> {
+        let is_wanted = |entry: &Entry| entry.next_offset > self.offset && entry.max_timestamp >= self.timestamp;
+        let (mut selected, mut bytes) = (Vec::new(), 0);
+        for entry in entries.into_iter().filter(is_wanted) {
+            selected.push(entry);
+            // Nearly all of a page that starts too early may be of no use.
+            bytes += if entry.level > 0 && entry.base_offset < self.offset { 0 } else { entry.bytes };
+            if bytes >= self.bytes.max(1) {
+                break;
+            }
+        }
+        selected
+    }
+}
+
+/// Asks, for each want, for its partition's bounds and the entries that it [selects](Want::select) within them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindRecords(pub Vec<Want>);
+
+impl Query for FindRecords {
+    type Reply = Vec<(Bounds, Vec<Entry>)>;
+
+    fn answer(&self, Catalog { log, .. }: &Catalog) -> Self::Reply {
+        let locate = |want: &Want| {
+            let partition = log.partitions.get(want.partition.0 as usize)?;
+            let want = Want { offset: want.offset.max(partition.bounds.start), ..*want };
+            Some((partition.bounds, want.select(partition.entries.iter().copied())))
+        };
+        self.0.iter().map(|want| locate(want).unwrap_or_default()).collect()
+    }
+}

@@ -1,0 +1,183 @@
+//! Topics, brokers, and which broker leads which partition.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::Address;
+
+use super::index::Partition;
+use super::{Bounds, Log};
+use crate::sessions::{Session, SessionId};
+use crate::{Catalog, Command, Context, Event, Query};
+
+const MOST_PARTITIONS: usize = 100_000;
+
+/// The topics and the brokers, from which each partition's leader follows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Grows with every change.
+    pub version: u64,
+    /// The brokers whose sessions have not ended, in order of id.
+    pub brokers: Vec<Broker>,
+    /// The topics, by name. They are never deleted.
+    pub topics: BTreeMap<String, Topic>,
+}
+
+/// One run of a broker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Broker {
+    /// Stays the same when the broker restarts.
+    pub id: BrokerId,
+    /// Names this run.
+    pub session: SessionId,
+    /// Where Kafka clients reach it.
+    pub address: Address,
+    /// Whether it has been heard from lately.
+    pub is_up: bool,
+}
+
+/// A broker's number, as Kafka clients see it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BrokerId(pub i32);
+
+/// Numbers a partition among those of all topics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartitionId(pub u32);
+
+/// A run of partitions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topic {
+    /// The id of its partition 0.
+    pub first: PartitionId,
+    /// How many it has.
+    pub partitions: u32,
+}
+
+impl Topic {
+    /// The id of partition `number`, if there is one.
+    pub fn partition(self, number: i32) -> Option<PartitionId> {
+        u32::try_from(number).ok().filter(|&number| number < self.partitions).map(|n| PartitionId(self.first.0 + n))
+    }
+}
+
+impl Layout {
+    /// The leader of every partition, indexed by [`PartitionId`]. There is none only while no broker is up.
+    ///
+    /// Each broker is home to an equal, contiguous range of each topic, so that a reader of neighbouring partitions
+    /// needs few brokers. While one is down, its range is split among the others, and no other partition moves.
+    pub fn leaders(&self) -> Vec<Option<BrokerId>> {
+        let up: Vec<_> = self.brokers.iter().filter(|broker| broker.is_up).collect();
+        let mut leaders = vec![None; self.topics.values().map(|topic| topic.partitions as usize).sum()];
+        if up.is_empty() {
+            return leaders;
+        }
+        for topic in self.topics.values() {
+            let (first, count, homes) = (topic.first.0 as usize, topic.partitions as usize, self.brokers.len());
+            for number in 0..count {
+                // Small topics take turns, or all would start at the first broker.
+                let home = &self.brokers[if count < homes { (first + number) % homes } else { number * homes / count }];
+                let leader = if home.is_up { home } else { up[number * homes * up.len() / count % up.len()] };
+                leaders[first + number] = Some(leader.id);
+            }
+        }
+        leaders
+    }
+
+    /// The broker whose present run is `session`.
+    pub fn broker_of(&self, session: SessionId) -> Option<&Broker> {
+        self.brokers.iter().find(|broker| broker.session == session)
+    }
+}
+
+impl Log {
+    pub(super) fn update_broker(&mut self, session: &Session, event: Event) {
+        let Some(address) = session.address.clone() else { return };
+        let unused = BrokerId(self.broker_ids.len() as i32 + 1);
+        let id = *self.broker_ids.entry(session.node.clone()).or_insert(unused);
+        let brokers = &mut self.layout.brokers;
+        brokers.retain(|broker| broker.id != id);
+        if !matches!(event, Event::SessionEnded(_)) {
+            let is_up = !matches!(event, Event::SessionDown(_));
+            brokers.push(Broker { id, session: session.id, address, is_up });
+            brokers.sort_by_key(|broker| broker.id);
+        }
+        self.layout_changed();
+    }
+
+    fn layout_changed(&mut self) {
+        self.layout.version += 1;
+        for (partition, leader) in self.partitions.iter_mut().zip(self.layout.leaders()) {
+            partition.leader = leader;
+        }
+    }
+}
+
+/// Creates a topic.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateTopic {
+    /// Its name.
+    pub name: String,
+    /// How many partitions it is to have.
+    pub partitions: u32,
+    /// Only says whether it could be created.
+    pub is_trial: bool,
+}
+
+/// Why a topic was not created.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum TopicRefusal {
+    #[error("the topic already exists")]
+    Exists,
+    #[error("a topic's name must be 1 to 249 letters, digits, dots, hyphens and underscores")]
+    BadName,
+    #[error("a topic needs at least one partition, and all topics together may have {MOST_PARTITIONS}")]
+    BadPartitionCount,
+}
+
+impl Command for CreateTopic {
+    type Reply = Result<(), TopicRefusal>;
+
+    fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+        let is_plain = self.name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+        let total = log.partitions.len() + self.partitions as usize;
+        if !is_plain || self.name.len() > 249 || matches!(&*self.name, "" | "." | "..") {
+            return Err(TopicRefusal::BadName);
+        } else if log.layout.topics.contains_key(&self.name) {
+            return Err(TopicRefusal::Exists);
+        } else if self.partitions == 0 || total > MOST_PARTITIONS {
+            return Err(TopicRefusal::BadPartitionCount);
+        }
+        if !self.is_trial {
+            let first = PartitionId(log.partitions.len() as u32);
+            log.layout.topics.insert(self.name, Topic { first, partitions: self.partitions });
+            log.partitions.resize_with(total, Partition::default);
+            log.layout_changed();
+        }
+        Ok(())
+    }
+}
+
+/// Asks for [`Layout::version`], which is cheap to watch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LayoutVersion;
+
+impl Query for LayoutVersion {
+    type Reply = u64;
+
+    fn answer(&self, catalog: &Catalog) -> u64 {
+        catalog.log.layout.version
+    }
+}
+
+/// Asks for the layout, and for every partition's bounds, indexed by [`PartitionId`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Survey;
+
+impl Query for Survey {
+    type Reply = (Layout, Vec<Bounds>);
+
+    fn answer(&self, Catalog { log, .. }: &Catalog) -> Self::Reply {
+        (log.layout.clone(), log.partitions.iter().map(|partition| partition.bounds).collect())
+    }
+}

@@ -1,0 +1,169 @@
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
+use kafka_protocol::messages::{FetchRequest, FetchResponse};
+use weir_catalog::log::{PartitionId, Want};
+use weir_kafka::{Batch, ErrorCode};
+use weir_runtime::faults::planted;
+
+use crate::{broker::Broker, history};
+
+const LARGEST_RESPONSE: usize = 16 << 20;
+const LONGEST_WAIT_MS: i32 = 30_000;
+/// Less than this for a partition is not worth a read from the stores.
+const SMALLEST_SHARE: usize = 64 << 10;
+
+/// One partition of a fetch.
+struct Cursor {
+    partition: PartitionId,
+    offset: i64,
+    max_bytes: usize,
+}
+
+type Cursors = Vec<Result<Cursor, ErrorCode>>;
+
+/// There are no fetch sessions: the response's session id of 0 tells clients to send whole requests.
+pub(super) async fn fetch(broker: &Broker, request: FetchRequest) -> Result<FetchResponse> {
+    let max_wait = Duration::from_millis(request.max_wait_ms.clamp(0, LONGEST_WAIT_MS) as u64);
+    let _ = broker.host.timeout(max_wait, wait_for_records(broker, &request)).await;
+
+    let mut cursors = resolve(broker, &request);
+    if cursors.iter().any(Result::is_err) && !planted("log-trusts-stale-view") {
+        // A consumer acts on "out of range" by jumping, so that must not come from a view that lags.
+        broker.try_survey().await?;
+        cursors = resolve(broker, &request);
+    }
+    let max_bytes = (request.max_bytes.max(1) as usize).min(LARGEST_RESPONSE);
+    let batches = gather(broker, &mut cursors, max_bytes).await;
+
+    let mut room = Room { bytes: max_bytes, is_untouched: true };
+    let mut answers =
+        cursors.into_iter().zip(batches).map(|(cursor, batches)| answer(broker, cursor, &batches, &mut room));
+    let topics = request.topics.into_iter().map(|topic| {
+        let numbers = topic.partitions.iter().map(|asked| asked.partition);
+        let answers = numbers.zip(answers.by_ref()).map(|(number, answer)| answer.with_partition_index(number));
+        FetchableTopicResponse::default().with_partitions(answers.collect()).with_topic(topic.topic)
+    });
+    Ok(FetchResponse::default().with_responses(topics.collect()))
+}
+
+fn resolve(broker: &Broker, request: &FetchRequest) -> Cursors {
+    let view = broker.view.borrow();
+    let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.topic, asked)));
+    let cursors = asked.map(|(topic, asked)| {
+        let partition = view.find_led(topic, asked.partition)?;
+        let bounds = view.bounds(partition);
+        if !(bounds.start..=bounds.end).contains(&asked.fetch_offset) {
+            return Err(ErrorCode::OffsetOutOfRange);
+        }
+        Ok(Cursor { partition, offset: asked.fetch_offset, max_bytes: asked.partition_max_bytes.max(0) as usize })
+    });
+    cursors.collect()
+}
+
+async fn wait_for_records(broker: &Broker, request: &FetchRequest) {
+    while !is_worth_answering(broker, &resolve(broker, request), request.min_bytes.max(0) as usize) {
+        broker.news.notified().await;
+    }
+}
+
+fn is_worth_answering(broker: &Broker, cursors: &Cursors, min_bytes: usize) -> bool {
+    let mut bytes = 0;
+    for cursor in cursors {
+        let Ok(cursor) = cursor else { return true };
+        let (batches, is_all) = cursor.read_tail(broker);
+        bytes += size(&batches);
+        if !is_all || bytes >= min_bytes {
+            return true;
+        }
+    }
+    false
+}
+
+impl Cursor {
+    /// What the tail has for this cursor, up to about its limit, and whether that is all that the partition has.
+    fn read_tail(&self, broker: &Broker) -> (Vec<Batch>, bool) {
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        for batch in broker.tail.borrow().read(self.partition, self.offset) {
+            if bytes > self.max_bytes {
+                break;
+            }
+            bytes += batch.bytes().len();
+            batches.push(batch.clone());
+        }
+        let reached = batches.last().map_or(self.offset, Batch::next_offset);
+        (batches, reached >= broker.view.borrow().bounds(self.partition).end)
+    }
+}
+
+/// The batches for each cursor, from the tail or else from the stores.
+async fn gather(broker: &Broker, cursors: &mut Cursors, max_bytes: usize) -> Vec<Vec<Batch>> {
+    let (mut batches, mut behind, mut room) = (vec![Vec::new(); cursors.len()], Vec::new(), max_bytes);
+    for (index, cursor) in cursors.iter().enumerate() {
+        // Partitions are served in the order asked, so none that comes after the response is full needs reading.
+        let Some(cursor) = cursor.as_ref().ok().filter(|_| room > 0) else { continue };
+        let (found, is_all) = cursor.read_tail(broker);
+        room = room.saturating_sub(size(&found));
+        if found.is_empty() && !is_all {
+            room = room.saturating_sub(SMALLEST_SHARE);
+            let Cursor { partition, offset, max_bytes } = *cursor;
+            behind.push((index, Want { partition, offset, timestamp: i64::MIN, bytes: max_bytes as u64 }));
+        }
+        batches[index] = found;
+    }
+    if behind.is_empty() {
+        return batches;
+    }
+    // Equal shares keep neighbouring partitions in step, and so the stores' reads long.
+    let share = (SMALLEST_SHARE + room / behind.len()) as u64;
+    let wants: Vec<_> = behind.iter().map(|(_, want)| Want { bytes: want.bytes.min(share), ..*want }).collect();
+    match history::read(broker, &wants).await {
+        Ok(found) => behind.iter().zip(found).for_each(|((index, _), found)| batches[*index] = found),
+        Err(code) => behind.iter().for_each(|(index, _)| cursors[*index] = Err(code)),
+    }
+    batches
+}
+
+/// What is left of a response's size limit.
+struct Room {
+    bytes: usize,
+    /// The first batch is sent whatever its size, or a consumer could never pass it.
+    is_untouched: bool,
+}
+
+impl Room {
+    fn fill(&mut self, batches: &[Batch], partition_limit: usize) -> Bytes {
+        let (mut pieces, mut bytes) = (Vec::new(), 0);
+        for piece in batches.iter().map(|batch| &batch.bytes()[..]) {
+            let fits = piece.len() <= self.bytes && (bytes == 0 || bytes + piece.len() <= partition_limit);
+            if !std::mem::take(&mut self.is_untouched) && !fits {
+                break;
+            }
+            self.bytes = self.bytes.saturating_sub(piece.len());
+            bytes += piece.len();
+            pieces.push(piece);
+        }
+        if let [_] = pieces[..] { batches[0].bytes().clone() } else { pieces.concat().into() }
+    }
+}
+
+fn answer(broker: &Broker, cursor: Result<Cursor, ErrorCode>, batches: &[Batch], room: &mut Room) -> PartitionData {
+    let answered = cursor.and_then(|cursor| {
+        let bounds = broker.view.borrow().bounds(cursor.partition);
+        if cursor.offset < bounds.start {
+            return Err(ErrorCode::OffsetOutOfRange);
+        }
+        Ok(PartitionData::default()
+            .with_high_watermark(bounds.end)
+            .with_last_stable_offset(bounds.end)
+            .with_log_start_offset(bounds.start)
+            .with_records(Some(room.fill(batches, cursor.max_bytes))))
+    });
+    answered.unwrap_or_else(|code| PartitionData::default().with_error_code(code.code()).with_high_watermark(-1))
+}
+
+fn size(batches: &[Batch]) -> usize {
+    batches.iter().map(|batch| batch.bytes().len()).sum()
+}

@@ -1,0 +1,107 @@
+//! Groups' committed offsets. They are in the catalog, so any broker can serve them.
+
+use anyhow::Result;
+use kafka_protocol::messages::offset_commit_response::{OffsetCommitResponsePartition, OffsetCommitResponseTopic};
+use kafka_protocol::messages::offset_fetch_response::{OffsetFetchResponsePartition, OffsetFetchResponseTopic};
+use kafka_protocol::messages::{
+    BrokerId, DeleteGroupsRequest, DeleteGroupsResponse, FindCoordinatorRequest, FindCoordinatorResponse,
+    OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, TopicName,
+    delete_groups_response::DeletableGroupResult, offset_commit_request::OffsetCommitRequestPartition,
+};
+use weir_catalog::log::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, PartitionId};
+use weir_kafka::ErrorCode;
+
+use super::{code_of, text};
+use crate::broker::Broker;
+
+const LONGEST_GROUP_ID: usize = 255;
+const LONGEST_NOTE: usize = 4096;
+
+pub(super) fn find_coordinator(broker: &Broker, request: FindCoordinatorRequest) -> FindCoordinatorResponse {
+    let response = FindCoordinatorResponse::default().with_error_message(None).with_node_id(BrokerId(-1));
+    if request.key_type != 0 {
+        let message = text("Weir does not support Kafka transactions; leave transactional.id unset");
+        return response.with_error_code(ErrorCode::UnsupportedVersion.code()).with_error_message(Some(message));
+    }
+    match broker.view.borrow().coordinator(&request.key) {
+        Some(found) => {
+            let address = &found.address;
+            response.with_node_id(BrokerId(found.id.0)).with_host(text(&address.host)).with_port(address.port.into())
+        }
+        None => response.with_error_code(ErrorCode::CoordinatorNotAvailable.code()),
+    }
+}
+
+pub(super) async fn commit(broker: &Broker, request: OffsetCommitRequest) -> Result<OffsetCommitResponse> {
+    if request.topics.iter().any(|topic| broker.view.borrow().find(&topic.name, 0).is_err()) {
+        broker.try_survey().await?;
+    }
+    let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.name, asked)));
+    let checks: Vec<_> = asked.map(|(topic, asked)| check(broker, topic, asked)).collect();
+    let command =
+        CommitOffsets { group: request.group_id.to_string(), offsets: checks.iter().flatten().cloned().collect() };
+    let outcome = if !(1..=LONGEST_GROUP_ID).contains(&command.group.len()) {
+        Err(ErrorCode::InvalidGroupId)
+    } else {
+        broker.patiently(broker.meta.execute(command)).await?.map_err(|_| ErrorCode::InvalidCommitOffsetSize)
+    };
+
+    let mut codes = checks.into_iter().map(|check| code_of(&check.and(outcome)));
+    let topics = request.topics.into_iter().map(|topic| {
+        let answers = topic.partitions.iter().zip(codes.by_ref()).map(|(asked, code)| {
+            OffsetCommitResponsePartition::default().with_partition_index(asked.partition_index).with_error_code(code)
+        });
+        OffsetCommitResponseTopic::default().with_partitions(answers.collect()).with_name(topic.name)
+    });
+    Ok(OffsetCommitResponse::default().with_topics(topics.collect()))
+}
+
+fn check(
+    broker: &Broker,
+    topic: &str,
+    asked: &OffsetCommitRequestPartition,
+) -> Result<(PartitionId, Committed), ErrorCode> {
+    let partition = broker.view.borrow().find(topic, asked.partition_index)?;
+    let note = asked.committed_metadata.as_deref().unwrap_or_default();
+    if note.len() > LONGEST_NOTE {
+        return Err(ErrorCode::OffsetMetadataTooLarge);
+    }
+    Ok((partition, Committed { offset: asked.committed_offset, note: note.to_owned() }))
+}
+
+pub(super) async fn fetch(broker: &Broker, request: OffsetFetchRequest) -> Result<OffsetFetchResponse> {
+    let committed = broker.patiently(broker.meta.query(CommittedOffsets(request.group_id.to_string()))).await?;
+    // A view that lacked a topic would pass its offsets off as never committed.
+    broker.try_survey().await?;
+    let view = broker.view.borrow();
+    let find = |topic: &str, number| committed.get(&view.find(topic, number).ok()?);
+    let asked: Vec<(TopicName, Vec<i32>)> = match request.topics {
+        Some(topics) => topics.into_iter().map(|topic| (topic.name, topic.partition_indexes)).collect(),
+        None => Vec::from_iter(view.layout.topics.iter().filter_map(|(name, topic)| {
+            let numbers: Vec<_> = (0..topic.partitions as i32).filter(|&number| find(name, number).is_some()).collect();
+            (!numbers.is_empty()).then(|| (TopicName(text(name)), numbers))
+        })),
+    };
+    let topics = asked.into_iter().map(|(name, mut numbers)| {
+        // Repeats would let a small request ask for a huge response.
+        numbers.sort_unstable();
+        numbers.dedup();
+        let answers = numbers.into_iter().map(|number| {
+            let (offset, note) = find(&name, number).map_or((-1, ""), |found| (found.offset, &found.note));
+            let answer = OffsetFetchResponsePartition::default().with_partition_index(number);
+            answer.with_committed_offset(offset).with_metadata(Some(text(note)))
+        });
+        OffsetFetchResponseTopic::default().with_partitions(answers.collect()).with_name(name)
+    });
+    Ok(OffsetFetchResponse::default().with_topics(topics.collect()))
+}
+
+pub(super) async fn delete_groups(broker: &Broker, request: DeleteGroupsRequest) -> Result<DeleteGroupsResponse> {
+    let mut results = Vec::new();
+    for group in request.groups_names {
+        let existed = broker.patiently(broker.meta.execute(DeleteGroup(group.to_string()))).await?;
+        let code = if existed { 0 } else { ErrorCode::GroupIdNotFound.code() };
+        results.push(DeletableGroupResult::default().with_group_id(group).with_error_code(code));
+    }
+    Ok(DeleteGroupsResponse::default().with_results(results))
+}

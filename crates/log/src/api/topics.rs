@@ -1,0 +1,102 @@
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use kafka_protocol::messages::metadata_response::{
+    MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
+};
+use kafka_protocol::messages::{
+    BrokerId, CreateTopicsRequest, CreateTopicsResponse, MetadataRequest, MetadataResponse, TopicName,
+    create_topics_request::CreatableTopic, create_topics_response::CreatableTopicResult,
+};
+use weir_catalog::log::{CreateTopic, TopicRefusal};
+use weir_kafka::ErrorCode;
+
+use super::{Failure, text};
+use crate::{broker::Broker, view::View};
+
+const COPIES: i16 = 3;
+
+/// A broker that cannot reach the catalog closes the connection rather than name leaders that may be out of date.
+pub(super) async fn describe(broker: &Broker, request: MetadataRequest, version: i16) -> Result<MetadataResponse> {
+    broker.try_survey().await?;
+    let view = broker.view.borrow();
+    let names: BTreeSet<_> = match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
+        Some(topics) => topics.into_iter().map(|topic| topic.name).collect(),
+        None => view.layout.topics.keys().map(|name| Some(TopicName(text(name)))).collect(),
+    };
+    let brokers = view.brokers_up().map(|up| {
+        let described = MetadataResponseBroker::default().with_node_id(BrokerId(up.id.0));
+        described.with_host(text(&up.address.host)).with_port(up.address.port.into())
+    });
+    Ok(MetadataResponse::default()
+        .with_cluster_id(Some(text(format_args!("weir-{:016x}", broker.meta.realm().0))))
+        .with_controller_id(BrokerId(view.brokers_up().next().map_or(-1, |first| first.id.0)))
+        .with_brokers(brokers.collect())
+        .with_topics(names.into_iter().map(|name| describe_topic(&view, name)).collect()))
+}
+
+fn describe_topic(view: &View, name: Option<TopicName>) -> MetadataResponseTopic {
+    let Some(topic) = name.as_ref().and_then(|name| view.layout.topics.get(name.as_str())) else {
+        let code = if name.is_some() { ErrorCode::UnknownTopicOrPartition } else { ErrorCode::UnknownTopicId };
+        return MetadataResponseTopic::default().with_name(name).with_error_code(code.code());
+    };
+    let partitions = (0..).map_while(|number| {
+        let leader = view.leader(topic.partition(number)?).map(|id| BrokerId(id.0));
+        // The copies are in the stores, so the leader is the only broker to name.
+        let described = MetadataResponsePartition::default()
+            .with_partition_index(number)
+            .with_error_code(if leader.is_some() { 0 } else { ErrorCode::LeaderNotAvailable.code() })
+            .with_leader_id(leader.unwrap_or(BrokerId(-1)))
+            .with_replica_nodes(Vec::from_iter(leader))
+            .with_isr_nodes(Vec::from_iter(leader));
+        Some(described)
+    });
+    MetadataResponseTopic::default().with_name(name).with_partitions(partitions.collect())
+}
+
+pub(super) async fn create(broker: &Broker, request: CreateTopicsRequest) -> CreateTopicsResponse {
+    let mut results = Vec::new();
+    for topic in request.topics {
+        let result = CreatableTopicResult::default().with_name(topic.name.clone());
+        results.push(match create_topic(broker, topic, request.validate_only).await {
+            Ok(count) => result.with_error_message(None).with_num_partitions(count).with_replication_factor(COPIES),
+            Err(failure) => result.with_error_code(failure.code.code()).with_error_message(failure.message),
+        });
+    }
+    CreateTopicsResponse::default().with_topics(results)
+}
+
+/// Gives the number of partitions. The replication factor is ignored: everything has three copies.
+async fn create_topic(broker: &Broker, topic: CreatableTopic, is_trial: bool) -> Result<i32, Failure> {
+    check_options(&topic)?;
+    let count = if topic.num_partitions == -1 { 1 } else { topic.num_partitions };
+    let command = CreateTopic { name: topic.name.to_string(), partitions: count.max(0) as u32, is_trial };
+    let outcome = broker.patiently(broker.meta.execute(command)).await.map_err(|_| ErrorCode::RequestTimedOut)?;
+    outcome.map(|()| count).map_err(|refusal| {
+        let code = match refusal {
+            TopicRefusal::Exists => ErrorCode::TopicAlreadyExists,
+            TopicRefusal::BadName => ErrorCode::InvalidTopicException,
+            TopicRefusal::BadPartitionCount => ErrorCode::InvalidPartitions,
+        };
+        Failure::new(code, refusal)
+    })
+}
+
+/// Ignoring a setting such as `retention.ms` could lose records, so only those that already hold are accepted.
+fn check_options(topic: &CreatableTopic) -> Result<(), Failure> {
+    if !topic.assignments.is_empty() {
+        let message = "Weir places partitions itself; give a number of partitions instead";
+        return Err(Failure::new(ErrorCode::InvalidReplicaAssignment, message));
+    }
+    topic.configs.iter().try_for_each(|config| match (config.name.as_str(), config.value.as_deref()) {
+        ("cleanup.policy", Some("delete"))
+        | ("compression.type", Some("producer"))
+        | ("message.timestamp.type", Some("CreateTime"))
+        | ("min.insync.replicas", Some("1" | "2")) => Ok(()),
+        (name, _) => {
+            let message =
+                format!("`{name:.100}` cannot be set so for one topic; leave it out. Limits are in cluster.toml");
+            Err(Failure::new(ErrorCode::InvalidConfig, message))
+        }
+    })
+}

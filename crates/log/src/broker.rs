@@ -1,0 +1,107 @@
+//! What a broker's tasks share, and how it keeps in touch with the catalog.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use tokio::sync::Notify;
+use weir_catalog::log::{LayoutVersion, Survey};
+use weir_kafka::BatchReader;
+use weir_meta::Meta;
+use weir_runtime::faults::reached;
+use weir_runtime::{Host, TimedOut};
+use weir_store::Store;
+
+use crate::{Settings, staging::Staging, tail::Tail, view::View};
+
+pub(crate) struct Broker {
+    pub host: Host,
+    pub meta: Meta,
+    pub store: Store,
+    pub settings: Settings,
+    pub view: RefCell<View>,
+    pub tail: RefCell<Tail>,
+    pub staging: Staging,
+    /// Tells waiting fetches that the view or the tail has changed.
+    pub news: Notify,
+    /// Closes every connection.
+    pub dismissal: Notify,
+    reader: RefCell<BatchReader>,
+}
+
+/// Closes the broker's connections when it is dropped.
+pub(crate) struct Dismissal(pub Rc<Broker>);
+
+impl Broker {
+    pub fn new(host: Host, meta: Meta, store: Store, settings: Settings) -> Broker {
+        Broker {
+            view: RefCell::new(View::new(meta.session())),
+            tail: RefCell::new(Tail::new(settings.tail_bytes)),
+            staging: Staging::new(settings.flush_bytes),
+            news: Notify::new(),
+            dismissal: Notify::new(),
+            reader: RefCell::new(BatchReader::with_limit(settings.max_batch_bytes)),
+            host,
+            meta,
+            store,
+            settings,
+        }
+    }
+
+    /// Makes the view at least as new as the catalog was when this was called.
+    pub async fn survey(&self) {
+        let (layout, bounds) = self.meta.query(Survey).await;
+        self.view.borrow_mut().update(layout, bounds);
+        self.news.notify_waiters();
+    }
+
+    /// Like [`Broker::survey`], for a client that is waiting.
+    pub async fn try_survey(&self) -> Result<(), TimedOut> {
+        self.patiently(self.survey()).await
+    }
+
+    /// Waits for the catalog for as long as a client should.
+    pub async fn patiently<T>(&self, call: impl Future<Output = T>) -> Result<T, TimedOut> {
+        self.host.timeout(self.settings.isolation_limit, call).await
+    }
+
+    /// Lends the buffer for decompressing, and lets it go if an unusual batch has made it large.
+    pub fn with_reader<T>(&self, work: impl FnOnce(&mut BatchReader) -> T) -> T {
+        let mut reader = self.reader.borrow_mut();
+        let outcome = work(&mut reader);
+        if reader.buffer_bytes() > 8 << 20 {
+            *reader = BatchReader::with_limit(self.settings.max_batch_bytes);
+        }
+        outcome
+    }
+
+    /// Only a partition's leader appends to it, so ends change behind this broker's back only along with the layout.
+    pub async fn follow_layout(self: Rc<Self>) {
+        loop {
+            let version = self.view.borrow().layout.version;
+            self.meta.watch(LayoutVersion, &version).await;
+            self.survey().await;
+        }
+    }
+
+    /// A broker that cannot reach the catalog has probably lost its partitions, and cannot tell clients to whom.
+    pub fn is_isolated(&self) -> bool {
+        self.host.now() - self.meta.last_contact() >= self.settings.isolation_limit
+    }
+
+    /// Closes connections while the broker is isolated, so that their clients ask another.
+    pub async fn guard_against_isolation(self: Rc<Self>) {
+        loop {
+            self.host.sleep_until(self.meta.last_contact() + self.settings.isolation_limit).await;
+            if self.is_isolated() {
+                reached("log-isolated");
+                self.dismissal.notify_waiters();
+                self.host.sleep(Duration::from_secs(1)).await;
+            }
+        }
+    }
+}
+
+impl Drop for Dismissal {
+    fn drop(&mut self) {
+        self.0.dismissal.notify_waiters();
+    }
+}

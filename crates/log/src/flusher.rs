@@ -1,0 +1,112 @@
+//! Makes staged batches durable and gives them offsets, one flush at a time, which keeps them in order.
+
+use std::rc::Rc;
+
+use bytes::{Bytes, BytesMut};
+use weir_catalog::log::{Append, Appended, Bounds, Fate, Page, StagedBatch, StagedPage};
+use weir_kafka::Batch;
+use weir_runtime::faults::{crash_point, planted, reached};
+use weir_store::Appender;
+
+use crate::broker::Broker;
+use crate::history::encode_page;
+use crate::staging::Request;
+
+pub(crate) async fn run(broker: Rc<Broker>) {
+    let Broker { host, staging, settings, .. } = &*broker;
+    let appender = broker.store.appender(settings.extents);
+    let mut pages = Vec::new();
+    loop {
+        staging.wait_for_any().await;
+        let started = host.now();
+        staging.flushing_since.set(Some(started));
+        pages = flush(&broker, &appender, staging.take(), &pages).await;
+        staging.flushing_since.set(None);
+        // A flush costs about the same whatever its size, so gather for as long as nobody is held up.
+        let _ = host.timeout(started + settings.flush_interval - host.now(), staging.wait_for_urgency()).await;
+    }
+}
+
+/// One flush's bytes, and what they are.
+struct Chunk {
+    bytes: Bytes,
+    batches: Vec<StagedBatch>,
+    pages: Vec<StagedPage>,
+    /// For each of `batches`, its place in the order of arrival.
+    arrivals: Vec<usize>,
+}
+
+/// Commits and answers `requests`, and gives the pages for the next flush.
+async fn flush(broker: &Broker, appender: &Appender, mut requests: Vec<Request>, pages: &[Page]) -> Vec<Page> {
+    let chunk = Chunk::assemble(&requests, pages);
+    if planted("log-acknowledges-early") {
+        let guess = |batch: &StagedBatch| Fate::Appended(broker.view.borrow().bounds(batch.partition).end);
+        answer(std::mem::take(&mut requests), &chunk.arrivals, &Vec::from_iter(chunk.batches.iter().map(guess)));
+    }
+    let Appended { fates, pages } = commit(broker, appender, &chunk).await;
+    publish(broker, chunk.bytes, &chunk.batches, &fates);
+    answer(requests, &chunk.arrivals, &fates);
+    pages
+}
+
+impl Chunk {
+    fn assemble(requests: &[Request], pages: &[Page]) -> Chunk {
+        let mut batches: Vec<_> = requests.iter().flat_map(|request| &request.batches).enumerate().collect();
+        // The sort is stable, so each partition's batches stay in order of arrival.
+        batches.sort_by_key(|(_, (batch, _))| batch.partition);
+        let (pages, encoded_pages): (Vec<_>, Vec<_>) = pages.iter().map(encode_page).unzip();
+        let pieces = batches.iter().map(|(_, (_, bytes))| &bytes[..]).chain(encoded_pages.iter().map(Vec::as_slice));
+        Chunk {
+            bytes: Vec::from_iter(pieces).concat().into(),
+            pages,
+            arrivals: batches.iter().map(|(arrival, _)| *arrival).collect(),
+            batches: batches.iter().map(|(_, (batch, _))| *batch).collect(),
+        }
+    }
+}
+
+async fn commit(broker: &Broker, appender: &Appender, chunk: &Chunk) -> Appended {
+    loop {
+        crash_point("log-before-staging");
+        let written = appender.stage(chunk.bytes.clone()).await;
+        crash_point("log-before-sequencing");
+        let append = Append { chunk: written.span, batches: chunk.batches.clone(), pages: chunk.pages.clone() };
+        match broker.meta.execute(append).await {
+            Ok(appended) => {
+                crash_point("log-after-sequencing");
+                return appended;
+            }
+            Err(refusal) => {
+                reached("log-stages-again");
+                tracing::info!(%refusal, "writing a flush again, to a new extent");
+                appender.abandon(written.span.extent);
+            }
+        }
+    }
+}
+
+/// Lets consumers see the batches that were appended.
+fn publish(broker: &Broker, chunk: Bytes, batches: &[StagedBatch], fates: &[Fate]) {
+    let (mut view, mut tail) = (broker.view.borrow_mut(), broker.tail.borrow_mut());
+    let mut chunk = BytesMut::from(chunk);
+    for (staged, fate) in batches.iter().zip(fates) {
+        let mut bytes = chunk.split_to(staged.bytes as usize);
+        if let Fate::Appended(offset) = *fate {
+            Batch::place(&mut bytes, offset);
+            let batch = Batch::split_from(&mut bytes.freeze()).ok().flatten().expect("the batch was validated");
+            view.advance(staged.partition, Bounds { start: 0, end: batch.next_offset() });
+            tail.push(staged.partition, batch);
+        }
+    }
+    broker.news.notify_waiters();
+}
+
+fn answer(requests: Vec<Request>, arrivals: &[usize], fates: &[Fate]) {
+    let mut by_arrival = fates.to_vec();
+    arrivals.iter().zip(fates).for_each(|(&arrival, &fate)| by_arrival[arrival] = fate);
+    let mut fates = by_arrival.into_iter();
+    for request in requests {
+        // The client may have gone. Its retry will be recognised.
+        let _ = request.fates.send(fates.by_ref().take(request.batches.len()).collect());
+    }
+}

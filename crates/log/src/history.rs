@@ -1,0 +1,105 @@
+//! Reads records from the stores, by way of the index.
+
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use weir_catalog::log::{Entry, FindRecords, Page, StagedPage, Want};
+use weir_kafka::{Batch, ErrorCode};
+use weir_runtime::faults::reached;
+use weir_store::ReadError;
+
+use crate::broker::Broker;
+
+const PAGE_FORMAT: u8 = 1;
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// For each want, neighbouring batches from the first that can satisfy it. None, if there is none or if its offset
+/// is below the partition's start, which the broker's view then shows.
+///
+/// However many the wants, this takes one query, and then one round of reads for each level of the index.
+pub(crate) async fn read(broker: &Broker, wants: &[Want]) -> Result<Vec<Vec<Batch>>, ErrorCode> {
+    let reading = async {
+        loop {
+            match read_once(broker, wants).await {
+                Ok(batches) => return Ok(batches),
+                // Retention overtook the read. The catalog will say so.
+                Err(ReadError::Gone { .. }) => broker.host.sleep(Duration::from_millis(100)).await,
+                Err(error) => {
+                    tracing::error!(%error, "cannot read the log");
+                    return Err(ErrorCode::KafkaStorageError);
+                }
+            }
+        }
+    };
+    broker.host.timeout(PATIENCE, reading).await.unwrap_or(Err(ErrorCode::NotLeaderOrFollower))
+}
+
+async fn read_once(broker: &Broker, wants: &[Want]) -> Result<Vec<Vec<Batch>>, ReadError> {
+    reached("log-reads-history");
+    let mut selections = Vec::new();
+    for (want, (bounds, entries)) in wants.iter().zip(broker.meta.query(FindRecords(wants.to_vec())).await) {
+        broker.view.borrow_mut().advance(want.partition, bounds);
+        selections.push(if want.offset < bounds.start { Vec::new() } else { entries });
+    }
+    while selections.iter().flatten().any(|entry| entry.level > 0) {
+        descend(broker, wants, &mut selections).await?;
+    }
+    let spans: Vec<_> = selections.iter().flatten().map(|entry| entry.span).collect();
+    let mut stretches = broker.store.read_many(&spans).await?.into_iter();
+    let batches = wants.iter().zip(&selections).map(|(want, entries)| {
+        let batches = entries.iter().zip(stretches.by_ref()).flat_map(|(entry, bytes)| place_batches(entry, bytes));
+        batches.filter(|batch| batch.next_offset() > want.offset).collect()
+    });
+    Ok(batches.collect())
+}
+
+/// Replaces each page among `selections` with those of its entries that are needed.
+async fn descend(broker: &Broker, wants: &[Want], selections: &mut [Vec<Entry>]) -> Result<(), ReadError> {
+    reached("log-reads-pages");
+    let spans: Vec<_> = selections.iter().flatten().filter(|entry| entry.level > 0).map(|entry| entry.span).collect();
+    let mut pages = broker.store.read_many(&spans).await?.into_iter();
+    for (want, selection) in wants.iter().zip(selections) {
+        let mut entries = Vec::new();
+        for &entry in selection.iter() {
+            match entry.level {
+                0 => entries.push(entry),
+                _ => entries.extend(decode_page(&pages.next().expect("each page was read"))),
+            }
+        }
+        *selection = want.select(entries);
+    }
+    Ok(())
+}
+
+/// Batches are stored before they have offsets, and so get them whenever they are read.
+fn place_batches(entry: &Entry, bytes: Bytes) -> Vec<Batch> {
+    let mut bytes = BytesMut::from(bytes);
+    let (mut batches, mut offset) = (Vec::new(), entry.base_offset);
+    while !bytes.is_empty() {
+        let mut one = bytes.split_to(Batch::size_of_first(&bytes).expect("an entry holds whole batches"));
+        Batch::place(&mut one, offset);
+        let batch = Batch::split_from(&mut one.freeze()).ok().flatten().expect("the batch was validated");
+        offset = batch.next_offset();
+        batches.push(batch);
+    }
+    assert_eq!(offset, entry.next_offset, "the index does not match the batches of {entry:?}");
+    batches
+}
+
+pub(crate) fn encode_page(Page { partition, entries }: &Page) -> (StagedPage, Vec<u8>) {
+    let bytes = postcard::to_extend(entries, vec![PAGE_FORMAT]).expect("entries can always be encoded");
+    let (oldest, newest) = (entries[0], entries[entries.len() - 1]);
+    let staged = StagedPage {
+        partition: *partition,
+        bytes: bytes.len() as u32,
+        level: oldest.level,
+        base_offset: oldest.base_offset,
+        next_offset: newest.next_offset,
+    };
+    (staged, bytes)
+}
+
+fn decode_page(bytes: &[u8]) -> Vec<Entry> {
+    assert_eq!(bytes[0], PAGE_FORMAT, "a newer version of Weir wrote this log's index; run that version");
+    postcard::from_bytes(&bytes[1..]).expect("the store has verified the page")
+}

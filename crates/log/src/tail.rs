@@ -1,0 +1,51 @@
+use std::collections::{BTreeMap, VecDeque};
+
+use weir_catalog::log::PartitionId;
+use weir_kafka::Batch;
+
+/// What a batch's bookkeeping costs, so that many tiny ones are bounded too.
+const BATCH_OVERHEAD_BYTES: usize = 64;
+
+/// The batches that this broker committed last, from which a consumer that keeps up is served without any request.
+pub(crate) struct Tail {
+    capacity_bytes: usize,
+    bytes: usize,
+    /// In order of offset. There is a gap wherever another broker led for a while.
+    partitions: BTreeMap<PartitionId, VecDeque<Batch>>,
+    /// The partition of each batch, oldest first.
+    ages: VecDeque<PartitionId>,
+}
+
+impl Tail {
+    pub fn new(capacity_bytes: usize) -> Tail {
+        Tail { capacity_bytes, bytes: 0, partitions: BTreeMap::new(), ages: VecDeque::new() }
+    }
+
+    pub fn push(&mut self, partition: PartitionId, batch: Batch) {
+        let batches = self.partitions.entry(partition).or_default();
+        let end = batches.back().map_or(0, Batch::next_offset);
+        assert!(batch.base_offset() >= end, "{partition:?} was given offset {} twice", batch.base_offset());
+        self.bytes += cost(&batch);
+        batches.push_back(batch);
+        self.ages.push_back(partition);
+
+        while self.bytes > self.capacity_bytes {
+            let oldest = self.ages.pop_front().and_then(|partition| self.partitions.get_mut(&partition)?.pop_front());
+            self.bytes -= cost(&oldest.expect("the bytes belong to some batch"));
+        }
+    }
+
+    /// The batches from the one that holds `offset` up to the first gap. There are none if it is not here.
+    pub fn read(&self, partition: PartitionId, mut offset: i64) -> impl Iterator<Item = &Batch> {
+        let batches = self.partitions.get(&partition);
+        let later = batches.map(|all| all.range(all.partition_point(|batch| batch.next_offset() <= offset)..));
+        later
+            .into_iter()
+            .flatten()
+            .take_while(move |batch| batch.base_offset() <= std::mem::replace(&mut offset, batch.next_offset()))
+    }
+}
+
+fn cost(batch: &Batch) -> usize {
+    batch.bytes().len() + BATCH_OVERHEAD_BYTES
+}

@@ -1,0 +1,66 @@
+use weir_catalog::log::{Bounds, Broker, BrokerId, Layout, PartitionId};
+use weir_catalog::sessions::SessionId;
+use weir_kafka::ErrorCode;
+
+/// What a broker knows of the catalog. It may lag, but all in it was committed, and it never goes back.
+pub(crate) struct View {
+    session: SessionId,
+    pub layout: Layout,
+    /// This broker's id, once it is in the layout.
+    own_id: Option<BrokerId>,
+    leaders: Vec<Option<BrokerId>>,
+    bounds: Vec<Bounds>,
+}
+
+impl View {
+    pub fn new(session: SessionId) -> View {
+        View { session, layout: Layout::default(), own_id: None, leaders: Vec::new(), bounds: Vec::new() }
+    }
+
+    /// Takes in a survey. Surveys may arrive in any order.
+    pub fn update(&mut self, layout: Layout, bounds: Vec<Bounds>) {
+        if layout.version > self.layout.version {
+            self.own_id = layout.broker_of(self.session).map(|broker| broker.id);
+            self.leaders = layout.leaders();
+            self.bounds.resize(self.leaders.len(), Bounds::default());
+            self.layout = layout;
+        }
+        (0..).zip(bounds).for_each(|(id, bounds)| self.advance(PartitionId(id), bounds));
+    }
+
+    pub fn advance(&mut self, partition: PartitionId, Bounds { start, end }: Bounds) {
+        let known = &mut self.bounds[partition.0 as usize];
+        *known = Bounds { start: known.start.max(start), end: known.end.max(end) };
+    }
+
+    pub fn bounds(&self, partition: PartitionId) -> Bounds {
+        self.bounds[partition.0 as usize]
+    }
+
+    pub fn leader(&self, partition: PartitionId) -> Option<BrokerId> {
+        self.leaders[partition.0 as usize]
+    }
+
+    pub fn find(&self, topic: &str, number: i32) -> Result<PartitionId, ErrorCode> {
+        let partition = self.layout.topics.get(topic).and_then(|topic| topic.partition(number));
+        partition.ok_or(ErrorCode::UnknownTopicOrPartition)
+    }
+
+    /// Finds a partition that this broker leads.
+    pub fn find_led(&self, topic: &str, number: i32) -> Result<PartitionId, ErrorCode> {
+        let partition = self.find(topic, number)?;
+        let is_led = self.own_id.is_some() && self.leader(partition) == self.own_id;
+        if is_led { Ok(partition) } else { Err(ErrorCode::NotLeaderOrFollower) }
+    }
+
+    pub fn brokers_up(&self) -> impl Iterator<Item = &Broker> {
+        self.layout.brokers.iter().filter(|broker| broker.is_up)
+    }
+
+    /// The broker at which the members of `group` meet. A broker's failure moves only its own groups.
+    pub fn coordinator(&self, group: &str) -> Option<&Broker> {
+        let score =
+            |broker: &&Broker| weir_kafka::partition_for_key(format!("{}/{group}", broker.id.0).as_bytes(), i32::MAX);
+        self.brokers_up().max_by_key(score)
+    }
+}
