@@ -1,0 +1,205 @@
+//! Committing transactions, and making their epochs visible.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::faults::{planted, reached};
+
+use super::{Bounds, File, Ledger, Refusal, Run, RunId, TransactionId, digest, release_retired};
+use crate::extents::Extents;
+use crate::job::Epoch;
+use crate::{Catalog, Command, Context, Query};
+
+/// A repeated commit is recognised for this many epochs, however briefly changes are kept.
+const FEWEST_REMEMBERED: usize = 256;
+
+/// Commits some of an epoch's transactions. Repeating it is harmless.
+///
+/// It is not fenced: what was decided may be finished by anyone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    /// The whole epoch, the same every time.
+    pub description: EpochDescription,
+    /// Those of its transactions to commit now.
+    pub transactions: Vec<TransactionId>,
+}
+
+/// All that an epoch consists of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochDescription {
+    /// Its number.
+    pub epoch: Epoch,
+    /// The epoch that must be visible before it, or 0 for the first.
+    pub previous: Epoch,
+    /// All of its transactions, in any order. Where two write the same key, the higher id wins.
+    pub transactions: Vec<TransactionId>,
+    /// Its rows in `epoch_offsets`, in any order.
+    pub offsets: Vec<Offset>,
+}
+
+/// How far an epoch has read one partition.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Offset {
+    /// The topic.
+    pub topic: String,
+    /// The partition.
+    pub partition: i32,
+    /// The first offset that the epoch does not cover.
+    pub next_offset: i64,
+}
+
+/// How far an epoch has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    /// Some of its transactions are not committed, or the epoch before it is not visible.
+    Pending,
+    /// Readers see it.
+    Visible,
+}
+
+/// An epoch's rows in `epochs` and `epoch_offsets`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EpochRecord {
+    /// Its number.
+    pub epoch: Epoch,
+    /// When it became visible, in milliseconds since 1970.
+    pub committed_at_ms: i64,
+    /// What it covers.
+    pub offsets: Vec<Offset>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct VisibleEpoch {
+    pub epoch: Epoch,
+    pub committed_at_ms: i64,
+    description_digest: u64,
+}
+
+impl Command for Commit {
+    type Reply = Result<Progress, Refusal>;
+
+    fn apply(mut self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        self.description.transactions.sort_unstable();
+        self.description.transactions.dedup();
+        self.description.offsets.sort_unstable();
+        let (epoch, ledger) = (self.description.epoch, &mut catalog.ledger);
+        if ledger.check_commit(&self)? == Progress::Visible {
+            reached("ledger-commit-repeated");
+            return Ok(Progress::Visible);
+        }
+        for id in &self.transactions {
+            ledger.transactions.entry(*id).and_modify(|transaction| transaction.committed = true);
+        }
+        ledger.committing.insert(epoch, self.description);
+        while let Some(description) = ledger.take_ready_epoch() {
+            ledger.show(description, context.now_ms, &mut catalog.extents);
+        }
+        let progress = if ledger.head() >= epoch { Progress::Visible } else { Progress::Pending };
+        release_retired(catalog);
+        Ok(progress)
+    }
+}
+
+impl Ledger {
+    pub(super) fn is_decided(&self, id: &TransactionId) -> bool {
+        self.committing.range(id.epoch..).any(|(_, epoch)| epoch.transactions.binary_search(id).is_ok())
+    }
+
+    /// Checks a commit, and says how far its epoch had come before it.
+    fn check_commit(&self, Commit { description, transactions }: &Commit) -> Result<Progress, Refusal> {
+        let conflict = |problem: &str| Err(Refusal::Conflict { epoch: description.epoch, problem: problem.into() });
+        if transactions.iter().any(|id| description.transactions.binary_search(id).is_err()) {
+            return conflict("a transaction to commit is not in its description");
+        }
+        if description.epoch <= self.head() {
+            return match self.visible.iter().rfind(|visible| visible.epoch == description.epoch) {
+                Some(visible) if visible.description_digest == digest(description) => Ok(Progress::Visible),
+                Some(_) => conflict("it is visible with other contents"),
+                None => conflict("it was skipped, or is too old to compare; later epochs are visible"),
+            };
+        }
+        match self.committing.get(&description.epoch) {
+            Some(begun) if begun == description => return Ok(Progress::Pending),
+            Some(_) => return conflict("its commit began with other contents"),
+            None => {}
+        }
+        // All are checked at the start, and cannot be aborted afterwards. So a commit that begins can finish.
+        if let Some(&id) = description.transactions.iter().find(|id| !self.transactions.contains_key(id)) {
+            return Err(Refusal::NotPrepared(id));
+        }
+        if description.transactions.iter().any(|id| id.epoch > description.epoch || self.is_decided(id)) {
+            return conflict("one of its transactions belongs to another epoch");
+        }
+        let forks = |other: &EpochDescription| other.previous < description.epoch && description.previous < other.epoch;
+        if !(self.head()..description.epoch).contains(&description.previous) || self.committing.values().any(forks) {
+            return conflict("it does not follow the epochs committed so far");
+        }
+        Ok(Progress::Pending)
+    }
+
+    fn take_ready_epoch(&mut self) -> Option<EpochDescription> {
+        let (&epoch, next) = self.committing.first_key_value()?;
+        let whole = next.transactions.iter().all(|id| self.transactions[id].committed);
+        let in_order = next.previous == self.head() || planted("ledger-shows-epochs-out-of-order");
+        (in_order && (whole || planted("ledger-shows-partial-epoch"))).then(|| self.committing.remove(&epoch))?
+    }
+
+    /// Makes an epoch visible in all tables.
+    fn show(&mut self, description: EpochDescription, committed_at_ms: i64, extents: &mut Extents) {
+        let (epoch, changed) = (description.epoch, self.next_version());
+        let transactions = description.transactions.iter().filter_map(|id| self.transactions.remove(id));
+        let transactions: Vec<_> = transactions.filter(|transaction| transaction.committed).collect();
+        let mut written = BTreeMap::<&str, Vec<&[File]>>::new();
+        for table in transactions.iter().flat_map(|transaction| &transaction.tables) {
+            if !table.files.is_empty() {
+                written.entry(table.table()).or_default().push(&table.files);
+            }
+        }
+        for (name, writes) in written {
+            let table = self.tables.get_mut(name).expect("tables are checked on prepare, and never dropped");
+            let epochs = Bounds::only(epoch);
+            let files: Vec<_> = writes.iter().copied().flatten().map(|file| File { epochs, ..*file }).collect();
+            let rows = files.iter().fold(0, |rows, file| file.rows.saturating_add(rows));
+            let overlapping = table.schema.is_keyed() && tokens_overlap(&writes);
+            table.put_epoch(Run { id: RunId { epochs, merged: false }, rows, overlapping, files, changed }, extents);
+        }
+        transactions.iter().flat_map(|transaction| transaction.extents()).for_each(|extent| extents.release(extent));
+
+        self.visible.push_back(VisibleEpoch { epoch, committed_at_ms, description_digest: digest(&description) });
+        self.unarchived.push_back(Arc::new(EpochRecord { epoch, committed_at_ms, offsets: description.offsets }));
+        self.expire(committed_at_ms);
+    }
+
+    fn expire(&mut self, now_ms: i64) {
+        let oldest_ms = now_ms.saturating_sub_unsigned(self.retention.duration.as_millis().try_into().unwrap_or(u64::MAX));
+        let too_old = self.visible.partition_point(|visible| visible.committed_at_ms < oldest_ms);
+        let too_many = self.retention.epochs.map_or(0, |kept| self.visible.len().saturating_sub(kept.max(1) as usize));
+        let gone = too_old.max(too_many);
+        if let Some(latest_gone) = gone.checked_sub(1) {
+            self.expired = self.expired.max(self.visible[latest_gone].epoch);
+        }
+        self.visible.drain(..gone.min(self.visible.len().saturating_sub(FEWEST_REMEMBERED)));
+        self.retire_runs();
+    }
+}
+
+/// Whether two writers may have written the same key.
+fn tokens_overlap(writes: &[&[File]]) -> bool {
+    let ranges = writes.iter().filter_map(|files| Bounds::around(files.iter().map(|file| file.tokens)));
+    let mut ranges: Vec<_> = ranges.collect();
+    ranges.sort_unstable_by_key(|range| range.first);
+    ranges.windows(2).any(|pair| pair[0].overlaps(pair[1]))
+}
+
+/// Asks for the latest visible epoch, which is 0 before the first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Head;
+
+impl Query for Head {
+    type Reply = Epoch;
+
+    fn answer(&self, catalog: &Catalog) -> Epoch {
+        catalog.ledger.head()
+    }
+}

@@ -1,0 +1,188 @@
+//! The catalog's side of compaction and expiry.
+//!
+//! Claims only spare nodes from doing the same work. Safety rests on the check made when a result is installed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::faults::planted;
+
+use super::{Bounds, EPOCH_OFFSETS, EPOCHS, File, Refusal, Run, RunId, check_files, cover, extents_of, release_retired};
+use crate::extents::{ExtentId, Extents, Span};
+use crate::job::Epoch;
+use crate::{Catalog, Command, Context, Query};
+
+/// How long the changes of an epoch are kept, and the tables can be read as of it. The head is always kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// An epoch expires when one commits this much later.
+    pub duration: Duration,
+    /// If set, no more than this many epochs are kept.
+    pub epochs: Option<u32>,
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self { duration: Duration::from_secs(2 * 60 * 60), epochs: None }
+    }
+}
+
+/// Sets the retention, from the next epoch on. What has expired does not return.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetRetention(pub Retention);
+
+impl Command for SetRetention {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, _context: &Context) {
+        catalog.ledger.retention = self.0;
+    }
+}
+
+/// Tells other nodes to leave some epochs of a table alone while the sender is up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The table.
+    pub table: String,
+    /// The epochs being rewritten.
+    pub epochs: Bounds<Epoch>,
+}
+
+impl Command for Claim {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let table = catalog.ledger.tables.get(&self.table).ok_or_else(|| Refusal::NoSuchTable(self.table.clone()))?;
+        let is_done = |run: &Run| run.id.merged && run.id.epochs.contains(Bounds::only(self.epochs.last));
+        let outdated = table.runs.iter().any(|run| is_done(run) && run.id.epochs.first <= self.epochs.first);
+        let rival = |claim: &Claim| claim.table == self.table && claim.epochs.overlaps(self.epochs);
+        if outdated || Claims.answer(catalog).iter().any(rival) {
+            return Err(Refusal::Overtaken);
+        }
+        catalog.ledger.claims.retain(|(session, claim)| catalog.sessions.is_live(*session) && !rival(claim));
+        catalog.ledger.claims.push((context.session, self));
+        Ok(())
+    }
+}
+
+/// Withdraws a [`Claim`] whose work failed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Abandon(pub Claim);
+
+impl Command for Abandon {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) {
+        catalog.ledger.claims.retain(|(session, claim)| (*session, claim) != (context.session, &self.0));
+    }
+}
+
+/// Asks for the claims of the nodes that are up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claims;
+
+impl Query for Claims {
+    type Reply = Vec<Claim>;
+
+    fn answer(&self, catalog: &Catalog) -> Vec<Claim> {
+        let claims = catalog.ledger.claims.iter();
+        claims.filter(|(session, _)| catalog.sessions.is_up(*session)).map(|(_, claim)| claim.clone()).collect()
+    }
+}
+
+/// Adds a run that stands for several others, and ends the claim on them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InstallMerge {
+    /// The table.
+    pub table: String,
+    /// The runs that were merged. They must still be neighbours in the [`cover`] of the head.
+    pub inputs: Vec<RunId>,
+    /// The new run's files.
+    pub files: Vec<File>,
+    /// Indexes that replace the lists of files of some inputs, which stay as the table's changes.
+    pub indexes: Vec<(RunId, File)>,
+    /// Everything written for the new run, including the files that only its indexes name.
+    pub written: Vec<Span>,
+}
+
+impl Command for InstallMerge {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let Catalog { ledger, extents, .. } = catalog;
+        let table = ledger.tables.get(&self.table).ok_or_else(|| Refusal::NoSuchTable(self.table.clone()))?;
+        let epochs = Bounds::around(self.inputs.iter().map(|input| input.epochs)).ok_or(Refusal::Overtaken)?;
+        let id = RunId { epochs, merged: true };
+        let current = cover(&table.runs, ledger.head()).into_iter().map(|run| run.id);
+        let unchanged = current.filter(|run| run.epochs.overlaps(epochs)).eq(self.inputs.iter().copied());
+        if table.position(id).is_ok() || !(unchanged || planted("ledger-installs-stale-merge")) {
+            return Err(Refusal::Overtaken);
+        }
+        check_files(extents, self.indexes.iter().map(|(_, index)| index))?;
+        let used = check_written(extents, &self.files, &self.written)?;
+
+        let changed = ledger.next_version();
+        let table = ledger.tables.get_mut(&self.table).expect("it was found above");
+        for (input, index) in self.indexes.into_iter().filter(|(input, _)| !input.merged) {
+            if let Ok(position) = table.position(input) {
+                table.put_epoch(Run { files: vec![index], changed, ..*table.runs[position] }, extents);
+            }
+        }
+        table.add_merged(Run::merged(epochs, self.files, changed), used, extents);
+        finish(catalog, context, Claim { table: self.table, epochs });
+        Ok(())
+    }
+}
+
+/// Moves the oldest rows of `epochs` and `epoch_offsets` from the catalog to files, and ends the claim on `epochs`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InstallArchive {
+    /// The epochs whose rows were written.
+    pub epochs: Bounds<Epoch>,
+    /// The files of `epochs`, then those of `epoch_offsets`, each with all that was written for them.
+    pub tables: [(Vec<File>, Vec<Span>); 2],
+}
+
+impl Command for InstallArchive {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let Catalog { ledger, extents, .. } = catalog;
+        let starts_right = ledger.unarchived.front().is_some_and(|oldest| oldest.epoch == self.epochs.first);
+        if !starts_right || !(self.epochs.first..=ledger.head()).contains(&self.epochs.last) {
+            return Err(Refusal::Overtaken);
+        }
+        let used = self.tables.iter().map(|(files, written)| check_written(extents, files, written));
+        let used = used.collect::<Result<Vec<_>, _>>()?;
+
+        let changed = ledger.next_version();
+        for ((name, (files, _)), used) in [EPOCHS, EPOCH_OFFSETS].into_iter().zip(self.tables).zip(used) {
+            let table = ledger.tables.get_mut(name).expect("the ledger's own tables always exist");
+            table.add_merged(Run::merged(self.epochs, files, changed), used, extents);
+        }
+        ledger.unarchived.retain(|record| record.epoch > self.epochs.last);
+        finish(catalog, context, Claim { table: EPOCHS.into(), epochs: self.epochs });
+        Ok(())
+    }
+}
+
+impl Run {
+    fn merged(epochs: Bounds<Epoch>, files: Vec<File>, changed: super::Version) -> Self {
+        let rows = files.iter().fold(0, |rows, file| file.rows.saturating_add(rows));
+        Self { id: RunId { epochs, merged: true }, rows, overlapping: false, files, changed }
+    }
+}
+
+/// Checks the bytes of a new run, and returns their extents.
+fn check_written(extents: &Extents, files: &[File], written: &[Span]) -> Result<BTreeSet<ExtentId>, Refusal> {
+    check_files(extents, files)?;
+    written.iter().try_for_each(|span| extents.check(*span)).map_err(|cause| Refusal::Files(cause.to_string()))?;
+    Ok(extents_of(files).into_iter().chain(written.iter().map(|span| span.extent)).collect())
+}
+
+fn finish(catalog: &mut Catalog, context: &Context, claim: Claim) {
+    Abandon(claim).apply(catalog, context);
+    catalog.ledger.retire_runs();
+    release_retired(catalog);
+}

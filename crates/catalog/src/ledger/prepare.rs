@@ -1,0 +1,177 @@
+//! Declaring tables, and preparing, fencing and aborting transactions.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::faults::planted;
+
+use super::{File, Ledger, Refusal, Table, TableSchema, check_files, digest, extents_of};
+use crate::extents::ExtentId;
+use crate::job::{Epoch, Generation};
+use crate::{Catalog, Command, Context, Query};
+
+/// Names what one writer wrote for one epoch. An id is never used again, since a retry has a new generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TransactionId {
+    /// The attempt at the job that wrote it.
+    pub generation: Generation,
+    /// The epoch that it was written for.
+    pub epoch: Epoch,
+    /// Which of the epoch's writers.
+    pub writer: u32,
+}
+
+impl fmt::Display for TransactionId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the transaction of writer {} for {} in {}", self.writer, self.epoch, self.generation)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Transaction {
+    pub tables: Vec<TableFiles>,
+    pub committed: bool,
+}
+
+impl Transaction {
+    pub fn extents(&self) -> BTreeSet<ExtentId> {
+        extents_of(self.tables.iter().flat_map(|table| &table.files))
+    }
+}
+
+/// What a transaction wrote to one table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableFiles {
+    table: String,
+    schema_digest: u64,
+    pub(super) files: Vec<File>,
+}
+
+impl TableFiles {
+    /// `files` hold rows of `schema`, each key once. Their epochs are filled in when they become visible.
+    pub fn new(schema: &TableSchema, files: Vec<File>) -> Self {
+        Self { table: schema.name.clone(), schema_digest: digest(schema), files }
+    }
+
+    pub(super) fn table(&self) -> &str {
+        &self.table
+    }
+}
+
+/// Creates a table, unless the same one exists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Declare(pub TableSchema);
+
+impl Command for Declare {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
+        let (schema, ledger) = (self.0, &mut catalog.ledger);
+        schema.validate().map_err(|problem| Refusal::InvalidSchema { table: schema.name.clone(), problem })?;
+        match ledger.tables.get(&schema.name) {
+            Some(table) if table.schema == schema => {}
+            Some(_) => return Err(Refusal::WrongSchema(schema.name)),
+            None => {
+                ledger.next_version();
+                ledger.tables.insert(schema.name.clone(), Table::new(schema));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Pre-commits a transaction: from now on it stays, until it is committed or aborted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prepare {
+    /// Its name.
+    pub id: TransactionId,
+    /// Its files, which the stores have confirmed. There may be none.
+    pub tables: Vec<TableFiles>,
+}
+
+impl Command for Prepare {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
+        catalog.ledger.check_unused(self.id)?;
+        for written in &self.tables {
+            let table = catalog.ledger.tables.get(&written.table).filter(|table| table.schema.validate().is_ok());
+            let table = table.ok_or_else(|| Refusal::NoSuchTable(written.table.clone()))?;
+            if digest(&table.schema) != written.schema_digest {
+                return Err(Refusal::WrongSchema(written.table.clone()));
+            }
+            check_files(&catalog.extents, &written.files)?;
+        }
+        let transaction = Transaction { tables: self.tables, committed: false };
+        transaction.extents().into_iter().for_each(|extent| catalog.extents.retain(extent));
+        catalog.ledger.transactions.insert(self.id, transaction);
+        Ok(())
+    }
+}
+
+impl Ledger {
+    fn check_unused(&self, id: TransactionId) -> Result<(), Refusal> {
+        if id.generation < self.fence && !planted("ledger-skips-fence") {
+            return Err(Refusal::Fenced { generation: id.generation, fence: self.fence });
+        }
+        if id.epoch <= self.head() || self.transactions.contains_key(&id) || self.aborted.contains(&id) {
+            return Err(Refusal::IdUsed(id));
+        }
+        Ok(())
+    }
+}
+
+/// Stops all older generations from preparing. What they have prepared can still be committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fence(pub Generation);
+
+impl Command for Fence {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
+        let (generation, ledger) = (self.0, &mut catalog.ledger);
+        if generation < ledger.fence {
+            return Err(Refusal::Fenced { generation, fence: ledger.fence });
+        }
+        ledger.fence = generation;
+        ledger.aborted.retain(|id| id.generation >= generation);
+        Ok(())
+    }
+}
+
+/// Discards transactions for good. One that is aborted, unknown or visible is left as it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Abort(pub Vec<TransactionId>);
+
+impl Command for Abort {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
+        let ledger = &mut catalog.ledger;
+        if let Some(&id) = self.0.iter().find(|id| ledger.is_decided(id)) {
+            return Err(Refusal::Decided(id));
+        }
+        for id in self.0 {
+            if id.generation >= ledger.fence {
+                ledger.aborted.insert(id);
+            }
+            let extents = ledger.transactions.remove(&id).map(|transaction| transaction.extents());
+            extents.into_iter().flatten().for_each(|extent| catalog.extents.release(extent));
+        }
+        Ok(())
+    }
+}
+
+/// Asks for the transactions that are prepared, and neither committed nor aborted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListPrepared;
+
+impl Query for ListPrepared {
+    type Reply = Vec<TransactionId>;
+
+    fn answer(&self, catalog: &Catalog) -> Self::Reply {
+        let transactions = catalog.ledger.transactions.iter();
+        transactions.filter(|(_, transaction)| !transaction.committed).map(|(id, _)| *id).collect()
+    }
+}

@@ -1,0 +1,118 @@
+//! What readers learn from the catalog, and how they keep it valid.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{EpochRecord, Run, RunId, Table, TableSchema, release_retired};
+use crate::job::Epoch;
+use crate::{Catalog, Command, Context, Query};
+
+/// Counts the changes to the ledger that a reader can see: new tables, epochs and merges.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version(pub u64);
+
+/// Asks what has changed since the view that the reader has. The answer is `None` if nothing has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadView {
+    /// The version of that view, or 0.
+    pub version: Version,
+    /// Its latest epoch, or 0.
+    pub head: Epoch,
+}
+
+/// What turns a reader's view into the current one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ViewUpdate {
+    /// The current version.
+    pub version: Version,
+    /// The latest visible epoch.
+    pub head: Epoch,
+    /// The latest epoch whose changes are gone.
+    pub expired: Epoch,
+    /// The kept epochs that are new to the reader.
+    pub new_epochs: Vec<Epoch>,
+    /// The oldest epoch whose record is not in a file yet.
+    pub first_unarchived: Epoch,
+    /// The records that are not in a file, and are new to the reader.
+    pub new_records: Vec<Arc<EpochRecord>>,
+    /// Every table.
+    pub tables: Vec<TableUpdate>,
+    /// A pin below this version holds some extent back.
+    pub last_retirement: Version,
+}
+
+/// One table in a [`ViewUpdate`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableUpdate {
+    /// Its schema.
+    pub schema: TableSchema,
+    /// The runs that the reader has, and that have not changed.
+    pub unchanged: Vec<RunId>,
+    /// All its other runs.
+    pub changed: Vec<Arc<Run>>,
+}
+
+impl Query for ReadView {
+    type Reply = Option<ViewUpdate>;
+
+    fn answer(&self, catalog: &Catalog) -> Self::Reply {
+        let ledger = &catalog.ledger;
+        let first_new = || ledger.visible.partition_point(|visible| visible.epoch <= self.head.max(ledger.expired));
+        (ledger.version != self.version).then(|| ViewUpdate {
+            version: ledger.version,
+            head: ledger.head(),
+            expired: ledger.expired,
+            new_epochs: ledger.visible.range(first_new()..).map(|visible| visible.epoch).collect(),
+            first_unarchived: ledger.unarchived.front().map_or(Epoch(u64::MAX), |record| record.epoch),
+            new_records: ledger.unarchived.iter().filter(|record| record.epoch > self.head).cloned().collect(),
+            tables: ledger.tables.values().map(|table| self.update(table)).collect(),
+            last_retirement: ledger.last_retirement,
+        })
+    }
+}
+
+impl ReadView {
+    fn update(&self, table: &Table) -> TableUpdate {
+        TableUpdate {
+            schema: table.schema.clone(),
+            unchanged: table.runs.iter().filter(|run| run.changed <= self.version).map(|run| run.id).collect(),
+            changed: table.runs.iter().filter(|run| run.changed > self.version).cloned().collect(),
+        }
+    }
+}
+
+/// Keeps the files of a version and of all later ones, until the pin moves on or its session ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pin {
+    /// Tells apart the readers of one session.
+    pub reader: u64,
+    /// The oldest version that the reader uses. A new reader pins 0 before it asks for its first view.
+    pub version: Version,
+}
+
+impl Command for Pin {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) {
+        let pin = catalog.ledger.pins.entry((context.session, self.reader)).or_default();
+        *pin = self.version.max(*pin);
+        release_retired(catalog);
+    }
+}
+
+/// Removes the [`Pin`] of a reader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unpin {
+    /// As in [`Pin`].
+    pub reader: u64,
+}
+
+impl Command for Unpin {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) {
+        catalog.ledger.pins.remove(&(context.session, self.reader));
+        release_retired(catalog);
+    }
+}

@@ -1,0 +1,175 @@
+//! A table as runs of files.
+//!
+//! A run holds the last version of each row written in a range of epochs. Any two runs of a table are apart, or
+//! one contains the other. So the same list serves the current rows, the rows as of any kept epoch, and the
+//! changes, which are the runs that no merge made.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{TableSchema, Version, extents_of};
+use crate::extents::{ExtentId, Extents, Span};
+use crate::job::Epoch;
+
+/// What a range of epochs wrote to a table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    /// Which epochs.
+    pub id: RunId,
+    /// The rows in its files.
+    pub rows: u64,
+    /// Whether two of its files may hold the same key. The later file wins.
+    pub overlapping: bool,
+    /// Its files, or indexes of them.
+    pub files: Vec<File>,
+    /// The version that last changed `files`.
+    pub changed: Version,
+}
+
+/// Names a run within its table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunId {
+    /// The epochs that it covers.
+    pub epochs: Bounds<Epoch>,
+    /// Whether maintenance made it. Otherwise it is what one epoch committed.
+    pub merged: bool,
+}
+
+/// A small Parquet file, or an index that lists such files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct File {
+    /// Where it lies.
+    pub span: Span,
+    /// Its rows, or those of the files listed.
+    pub rows: u64,
+    /// The top 32 bits of its rows' tokens. Zero in an append-only table.
+    pub tokens: Bounds<u32>,
+    /// The epochs that wrote its rows. If there is just one, the file has no epoch column.
+    pub epochs: Bounds<Epoch>,
+    /// Whether it is an index.
+    pub is_index: bool,
+}
+
+/// A range that includes both its ends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds<T> {
+    /// The lowest value.
+    pub first: T,
+    /// The highest value.
+    pub last: T,
+}
+
+impl<T: Copy + Ord> Bounds<T> {
+    /// The range of one value.
+    pub fn only(value: T) -> Self {
+        Self { first: value, last: value }
+    }
+
+    /// The smallest range around all of `ranges`, if there are any.
+    pub fn around(ranges: impl IntoIterator<Item = Self>) -> Option<Self> {
+        ranges.into_iter().reduce(|one, other| Self { first: one.first.min(other.first), last: one.last.max(other.last) })
+    }
+
+    /// Whether a value lies in both ranges.
+    pub fn overlaps(self, other: Self) -> bool {
+        self.first.max(other.first) <= self.last.min(other.last)
+    }
+
+    /// Whether all of `other` lies in this range.
+    pub fn contains(self, other: Self) -> bool {
+        self.first <= other.first && other.last <= self.last
+    }
+}
+
+impl RunId {
+    /// Sorts runs by age, with each run before those that it contains.
+    pub fn order(self) -> impl Ord {
+        (self.epochs.first, Reverse(self.epochs.last), Reverse(self.merged))
+    }
+}
+
+/// The fewest of a table's `runs` that together hold all that was written up to `epoch`, oldest first.
+pub fn cover(runs: &[Arc<Run>], epoch: Epoch) -> Vec<&Arc<Run>> {
+    let mut covered = Epoch(0);
+    let mut chosen = Vec::new();
+    for run in runs {
+        if run.id.epochs.first > covered && run.id.epochs.last <= epoch {
+            covered = run.id.epochs.last;
+            chosen.push(run);
+        }
+    }
+    chosen
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Table {
+    pub schema: TableSchema,
+    /// In [`RunId::order`].
+    pub runs: Vec<Arc<Run>>,
+    /// The extents that each merged run retains, by its first and last epoch.
+    merged_extents: BTreeMap<(Epoch, Epoch), BTreeSet<ExtentId>>,
+    /// The extents that the other runs retain, each with the last epoch that uses it. Successive epochs use the
+    /// same extents, so a list for each run would repeat every writer's extent thousands of times.
+    epoch_extents: BTreeMap<ExtentId, Epoch>,
+}
+
+impl Table {
+    pub fn new(schema: TableSchema) -> Self {
+        Self { schema, runs: Vec::new(), merged_extents: BTreeMap::new(), epoch_extents: BTreeMap::new() }
+    }
+
+    pub fn position(&self, id: RunId) -> Result<usize, usize> {
+        self.runs.binary_search_by(|run| run.id.order().cmp(&id.order()))
+    }
+
+    /// Adds what an epoch committed, or gives such a run other files with the same rows.
+    pub fn put_epoch(&mut self, run: Run, extents: &mut Extents) {
+        for extent in extents_of(&run.files) {
+            let last_use = self.epoch_extents.entry(extent).or_insert_with(|| {
+                extents.retain(extent);
+                Epoch(0)
+            });
+            *last_use = run.id.epochs.last.max(*last_use);
+        }
+        self.put(run);
+    }
+
+    /// Adds a new merged run, whose files and indexed files lie in `used`.
+    pub fn add_merged(&mut self, run: Run, used: BTreeSet<ExtentId>, extents: &mut Extents) {
+        used.iter().for_each(|&extent| extents.retain(extent));
+        self.merged_extents.entry((run.id.epochs.first, run.id.epochs.last)).or_default().extend(used);
+        self.put(run);
+    }
+
+    fn put(&mut self, run: Run) {
+        match self.position(run.id) {
+            Ok(position) => self.runs[position] = Arc::new(run),
+            Err(position) => self.runs.insert(position, Arc::new(run)),
+        }
+    }
+
+    /// Drops the runs that no read as of `oldest_kept` or later uses, and returns the extents to release.
+    pub fn retire(&mut self, oldest_kept: Epoch) -> Vec<ExtentId> {
+        // An append-only table loses nothing in a merge, so its past is a filter on its present.
+        let oldest_kept = if self.schema.is_keyed() { oldest_kept } else { Epoch(u64::MAX) };
+        let mut unused = Vec::new();
+        let mut covered = Epoch(0);
+        self.runs.retain(|run| {
+            let RunId { epochs, merged } = run.id;
+            let needed = epochs.last > covered || (!merged && epochs.last >= oldest_kept);
+            if merged && !needed {
+                unused.extend(self.merged_extents.remove(&(epochs.first, epochs.last)).into_iter().flatten());
+            } else if merged && epochs.last <= oldest_kept {
+                covered = epochs.last;
+            }
+            needed
+        });
+        let oldest_unmerged = self.runs.iter().find(|run| !run.id.merged).map(|run| run.id.epochs.last);
+        let expired = |_: &ExtentId, last_use: &mut Epoch| oldest_unmerged.is_none_or(|oldest| *last_use < oldest);
+        unused.extend(self.epoch_extents.extract_if(.., expired).map(|(extent, _)| extent));
+        unused
+    }
+}

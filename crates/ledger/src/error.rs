@@ -1,0 +1,47 @@
+//! What can go wrong outside the catalog.
+
+use weir_catalog::job::Epoch;
+
+/// A row that does not suit its table. The row was dropped, and the buffer is as it was before.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("cannot write a row to `{table}`: {problem}")]
+pub struct RowError {
+    /// The table.
+    pub table: String,
+    /// What is wrong.
+    pub problem: String,
+}
+
+/// Why a read failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    /// The epoch was committed, or may have been, but is no longer kept.
+    #[error("{epoch} has expired; ask for {oldest_kept} or later, or keep changes for longer")]
+    Expired {
+        /// The epoch asked for.
+        epoch: Epoch,
+        /// The oldest that can be read.
+        oldest_kept: Epoch,
+    },
+    /// The epoch was skipped, or is yet to come.
+    #[error("{0} has not been committed; the table `epochs` lists those that have")]
+    NoSuchEpoch(Epoch),
+    /// No table has this name.
+    #[error("there is no table `{0}`")]
+    NoSuchTable(String),
+    /// The scan cannot be done as it was asked.
+    #[error("cannot scan: {0}")]
+    InvalidScan(&'static str),
+    /// The stores cannot give a file.
+    #[error("cannot read the ledger's files: {0}")]
+    Store(#[from] weir_store::ReadError),
+    /// A file passed its checksums, and still makes no sense.
+    #[error("a ledger file cannot be decoded: {0}")]
+    Undecodable(String),
+}
+
+impl From<parquet::errors::ParquetError> for ReadError {
+    fn from(error: parquet::errors::ParquetError) -> Self {
+        Self::Undecodable(error.to_string())
+    }
+}

@@ -1,0 +1,127 @@
+//! From Parquet to columns.
+
+use bytes::Bytes;
+use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
+use parquet::data_type::DataType;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use weir_catalog::job::Epoch;
+use weir_catalog::ledger::{ColumnType, File, TableSchema};
+
+use super::{epoch_position, stored_columns};
+use crate::column::{Column, Strings, Values};
+use crate::error::ReadError;
+
+/// A file in memory, whose columns are decoded when first needed.
+pub(crate) struct OpenFile {
+    parquet: Option<SerializedFileReader<Bytes>>,
+    bytes: usize,
+    rows: usize,
+    constant_epoch: Option<Epoch>,
+    columns: Vec<Option<Column>>,
+}
+
+impl OpenFile {
+    pub fn new(schema: &TableSchema, file: &File, bytes: Bytes) -> Result<Self, ReadError> {
+        let size = bytes.len();
+        let parquet = SerializedFileReader::new(bytes)?;
+        let constant_epoch = (file.epochs.first == file.epochs.last).then_some(file.epochs.first);
+        let columns = epoch_position(schema) + usize::from(constant_epoch.is_none());
+        if !matches!(parquet.metadata().row_groups(),
+            [only] if only.num_rows() as u64 == file.rows && only.num_columns() == columns)
+        {
+            return Err(ReadError::Undecodable(format!("{file:?} is not what the catalog says it is")));
+        }
+        let columns = stored_columns(schema).map(|_| None).collect();
+        Ok(Self { parquet: Some(parquet), bytes: size, rows: file.rows as usize, constant_epoch, columns })
+    }
+
+    /// Stands in for a file with these stored columns.
+    pub fn of_columns(stored: Vec<Column>) -> Self {
+        let rows = stored[0].len();
+        Self { parquet: None, bytes: 0, rows, constant_epoch: None, columns: stored.into_iter().map(Some).collect() }
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    /// The memory that it takes now.
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.columns.iter().flatten().map(Column::bytes).sum::<usize>()
+    }
+
+    /// A stored column, if it has been [loaded](Self::load).
+    pub fn loaded(&self, position: usize) -> Option<&Column> {
+        self.columns[position].as_ref()
+    }
+
+    /// Decodes a stored column, unless that was done before.
+    pub fn load(&mut self, schema: &TableSchema, position: usize) -> Result<&Column, ReadError> {
+        let column = match (self.columns[position].take(), self.constant_epoch) {
+            (Some(column), _) => column,
+            (None, Some(epoch)) if position == epoch_position(schema) => {
+                Values::Integers(vec![epoch.0 as i64; self.rows]).into()
+            }
+            (None, _) => {
+                let (_, kind) = stored_columns(schema).nth(position).expect("the position is that of a column");
+                let parquet = self.parquet.as_ref().expect("a file without bytes has all its columns");
+                decode(parquet.get_row_group(0)?.get_column_reader(position)?, kind, self.rows)?
+            }
+        };
+        Ok(self.columns[position].insert(column))
+    }
+}
+
+fn decode(reader: ColumnReader, kind: ColumnType, rows: usize) -> Result<Column, ReadError> {
+    let column = |values, nulls| Ok(Column { values, nulls });
+    match (reader, kind) {
+        (ColumnReader::Int64ColumnReader(reader), ColumnType::BigInt | ColumnType::Timestamp) => {
+            let (values, nulls) = read_values(reader, rows, 0)?;
+            column(Values::Integers(values), nulls)
+        }
+        (ColumnReader::Int64ColumnReader(reader), ColumnType::Numeric { .. }) => {
+            let (values, nulls) = read_values(reader, rows, 0)?;
+            column(Values::Numerics(values.into_iter().map(i128::from).collect()), nulls)
+        }
+        (ColumnReader::FixedLenByteArrayColumnReader(reader), ColumnType::Numeric { .. }) => {
+            let (values, nulls) = read_values(reader, rows, vec![0; 16].into())?;
+            let values = values.iter().map(|value| value.data().try_into().map(i128::from_be_bytes));
+            let values = values.collect::<Result<_, _>>().map_err(|error| ReadError::Undecodable(error.to_string()))?;
+            column(Values::Numerics(values), nulls)
+        }
+        (ColumnReader::DoubleColumnReader(reader), ColumnType::Double) => {
+            let (values, nulls) = read_values(reader, rows, 0.0)?;
+            column(Values::Doubles(values), nulls)
+        }
+        (ColumnReader::BoolColumnReader(reader), ColumnType::Boolean) => {
+            let (values, nulls) = read_values(reader, rows, false)?;
+            column(Values::Booleans(values), nulls)
+        }
+        (ColumnReader::ByteArrayColumnReader(reader), ColumnType::Text | ColumnType::Bytes) => {
+            let (values, nulls) = read_values(reader, rows, Bytes::new().into())?;
+            let mut strings = Strings::default();
+            values.iter().for_each(|value| strings.push(value.data()));
+            column(Values::Strings(strings), nulls)
+        }
+        _ => Err(ReadError::Undecodable(format!("a column is not of type {kind:?}"))),
+    }
+}
+
+/// Reads a value for each row, with `zero` for a null, and the rows that are null.
+fn read_values<T: DataType>(
+    mut reader: ColumnReaderImpl<T>,
+    rows: usize,
+    zero: T::T,
+) -> Result<(Vec<T::T>, Vec<u32>), ReadError> {
+    let (mut values, mut levels) = (Vec::with_capacity(rows), Vec::new());
+    let (rows_read, ..) = reader.read_records(rows, Some(&mut levels), None, &mut values)?;
+    if rows_read != rows {
+        return Err(ReadError::Undecodable(format!("a column has {rows_read} of {rows} rows")));
+    }
+    if values.len() == rows {
+        return Ok((values, Vec::new()));
+    }
+    let mut present = values.into_iter();
+    let values = levels.iter().map(|&level| (level == 1).then(|| present.next()).flatten().unwrap_or(zero.clone()));
+    Ok((values.collect(), (0..).zip(&levels).filter(|(_, level)| **level == 0).map(|(row, _)| row).collect()))
+}

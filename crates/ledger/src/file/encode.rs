@@ -1,0 +1,175 @@
+//! From columns to Parquet.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parquet::basic::{Encoding, LogicalType, Repetition, TimeUnit, Type as Physical};
+use parquet::data_type::{BoolType, ByteArrayType, DataType, DoubleType, FixedLenByteArrayType, Int64Type};
+use parquet::errors::Result;
+use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
+use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
+use parquet::schema::types::Type;
+use weir_catalog::Tokenizer;
+use weir_catalog::job::Epoch;
+use weir_catalog::ledger::{Bounds, ColumnType, TableSchema};
+
+use super::{epoch_position, stored_columns, token};
+use crate::column::{Column, Element, Strings, Values};
+
+/// A lookup reads one whole file of each run, and each file costs the catalog an entry until it is indexed.
+pub(crate) const FILE_ROWS: usize = 16 * 1024;
+/// A file also ends once its strings are this long.
+const FILE_STRING_BYTES: usize = 1 << 20;
+/// Parquet allows a decimal in 64 bits up to this precision.
+const NARROW_DIGITS: u8 = 18;
+
+/// A file that is yet to be written.
+pub(crate) struct EncodedFile {
+    pub bytes: Bytes,
+    pub rows: usize,
+    pub tokens: Bounds<u32>,
+    pub epochs: Bounds<Epoch>,
+}
+
+/// Encodes as many of `rows` as one file takes, starting with the first. `stored` may lack the epoch column.
+pub(crate) fn encode_next(schema: &TableSchema, stored: &[Column], rows: &[u32], tokenizer: &Tokenizer) -> EncodedFile {
+    let rows = &rows[..rows_that_fit(stored, rows)];
+    let take = |(source, (_, kind))| {
+        let mut column = Column::empty(kind);
+        column.take(source, rows);
+        column
+    };
+    let mut columns: Vec<Column> = stored.iter().zip(stored_columns(schema)).map(take).collect();
+
+    let epochs = columns.get(epoch_position(schema)).and_then(|epochs| {
+        Bounds::around(i64::all(&epochs.values).iter().map(|&epoch| Bounds::only(Epoch(epoch as u64))))
+    });
+    let epochs = epochs.unwrap_or_default();
+    if epochs.first == epochs.last {
+        columns.truncate(epoch_position(schema));
+    }
+    let token = |row| if schema.is_keyed() { token(&columns[0].value(row), tokenizer) } else { 0 };
+    let tokens = Bounds { first: token(0), last: token(rows.len() - 1) };
+    let bytes = write_parquet(schema, columns).expect("valid columns can be encoded in memory").into();
+    EncodedFile { bytes, rows: rows.len(), tokens, epochs }
+}
+
+fn rows_that_fit(stored: &[Column], rows: &[u32]) -> usize {
+    let most = rows.len().min(FILE_ROWS);
+    let strings = stored.iter().filter_map(|column| match &column.values {
+        Values::Strings(strings) if strings.data.len() > FILE_STRING_BYTES / stored.len() => Some(strings),
+        _ => None,
+    });
+    let strings: Vec<&Strings> = strings.collect();
+    if strings.is_empty() {
+        return most;
+    }
+    let mut bytes = 0;
+    let fills_file = |&row: &u32| {
+        bytes += strings.iter().map(|strings| strings.get(row as usize).len()).sum::<usize>();
+        bytes >= FILE_STRING_BYTES
+    };
+    rows[..most].iter().position(fills_file).map_or(most, |last| last + 1)
+}
+
+fn write_parquet(schema: &TableSchema, mut columns: Vec<Column>) -> Result<Vec<u8>> {
+    let mut properties = WriterProperties::builder()
+        .set_created_by("weir".into())
+        .set_statistics_enabled(EnabledStatistics::None)
+        .set_offset_index_disabled(true)
+        .set_dictionary_enabled(false)
+        .set_write_batch_size(FILE_ROWS);
+    let mut fields = Vec::new();
+    for (column, (name, kind)) in columns.iter_mut().zip(stored_columns(schema)) {
+        narrow(column, kind);
+        fields.push(Arc::new(field(name, kind, column)?));
+        properties = choose_encoding(properties, name, column);
+    }
+    let message = Type::group_type_builder(&schema.name).with_fields(fields).build()?;
+    let output = Vec::with_capacity(1024 + columns.iter().map(Column::bytes).sum::<usize>() * 2 / 3);
+    let mut file = SerializedFileWriter::new(output, Arc::new(message), Arc::new(properties.build()))?;
+    let mut group = file.next_row_group()?;
+    for column in columns {
+        let mut writer = group.next_column()?.expect("there is a field for each column");
+        write_column(&mut writer, column)?;
+        writer.close()?;
+    }
+    group.close()?;
+    file.into_inner()
+}
+
+/// Turns numerics into 64-bit integers if all of them fit, since only those have a delta encoding.
+fn narrow(column: &mut Column, kind: ColumnType) {
+    if let (Values::Numerics(wide), ColumnType::Numeric { scale: ..=NARROW_DIGITS }) = (&column.values, kind)
+        && wide.iter().all(|value| value.unsigned_abs() < 10u128.pow(NARROW_DIGITS as u32))
+    {
+        column.values = Values::Integers(wide.iter().map(|&value| value as i64).collect());
+    }
+}
+
+fn field(name: &str, kind: ColumnType, column: &Column) -> Result<Type> {
+    let of = |physical| Type::primitive_type_builder(name, physical);
+    let decimal = |physical, scale: u8, digits: u8| {
+        let logical = LogicalType::decimal(scale.into(), digits.into());
+        of(physical).with_logical_type(Some(logical)).with_scale(scale.into()).with_precision(digits.into())
+    };
+    let builder = match (kind, &column.values) {
+        (ColumnType::BigInt, _) => of(Physical::INT64),
+        (ColumnType::Numeric { scale }, Values::Integers(_)) => decimal(Physical::INT64, scale, NARROW_DIGITS),
+        (ColumnType::Numeric { scale }, _) => decimal(Physical::FIXED_LEN_BYTE_ARRAY, scale, 38).with_length(16),
+        (ColumnType::Double, _) => of(Physical::DOUBLE),
+        (ColumnType::Text, _) => of(Physical::BYTE_ARRAY).with_logical_type(Some(LogicalType::String)),
+        (ColumnType::Bytes, _) => of(Physical::BYTE_ARRAY),
+        (ColumnType::Boolean, _) => of(Physical::BOOLEAN),
+        (ColumnType::Timestamp, _) => {
+            of(Physical::INT64).with_logical_type(Some(LogicalType::timestamp(true, TimeUnit::MICROS)))
+        }
+    };
+    builder.with_repetition(if column.nulls.is_empty() { Repetition::REQUIRED } else { Repetition::OPTIONAL }).build()
+}
+
+fn choose_encoding(properties: WriterPropertiesBuilder, name: &str, column: &Column) -> WriterPropertiesBuilder {
+    match &column.values {
+        Values::Integers(values) if !looks_random(values) => {
+            properties.set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED)
+        }
+        Values::Strings(_) => properties.set_column_dictionary_enabled(name.into(), true),
+        _ => properties,
+    }
+}
+
+/// Whether deltas would save under a byte a value, as with random ids. Judged by the first few.
+fn looks_random(values: &[i64]) -> bool {
+    values.windows(2).take(64).filter(|pair| pair[0].abs_diff(pair[1]) >> 56 != 0).count() >= 4
+}
+
+fn write_column(writer: &mut SerializedColumnWriter<'_>, column: Column) -> Result<()> {
+    let rows = column.len();
+    let Column { values, nulls } = column;
+    match values {
+        Values::Integers(values) => write_values::<Int64Type>(writer, &values, &nulls),
+        Values::Doubles(values) => write_values::<DoubleType>(writer, &values, &nulls),
+        Values::Booleans(values) => write_values::<BoolType>(writer, &values, &nulls),
+        Values::Numerics(values) => {
+            let data: Bytes = values.iter().flat_map(|value| value.to_be_bytes()).collect();
+            let cell = |row| parquet::data_type::ByteArray::from(data.slice(row * 16..row * 16 + 16)).into();
+            write_values::<FixedLenByteArrayType>(writer, &(0..rows).map(cell).collect::<Vec<_>>(), &nulls)
+        }
+        Values::Strings(Strings { offsets, data }) => {
+            let data = Bytes::from(data);
+            let cells = offsets.windows(2).map(|ends| data.slice(ends[0] as usize..ends[1] as usize).into());
+            write_values::<ByteArrayType>(writer, &cells.collect::<Vec<_>>(), &nulls)
+        }
+    }
+}
+
+fn write_values<T: DataType>(writer: &mut SerializedColumnWriter<'_>, values: &[T::T], nulls: &[u32]) -> Result<()> {
+    let (mut present, mut levels) = (Cow::Borrowed(values), None);
+    if !nulls.is_empty() {
+        let levels = levels.insert(vec![1i16; values.len()]);
+        nulls.iter().for_each(|&row| levels[row as usize] = 0);
+        present = values.iter().zip(levels).filter(|(_, level)| **level == 1).map(|(value, _)| value.clone()).collect();
+    }
+    writer.typed::<T>().write_batch(&present, levels.as_deref(), None).map(drop)
+}

@@ -1,0 +1,88 @@
+//! Writing files to the stores, many in one append.
+
+use bytes::BytesMut;
+use weir_catalog::extents::Span;
+use weir_catalog::ledger::{Bounds, File};
+use weir_store::{Appender, Written};
+
+use super::EncodedFile;
+use crate::error::ReadError;
+
+/// Files wait in memory until there are this many bytes of them.
+const APPEND_BYTES: usize = 16 << 20;
+
+/// Writes files, and keeps their extents alive for as long as it lives.
+pub(crate) struct FileSink<'a> {
+    appender: &'a Appender,
+    waiting: Vec<(EncodedFile, bool)>,
+    waiting_bytes: usize,
+    files: Vec<File>,
+    written: Vec<Written>,
+}
+
+impl<'a> FileSink<'a> {
+    pub fn new(appender: &'a Appender) -> Self {
+        Self { appender, waiting: Vec::new(), waiting_bytes: 0, files: Vec::new(), written: Vec::new() }
+    }
+
+    pub async fn push(&mut self, file: EncodedFile) {
+        self.enqueue(file, false).await;
+    }
+
+    /// Adds an index of `files`, of which there is at least one.
+    pub async fn push_index(&mut self, files: &[File]) {
+        let index = EncodedFile {
+            bytes: postcard::to_stdvec(&(INDEX_FORMAT, files)).expect("files can be encoded").into(),
+            rows: files.iter().map(|file| file.rows as usize).sum(),
+            tokens: Bounds::around(files.iter().map(|file| file.tokens)).expect("an index is not empty"),
+            epochs: Bounds::around(files.iter().map(|file| file.epochs)).expect("an index is not empty"),
+        };
+        self.enqueue(index, true).await;
+    }
+
+    /// Makes all that was pushed durable, and returns the files pushed since the last call, in order.
+    pub async fn finish(&mut self) -> Vec<File> {
+        self.append().await;
+        std::mem::take(&mut self.files)
+    }
+
+    /// Every append so far.
+    pub fn written(&self) -> Vec<Span> {
+        self.written.iter().map(|written| written.span).collect()
+    }
+
+    async fn enqueue(&mut self, file: EncodedFile, is_index: bool) {
+        self.waiting_bytes += file.bytes.len();
+        self.waiting.push((file, is_index));
+        if self.waiting_bytes >= APPEND_BYTES {
+            self.append().await;
+        }
+    }
+
+    async fn append(&mut self) {
+        if self.waiting.is_empty() {
+            return;
+        }
+        let mut bytes = BytesMut::with_capacity(std::mem::take(&mut self.waiting_bytes));
+        self.waiting.iter().for_each(|(file, _)| bytes.extend_from_slice(&file.bytes));
+        let written = self.appender.write(bytes.freeze()).await;
+        let mut start = 0;
+        for (EncodedFile { bytes, rows, tokens, epochs }, is_index) in self.waiting.drain(..) {
+            let span = written.span.slice(start..start + bytes.len() as u64);
+            self.files.push(File { span, rows: rows as u64, tokens, epochs, is_index });
+            start += span.length;
+        }
+        self.written.push(written);
+    }
+}
+
+const INDEX_FORMAT: u8 = 1;
+
+/// The files that an index lists. None of them is an index.
+pub(crate) fn decode_index(bytes: &[u8]) -> Result<Vec<File>, ReadError> {
+    match postcard::from_bytes(bytes) {
+        Ok((INDEX_FORMAT, files)) => Ok(files),
+        Ok((format, _)) => Err(ReadError::Undecodable(format!("an index has format {format}; deploy a newer build"))),
+        Err(error) => Err(ReadError::Undecodable(error.to_string())),
+    }
+}

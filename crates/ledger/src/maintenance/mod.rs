@@ -1,0 +1,108 @@
+//! Compaction, in the background of every ledger process.
+//!
+//! Each process looks for work now and then, claims it in the catalog, and installs the result. Expiry needs no
+//! process: the catalog drops what has expired whenever an epoch becomes visible.
+
+mod policy;
+mod rewrite;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use weir_catalog::ledger::{Abandon, Claims, Refusal, Retention, SetRetention};
+use weir_meta::Meta;
+use weir_runtime::Host;
+use weir_runtime::faults::reached;
+use weir_store::{Appender, Store};
+
+use crate::read::{Reader, Snapshot};
+use crate::write::EXTENTS;
+use policy::{Work, due};
+use rewrite::Failure;
+
+/// More than one, so that a merge of a month's rows does not hold up those of the last minute.
+const MOST_AT_ONCE: usize = 3;
+/// How long work that failed stays claimed, so that a lost file does not keep the nodes busy.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(10);
+
+/// Runs a closure on another thread.
+pub type Offload = Arc<dyn Fn(Box<dyn FnOnce() + Send>) + Send + Sync>;
+
+/// How the ledger is maintained.
+#[derive(Clone)]
+pub struct Settings {
+    /// How long changes are kept. The process that started last decides.
+    pub retention: Retention,
+    /// The mean time between two looks for work.
+    pub period: Duration,
+    /// Where to decode and encode. Without it that is done on the host's thread, some milliseconds at a time.
+    pub offload: Option<Offload>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { retention: Retention::default(), period: Duration::from_secs(3), offload: None }
+    }
+}
+
+/// Does this process's share of the ledger's maintenance, for as long as the process lives.
+pub async fn maintain(host: Host, meta: Meta, store: Store, settings: Settings) {
+    meta.execute(SetRetention(settings.retention)).await;
+    let reader = Reader::new(host.clone(), meta.clone(), store.clone());
+    let maintainer = Rc::new(Maintainer { host, meta, store, settings, appenders: RefCell::default() });
+    let slots = Arc::new(Semaphore::new(MOST_AT_ONCE));
+    loop {
+        // Random, so that the nodes take turns.
+        let share = 0.5 + (maintainer.host.random() % 1024) as f64 / 1024.0;
+        maintainer.host.sleep(maintainer.settings.period.mul_f64(share)).await;
+        let snapshot = reader.snapshot().await;
+        if due(snapshot.view(), &[]).is_empty() {
+            continue;
+        }
+        for work in due(snapshot.view(), &maintainer.meta.query(Claims).await) {
+            if let Ok(slot) = Arc::clone(&slots).try_acquire_owned() {
+                maintainer.host.spawn(Rc::clone(&maintainer).perform(snapshot.clone(), work, slot)).detach();
+            }
+        }
+    }
+}
+
+struct Maintainer {
+    host: Host,
+    meta: Meta,
+    store: Store,
+    settings: Settings,
+    /// One for each table, so that a small file that stays does not keep an extent of large ones that have gone.
+    appenders: RefCell<BTreeMap<String, Rc<Appender>>>,
+}
+
+impl Maintainer {
+    async fn perform(self: Rc<Self>, snapshot: Snapshot, work: Work, _slot: OwnedSemaphorePermit) {
+        if self.meta.execute(work.claim.clone()).await.is_err() {
+            return;
+        }
+        let outcome = match work.inputs.is_empty() {
+            true => self.archive(&snapshot, &work).await,
+            false => self.merge(&snapshot, &work).await,
+        };
+        drop(snapshot);
+        match outcome {
+            Ok(()) => return reached("ledger-compacted"),
+            Err(Failure::Refused(Refusal::Overtaken)) => reached("ledger-compaction-overtaken"),
+            Err(error) => {
+                tracing::warn!(table = work.claim.table, %error, "compaction failed, and will be tried again");
+                self.host.sleep(PAUSE_AFTER_FAILURE).await;
+            }
+        }
+        self.meta.execute(Abandon(work.claim)).await;
+    }
+
+    fn appender(&self, table: &str) -> Rc<Appender> {
+        let mut appenders = self.appenders.borrow_mut();
+        Rc::clone(appenders.entry(table.into()).or_insert_with(|| Rc::new(self.store.appender(EXTENTS))))
+    }
+}

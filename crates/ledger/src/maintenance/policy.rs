@@ -1,0 +1,108 @@
+//! What to merge, and when.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use weir_catalog::job::Epoch;
+use weir_catalog::ledger::{Bounds, Claim, EPOCHS, Run};
+
+use crate::read::View;
+
+/// A merge takes at least this many runs. More would save rewriting, and make reads open more files.
+const FEWEST_RUNS: usize = 8;
+/// Runs below this size count as equal, since rewriting them costs less than telling them apart.
+const SMALL_RUN_ROWS: u64 = 4096;
+/// Records of epochs leave the catalog when there are this many, or when they have this many offsets.
+const MOST_RECORDS: usize = 64;
+const MOST_OFFSETS: usize = 16 * 1024;
+
+/// Something that needs doing.
+pub(super) struct Work {
+    pub claim: Claim,
+    /// The runs to merge. If there are none, the work is to archive the records of the claimed epochs.
+    pub inputs: Vec<Arc<Run>>,
+}
+
+/// The work that is due and that no claim stands in the way of.
+pub(super) fn due(view: &View, claims: &[Claim]) -> Vec<Work> {
+    let claimed = |table: &str| {
+        let claims = claims.iter().filter(|claim| claim.table == table);
+        claims.map(|claim| claim.epochs.last).max().unwrap_or_default()
+    };
+    let mut work = Vec::new();
+    for (name, table) in &view.tables {
+        let free = &table.current[table.current.partition_point(|run| run.id.epochs.first <= claimed(name))..];
+        let inputs = free[choose_runs(free, view.expired)].to_vec();
+        if let Some(epochs) = Bounds::around(inputs.iter().map(|run| run.id.epochs)) {
+            work.push(Work { claim: Claim { table: name.clone(), epochs }, inputs });
+        }
+    }
+    let records = &view.unarchived;
+    let offsets: usize = records.iter().map(|record| record.offsets.len()).sum();
+    if (records.len() >= MOST_RECORDS || offsets >= MOST_OFFSETS) && claimed(EPOCHS) < records[0].epoch {
+        let epochs = Bounds { first: records[0].epoch, last: view.head };
+        work.push(Work { claim: Claim { table: EPOCHS.into(), epochs }, inputs: Vec::new() });
+    }
+    work
+}
+
+/// Which of a table's current runs to merge: always some of the newest, or none.
+///
+/// A run joins a merge once the newer runs hold twice its rows. So when nothing is due, the rows from each run on
+/// grow by half with every run beyond the first few, and a lookup opens a number of files that is logarithmic.
+fn choose_runs(runs: &[Arc<Run>], expired: Epoch) -> Range<usize> {
+    let mut start = runs.len();
+    let mut newer_rows = 0;
+    for (position, run) in runs.iter().enumerate().rev() {
+        let rows = run.rows.max(SMALL_RUN_ROWS);
+        let outgrown = runs.len() - position >= FEWEST_RUNS && 2 * rows <= newer_rows;
+        // Left alone, the few rows of a quiet table would keep its writers' whole extents for ever.
+        let holds_extents = !run.id.merged && run.id.epochs.last <= expired;
+        if outgrown || holds_extents {
+            start = position;
+        }
+        newer_rows += rows;
+    }
+    start..runs.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_catalog::ledger::{RunId, Version};
+
+    use super::*;
+
+    fn run(rows: u64) -> Arc<Run> {
+        let id = RunId { epochs: Bounds::only(Epoch(1)), merged: true };
+        Arc::new(Run { id, rows, overlapping: false, files: Vec::new(), changed: Version(0) })
+    }
+
+    /// The most runs at any time, and the rows rewritten for each row written, when a table holds `most_rows`.
+    fn grow(epochs: u64, rows_of: impl Fn(u64) -> u64, most_rows: u64) -> (usize, f64) {
+        let (mut runs, mut most_runs, mut rewritten) = (Vec::new(), 0, 0);
+        for epoch in 0..epochs {
+            runs.push(run(rows_of(epoch)));
+            most_runs = most_runs.max(runs.len());
+            let chosen = choose_runs(&runs, Epoch(0));
+            if !chosen.is_empty() {
+                let rows = runs.drain(chosen).map(|run| run.rows).sum::<u64>().min(most_rows);
+                runs.push(run(rows));
+                rewritten += rows;
+            }
+        }
+        (most_runs, rewritten as f64 / (0..epochs).map(rows_of).sum::<u64>() as f64)
+    }
+
+    #[test]
+    fn a_table_that_is_rewritten_whole_keeps_few_runs_cheaply() {
+        let (most_runs, rewritten) = grow(1000, |_| 3_000_000, 3_000_000);
+        assert!(most_runs <= 8 && rewritten < 0.15, "{most_runs} runs, {rewritten} rewrites");
+    }
+
+    #[test]
+    fn a_table_that_grows_for_a_month_keeps_few_runs() {
+        let (most_runs, rewritten) = grow(259_200, |epoch| if epoch % 90 == 0 { 4_000_000 } else { 2000 }, u64::MAX);
+        println!("{most_runs} runs, {rewritten} rewrites");
+        assert!(most_runs <= 32 && rewritten < 10.0, "{most_runs} runs, {rewritten} rewrites");
+    }
+}

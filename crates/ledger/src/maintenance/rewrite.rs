@@ -1,0 +1,168 @@
+//! Writing merged runs, and archives of epochs.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use tokio::sync::oneshot;
+use weir_catalog::Tokenizer;
+use weir_catalog::ledger::{EPOCH_OFFSETS, EPOCHS, File, InstallArchive, InstallMerge, Refusal, Run, TableSchema};
+use weir_runtime::faults::{crash_point, planted};
+
+use super::Maintainer;
+use super::policy::Work;
+use crate::column::{Batch, Column};
+use crate::error::ReadError;
+use crate::file::{EncodedFile, FILE_ROWS, FileSink, encode_next, stored_columns};
+use crate::read::{ALL_TOKENS, Piece, Selection, Snapshot, Stream, plan_piece, record_columns};
+
+/// A run with more files than this lists them in indexes, to keep the catalog small.
+const MOST_UNINDEXED_FILES: usize = 2;
+const FILES_PER_INDEX: usize = 2048;
+const READS_AHEAD: usize = 3;
+
+/// Why some work was given up.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Failure {
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+impl Maintainer {
+    pub(super) async fn merge(&self, snapshot: &Snapshot, work: &Work) -> Result<(), Failure> {
+        let table = &snapshot.view().tables[&work.claim.table];
+        let inputs: Vec<&Run> = work.inputs.iter().map(Arc::as_ref).collect();
+        let selection = Selection {
+            schema: Arc::clone(&table.schema),
+            tokenizer: self.meta.tokenizer(),
+            columns: (0..stored_columns(&table.schema).count()).collect(),
+            epochs: None,
+            key: None,
+            // A delete must stay for as long as an older run may have its key.
+            hides_deleted: inputs[0].id == table.current[0].id || planted("ledger-forgets-deletes"),
+        };
+        let stream = Stream { files: snapshot.files(&inputs, |_| true).await?.concat(), merges: true };
+        let appender = self.appender(&work.claim.table);
+        let mut sink = FileSink::new(&appender);
+        self.rewrite(snapshot, plan_piece(Arc::new(selection), &[stream], ALL_TOKENS), &table.schema, &mut sink).await?;
+
+        let mut files = sink.finish().await;
+        let stays_as_changes = |run: &&Run| table.schema.is_keyed() && !run.id.merged;
+        let indexed = inputs.iter().copied().filter(stays_as_changes);
+        let indexed: Vec<_> = indexed.filter(|run| run.files.len() > MOST_UNINDEXED_FILES).collect();
+        for run in &indexed {
+            sink.push_index(&run.files).await;
+        }
+        if files.len() > MOST_UNINDEXED_FILES {
+            for files in std::mem::take(&mut files).chunks(FILES_PER_INDEX) {
+                sink.push_index(files).await;
+            }
+        }
+        let mut indexes = sink.finish().await.into_iter();
+        let install = InstallMerge {
+            table: work.claim.table.clone(),
+            inputs: inputs.iter().map(|run| run.id).collect(),
+            indexes: indexed.iter().map(|run| run.id).zip(indexes.by_ref()).collect(),
+            files: files.into_iter().chain(indexes).collect::<Vec<File>>(),
+            written: sink.written(),
+        };
+        crash_point("ledger-before-install-merge");
+        self.meta.execute(install).await?;
+        crash_point("ledger-after-install-merge");
+        Ok(())
+    }
+
+    pub(super) async fn archive(&self, snapshot: &Snapshot, work: &Work) -> Result<(), Failure> {
+        let (view, appender) = (snapshot.view(), self.appender(EPOCHS));
+        let mut sink = FileSink::new(&appender);
+        let mut tables = [const { (Vec::new(), Vec::new()) }; 2];
+        for (name, table) in [EPOCHS, EPOCH_OFFSETS].into_iter().zip(&mut tables) {
+            let columns = record_columns(name, &view.unarchived).expect("this table is made of records");
+            let mut cutter = Cutter::new(&view.tables[name].schema, self.meta.tokenizer());
+            for file in cutter.cut(Batch::of(columns), true) {
+                sink.push(file).await;
+            }
+            *table = (sink.finish().await, Vec::new());
+        }
+        crash_point("ledger-before-install-archive");
+        self.meta.execute(InstallArchive { epochs: work.claim.epochs, tables }).await?;
+        crash_point("ledger-after-install-archive");
+        Ok(())
+    }
+
+    async fn rewrite(
+        &self,
+        snapshot: &Snapshot,
+        Piece { reads, decoder }: Piece,
+        schema: &Arc<TableSchema>,
+        sink: &mut FileSink<'_>,
+    ) -> Result<(), ReadError> {
+        let mut state = (decoder, Cutter::new(schema, self.meta.tokenizer()));
+        let mut reads_left = reads.len();
+        let fetch = |spans: Vec<_>| {
+            let snapshot = snapshot.clone();
+            self.host.spawn(async move { snapshot.read(&spans).await })
+        };
+        let mut fetched = stream::iter(reads).map(fetch).buffered(READS_AHEAD);
+        while let Some(bytes) = fetched.next().await.transpose()? {
+            reads_left -= 1;
+            let files;
+            (files, state) = self
+                .compute(move || (state.0.decode(bytes).map(|batch| state.1.cut(batch, reads_left == 0)), state))
+                .await;
+            for file in files? {
+                sink.push(file).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs a few milliseconds of work, without keeping the process's other tasks waiting for longer.
+    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let Some(offload) = &self.settings.offload else {
+            self.host.yield_now().await;
+            return work();
+        };
+        let (sender, result) = oneshot::channel();
+        offload(Box::new(move || drop(sender.send(work()))));
+        result.await.expect("offloaded work must be run, and must not panic")
+    }
+}
+
+/// Cuts batches of any size into full files.
+struct Cutter {
+    schema: Arc<TableSchema>,
+    tokenizer: Tokenizer,
+    /// Stored columns.
+    waiting: Vec<Column>,
+}
+
+impl Cutter {
+    /// Rows this large make a file before there are enough of them to fill one.
+    const MOST_WAITING_BYTES: usize = 8 << 20;
+
+    fn new(schema: &Arc<TableSchema>, tokenizer: Tokenizer) -> Self {
+        let waiting = stored_columns(schema).map(|(_, kind)| Column::empty(kind)).collect();
+        Self { schema: Arc::clone(schema), tokenizer, waiting }
+    }
+
+    fn cut(&mut self, batch: Batch, is_last: bool) -> Vec<EncodedFile> {
+        self.waiting.iter_mut().zip(&batch.columns).for_each(|(waiting, new)| waiting.extend(new, 0..batch.rows));
+        let is_large = self.waiting.iter().map(Column::bytes).sum::<usize>() > Self::MOST_WAITING_BYTES;
+        let fewest_rows = if is_last || is_large { 1 } else { FILE_ROWS };
+        let (count, mut done, mut files) = (self.waiting[0].len(), 0, Vec::new());
+        if count < fewest_rows {
+            return files;
+        }
+        let rows: Vec<u32> = (0..count as u32).collect();
+        while count - done >= fewest_rows {
+            let file = encode_next(&self.schema, &self.waiting, &rows[done..], &self.tokenizer);
+            done += file.rows;
+            files.push(file);
+        }
+        let all = std::mem::replace(self, Self::new(&self.schema, self.tokenizer)).waiting;
+        self.waiting.iter_mut().zip(&all).for_each(|(waiting, all)| waiting.extend(all, done..count));
+        files
+    }
+}

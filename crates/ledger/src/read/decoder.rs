@@ -1,0 +1,189 @@
+//! Merging files into rows.
+//!
+//! Files are opened in the order of their first tokens. All rows below the first token of the next file are then at
+//! hand, and are merged by their keys alone. The other columns of a file are decoded only if one of its rows wins.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_catalog::job::Epoch;
+use weir_catalog::ledger::{Bounds, File};
+
+use super::Selection;
+use super::plan::Step;
+use crate::column::{Batch, Column, Element, Pick};
+use crate::error::ReadError;
+use crate::file::{OpenFile, deleted_position, epoch_position, stored_columns, tokens};
+use crate::order::latest_in_order;
+
+/// Turns the reads of a [`Piece`](crate::Piece) into rows, on any thread.
+///
+/// It holds about one file of each run. All rows with the same first key column are merged at once.
+pub struct Decoder {
+    selection: Arc<Selection>,
+    tokens: Bounds<u32>,
+    steps: VecDeque<Step>,
+    sources: Vec<Source>,
+}
+
+/// An open file with rows still to give.
+struct Source {
+    /// Higher is newer.
+    age_rank: usize,
+    file: OpenFile,
+    /// Empty unless they are needed.
+    tokens: Vec<u32>,
+    remaining: Range<usize>,
+}
+
+impl Decoder {
+    pub(super) fn new(selection: Arc<Selection>, tokens: Bounds<u32>, steps: VecDeque<Step>) -> Self {
+        Self { selection, tokens, steps, sources: Vec::new() }
+    }
+
+    /// Takes the result of the next read, and gives the rows that are now known. There may be none.
+    ///
+    /// # Panics
+    /// If `files` is not the result of the next read.
+    pub fn decode(&mut self, files: Vec<Bytes>) -> Result<Batch, ReadError> {
+        let step = self.steps.pop_front().expect("every read was decoded already");
+        assert_eq!(files.len(), step.files.len(), "reads must be decoded in order");
+        for ((age_rank, file), bytes) in step.files.iter().zip(files) {
+            let source = self.open(*age_rank, file, bytes, step.merges)?;
+            self.sources.push(source);
+        }
+        if let Some(file) = step.recorded.map(OpenFile::of_columns) {
+            self.sources.push(Source { age_rank: 0, remaining: 0..file.rows(), file, tokens: Vec::new() });
+        }
+        let mut picks = match step.merges {
+            true => self.pick_latest(step.next_token)?,
+            false => pick_all(&self.advance(None)),
+        };
+        self.filter(&mut picks)?;
+        let batch = self.gather(&picks)?;
+        self.sources.retain(|source| !source.remaining.is_empty());
+        Ok(batch)
+    }
+
+    /// The memory that it holds between calls.
+    pub fn bytes(&self) -> usize {
+        self.sources.iter().map(|source| source.file.bytes() + size_of_val(source.tokens.as_slice())).sum()
+    }
+
+    fn open(&self, age_rank: usize, entry: &File, bytes: Bytes, merges: bool) -> Result<Source, ReadError> {
+        let Selection { schema, tokenizer, .. } = &*self.selection;
+        let mut file = OpenFile::new(schema, entry, bytes)?;
+        if !merges && self.tokens.contains(entry.tokens) {
+            return Ok(Source { age_rank, remaining: 0..file.rows(), file, tokens: Vec::new() });
+        }
+        let tokens = tokens(file.load(schema, 0)?, tokenizer);
+        let start = tokens.partition_point(|&token| token < self.tokens.first);
+        let end = tokens.partition_point(|&token| token <= self.tokens.last);
+        Ok(Source { age_rank, file, tokens, remaining: start..end })
+    }
+
+    /// Takes from each source its rows below `next_token`.
+    fn advance(&mut self, next_token: Option<u32>) -> Vec<Range<usize>> {
+        let advance = |source: &mut Source| {
+            let Range { start, end } = source.remaining;
+            let below = |next| start + source.tokens[start..end].partition_point(|&token| token < next);
+            source.remaining.start = next_token.map_or(end, below);
+            start..source.remaining.start
+        };
+        self.sources.iter_mut().map(advance).collect()
+    }
+
+    fn pick_latest(&mut self, next_token: Option<u32>) -> Result<Vec<Pick>, ReadError> {
+        self.sources.sort_by_key(|source| source.age_rank);
+        let ranges = self.advance(next_token);
+        let schema = &self.selection.schema;
+        let mut tokens = Vec::with_capacity(ranges.iter().map(Range::len).sum());
+        let mut keys: Vec<_> = schema.columns[..schema.key_columns].iter().map(|key| Column::empty(key.kind)).collect();
+        for (source, rows) in self.sources.iter_mut().zip(&ranges).filter(|(_, rows)| !rows.is_empty()) {
+            tokens.extend_from_slice(&source.tokens[rows.clone()]);
+            for (position, key) in keys.iter_mut().enumerate() {
+                let column = source.file.load(schema, position)?;
+                check_size(key.bytes() + column.bytes())?;
+                key.extend(column, rows.clone());
+            }
+        }
+        let all = pick_all(&ranges);
+        Ok(latest_in_order(&tokens, &keys).into_iter().map(|row| all[row as usize]).collect())
+    }
+
+    fn filter(&mut self, picks: &mut Vec<Pick>) -> Result<(), ReadError> {
+        let selection = Arc::clone(&self.selection);
+        if let Some(key) = &selection.key {
+            self.retain(picks, 0, |column, row| column.value(row) == *key)?;
+        }
+        if let Some(epochs) = selection.epochs {
+            let is_wanted = |column: &Column, row: usize| {
+                epochs.contains(Bounds::only(Epoch(i64::all(&column.values)[row] as u64)))
+            };
+            self.retain(picks, epoch_position(&selection.schema), is_wanted)?;
+        }
+        if let Some(deleted) = deleted_position(&selection.schema).filter(|_| selection.hides_deleted) {
+            self.retain(picks, deleted, |column, row| !bool::all(&column.values)[row])?;
+        }
+        Ok(())
+    }
+
+    fn retain(
+        &mut self,
+        picks: &mut Vec<Pick>,
+        position: usize,
+        keeps: impl Fn(&Column, usize) -> bool,
+    ) -> Result<(), ReadError> {
+        self.load(picks, &[position])?;
+        picks.retain(|pick| {
+            let column = self.sources[pick.source as usize].file.loaded(position).expect("it was just loaded");
+            keeps(column, pick.row as usize)
+        });
+        Ok(())
+    }
+
+    /// Decodes columns of the files that have a picked row.
+    fn load(&mut self, picks: &[Pick], positions: &[usize]) -> Result<(), ReadError> {
+        let mut is_picked = vec![false; self.sources.len()];
+        picks.iter().for_each(|pick| is_picked[pick.source as usize] = true);
+        for (source, _) in self.sources.iter_mut().zip(is_picked).filter(|(_, is_picked)| *is_picked) {
+            for &position in positions {
+                source.file.load(&self.selection.schema, position)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn gather(&mut self, picks: &[Pick]) -> Result<Batch, ReadError> {
+        let selection = Arc::clone(&self.selection);
+        self.load(picks, &selection.columns)?;
+        let kinds: Vec<_> = stored_columns(&selection.schema).map(|(_, kind)| kind).collect();
+        let gather = |&position: &usize| {
+            let (mut column, unused) = (Column::empty(kinds[position]), Column::empty(kinds[position]));
+            let sources = self.sources.iter().map(|source| source.file.loaded(position).unwrap_or(&unused));
+            let sources: Vec<_> = sources.collect();
+            check_size(sources.iter().map(|source| source.bytes()).sum())?;
+            column.gather(&sources, picks.iter().copied());
+            Ok(column)
+        };
+        Ok(Batch { rows: picks.len(), columns: selection.columns.iter().map(gather).collect::<Result<_, ReadError>>()? })
+    }
+}
+
+fn pick_all(ranges: &[Range<usize>]) -> Vec<Pick> {
+    let mut picks = Vec::with_capacity(ranges.iter().map(Range::len).sum());
+    for (source, rows) in (0..).zip(ranges) {
+        picks.extend(rows.clone().map(|row| Pick { source, row: row as u32 }));
+    }
+    picks
+}
+
+/// Fails well before a column outgrows its 32-bit offsets.
+fn check_size(bytes: usize) -> Result<(), ReadError> {
+    if bytes > 1 << 30 {
+        return Err(ReadError::InvalidScan("over 1 GiB of rows would have to be merged at once"));
+    }
+    Ok(())
+}

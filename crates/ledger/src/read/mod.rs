@@ -1,0 +1,17 @@
+//! The side of the ledger that queries use.
+
+mod decoder;
+mod indexes;
+mod plan;
+mod reader;
+mod relation;
+mod snapshot;
+mod view;
+
+pub use decoder::Decoder;
+pub use plan::Piece;
+pub(crate) use plan::{ALL_TOKENS, Selection, Stream, plan_piece};
+pub use reader::Reader;
+pub use relation::Relation;
+pub use snapshot::{EpochFilter, Scan, Snapshot};
+pub(crate) use view::{TableView, View, record_columns};

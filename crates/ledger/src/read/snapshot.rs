@@ -1,0 +1,203 @@
+//! The ledger at one epoch.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use weir_catalog::extents::Span;
+use weir_catalog::job::Epoch;
+use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, Run, cover};
+
+use super::plan::{ALL_TOKENS, plan_pieces};
+use super::{Piece, Reader, Relation, Selection, Stream, TableView, View, record_columns};
+use crate::column::Value;
+use crate::error::ReadError;
+use crate::file::token;
+
+/// All tables as of one epoch. Its files stay for as long as it is held, whatever maintenance does. Clones are cheap.
+#[derive(Clone)]
+pub struct Snapshot {
+    reader: Reader,
+    view: Rc<View>,
+    epoch: Epoch,
+}
+
+/// Which rows and columns to read. Both filters are exact.
+#[derive(Clone, Debug, Default)]
+pub struct Scan {
+    /// The name of a [`Relation`].
+    pub relation: String,
+    /// Which of its columns, in which order; all if `None`.
+    pub projection: Option<Vec<usize>>,
+    /// A condition on the column `epoch`.
+    pub epochs: EpochFilter,
+    /// The value that [`Relation::lookup_column`] must have.
+    pub key: Option<Value>,
+    /// The most pieces to split the work into. A small scan gets fewer, and every scan at least one.
+    pub pieces: usize,
+}
+
+/// A range of epochs, ends included. In a `_changes`, an end that has expired is an error.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EpochFilter {
+    /// The lowest epoch, if there is one.
+    pub from: Option<Epoch>,
+    /// The highest epoch, if there is one.
+    pub through: Option<Epoch>,
+}
+
+impl Scan {
+    /// A scan of everything in `relation`, in one piece.
+    pub fn of(relation: impl Into<String>) -> Self {
+        Self { relation: relation.into(), ..Self::default() }
+    }
+}
+
+/// The parts of the metadata that a scan reads.
+struct Target<'a> {
+    relation: &'a Relation,
+    table: &'a TableView,
+    epochs: Bounds<Epoch>,
+    runs: Vec<&'a Run>,
+    records: &'a [Arc<EpochRecord>],
+}
+
+impl Snapshot {
+    pub(super) fn at_head(reader: Reader, view: Rc<View>) -> Self {
+        Self { reader, epoch: view.head, view }
+    }
+
+    /// The epoch that it shows, which is `max(epoch)` of `epochs`. It is 0 before the first commit.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// The oldest epoch whose changes are kept, or 0 before the first commit.
+    pub fn oldest_kept(&self) -> Epoch {
+        self.view.kept.first().copied().unwrap_or_default()
+    }
+
+    /// The tables as of another epoch that was kept when this snapshot was taken.
+    pub fn as_of(&self, epoch: Epoch) -> Result<Snapshot, ReadError> {
+        self.check_not_expired(epoch)?;
+        self.view.kept.binary_search(&epoch).map_err(|_| ReadError::NoSuchEpoch(epoch))?;
+        Ok(Self { epoch, ..self.clone() })
+    }
+
+    /// Everything that can be scanned. Relations are only ever added, so their count tells whether they changed.
+    pub fn relations(&self) -> &Arc<[Relation]> {
+        &self.view.relations
+    }
+
+    /// The relation with this name.
+    pub fn relation(&self, name: &str) -> Result<&Relation, ReadError> {
+        self.relations().iter().find(|relation| relation.name == name).ok_or_else(|| ReadError::NoSuchTable(name.into()))
+    }
+
+    /// How many rows a scan gives, as far as the metadata tells. If the ends are equal, the count is exact.
+    pub fn count(&self, scan: &Scan) -> Result<Bounds<u64>, ReadError> {
+        let Target { relation, table, epochs, runs, records } = self.target(scan)?;
+        let recorded: usize = match relation.name.as_str() {
+            EPOCHS => records.len(),
+            EPOCH_OFFSETS => records.iter().map(|record| record.offsets.len()).sum(),
+            _ => 0,
+        };
+        let most = runs.iter().map(|run| run.rows).sum::<u64>() + recorded as u64;
+        let hides_rows = table.schema.is_keyed() && !relation.is_changes && (runs.len() > 1 || table.schema.deletes);
+        let whole_runs = runs.iter().all(|run| !run.overlapping && epochs.contains(run.id.epochs));
+        let exact = whole_runs && !hides_rows && scan.key.is_none();
+        Ok(Bounds { first: if exact { most } else { 0 }, last: most })
+    }
+
+    /// Plans a scan as pieces that share no row, and can be read side by side. Rows come in no promised order.
+    pub async fn plan(&self, scan: &Scan) -> Result<Vec<Piece>, ReadError> {
+        let Target { relation, table, epochs, runs, records } = self.target(scan)?;
+        let shadows = table.schema.is_keyed() && !relation.is_changes;
+        let tokenizer = self.reader.0.meta.tokenizer();
+        let tokens = scan.key.as_ref().map_or(ALL_TOKENS, |key| Bounds::only(token(key, &tokenizer)));
+        // A row from after the range still hides the older versions of its key.
+        let needed = Bounds { last: if shadows { self.epoch } else { epochs.last }, ..epochs };
+        let files = self.files(&runs, |file| file.tokens.overlaps(tokens) && file.epochs.overlaps(needed)).await?;
+
+        let mut streams: Vec<Stream> = Vec::new();
+        for (run, files) in runs.iter().zip(files).filter(|(_, files)| !files.is_empty()) {
+            match streams.last_mut().filter(|_| !relation.is_changes) {
+                Some(stream) => (stream.merges, _) = (shadows, stream.files.extend(files)),
+                None => streams.push(Stream { files, merges: run.overlapping }),
+            }
+        }
+        let selection = Selection {
+            schema: Arc::clone(&table.schema),
+            tokenizer,
+            columns: project(relation, scan)?,
+            epochs: (!runs.iter().all(|run| epochs.contains(run.id.epochs))).then_some(epochs),
+            key: scan.key.clone(),
+            hides_deleted: shadows,
+        };
+        Ok(plan_pieces(selection, &streams, record_columns(&relation.table, records), tokens, scan.pieces))
+    }
+
+    /// Fetches one of a piece's [reads](Piece::reads).
+    pub async fn read(&self, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
+        if spans.is_empty() {
+            return Ok(Vec::new());
+        }
+        Ok(self.reader.0.store.read_many(spans).await?)
+    }
+
+    /// Runs a whole scan on this thread, and returns its rows. For tests and small tables.
+    pub async fn rows(&self, scan: &Scan) -> Result<Vec<Vec<Value>>, ReadError> {
+        let mut rows = Vec::new();
+        for Piece { reads, mut decoder } in self.plan(scan).await? {
+            for spans in reads {
+                rows.extend(decoder.decode(self.read(&spans).await?)?.to_rows());
+            }
+        }
+        Ok(rows)
+    }
+
+    pub(crate) fn view(&self) -> &View {
+        &self.view
+    }
+
+    /// For each run, those of its files that are `wanted`, in order.
+    pub(crate) async fn files(&self, runs: &[&Run], wanted: impl Fn(&File) -> bool) -> Result<Vec<Vec<File>>, ReadError> {
+        self.reader.0.indexes.files(&self.reader.0.store, runs, wanted).await
+    }
+
+    fn target(&self, scan: &Scan) -> Result<Target<'_>, ReadError> {
+        let relation = self.relation(&scan.relation)?;
+        if scan.key.is_some() && relation.lookup_column.is_none() {
+            return Err(ReadError::InvalidScan("only a keyed table can be looked up by key"));
+        }
+        let table = &self.view.tables[&relation.table];
+        let EpochFilter { from, through } = scan.epochs;
+        let mut epochs = Bounds { first: from.unwrap_or_default(), last: through.unwrap_or(self.epoch).min(self.epoch) };
+        let runs: Vec<&Arc<Run>> = if relation.is_changes {
+            [from, through].into_iter().flatten().try_for_each(|end| self.check_not_expired(end))?;
+            epochs.first = epochs.first.max(self.oldest_kept());
+            table.runs.iter().filter(|run| !run.id.merged && epochs.contains(run.id.epochs)).collect()
+        } else if !table.schema.is_keyed() {
+            table.current.iter().filter(|run| run.id.epochs.overlaps(epochs)).collect()
+        } else {
+            cover(&table.runs, self.epoch).into_iter().filter(|run| run.id.epochs.last >= epochs.first).collect()
+        };
+        let records = &self.view.unarchived[..self.view.unarchived.partition_point(|record| record.epoch <= epochs.last)];
+        let records = &records[records.partition_point(|record| record.epoch < epochs.first)..];
+        Ok(Target { relation, table, epochs, runs: runs.into_iter().map(Arc::as_ref).collect(), records })
+    }
+
+    fn check_not_expired(&self, epoch: Epoch) -> Result<(), ReadError> {
+        if self.view.expired > Epoch(0) && epoch <= self.view.expired {
+            return Err(ReadError::Expired { epoch, oldest_kept: self.oldest_kept() });
+        }
+        Ok(())
+    }
+}
+
+/// The stored columns that a scan asks for.
+fn project(relation: &Relation, scan: &Scan) -> Result<Vec<usize>, ReadError> {
+    let Some(projection) = &scan.projection else { return Ok(relation.stored.clone()) };
+    let stored = projection.iter().map(|&column| relation.stored.get(column).copied());
+    stored.collect::<Option<_>>().ok_or(ReadError::InvalidScan("the projection names a column that does not exist"))
+}

@@ -1,0 +1,130 @@
+//! The side of the ledger that sinks and their coordinator use.
+
+mod buffer;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+pub use buffer::{Row, RowBuffer};
+use weir_catalog::job::{Epoch, Generation};
+use weir_catalog::ledger::{
+    Abort, Commit, Declare, EpochDescription, Fence, Head, ListPrepared, Prepare, Progress, Refusal, TableFiles,
+    TableSchema, TransactionId,
+};
+use weir_meta::Meta;
+use weir_runtime::Host;
+use weir_runtime::faults::crash_point;
+use weir_store::{Appender, AppenderOptions, Store};
+
+use crate::file::{FileSink, encode_next, tokens};
+use crate::order::latest_in_order;
+
+/// An extent is deleted only when all of its files have expired, so it should not span much time.
+pub(crate) const EXTENTS: AppenderOptions =
+    AppenderOptions { roll_bytes: 64 << 20, roll_age: Duration::from_secs(10 * 60) };
+
+/// A process's handle for writing to the ledger. Clones are cheap.
+///
+/// After a failure, the coordinator [fences](Self::fence) the old generation, [commits](Self::commit) every epoch
+/// that was decided, and then [aborts](Self::abort) what is [still prepared](Self::list_prepared).
+#[derive(Clone)]
+pub struct Ledger {
+    host: Host,
+    meta: Meta,
+    appender: Rc<Appender>,
+}
+
+impl Ledger {
+    /// The ledger of the cluster that `meta` belongs to.
+    pub fn new(host: Host, meta: Meta, store: Store) -> Self {
+        Self { host, meta, appender: Rc::new(store.appender(EXTENTS)) }
+    }
+
+    /// Creates a table, unless the same one exists.
+    pub async fn declare(&self, schema: &TableSchema) -> Result<(), Refusal> {
+        self.meta.execute(Declare(schema.clone())).await
+    }
+
+    /// Pre-commits the rows of `buffers`, of which there may be none.
+    ///
+    /// On success the transaction is durable, and stays until it is committed or aborted. If two buffers write the
+    /// same key of a table, the later wins.
+    pub async fn prepare(&self, id: TransactionId, buffers: &[RowBuffer]) -> Result<(), Refusal> {
+        let buffers: Vec<_> = buffers.iter().filter(|buffer| buffer.rows() > 0).collect();
+        let mut sink = FileSink::new(&self.appender);
+        let mut counts = Vec::new();
+        for buffer in &buffers {
+            let schema = buffer.schema();
+            schema.validate().map_err(|problem| Refusal::InvalidSchema { table: schema.name.clone(), problem })?;
+            counts.push(self.encode(buffer, &mut sink).await);
+        }
+        let mut files = sink.finish().await.into_iter();
+        let tables = buffers.iter().zip(counts);
+        let tables = tables.map(|(buffer, count)| TableFiles::new(buffer.schema(), files.by_ref().take(count).collect()));
+
+        crash_point("ledger-before-prepare");
+        self.meta.execute(Prepare { id, tables: tables.collect() }).await?;
+        crash_point("ledger-after-prepare");
+        Ok(())
+    }
+
+    /// Commits `transactions`, which are some or all of an epoch's. Repeating this is harmless.
+    ///
+    /// The epoch becomes visible once all of its transactions are committed and the previous epoch is visible.
+    /// A refusal, above all [`Refusal::NotPrepared`], means that decided output cannot appear: stop, and report it.
+    pub async fn commit(
+        &self,
+        description: &EpochDescription,
+        transactions: &[TransactionId],
+    ) -> Result<Progress, Refusal> {
+        crash_point("ledger-before-commit");
+        let commit = Commit { description: description.clone(), transactions: transactions.to_vec() };
+        let progress = self.meta.execute(commit).await?;
+        crash_point("ledger-after-commit");
+        Ok(progress)
+    }
+
+    /// Stops all generations before this one from preparing. Refused if a later one has fenced already.
+    pub async fn fence(&self, generation: Generation) -> Result<(), Refusal> {
+        crash_point("ledger-before-fence");
+        self.meta.execute(Fence(generation)).await?;
+        crash_point("ledger-after-fence");
+        Ok(())
+    }
+
+    /// The transactions that are prepared, and neither committed nor aborted.
+    pub async fn list_prepared(&self) -> Vec<TransactionId> {
+        self.meta.query(ListPrepared).await
+    }
+
+    /// Discards transactions for good. Repeating this is harmless, and it never affects a visible epoch.
+    pub async fn abort(&self, transactions: &[TransactionId]) -> Result<(), Refusal> {
+        crash_point("ledger-before-abort");
+        self.meta.execute(Abort(transactions.to_vec())).await?;
+        crash_point("ledger-after-abort");
+        Ok(())
+    }
+
+    /// The latest visible epoch, or 0 before the first.
+    pub async fn head(&self) -> Epoch {
+        self.meta.query(Head).await
+    }
+
+    /// Sorts and encodes a buffer, and returns how many files that made.
+    async fn encode(&self, buffer: &RowBuffer, sink: &mut FileSink<'_>) -> usize {
+        let (schema, columns, tokenizer) = (buffer.schema(), buffer.columns(), self.meta.tokenizer());
+        let order = match schema.key_columns {
+            0 => (0..buffer.rows() as u32).collect(),
+            keys => latest_in_order(&tokens(&columns[0], &tokenizer), &columns[..keys]),
+        };
+        let (mut rest, mut files) = (order.as_slice(), 0);
+        while !rest.is_empty() {
+            // A file takes about a millisecond, and this thread also sends the process's heartbeats.
+            self.host.yield_now().await;
+            let file = encode_next(schema, columns, rest, &tokenizer);
+            (rest, files) = (&rest[file.rows..], files + 1);
+            sink.push(file).await;
+        }
+        files
+    }
+}
