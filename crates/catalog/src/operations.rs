@@ -113,6 +113,18 @@ commands! {
     log::NewProducer,
 
     // The ledger.
+    ledger::Declare,
+    ledger::Prepare,
+    ledger::Fence,
+    ledger::Abort,
+    ledger::Commit,
+    ledger::Pin,
+    ledger::Unpin,
+    ledger::SetRetention,
+    ledger::Claim,
+    ledger::Abandon,
+    ledger::InstallMerge,
+    ledger::InstallArchive,
 
     // The job.
     job::BeginGeneration,
@@ -137,6 +149,10 @@ queries! {
     log::Survey,
 
     // The ledger.
+    ledger::Head,
+    ledger::ListPrepared,
+    ledger::ReadView,
+    ledger::Claims,
 
     // The job.
     job::JobState,

@@ -60,7 +60,7 @@ impl Command for Claim {
         if outdated || Claims.answer(catalog).iter().any(rival) {
             return Err(Refusal::Overtaken);
         }
-        catalog.ledger.claims.retain(|(session, claim)| catalog.sessions.is_live(*session) && !rival(claim));
+        catalog.ledger.claims.retain(|(session, claim)| !catalog.sessions.has_ended(*session) && !rival(claim));
         catalog.ledger.claims.push((context.session, self));
         Ok(())
     }

@@ -109,7 +109,7 @@ impl Ledger {
 /// Releases the retired extents that no reader can still ask for.
 fn release_retired(catalog: &mut Catalog) {
     let Catalog { ledger, extents, sessions, .. } = catalog;
-    ledger.pins.retain(|(session, _), _| sessions.is_live(*session));
+    ledger.pins.retain(|(session, _), _| !sessions.has_ended(*session));
     let oldest_pin = ledger.pins.values().min().filter(|_| !weir_runtime::faults::planted("ledger-ignores-pins"));
     let needed = oldest_pin.copied().unwrap_or(ledger.version);
     while let Some((_, extent)) = ledger.retired.pop_front_if(|(version, _)| *version <= needed) {

@@ -72,6 +72,11 @@ impl Snapshot {
         self.epoch
     }
 
+    /// Two snapshots with the same version and epoch give the same answers.
+    pub fn version(&self) -> u64 {
+        self.view.version.0
+    }
+
     /// The oldest epoch whose changes are kept, or 0 before the first commit.
     pub fn oldest_kept(&self) -> Epoch {
         self.view.kept.first().copied().unwrap_or_default()
