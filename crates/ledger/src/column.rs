@@ -181,10 +181,10 @@ impl Column {
             self.nulls.extend(nulls.map(|(row, _)| row));
         }
         for_any_type!(&mut self.values,
-            vector => gather_into(vector, sources, picks),
-            strings => picks.for_each(|pick| {
-                strings.push(sources[pick.source as usize].values.strings().get(pick.row as usize));
-            }));
+        vector => gather_into(vector, sources, picks),
+        strings => picks.for_each(|pick| {
+            strings.push(sources[pick.source as usize].values.strings().get(pick.row as usize));
+        }));
     }
 }
 

@@ -172,7 +172,8 @@ impl Ledger {
     }
 
     fn expire(&mut self, now_ms: i64) {
-        let oldest_ms = now_ms.saturating_sub_unsigned(self.retention.duration.as_millis().try_into().unwrap_or(u64::MAX));
+        let oldest_ms =
+            now_ms.saturating_sub_unsigned(self.retention.duration.as_millis().try_into().unwrap_or(u64::MAX));
         let too_old = self.visible.partition_point(|visible| visible.committed_at_ms < oldest_ms);
         let too_many = self.retention.epochs.map_or(0, |kept| self.visible.len().saturating_sub(kept.max(1) as usize));
         let gone = too_old.max(too_many);

@@ -8,7 +8,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 
-use super::{Bounds, EPOCH_OFFSETS, EPOCHS, File, Refusal, Run, RunId, check_files, cover, extents_of, release_retired};
+use super::{
+    Bounds, EPOCH_OFFSETS, EPOCHS, File, Refusal, Run, RunId, check_files, cover, extents_of, release_retired,
+};
 use crate::extents::{ExtentId, Extents, Span};
 use crate::job::Epoch;
 use crate::{Catalog, Command, Context, Query};

@@ -70,7 +70,9 @@ impl<T: Copy + Ord> Bounds<T> {
 
     /// The smallest range around all of `ranges`, if there are any.
     pub fn around(ranges: impl IntoIterator<Item = Self>) -> Option<Self> {
-        ranges.into_iter().reduce(|one, other| Self { first: one.first.min(other.first), last: one.last.max(other.last) })
+        ranges
+            .into_iter()
+            .reduce(|one, other| Self { first: one.first.min(other.first), last: one.last.max(other.last) })
     }
 
     /// Whether a value lies in both ranges.

@@ -69,7 +69,12 @@ impl TableSchema {
     /// If a column outside the key was added before: rows are written in the order of the columns, key first.
     #[must_use]
     pub fn key(mut self, name: impl Into<String>, kind: ColumnType) -> Self {
-        assert_eq!(self.columns.len(), self.key_columns, "the key of `{}` must come before its other columns", self.name);
+        assert_eq!(
+            self.columns.len(),
+            self.key_columns,
+            "the key of `{}` must come before its other columns",
+            self.name
+        );
         self.key_columns += 1;
         self.column(name, kind)
     }

@@ -45,7 +45,8 @@ impl Maintainer {
         let stream = Stream { files: snapshot.files(&inputs, |_| true).await?.concat(), merges: true };
         let appender = self.appender(&work.claim.table);
         let mut sink = FileSink::new(&appender);
-        self.rewrite(snapshot, plan_piece(Arc::new(selection), &[stream], ALL_TOKENS), &table.schema, &mut sink).await?;
+        self.rewrite(snapshot, plan_piece(Arc::new(selection), &[stream], ALL_TOKENS), &table.schema, &mut sink)
+            .await?;
 
         let mut files = sink.finish().await;
         let stays_as_changes = |run: &&Run| table.schema.is_keyed() && !run.id.merged;

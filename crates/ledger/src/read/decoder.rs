@@ -168,7 +168,10 @@ impl Decoder {
             column.gather(&sources, picks.iter().copied());
             Ok(column)
         };
-        Ok(Batch { rows: picks.len(), columns: selection.columns.iter().map(gather).collect::<Result<_, ReadError>>()? })
+        Ok(Batch {
+            rows: picks.len(),
+            columns: selection.columns.iter().map(gather).collect::<Result<_, ReadError>>()?,
+        })
     }
 }
 

@@ -54,7 +54,9 @@ impl Relation {
         let mut changes = Self { name: format!("{}_changes", schema.name), is_changes: true, ..Self::current(schema) };
         changes.key.push(changes.epoch_column);
         if let Some(deleted) = deleted_position(schema) {
-            changes.columns[schema.key_columns..schema.columns.len()].iter_mut().for_each(|value| value.nullable = true);
+            changes.columns[schema.key_columns..schema.columns.len()]
+                .iter_mut()
+                .for_each(|value| value.nullable = true);
             changes.columns.push(ColumnSchema { name: "deleted".into(), kind: ColumnType::Boolean, nullable: false });
             changes.stored.push(deleted);
         }

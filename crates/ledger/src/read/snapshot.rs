@@ -96,7 +96,10 @@ impl Snapshot {
 
     /// The relation with this name.
     pub fn relation(&self, name: &str) -> Result<&Relation, ReadError> {
-        self.relations().iter().find(|relation| relation.name == name).ok_or_else(|| ReadError::NoSuchTable(name.into()))
+        self.relations()
+            .iter()
+            .find(|relation| relation.name == name)
+            .ok_or_else(|| ReadError::NoSuchTable(name.into()))
     }
 
     /// How many rows a scan gives, as far as the metadata tells. If the ends are equal, the count is exact.
@@ -166,7 +169,11 @@ impl Snapshot {
     }
 
     /// For each run, those of its files that are `wanted`, in order.
-    pub(crate) async fn files(&self, runs: &[&Run], wanted: impl Fn(&File) -> bool) -> Result<Vec<Vec<File>>, ReadError> {
+    pub(crate) async fn files(
+        &self,
+        runs: &[&Run],
+        wanted: impl Fn(&File) -> bool,
+    ) -> Result<Vec<Vec<File>>, ReadError> {
         self.reader.0.indexes.files(&self.reader.0.store, runs, wanted).await
     }
 
@@ -177,7 +184,8 @@ impl Snapshot {
         }
         let table = &self.view.tables[&relation.table];
         let EpochFilter { from, through } = scan.epochs;
-        let mut epochs = Bounds { first: from.unwrap_or_default(), last: through.unwrap_or(self.epoch).min(self.epoch) };
+        let mut epochs =
+            Bounds { first: from.unwrap_or_default(), last: through.unwrap_or(self.epoch).min(self.epoch) };
         let runs: Vec<&Arc<Run>> = if relation.is_changes {
             [from, through].into_iter().flatten().try_for_each(|end| self.check_not_expired(end))?;
             epochs.first = epochs.first.max(self.oldest_kept());
@@ -187,7 +195,8 @@ impl Snapshot {
         } else {
             cover(&table.runs, self.epoch).into_iter().filter(|run| run.id.epochs.last >= epochs.first).collect()
         };
-        let records = &self.view.unarchived[..self.view.unarchived.partition_point(|record| record.epoch <= epochs.last)];
+        let records =
+            &self.view.unarchived[..self.view.unarchived.partition_point(|record| record.epoch <= epochs.last)];
         let records = &records[records.partition_point(|record| record.epoch < epochs.first)..];
         Ok(Target { relation, table, epochs, runs: runs.into_iter().map(Arc::as_ref).collect(), records })
     }

@@ -60,7 +60,8 @@ impl Ledger {
         }
         let mut files = sink.finish().await.into_iter();
         let tables = buffers.iter().zip(counts);
-        let tables = tables.map(|(buffer, count)| TableFiles::new(buffer.schema(), files.by_ref().take(count).collect()));
+        let tables =
+            tables.map(|(buffer, count)| TableFiles::new(buffer.schema(), files.by_ref().take(count).collect()));
 
         crash_point("ledger-before-prepare");
         self.meta.execute(Prepare { id, tables: tables.collect() }).await?;
