@@ -1,6 +1,5 @@
 //! Writing files to the stores, many in one append.
 
-use bytes::BytesMut;
 use weir_catalog::extents::Span;
 use weir_catalog::ledger::{Bounds, File};
 use weir_store::{Appender, Written};
@@ -63,9 +62,9 @@ impl<'a> FileSink<'a> {
         if self.waiting.is_empty() {
             return;
         }
-        let mut bytes = BytesMut::with_capacity(std::mem::take(&mut self.waiting_bytes));
-        self.waiting.iter().for_each(|(file, _)| bytes.extend_from_slice(&file.bytes));
-        let written = self.appender.write(bytes.freeze()).await;
+        let parts: Vec<_> = self.waiting.iter().map(|(file, _)| file.bytes.clone()).collect();
+        let written = self.appender.write_parts(&parts).await;
+        self.waiting_bytes = 0;
         let mut start = 0;
         for (EncodedFile { bytes, rows, tokens, epochs }, is_index) in self.waiting.drain(..) {
             let span = written.span.slice(start..start + bytes.len() as u64);
