@@ -19,7 +19,11 @@ mod blocks;
 mod client;
 mod protocol;
 mod server;
+#[cfg(feature = "simulator")]
+mod simulated;
 
 pub use client::{Appender, AppenderOptions, Hold, ReadError, Store, Written};
 pub use server::{ServeError, Settings, copy_of_file, file_name, serve};
+#[cfg(feature = "simulator")]
+pub use simulated::SimulatedCluster;
 pub use weir_catalog::extents::{BLOCK_BYTES, ExtentId, Layout, Span};

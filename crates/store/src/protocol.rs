@@ -42,9 +42,26 @@ pub(crate) struct Append {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {
     Done,
-    /// Which of the ranges could be read. The payload is those, back to back and not yet verified.
-    Read(Vec<bool>),
+    /// What became of each range. The payload is those that were read, back to back and not yet verified.
+    Read(Vec<Result<(), Unread>>),
     Refused(Refusal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Unread {
+    /// The file is absent, or too short.
+    Absent,
+    /// The disk failed, and may do better next time.
+    Failed,
+}
+
+impl From<std::io::Error> for Unread {
+    fn from(error: std::io::Error) -> Unread {
+        match error.kind() {
+            std::io::ErrorKind::NotFound | std::io::ErrorKind::UnexpectedEof => Unread::Absent,
+            _ => Unread::Failed,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -15,7 +15,7 @@ use super::Store;
 use super::directory::{Copies, Source};
 use super::peer::{Patience, Peer};
 use crate::blocks::{self, PIECE_BLOCKS};
-use crate::protocol::{Reply, Request};
+use crate::protocol::{Reply, Request, Unread};
 
 /// How many requests one read may have under way.
 const PARALLEL_REQUESTS: usize = 8;
@@ -50,8 +50,10 @@ struct Piece {
     copies: Rc<Copies>,
     /// The copies that were asked since the catalog last was.
     tried: Vec<CopyId>,
-    /// Those of them whose stores answered, but not with these blocks.
+    /// Those of them that are known to be absent, short or corrupt.
     lacking: Vec<CopyId>,
+    /// Whether any store answered, and so might have some of the blocks.
+    was_answered: bool,
 }
 
 /// What goes to one store in one request.
@@ -138,15 +140,15 @@ fn plan(pieces: Vec<Piece>) -> (Vec<Batch>, Vec<Piece>) {
 async fn start_over(store: &Store, spans: &[Span], pieces: &[Piece]) -> Result<Vec<Piece>, ReadError> {
     let located = store.directory.locate(pieces.iter().map(|piece| piece.extent).collect()).await;
     let mut again = Vec::new();
-    for Piece { span_index, extent, blocks, lacking, .. } in pieces {
+    for Piece { span_index, extent, blocks, lacking, was_answered, .. } in pieces {
         let copies = check(spans[*span_index], located.get(extent))?;
-        let count_lacking = copies.sources.iter().filter(|source| lacking.contains(&source.copy)).count();
+        let all_lack = copies.sources.iter().all(|source| lacking.contains(&source.copy));
         let piece = |blocks| Piece::new(*span_index, *extent, blocks, &copies);
         let middle = blocks.start.midpoint(blocks.end);
-        if count_lacking > 0 && middle > blocks.start {
+        if *was_answered && middle > blocks.start {
             reached("read-split-between-copies");
             again.extend([piece(blocks.start..middle), piece(middle..blocks.end)]);
-        } else if count_lacking == copies.sources.len() {
+        } else if all_lack {
             return Err(ReadError::Corrupt { extent: *extent, block: blocks.start });
         } else {
             again.push(piece(blocks.clone()));
@@ -157,7 +159,15 @@ async fn start_over(store: &Store, spans: &[Span], pieces: &[Piece]) -> Result<V
 
 impl Piece {
     fn new(span_index: usize, extent: ExtentId, blocks: Range<u64>, copies: &Rc<Copies>) -> Piece {
-        Piece { span_index, extent, blocks, copies: copies.clone(), tried: Vec::new(), lacking: Vec::new() }
+        Piece {
+            span_index,
+            extent,
+            blocks,
+            copies: copies.clone(),
+            tried: Vec::new(),
+            lacking: Vec::new(),
+            was_answered: false,
+        }
     }
 
     fn length(&self) -> u64 {
@@ -185,7 +195,7 @@ impl Batch {
         };
         let mut corrupt = Vec::new();
         let take = |(index, (copy, mut piece)): (usize, (CopyId, Piece))| {
-            if found.get(index) == Some(&true) {
+            if found.get(index) == Some(&Ok(())) {
                 let stored = payload.split_to(payload.len().min(blocks::stored_bytes(piece.length()) as usize));
                 if blocks::are_sound(piece.extent, piece.blocks.clone(), &stored) || planted("reader-skips-checksum") {
                     return (piece, Some(stored));
@@ -193,7 +203,8 @@ impl Batch {
                 corrupt.push((piece.extent, copy));
             }
             piece.tried.push(copy);
-            piece.lacking.extend(found.get(index).map(|_| copy));
+            piece.was_answered |= index < found.len();
+            piece.lacking.extend(found.get(index).filter(|outcome| **outcome != Err(Unread::Failed)).map(|_| copy));
             (piece, None)
         };
         let answers = self.pieces.into_iter().enumerate().map(take).collect();

@@ -10,7 +10,7 @@ use weir_runtime::faults::reached;
 
 use super::Server;
 use crate::blocks::{self, PIECE_BLOCKS, STORED_BYTES};
-use crate::protocol::{Append, Refusal, Reply, Request};
+use crate::protocol::{Append, Refusal, Reply, Request, Unread};
 
 impl Server {
     pub(super) async fn answer(self: Rc<Self>, request: Request, payload: Bytes) -> (Reply, Vec<Bytes>) {
@@ -66,22 +66,23 @@ impl Server {
         }
         let runs = ranges.chunk_by(|one, next| one.0 == next.0).map(|run| self.read_run(run));
         let answers = join_all(runs).await.into_iter().flatten().collect::<Vec<_>>();
-        Ok((Reply::Read(answers.iter().map(Option::is_some).collect()), answers.into_iter().flatten().collect()))
+        let outcomes = answers.iter().map(|answer| answer.as_ref().map(|_| ()).map_err(|unread| *unread)).collect();
+        Ok((Reply::Read(outcomes), answers.into_iter().flatten().collect()))
     }
 
     /// Reads ranges of one copy together, or one by one if any fails.
-    async fn read_run(&self, run: &[(CopyId, Range<u64>)]) -> Vec<Option<Bytes>> {
+    async fn read_run(&self, run: &[(CopyId, Range<u64>)]) -> Vec<Result<Bytes, Unread>> {
         let copy = run[0].0;
         if let Ok(answers) = self.files.read(copy, run.iter().map(|(_, blocks)| blocks.clone())).await {
-            return answers.into_iter().map(Some).collect();
+            return answers.into_iter().map(Ok).collect();
         }
         let mut answers = Vec::new();
         for (_, blocks) in run {
-            let answer = self.files.read(copy, std::iter::once(blocks.clone())).await.ok();
-            if answer.is_none() {
+            let answer = self.files.read(copy, std::iter::once(blocks.clone())).await;
+            if answer.is_err() {
                 self.doubt(copy, blocks.end);
             }
-            answers.push(answer.and_then(|mut answer| answer.pop()));
+            answers.push(answer.map(|mut answer| answer.remove(0)).map_err(Unread::from));
         }
         answers
     }

@@ -1,0 +1,114 @@
+//! Lost machines, old disks and rotten blocks.
+
+use weir_simulator::check_seeds;
+use weir_store::{ReadError, Settings, file_name};
+
+use super::*;
+
+fn corrupt(simulation: &Simulation, replica: &Replica, block: usize) {
+    let disk = simulation.machine(&replica.machine).process("store").disk();
+    disk.damage(&file_name(replica.copy), |bytes| bytes[block * 4096 + 17] ^= 1);
+}
+
+#[test]
+fn the_copies_of_a_lost_machine_are_replaced_unasked() {
+    check_seeds(0..10, async |simulation| {
+        let cluster = SimulatedCluster::start(&simulation, 5).await;
+        let mut all = Vec::new();
+        for tag in 0..100 {
+            all.push(write_alone(&cluster.store, pattern(tag, if tag < 3 { 3_000_000 } else { 9000 })).await);
+        }
+        let lost = simulation.pick(&cluster.machines);
+        lost.cut_power();
+        simulation.sleep(10 * SECOND).await;
+        assert!(cluster.health().await.missing_copies > 0);
+        simulation.sleep(20 * SECOND).await;
+        assert_eq!(cluster.health().await.missing_copies, 0);
+
+        lost.start();
+        simulation.within(10 * SECOND, "deleting what was replaced", cluster.tidy()).await;
+        assert_eq!(lost.process("store").disk().files(), []);
+        for written in &all {
+            assert_copies_alike(&simulation, &cluster, written).await;
+        }
+    });
+}
+
+#[test]
+fn a_store_that_returns_with_an_old_disk_is_made_whole() {
+    check_seeds(0..20, old_disk);
+    assert_caught("store-skips-inventory", old_disk);
+}
+
+async fn old_disk(simulation: Simulation) {
+    let cluster = SimulatedCluster::start(&simulation, 3).await;
+    let appender = cluster.store.appender(AppenderOptions::default());
+    appender.write(pattern(1, 9000)).await;
+    let image = cluster.machines[0].image();
+    let (longer, newer) = (appender.write(pattern(2, 9000)).await, write_alone(&cluster.store, pattern(3, 9000)).await);
+    cluster.machines[0].restore(&image);
+    cluster.machines[0].start();
+    simulation.within(15 * SECOND, "repair", cluster.whole()).await;
+    assert_copies_alike(&simulation, &cluster, &longer).await;
+    assert_copies_alike(&simulation, &cluster, &newer).await;
+}
+
+#[test]
+fn three_corrupt_copies_together_make_sound_ones() {
+    check_seeds(0..20, all_copies_corrupt);
+    assert_caught("reader-skips-checksum", all_copies_corrupt);
+    assert_caught("catalog-drops-copy-before-replacement", all_copies_corrupt);
+}
+
+async fn all_copies_corrupt(simulation: Simulation) {
+    let cluster = SimulatedCluster::start(&simulation, simulation.pick(&[3, 5])).await;
+    let written = write_alone(&cluster.store, pattern(1, 100_000)).await;
+    for (replica, block) in replicas(&cluster, written.span.extent).await.iter().zip([3, 4, 20]) {
+        corrupt(&simulation, replica, block);
+    }
+    assert!(cluster.store.read(written.span).await.unwrap() == pattern(1, 100_000));
+    simulation.within(15 * SECOND, "repair", cluster.whole()).await;
+    assert_copies_alike(&simulation, &cluster, &written).await;
+    assert!(cluster.store.read(written.span).await.unwrap() == pattern(1, 100_000));
+}
+
+#[test]
+fn scrubbing_finds_rot_that_nobody_reads() {
+    check_seeds(0..20, async |simulation| {
+        let settings = Settings { scrub_pause: 5 * SECOND, ..Settings::new(5, 5) };
+        let cluster = SimulatedCluster::start_with(&simulation, settings).await;
+        let written = write_alone(&cluster.store, pattern(1, 2_000_000)).await;
+        let victim = simulation.pick(&replicas(&cluster, written.span.extent).await);
+        let store = simulation.machine(&victim.machine).process("store");
+        match simulation.number(0..=2) {
+            0 => store.disk().flip_bit(&file_name(victim.copy)),
+            1 => store.disk().damage(&file_name(victim.copy), |bytes| bytes.copy_within(0..4096, 4096)),
+            _ => store.disk().damage(&file_name(victim.copy), |bytes| bytes.truncate(5000)),
+        }
+        simulation.sleep(20 * SECOND).await;
+        assert_copies_alike(&simulation, &cluster, &written).await;
+        assert_eq!(cluster.orphans().await, [] as [String; 0]);
+    });
+}
+
+#[test]
+fn a_block_lost_everywhere_is_reported_and_harms_nothing_else() {
+    check_seeds(0..10, async |simulation| {
+        let cluster = SimulatedCluster::start(&simulation, 5).await;
+        let hopeless = write_alone(&cluster.store, pattern(1, 100_000)).await;
+        let other = write_alone(&cluster.store, pattern(2, 100_000)).await;
+        let originals = replicas(&cluster, hopeless.span.extent).await;
+        originals.iter().for_each(|replica| corrupt(&simulation, replica, 9));
+        corrupt(&simulation, &replicas(&cluster, other.span.extent).await[0], 9);
+
+        let extent = hopeless.span.extent;
+        assert_eq!(cluster.store.read(hopeless.span).await, Err(ReadError::Corrupt { extent, block: 9 }));
+        cluster.store.read(other.span).await.unwrap();
+        simulation.sleep(MINUTE).await;
+        assert_eq!(cluster.health().await.missing_copies, 1);
+        assert_copies_alike(&simulation, &cluster, &other).await;
+        let copies = |replicas: &[Replica]| replicas.iter().map(|replica| replica.copy).collect::<Vec<_>>();
+        assert_eq!(copies(&replicas(&cluster, extent).await), copies(&originals));
+        assert!(cluster.store.read(hopeless.span.slice(0..30_000)).await.unwrap() == pattern(1, 30_000));
+    });
+}

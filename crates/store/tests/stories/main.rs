@@ -1,0 +1,61 @@
+//! Stores, their clients and the voters together, in the simulator.
+
+mod basics;
+mod chaos;
+mod damage;
+mod traps;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_catalog::extents::{Locate, Replica};
+use weir_catalog::sessions::Role;
+use weir_meta::Meta;
+use weir_simulator::{Campaign, Machine, Simulation};
+use weir_store::{AppenderOptions, ExtentId, SimulatedCluster, Store, Written};
+
+const SECOND: Duration = Duration::from_secs(1);
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Bytes that no other `tag` gives.
+fn pattern(tag: u64, length: usize) -> Bytes {
+    let words = (0u64..).map(|index| (tag << 32 | index).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    words.flat_map(u64::to_le_bytes).take(length).collect()
+}
+
+/// Writes `bytes` to an extent of their own.
+async fn write_alone(store: &Store, bytes: Bytes) -> Written {
+    store.appender(AppenderOptions::default()).write(bytes).await
+}
+
+async fn replicas(cluster: &SimulatedCluster, extent: ExtentId) -> Vec<Replica> {
+    cluster.query(Locate(vec![extent])).await.remove(0).expect("the extent is alive").replicas
+}
+
+/// A client with a session of its own, in a new process on `machine`.
+async fn client_on(cluster: &SimulatedCluster, machine: &Machine) -> Store {
+    let host = machine.client("client").host();
+    Store::new(host.clone(), Meta::join(&host, cluster.voters.identity(machine, Role::Worker, 0, None)).await)
+}
+
+/// Fails unless every copy of what was written is on its disk, byte for byte like the others.
+async fn assert_copies_alike(simulation: &Simulation, cluster: &SimulatedCluster, written: &Written) {
+    let end = written.span.blocks().end as usize * 4096;
+    let stored = |replica: &Replica| {
+        let disk = simulation.machine(&replica.machine).process("store").disk();
+        disk.contents(&weir_store::file_name(replica.copy)).and_then(|bytes| Some(bytes.get(..end)?.to_vec()))
+    };
+    let copies: Vec<_> = replicas(cluster, written.span.extent).await.iter().map(stored).collect();
+    assert_eq!(copies.len(), cluster.machines.len().min(3), "copies of {}", written.span);
+    assert!(copies.iter().all(|copy| copy.is_some() && *copy == copies[0]), "the copies of {} differ", written.span);
+}
+
+/// Fails unless `story` fails under some seed once `bug` is planted.
+fn assert_caught(bug: &'static str, story: impl AsyncFn(Simulation) + Clone + Sync + 'static) {
+    let summary = Campaign::new(0..50).run(async move |simulation| {
+        simulation.plant(bug);
+        story(simulation).await;
+    });
+    let failure = summary.failures.first().unwrap_or_else(|| panic!("`{bug}` went unnoticed"));
+    println!("`{bug}` was caught by seed {}: {}", failure.seed, failure.message);
+}

@@ -1,0 +1,118 @@
+//! Orders of events that have lost data in other systems.
+
+use weir_catalog::extents::{ConfirmSpan, Refusal};
+use weir_simulator::check_seeds;
+use weir_store::ReadError;
+
+use super::*;
+
+#[test]
+fn a_power_cut_everywhere_just_after_an_acknowledgement_loses_nothing() {
+    check_seeds(0..50, power_cut);
+    assert_caught("store-skips-sync", power_cut);
+    assert_caught("store-skips-name-sync", power_cut);
+}
+
+async fn power_cut(simulation: Simulation) {
+    let cluster = SimulatedCluster::start(&simulation, 5).await;
+    let bytes = pattern(1, simulation.pick(&[10, 20_000, 2_500_000]));
+    let written = write_alone(&cluster.store, bytes.clone()).await;
+    cluster.machines.iter().for_each(Machine::cut_power);
+    cluster.machines.iter().for_each(Machine::start);
+    simulation.within(30 * SECOND, "recovery", cluster.whole()).await;
+    assert_eq!(simulation.times_reached("copy-damaged"), 0, "a copy had not been durable");
+    assert!(cluster.store.read(written.span).await.unwrap() == bytes);
+}
+
+#[test]
+fn a_copy_wiped_between_its_acknowledgement_and_the_confirmation_is_not_counted() {
+    check_seeds(0..20, wiped_before_confirmation);
+    assert_caught("catalog-trusts-restarted-store", wiped_before_confirmation);
+    assert_caught("catalog-confirms-sealed-extent", wiped_before_confirmation);
+}
+
+async fn wiped_before_confirmation(simulation: Simulation) {
+    let cluster = SimulatedCluster::start(&simulation, 5).await;
+    let appender = cluster.store.appender(AppenderOptions::default());
+    let staged = appender.stage(pattern(1, 9000)).await;
+    let victim = simulation.machine(&simulation.pick(&replicas(&cluster, staged.span.extent).await).machine);
+    victim.wipe();
+    victim.start();
+    cluster.whole().await;
+    assert_eq!(cluster.meta.execute(ConfirmSpan(staged.span)).await, Err(Refusal::Unconfirmed(staged.span)));
+
+    appender.abandon(staged.span.extent);
+    assert_copies_alike(&simulation, &cluster, &appender.write(pattern(1, 9000)).await).await;
+}
+
+#[test]
+fn a_writer_that_wakes_after_its_extent_was_sealed_writes_again_elsewhere() {
+    check_seeds(0..20, paused_writer);
+    assert_caught("writer-ignores-seal", paused_writer);
+}
+
+async fn paused_writer(simulation: Simulation) {
+    let cluster = SimulatedCluster::start(&simulation, 5).await;
+    let machine = simulation.machine("writer");
+    let appender = client_on(&cluster, &machine).await.appender(AppenderOptions::default());
+    let first = appender.write(pattern(1, 4092)).await;
+    let world = simulation.clone();
+    simulation.at_crash_point("store-client-before-confirm", move |process| world.isolate(&process.machine()));
+    let second = machine.process("client").host().spawn(async move { appender.write(pattern(2, 4092)).await });
+    simulation.sleep(SECOND).await;
+    machine.pause();
+    simulation.machine(&replicas(&cluster, first.span.extent).await[0].machine).process("store").crash();
+    cluster.whole().await;
+    simulation.heal();
+    machine.resume();
+
+    let second = second.await;
+    assert_ne!(second.span.extent, first.span.extent);
+    assert!(cluster.store.read(second.span).await.unwrap() == pattern(2, 4092));
+    let unconfirmed = weir_store::Span { offset: 4092, ..first.span };
+    assert_eq!(cluster.store.read(unconfirmed).await, Err(ReadError::Unconfirmed(unconfirmed)));
+}
+
+#[test]
+fn a_late_deletion_spares_the_new_copy_of_the_same_extent_on_the_same_store() {
+    check_seeds(0..20, async |simulation| {
+        let cluster = SimulatedCluster::start(&simulation, 3).await;
+        let written = write_alone(&cluster.store, pattern(1, 9000)).await;
+        let old = replicas(&cluster, written.span.extent).await.remove(0);
+        let store = simulation.machine(&old.machine).process("store");
+        store.disk().flip_bit(&weir_store::file_name(old.copy));
+        simulation.at_crash_point("store-before-remove", |process| process.stop());
+        cluster.store.read(written.span).await.unwrap();
+        simulation.until(MINUTE, "the deletion to begin", || !store.is_running()).await;
+        assert_eq!(store.disk().files().len(), 2);
+
+        store.start();
+        cluster.whole().await;
+        assert_eq!(store.disk().files().len(), 1);
+        assert_eq!(simulation.times_reached("copy-repaired"), simulation.times_reached("copy-damaged"));
+        assert_copies_alike(&simulation, &cluster, &written).await;
+    });
+}
+
+#[test]
+fn a_file_that_arrives_before_its_store_hears_of_it_is_not_deleted() {
+    check_seeds(0..30, busy_collector);
+    assert_caught("store-deletes-live-file", busy_collector);
+}
+
+async fn busy_collector(simulation: Simulation) {
+    let cluster = SimulatedCluster::start(&simulation, 6).await;
+    // The sixth machine has no voter, so this makes its news stale without slowing the catalog.
+    cluster.machines[5].set_link_delay(SECOND / 10);
+    let store = client_on(&cluster, &cluster.machines[5]).await;
+    let write = async |tag| {
+        simulation.sleep(simulation.duration(Duration::ZERO..5 * SECOND)).await;
+        write_alone(if tag % 2 == 0 { &store } else { &cluster.store }, pattern(tag, 100)).await
+    };
+    let all = futures::future::join_all((0..100).map(write)).await;
+    cluster.whole().await;
+    assert_eq!(simulation.times_reached("copy-damaged"), 0, "a live file was deleted");
+    for written in &all {
+        assert_copies_alike(&simulation, &cluster, written).await;
+    }
+}
