@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 
-use super::{File, Ledger, Refusal, Table, TableSchema, check_files, digest, extents_of};
+use super::{File, Ledger, Refusal, Retention, Table, TableSchema, check_files, digest, extents_of};
 use crate::extents::ExtentId;
 use crate::job::{Epoch, Generation};
 use crate::{Catalog, Command, Context, Query};
@@ -82,6 +82,8 @@ impl Command for Declare {
 }
 
 /// Pre-commits a transaction: from now on it stays, until it is committed or aborted.
+///
+/// The reply is the retention in force, by which the writer sizes its extents.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prepare {
     /// Its name.
@@ -91,7 +93,7 @@ pub struct Prepare {
 }
 
 impl Command for Prepare {
-    type Reply = Result<(), Refusal>;
+    type Reply = Result<Retention, Refusal>;
 
     fn apply(self, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
         catalog.ledger.check_unused(self.id)?;
@@ -106,7 +108,7 @@ impl Command for Prepare {
         let transaction = Transaction { tables: self.tables, committed: false };
         transaction.extents().into_iter().for_each(|extent| catalog.extents.retain(extent));
         catalog.ledger.transactions.insert(self.id, transaction);
-        Ok(())
+        Ok(catalog.ledger.retention)
     }
 }
 

@@ -1,11 +1,13 @@
 //! The side of the ledger that sinks and their coordinator use.
 
 mod buffer;
+mod extents;
 
 use std::rc::Rc;
-use std::time::Duration;
 
 pub use buffer::{Row, RowBuffer};
+pub(crate) use extents::EXTENTS;
+use extents::Extents;
 use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::ledger::{
     Abort, Commit, Declare, EpochDescription, Fence, Head, ListPrepared, Prepare, Progress, Refusal, TableFiles,
@@ -14,14 +16,10 @@ use weir_catalog::ledger::{
 use weir_meta::Meta;
 use weir_runtime::Host;
 use weir_runtime::faults::crash_point;
-use weir_store::{Appender, AppenderOptions, Store};
+use weir_store::Store;
 
 use crate::file::{FileSink, encode_next, tokens};
 use crate::order::latest_in_order;
-
-/// An extent is deleted only when all of its files have expired, so it should not span much time.
-pub(crate) const EXTENTS: AppenderOptions =
-    AppenderOptions { roll_bytes: 64 << 20, roll_age: Duration::from_secs(10 * 60) };
 
 /// A process's handle for writing to the ledger. Clones are cheap.
 ///
@@ -31,13 +29,13 @@ pub(crate) const EXTENTS: AppenderOptions =
 pub struct Ledger {
     host: Host,
     meta: Meta,
-    appender: Rc<Appender>,
+    extents: Rc<Extents>,
 }
 
 impl Ledger {
     /// The ledger of the cluster that `meta` belongs to.
     pub fn new(host: Host, meta: Meta, store: Store) -> Self {
-        Self { host, meta, appender: Rc::new(store.appender(EXTENTS)) }
+        Self { host, meta, extents: Rc::new(Extents::new(&store)) }
     }
 
     /// Creates a table, unless the same one exists.
@@ -51,7 +49,7 @@ impl Ledger {
     /// same key of a table, the later wins.
     pub async fn prepare(&self, id: TransactionId, buffers: &[RowBuffer]) -> Result<(), Refusal> {
         let buffers: Vec<_> = buffers.iter().filter(|buffer| buffer.rows() > 0).collect();
-        let mut sink = FileSink::new(&self.appender);
+        let mut sink = FileSink::new(&self.extents.appender);
         let mut counts = Vec::new();
         for buffer in &buffers {
             let schema = buffer.schema();
@@ -64,8 +62,9 @@ impl Ledger {
             tables.map(|(buffer, count)| TableFiles::new(buffer.schema(), files.by_ref().take(count).collect()));
 
         crash_point("ledger-before-prepare");
-        self.meta.execute(Prepare { id, tables: tables.collect() }).await?;
+        let retention = self.meta.execute(Prepare { id, tables: tables.collect() }).await?;
         crash_point("ledger-after-prepare");
+        self.extents.roll_if_due(sink.written().last().map(|span| span.extent), retention, self.host.now());
         Ok(())
     }
 

@@ -1,0 +1,8 @@
+//! The ledger on simulated voters and stores.
+
+mod cluster;
+mod commits;
+mod model;
+mod planted;
+mod traps;
+mod upkeep;

@@ -1,0 +1,210 @@
+//! Random writes and reads, compared with plain maps, while maintenance runs and crashes.
+
+use std::collections::BTreeMap;
+
+use weir_ledger::{ColumnType, Epoch, EpochFilter, Row, RowBuffer, Scan, Snapshot, TableSchema, Value};
+use weir_simulator::{Simulation, check_seeds};
+
+use crate::cluster::{Client, Cluster, SECOND, describe, id};
+
+#[test]
+fn every_read_agrees_with_a_model() {
+    let summary = check_seeds(0..24, small_tables);
+    println!("{summary}");
+}
+
+pub async fn small_tables(simulation: Simulation) {
+    let size = Size { epochs: 80, keys: simulation.pick(&[3, 40, 400]), most_rows: 60, reads: 6 };
+    compare(simulation, tables(), size).await;
+}
+
+#[test]
+fn tables_of_many_files_and_pieces_agree_with_a_model() {
+    check_seeds(0..2, async |simulation| {
+        let tables = tables().into_iter().skip(1 + 2 * simulation.seed() as usize).take(1).collect();
+        compare(simulation, tables, Size { epochs: 18, keys: 60_000, most_rows: 40_000, reads: 1 }).await;
+    });
+}
+
+#[derive(Clone, Copy)]
+struct Size {
+    epochs: u64,
+    keys: u64,
+    most_rows: u64,
+    reads: usize,
+}
+
+fn tables() -> Vec<TableSchema> {
+    use ColumnType::{BigInt, Boolean, Bytes, Double, Numeric, Text, Timestamp};
+    let mut wide = TableSchema::new("wide").key("name", Text).key("flag", Boolean).with_deletes();
+    for (index, kind) in [BigInt, Numeric { scale: 30 }, Double, Text, Bytes, Boolean, Timestamp].into_iter().enumerate() {
+        wide = wide.nullable(format!("nullable_{index}"), kind).column(format!("required_{index}"), kind);
+    }
+    vec![
+        wide,
+        TableSchema::new("bills").key("account", BigInt).key("month", BigInt).column("charge", Numeric { scale: 12 }),
+        TableSchema::new("members").key("number", Numeric { scale: 0 }).with_deletes(),
+        TableSchema::new("events").column("topic", Text).nullable("position", BigInt),
+    ]
+}
+
+async fn compare(simulation: Simulation, schemas: Vec<TableSchema>, size: Size) {
+    let kept = simulation.pick(&[1, 4, 20]);
+    let cluster = Cluster::start(&simulation, 3, Some(kept)).await;
+    let client = cluster.client(&simulation).await;
+    let chooser = simulation.clone();
+    simulation.on_crash_point(move |name, process| {
+        if name.contains("-install-") && chooser.chance(0.1) {
+            process.crash();
+        }
+    });
+    let mut models = Vec::new();
+    for schema in schemas {
+        client.ledger.declare(&schema).await.unwrap();
+        models.push(Model { schema, changes: Vec::new() });
+    }
+    let (mut epochs, mut held) = (Vec::new(), client.reader.snapshot().await);
+    for _ in 0..size.epochs {
+        let previous = epochs.last().copied().unwrap_or(0);
+        epochs.push(previous + simulation.number(1..=2));
+        write_epoch(&simulation, &client, &mut models, (epochs[epochs.len() - 1], previous), size).await;
+        simulation.sleep(simulation.pick(&[SECOND / 100, SECOND, 20 * SECOND])).await;
+
+        let (head, kept) = (client.reader.snapshot().await, &epochs[epochs.len().saturating_sub(kept as usize)..]);
+        assert_eq!((head.oldest_kept().0, head.epoch().0), (kept[0], kept[kept.len() - 1]));
+        let past = head.as_of(Epoch(simulation.pick(kept))).unwrap();
+        for _ in 0..size.reads {
+            let model = &models[simulation.number(0..=models.len() as u64 - 1) as usize];
+            model.check_random_scan(&simulation, simulation.pick(&[&head, &past, &held]), size).await;
+        }
+        if simulation.chance(0.05) {
+            held = head;
+        }
+    }
+    for model in &models {
+        model.check(&client.reader.snapshot().await, Scan { pieces: 3, ..Scan::of(&model.schema.name) }).await;
+    }
+    assert!(simulation.times_reached("ledger-before-install-merge") > 0);
+}
+
+async fn write_epoch(simulation: &Simulation, client: &Client, models: &mut [Model], epochs: (u64, u64), size: Size) {
+    let (epoch, previous) = epochs;
+    let ids: Vec<_> = (0..simulation.number(1..=4)).map(|writer| id(1, epoch, writer as u32)).collect();
+    for &id in &ids {
+        let written = models.iter_mut().filter(|_| simulation.chance(0.8));
+        let buffers: Vec<_> = written.map(|model| model.write(simulation, epoch, size)).collect();
+        client.ledger.prepare(id, &buffers).await.unwrap();
+    }
+    client.commit(&describe(epoch, previous, &ids)).await;
+}
+
+struct Model {
+    schema: TableSchema,
+    /// Every write, in order.
+    changes: Vec<Change>,
+}
+
+struct Change {
+    epoch: u64,
+    cells: Vec<Value>,
+    deleted: bool,
+}
+
+impl Model {
+    fn write(&mut self, simulation: &Simulation, epoch: u64, size: Size) -> RowBuffer {
+        let mut buffer = RowBuffer::new(self.schema.clone());
+        let magnitude = simulation.pick(&[10, 1 << 40, u64::MAX]);
+        for _ in 0..simulation.number(0..=size.most_rows) {
+            let deleted = self.schema.deletes && simulation.chance(0.3);
+            let mut row = if deleted { buffer.delete() } else { buffer.upsert() };
+            let mut cells = Vec::new();
+            for (position, column) in self.schema.columns.iter().enumerate() {
+                let is_key = position < self.schema.key_columns;
+                let highest = if !is_key { magnitude } else if position == 0 { size.keys } else { 2 };
+                let is_null = !is_key && (deleted || (column.nullable && simulation.chance(0.3)));
+                cells.push(if is_null { Value::Null } else { cell(column.kind, simulation.number(0..=highest)) });
+                if is_key || !deleted {
+                    push(&mut row, column.kind, &cells[position]);
+                }
+            }
+            row.finish().unwrap();
+            self.changes.push(Change { epoch, cells, deleted });
+        }
+        buffer
+    }
+
+    async fn check_random_scan(&self, simulation: &Simulation, snapshot: &Snapshot, size: Size) {
+        let is_changes = self.schema.is_keyed() && simulation.chance(0.4);
+        let name = format!("{}{}", self.schema.name, if is_changes { "_changes" } else { "" });
+        let lowest = if is_changes { snapshot.oldest_kept().0 } else { 0 };
+        let end = || simulation.chance(0.3).then(|| Epoch(simulation.number(lowest..=snapshot.epoch().0 + 1)));
+        let mut columns: Vec<_> = (0..snapshot.relation(&name).unwrap().columns.len()).collect();
+        simulation.shuffle(&mut columns);
+        columns.truncate(simulation.number(0..=columns.len() as u64) as usize);
+        let key = || cell(self.schema.columns[0].kind, simulation.number(0..=size.keys));
+        let scan = Scan {
+            relation: name,
+            projection: simulation.chance(0.5).then_some(columns),
+            epochs: EpochFilter { from: end(), through: end() },
+            key: (self.schema.is_keyed() && simulation.chance(0.3)).then(key),
+            pieces: simulation.number(1..=5) as usize,
+        };
+        self.check(snapshot, scan).await;
+    }
+
+    async fn check(&self, snapshot: &Snapshot, scan: Scan) {
+        let (mut expected, mut found) = (self.answer(snapshot, &scan), snapshot.rows(&scan).await.unwrap());
+        [&mut expected, &mut found].map(|rows| rows.sort_by(|left, right| left.partial_cmp(right).unwrap()));
+        assert!(found == expected, "wrong rows: {scan:?} at {} gave {} for {}", snapshot.epoch(), found.len(), expected.len());
+        let count = snapshot.count(&scan).unwrap();
+        assert!((count.first..=count.last).contains(&(found.len() as u64)), "{scan:?} counted {count:?}");
+    }
+
+    fn answer(&self, snapshot: &Snapshot, scan: &Scan) -> Vec<Vec<Value>> {
+        let is_changes = scan.relation != self.schema.name;
+        let mut latest = BTreeMap::new();
+        for (index, change) in self.changes.iter().enumerate().filter(|(_, change)| change.epoch <= snapshot.epoch().0) {
+            let version = if !self.schema.is_keyed() { index as u64 } else if is_changes { change.epoch } else { 0 };
+            latest.insert((format!("{:?}", &change.cells[..self.schema.key_columns]), version), change);
+        }
+        let is_wanted = |change: &&Change| {
+            let epoch = Epoch(change.epoch);
+            (if is_changes { epoch >= snapshot.oldest_kept() } else { !change.deleted })
+                && scan.epochs.from.is_none_or(|from| from <= epoch)
+                && scan.epochs.through.is_none_or(|through| epoch <= through)
+                && scan.key.as_ref().is_none_or(|key| *key == change.cells[0])
+        };
+        let row = |change: &Change| {
+            let mut cells = change.cells.clone();
+            cells.push(Value::Integer(change.epoch as i64));
+            cells.extend((is_changes && self.schema.deletes).then_some(Value::Boolean(change.deleted)));
+            let project = |columns: &Vec<usize>| columns.iter().map(|&column| cells[column].clone()).collect();
+            scan.projection.as_ref().map(project).unwrap_or(cells)
+        };
+        latest.into_values().filter(is_wanted).map(row).collect()
+    }
+}
+
+fn cell(kind: ColumnType, number: u64) -> Value {
+    match kind {
+        ColumnType::BigInt | ColumnType::Timestamp => Value::Integer(number as i64),
+        ColumnType::Numeric { .. } => Value::Numeric(i128::from(number as i64) * i128::from(1 + (number >> 41 << 40))),
+        ColumnType::Double => Value::Double(number as i64 as f64 / 7.0),
+        ColumnType::Boolean => Value::Boolean(number % 2 == 1),
+        ColumnType::Text => Value::String(format!("é{number}").repeat(number as usize % 3).into_bytes()),
+        ColumnType::Bytes => Value::String(number.to_le_bytes()[..number as usize % 9].to_vec()),
+    }
+}
+
+fn push(row: &mut Row<'_>, kind: ColumnType, value: &Value) {
+    match (value, kind) {
+        (Value::Null, _) => row.null(),
+        (Value::Integer(value), ColumnType::Timestamp) => row.timestamp(*value),
+        (Value::Integer(value), _) => row.integer(*value),
+        (Value::Numeric(value), _) => row.numeric(*value),
+        (Value::Double(value), _) => row.double(*value),
+        (Value::Boolean(value), _) => row.boolean(*value),
+        (Value::String(value), ColumnType::Text) => row.text(std::str::from_utf8(value).unwrap()),
+        (Value::String(value), _) => row.bytes(value),
+    };
+}

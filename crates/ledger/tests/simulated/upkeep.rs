@@ -1,0 +1,93 @@
+//! Compaction and expiry: the ledger levels off, and readers do not notice.
+
+use weir_catalog::ledger::{Bounds, InstallMerge, ReadView, Refusal, RunId, Version};
+use weir_ledger::{ColumnType, Epoch, RowBuffer, Scan, TableSchema};
+use weir_simulator::{Simulation, check_seeds};
+
+use crate::cluster::{Client, Cluster, SECOND, check_job, describe, id, integers};
+
+const KEYS: i64 = 2000;
+
+fn totals() -> TableSchema {
+    TableSchema::new("totals").key("key", ColumnType::BigInt).column("total", ColumnType::BigInt)
+}
+
+/// Rewrites every key. In the first epoch, it also writes a row to each table of the small job, and never again.
+async fn rewrite(simulation: &Simulation, client: &Client, epoch: u64) {
+    let mut buffers = vec![RowBuffer::new(totals())];
+    (0..KEYS).for_each(|key| buffers[0].upsert().integer(key).integer(key * epoch as i64).finish().unwrap());
+    let id = id(1, epoch, 0);
+    buffers.extend((epoch == 1).then(|| crate::cluster::job_rows(id)).into_iter().flatten());
+    client.ledger.prepare(id, &buffers).await.unwrap();
+    client.commit(&describe(epoch, epoch - 1, &[id])).await;
+    simulation.sleep(10 * SECOND).await;
+}
+
+async fn start(simulation: &Simulation) -> (Cluster, Client) {
+    simulation.set_time_limit(4 * 3600 * SECOND);
+    let cluster = Cluster::start(simulation, 3, Some(10)).await;
+    let client = cluster.client(simulation).await;
+    client.declare_job().await;
+    client.ledger.declare(&totals()).await.unwrap();
+    (cluster, client)
+}
+
+#[test]
+fn disk_use_reads_and_metadata_level_off() {
+    check_seeds(0..2, async |simulation| {
+        let (cluster, client) = start(&simulation).await;
+        let mut peaks = [[0; 3]; 3];
+        for epoch in 1..=720 {
+            rewrite(&simulation, &client, epoch).await;
+            let lookup = Scan { key: Some(weir_ledger::Value::Integer(7)), ..Scan::of("totals") };
+            let files = client.reader.snapshot().await.plan(&lookup).await.unwrap()[0].reads.concat().len();
+            let view = client.meta.query(ReadView { version: Version(0), head: Epoch(0) }).await;
+            let now = [cluster.stored_bytes(), files as u64, postcard::to_stdvec(&view).unwrap().len() as u64];
+            let peak = &mut peaks[(epoch as usize - 1) / 240];
+            *peak = [0, 1, 2].map(|measure| peak[measure].max(now[measure]));
+        }
+        let [early, _, late] = peaks;
+        assert!((0..3).all(|measure| late[measure] * 4 <= early[measure] * 5), "{peaks:?}");
+        let snapshot = client.reader.snapshot().await;
+        assert_eq!(integers(&snapshot, "epochs", &[0]).await.concat(), Vec::from_iter(1..=720));
+        assert_eq!(integers(&snapshot, "epoch_offsets", &[3]).await.concat(), Vec::from_iter(1..=720));
+        assert_eq!(integers(&snapshot, "history", &[2]).await, [[1]]);
+    });
+}
+
+#[test]
+fn a_snapshot_keeps_its_files_for_as_long_as_it_is_held() {
+    check_seeds(0..2, held_snapshot);
+}
+
+pub async fn held_snapshot(simulation: Simulation) {
+    let (cluster, client) = start(&simulation).await;
+    rewrite(&simulation, &client, 1).await;
+    let held = client.reader.snapshot().await;
+    for epoch in 2..=200 {
+        rewrite(&simulation, &client, epoch).await;
+    }
+    let rows = held.rows(&Scan::of("totals")).await.expect("a held snapshot lost its files");
+    assert_eq!(rows.len(), KEYS as usize);
+    check_job(&held, &[describe(1, 0, &[id(1, 1, 0)])]).await;
+
+    let before = cluster.stored_bytes();
+    drop(held);
+    simulation.sleep(120 * SECOND).await;
+    assert!(cluster.stored_bytes() < before / 2, "{} of {before} bytes remain", cluster.stored_bytes());
+}
+
+#[test]
+fn a_merge_that_was_overtaken_is_refused() {
+    check_seeds(0..2, overtaken_merge);
+}
+
+pub async fn overtaken_merge(simulation: Simulation) {
+    let (_, client) = start(&simulation).await;
+    for epoch in 1..=10 {
+        rewrite(&simulation, &client, epoch).await;
+    }
+    let inputs = [7, 8, 9].map(|epoch| RunId { epochs: Bounds::only(Epoch(epoch)), merged: false }).into();
+    let stale = InstallMerge { table: "totals".into(), inputs, files: vec![], indexes: vec![], written: vec![] };
+    assert_eq!(client.meta.execute(stale).await, Err(Refusal::Overtaken), "a stale merge was installed");
+}
