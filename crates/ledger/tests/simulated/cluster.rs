@@ -35,8 +35,10 @@ impl Cluster {
         let base = Rc::new(SimulatedCluster::start(simulation, machines).await);
         let cluster = Cluster { machines: base.machines.clone(), base };
         for machine in &cluster.machines {
-            let settings =
-                Settings { retention: Retention { epochs: kept_epochs, ..Retention::default() }, ..Settings::default() };
+            let settings = Settings {
+                retention: Retention { epochs: kept_epochs, ..Retention::default() },
+                ..Settings::default()
+            };
             cluster.run_role(machine, "ledger", Role::Ledger, async move |host, meta| {
                 weir_ledger::maintain(host.clone(), meta.clone(), Store::new(host, meta), settings.clone()).await;
             });
@@ -56,7 +58,13 @@ impl Cluster {
     }
 
     /// Runs `main` in a process of its own, again after each crash.
-    pub fn run(&self, machine: &Machine, name: &str, role: Role, main: impl AsyncFn(Host, Client) + 'static) -> Process {
+    pub fn run(
+        &self,
+        machine: &Machine,
+        name: &str,
+        role: Role,
+        main: impl AsyncFn(Host, Client) + 'static,
+    ) -> Process {
         self.run_role(machine, name, role, async move |host, meta| main(host.clone(), Client::new(host, meta)).await)
     }
 

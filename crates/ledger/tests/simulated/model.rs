@@ -9,8 +9,7 @@ use crate::cluster::{Client, Cluster, SECOND, describe, id};
 
 #[test]
 fn every_read_agrees_with_a_model() {
-    let summary = check_seeds(0..24, small_tables);
-    println!("{summary}");
+    check_seeds(0..24, small_tables);
 }
 
 pub async fn small_tables(simulation: Simulation) {
@@ -37,7 +36,9 @@ struct Size {
 fn tables() -> Vec<TableSchema> {
     use ColumnType::{BigInt, Boolean, Bytes, Double, Numeric, Text, Timestamp};
     let mut wide = TableSchema::new("wide").key("name", Text).key("flag", Boolean).with_deletes();
-    for (index, kind) in [BigInt, Numeric { scale: 30 }, Double, Text, Bytes, Boolean, Timestamp].into_iter().enumerate() {
+    for (index, kind) in
+        [BigInt, Numeric { scale: 30 }, Double, Text, Bytes, Boolean, Timestamp].into_iter().enumerate()
+    {
         wide = wide.nullable(format!("nullable_{index}"), kind).column(format!("required_{index}"), kind);
     }
     vec![
@@ -120,7 +121,13 @@ impl Model {
             let mut cells = Vec::new();
             for (position, column) in self.schema.columns.iter().enumerate() {
                 let is_key = position < self.schema.key_columns;
-                let highest = if !is_key { magnitude } else if position == 0 { size.keys } else { 2 };
+                let highest = if !is_key {
+                    magnitude
+                } else if position == 0 {
+                    size.keys
+                } else {
+                    2
+                };
                 let is_null = !is_key && (deleted || (column.nullable && simulation.chance(0.3)));
                 cells.push(if is_null { Value::Null } else { cell(column.kind, simulation.number(0..=highest)) });
                 if is_key || !deleted {
@@ -155,7 +162,13 @@ impl Model {
     async fn check(&self, snapshot: &Snapshot, scan: Scan) {
         let (mut expected, mut found) = (self.answer(snapshot, &scan), snapshot.rows(&scan).await.unwrap());
         [&mut expected, &mut found].map(|rows| rows.sort_by(|left, right| left.partial_cmp(right).unwrap()));
-        assert!(found == expected, "wrong rows: {scan:?} at {} gave {} for {}", snapshot.epoch(), found.len(), expected.len());
+        assert!(
+            found == expected,
+            "wrong rows: {scan:?} at {} gave {} for {}",
+            snapshot.epoch(),
+            found.len(),
+            expected.len()
+        );
         let count = snapshot.count(&scan).unwrap();
         assert!((count.first..=count.last).contains(&(found.len() as u64)), "{scan:?} counted {count:?}");
     }
@@ -163,8 +176,15 @@ impl Model {
     fn answer(&self, snapshot: &Snapshot, scan: &Scan) -> Vec<Vec<Value>> {
         let is_changes = scan.relation != self.schema.name;
         let mut latest = BTreeMap::new();
-        for (index, change) in self.changes.iter().enumerate().filter(|(_, change)| change.epoch <= snapshot.epoch().0) {
-            let version = if !self.schema.is_keyed() { index as u64 } else if is_changes { change.epoch } else { 0 };
+        for (index, change) in self.changes.iter().enumerate().filter(|(_, change)| change.epoch <= snapshot.epoch().0)
+        {
+            let version = if !self.schema.is_keyed() {
+                index as u64
+            } else if is_changes {
+                change.epoch
+            } else {
+                0
+            };
             latest.insert((format!("{:?}", &change.cells[..self.schema.key_columns]), version), change);
         }
         let is_wanted = |change: &&Change| {

@@ -27,7 +27,7 @@ fn showing_part_of_an_epoch() {
 
 #[test]
 fn showing_an_epoch_before_the_previous() {
-    is_caught("ledger-shows-epochs-out-of-order", "epochs are missing", commits::under_random_faults);
+    is_caught("ledger-shows-epochs-out-of-order", "epochs are missing", traps::later_epoch_first);
 }
 
 #[test]

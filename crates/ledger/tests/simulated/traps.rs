@@ -51,6 +51,22 @@ fn an_epoch_short_of_one_transaction_stays_invisible_and_cannot_be_aborted() {
     });
 }
 
+#[test]
+fn a_whole_epoch_waits_for_the_one_before() {
+    check(later_epoch_first);
+}
+
+pub async fn later_epoch_first(simulation: Simulation) {
+    let (_, client) = start(&simulation).await;
+    let decided = [client.prepare(1, 1, 0, 2).await, client.prepare(1, 2, 1, 2).await];
+    let progress = client.ledger.commit(&decided[1], &decided[1].transactions).await;
+    check_job(&client.reader.snapshot().await, &decided).await;
+    assert_eq!(progress, Ok(Progress::Pending));
+    client.commit(&decided[0]).await;
+    assert_eq!(client.ledger.head().await, Epoch(2));
+    check_job(&client.reader.snapshot().await, &decided).await;
+}
+
 /// Flink's Kafka sink logs this and carries on.
 #[test]
 fn committing_what_was_aborted_or_never_prepared_is_refused() {
