@@ -12,6 +12,7 @@ use super::position::{OwnedPosition, Position};
 use super::run::{Piece, Run};
 use crate::{StateError, Storage};
 
+#[expect(clippy::vec_box, reason = "readers are large, and change places all the time")]
 pub struct Merge<'a> {
     storage: &'a Storage,
     /// The layers that are at an entry, with the one to take next at the end.

@@ -12,6 +12,7 @@ mod snapshot;
 use std::hint::black_box;
 use std::ops::{Deref, DerefMut};
 
+use bytes::Bytes;
 use weir_catalog::{Key, TokenRange, Tokenizer};
 
 use self::bitmap::Bitmap;
@@ -34,6 +35,8 @@ pub struct Table<K, V> {
     /// The keys removed since the last snapshot, of which a delta may hold a copy.
     removed: Vec<K>,
     chain: Chain<K>,
+    /// The last snapshot's bytes, whose memory the next one uses again: fresh pages cost more than the encoding.
+    last_sections: Vec<Bytes>,
 }
 
 /// How many keys' cache misses are overlapped at a time.
@@ -51,6 +54,7 @@ impl<K: Key, V> Table<K, V> {
             homes: Vec::new(),
             removed: Vec::new(),
             chain: Chain::default(),
+            last_sections: Vec::new(),
         }
     }
 
@@ -66,7 +70,8 @@ impl<K: Key, V> Table<K, V> {
 
     /// The memory in use, apart from what keys and values point to.
     pub fn memory_bytes(&self) -> usize {
-        self.entries.len() * (size_of::<(K, V)>() + size_of::<Label>()) + self.index.memory_bytes()
+        let entries = self.entries.len() * (size_of::<(K, V)>() + size_of::<Label>());
+        entries + self.index.memory_bytes() + self.last_sections.iter().map(Bytes::len).sum::<usize>()
     }
 
     /// The value of `key`.

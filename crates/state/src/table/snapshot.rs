@@ -7,6 +7,7 @@ use std::cell::OnceCell;
 use std::ops::Range;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::extents::Span;
 use weir_catalog::{Key, Token, TokenRange};
@@ -28,7 +29,7 @@ pub struct TableSnapshot {
 }
 
 struct WrittenDelta {
-    /// Where it lies in the caller's buffer.
+    /// Where it lies among the caller's parts.
     bytes: Range<u64>,
     range: TokenRange,
     sections: Vec<Section>,
@@ -59,13 +60,14 @@ pub(super) struct Section {
 }
 
 impl<K: Key, V: Serialize> Table<K, V> {
-    /// Appends to `buffer` what changed since the last snapshot, which may be nothing.
+    /// Appends to `parts` what changed since the last snapshot, which may be nothing.
     ///
-    /// Make the whole buffer durable, and then call [`TableSnapshot::finish`]. If that fails, the table is of no more
+    /// Make all of the parts durable as one span, and then call [`TableSnapshot::finish`]. If that fails, the table is of no more
     /// use: restore another.
-    pub fn snapshot(&mut self, buffer: &mut Vec<u8>) -> TableSnapshot {
+    pub fn snapshot(&mut self, parts: &mut Vec<Bytes>) -> TableSnapshot {
+        let spare = std::mem::take(&mut self.last_sections);
         let entries = self.choose_what_to_write();
-        let written = (entries + self.removed.len() > 0).then(|| self.write_delta(entries, buffer));
+        let written = (entries + self.removed.len() > 0).then(|| self.write_delta(entries, spare, parts));
         TableSnapshot { chain: self.chain.deltas.iter().map(|delta| delta.saved.clone()).collect(), written }
     }
 
@@ -91,9 +93,9 @@ impl<K: Key, V: Serialize> Table<K, V> {
         entries
     }
 
-    fn write_delta(&mut self, entries: usize, buffer: &mut Vec<u8>) -> WrittenDelta {
+    fn write_delta(&mut self, entries: usize, spare: Vec<Bytes>, parts: &mut Vec<Bytes>) -> WrittenDelta {
         let records = entries + self.removed.len();
-        let mut writer = SectionWriter::new(self.range, records, size_of::<(K, V)>());
+        let mut writer = SectionWriter::new(self.range, records, size_of::<(K, V)>(), spare);
         let delta = self.chain.push(records, Rc::default());
         delta.tombstones = std::mem::take(&mut self.removed);
         for key in &delta.tombstones {
@@ -112,21 +114,23 @@ impl<K: Key, V: Serialize> Table<K, V> {
         self.chain.move_in(label, entries);
         self.changed.clear();
 
-        let start = buffer.len() as u64;
-        let sections = writer.finish(buffer);
+        let size = |parts: &[Bytes]| parts.iter().map(|part| part.len() as u64).sum();
+        let (start, (sections, bytes)) = (size(parts), writer.finish());
+        parts.extend(bytes.iter().cloned());
+        self.last_sections = bytes;
         assert_eq!(sections.iter().map(|section| section.entries).sum::<usize>(), entries, "homes were miscounted");
-        WrittenDelta { bytes: start..buffer.len() as u64, range: self.range, sections }
+        WrittenDelta { bytes: start..size(parts), range: self.range, sections }
     }
 }
 
 impl TableSnapshot {
-    /// Takes the span where the whole buffer went, which may be `None` only if the buffer stayed empty.
+    /// Takes the span where all of the parts went, which may be `None` only if there were none.
     ///
     /// # Panics
     /// If an earlier snapshot of the table, on which this one builds, has not been finished.
-    pub fn finish(self, buffer: Option<Span>) -> TableManifest {
+    pub fn finish(self, parts: Option<Span>) -> TableManifest {
         if let (Some(WrittenDelta { bytes, range, sections }), Some(newest)) = (self.written, self.chain.last()) {
-            let span = buffer.expect("a snapshot's bytes must be uploaded").slice(bytes);
+            let span = parts.expect("a snapshot's bytes must be uploaded").slice(bytes);
             newest.get_or_init(|| SavedDelta { span, range, sections });
         }
         let saved = |delta: &Rc<OnceCell<SavedDelta>>| delta.get().expect("snapshots finish in order").clone();
@@ -185,14 +189,19 @@ struct SectionWriter {
 }
 
 impl SectionWriter {
-    fn new(range: TokenRange, records: usize, likely_record_bytes: usize) -> SectionWriter {
+    fn new(range: TokenRange, records: usize, likely_record_bytes: usize, spare: Vec<Bytes>) -> SectionWriter {
         let wanted = (records / LEAST_RECORDS_PER_SECTION).clamp(1, MOST_SECTIONS);
         let spread = range.last.0 - range.first.0;
         let width_bits = (u64::BITS - (spread / wanted as u64).leading_zeros()).min(u64::BITS - 1);
         let count = (spread >> width_bits) + 1;
+        let room = records / count as usize * likely_record_bytes;
+        let spare = spare.into_iter().filter_map(|bytes| bytes.try_into_mut().ok()).map(Vec::from);
+        let mut spare = spare.filter(|bytes| bytes.len() <= 4 * room);
         let section = |index: u64| {
             let last = Token(range.first.0 + spread.min(index << width_bits | ((1 << width_bits) - 1)));
-            (Section { last, ..Section::default() }, Vec::with_capacity(records / count as usize * likely_record_bytes))
+            let mut bytes = spare.next().unwrap_or_else(|| Vec::with_capacity(room));
+            bytes.clear();
+            (Section { last, ..Section::default() }, bytes)
         };
         SectionWriter { first: range.first, width_bits, sections: (0..count).map(section).collect() }
     }
@@ -202,12 +211,10 @@ impl SectionWriter {
         &mut self.sections[((token.0 - self.first.0) >> self.width_bits) as usize]
     }
 
-    fn finish(self, buffer: &mut Vec<u8>) -> Vec<Section> {
-        buffer.reserve(self.sections.iter().map(|(_, bytes)| bytes.len()).sum());
-        let append = |(section, bytes): (Section, Vec<u8>)| {
-            buffer.extend_from_slice(&bytes);
-            Section { bytes: bytes.len() as u64, ..section }
+    fn finish(self) -> (Vec<Section>, Vec<Bytes>) {
+        let seal = |(section, bytes): (Section, Vec<u8>)| {
+            (Section { bytes: bytes.len() as u64, ..section }, Bytes::from(bytes))
         };
-        self.sections.into_iter().map(append).collect()
+        self.sections.into_iter().map(seal).unzip()
     }
 }

@@ -80,13 +80,14 @@ async fn story(simulation: Simulation) {
 
 /// Keys that share tokens.
 type Name = (u32, u8);
+type Model = BTreeMap<Name, u64>;
 
 struct Job {
     world: World,
     keys: u64,
     file: Box<dyn FileWriter>,
     tables: Vec<Table<Name, u64>>,
-    model: BTreeMap<Name, u64>,
+    model: Model,
     changed: BTreeSet<Name>,
     latest: Checkpoint,
 }
@@ -94,7 +95,7 @@ struct Job {
 #[derive(Default)]
 struct Checkpoint {
     manifests: Vec<TableManifest>,
-    model: BTreeMap<Name, u64>,
+    model: Model,
     _references: Holds,
 }
 
@@ -149,7 +150,7 @@ impl Job {
         }
     }
 
-    fn snapshot(&mut self) -> (Vec<(TableSnapshot, Vec<u8>)>, BTreeMap<Name, u64>) {
+    fn snapshot(&mut self) -> (Vec<(TableSnapshot, Vec<u8>)>, Model) {
         let mut changed = BTreeSet::new();
         for table in &mut self.tables {
             table.for_each_changed(|key, _| assert!(changed.insert(*key)));
@@ -157,8 +158,8 @@ impl Job {
         assert!(changed == std::mem::take(&mut self.changed), "the wrong entries count as changed");
         let snapshot = |table: &mut Table<Name, u64>| {
             // Another table's bytes may come first.
-            let mut bytes = vec![0xff; self.world.below(3) as usize];
-            (table.snapshot(&mut bytes), bytes)
+            let mut parts = vec!["other".into(); self.world.below(3) as usize];
+            (table.snapshot(&mut parts), parts.concat())
         };
         (self.tables.iter_mut().map(snapshot).collect(), self.model.clone())
     }

@@ -23,7 +23,7 @@ async fn run(world: &World, epochs: u64, changes: impl Fn(u64, u64) -> bool) -> 
         }
         let mut bytes = Vec::new();
         let snapshot = table.snapshot(&mut bytes);
-        let span = if bytes.is_empty() { None } else { Some(file.write(bytes.into()).await.0) };
+        let span = if bytes.is_empty() { None } else { Some(file.write(bytes.concat().into()).await.0) };
         manifest = snapshot.finish(span);
         references = world.files.reference(&manifest.spans()).unwrap();
         assert!(manifest.bytes() <= 4 * TABLE_BYTES);
