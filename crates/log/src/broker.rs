@@ -1,6 +1,6 @@
 //! What a broker's tasks share, and how it keeps in touch with the catalog.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use tokio::sync::Notify;
 use weir_catalog::log::{LayoutVersion, Survey};
@@ -10,7 +10,7 @@ use weir_runtime::faults::reached;
 use weir_runtime::{Host, TimedOut};
 use weir_store::Store;
 
-use crate::{Settings, staging::Staging, tail::Tail, view::View};
+use crate::{Settings, group::Group, staging::Staging, tail::Tail, view::View};
 
 pub(crate) struct Broker {
     pub host: Host,
@@ -22,6 +22,10 @@ pub(crate) struct Broker {
     pub staging: Staging,
     /// Tells waiting fetches that the view or the tail has changed.
     pub news: Notify,
+    /// The consumer groups that this broker coordinates, by id.
+    pub groups: RefCell<BTreeMap<String, Group>>,
+    /// Tells members that wait for others to look again.
+    pub group_news: Notify,
     /// Closes every connection.
     pub dismissal: Notify,
     reader: RefCell<BatchReader>,
@@ -37,6 +41,8 @@ impl Broker {
             tail: RefCell::new(Tail::new(settings.tail_bytes)),
             staging: Staging::new(settings.flush_bytes),
             news: Notify::new(),
+            groups: RefCell::default(),
+            group_news: Notify::new(),
             dismissal: Notify::new(),
             reader: RefCell::new(BatchReader::with_limit(settings.max_batch_bytes)),
             host,

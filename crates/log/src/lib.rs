@@ -13,6 +13,7 @@ mod api;
 mod broker;
 mod connection;
 mod flusher;
+mod group;
 mod history;
 mod pace;
 #[cfg(feature = "simulator")]

@@ -1,6 +1,7 @@
 //! Kafka's requests. An `Err` from here closes the connection, which is the protocol's only answer to some things.
 
 mod fetch;
+mod groups;
 mod list_offsets;
 mod offsets;
 mod produce;
@@ -32,6 +33,11 @@ const VERSIONS: &[(ApiKey, i16, i16)] = &[
     (ApiKey::OffsetCommit, 2, 8),
     (ApiKey::OffsetFetch, 1, 7),
     (ApiKey::FindCoordinator, 0, 3),
+    // Later versions of these four bring static membership.
+    (ApiKey::JoinGroup, 0, 4),
+    (ApiKey::Heartbeat, 0, 2),
+    (ApiKey::LeaveGroup, 0, 2),
+    (ApiKey::SyncGroup, 0, 2),
     (ApiKey::ApiVersions, 0, 4),
     (ApiKey::CreateTopics, 2, 7),
     (ApiKey::InitProducerId, 0, 4),
@@ -72,6 +78,10 @@ async fn respond(broker: &Broker, key: ApiKey, call: Call, frame: Bytes) -> Resu
         ApiKey::OffsetCommit => call.encode(&offsets::commit(broker, call.decode(frame)?).await?),
         ApiKey::OffsetFetch => call.encode(&offsets::fetch(broker, call.decode(frame)?).await?),
         ApiKey::DeleteGroups => call.encode(&offsets::delete_groups(broker, call.decode(frame)?).await?),
+        ApiKey::JoinGroup => call.encode(&groups::join(broker, call.decode(frame)?).await),
+        ApiKey::SyncGroup => call.encode(&groups::sync(broker, call.decode(frame)?).await),
+        ApiKey::Heartbeat => call.encode(&groups::heartbeat(broker, call.decode(frame)?)),
+        ApiKey::LeaveGroup => call.encode(&groups::leave(broker, call.decode(frame)?)),
         _ => bail!("{key:?} is not supported"),
     }
 }

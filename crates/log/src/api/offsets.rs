@@ -11,7 +11,7 @@ use kafka_protocol::messages::{
 use weir_catalog::log::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, PartitionId};
 use weir_kafka::ErrorCode;
 
-use super::{code_of, text};
+use super::{code_of, groups::with_group, text};
 use crate::broker::Broker;
 
 const LONGEST_GROUP_ID: usize = 255;
@@ -40,10 +40,9 @@ pub(super) async fn commit(broker: &Broker, request: OffsetCommitRequest) -> Res
     let checks: Vec<_> = asked.map(|(topic, asked)| check(broker, topic, asked)).collect();
     let command =
         CommitOffsets { group: request.group_id.to_string(), offsets: checks.iter().flatten().cloned().collect() };
-    let outcome = if !(1..=LONGEST_GROUP_ID).contains(&command.group.len()) {
-        Err(ErrorCode::InvalidGroupId)
-    } else {
-        broker.patiently(broker.meta.execute(command)).await?.map_err(|_| ErrorCode::InvalidCommitOffsetSize)
+    let outcome = match check_committer(broker, &request) {
+        Ok(()) => broker.patiently(broker.meta.execute(command)).await?.map_err(|_| ErrorCode::InvalidCommitOffsetSize),
+        refusal => refusal,
     };
 
     let mut codes = checks.into_iter().map(|check| code_of(&check.and(outcome)));
@@ -54,6 +53,21 @@ pub(super) async fn commit(broker: &Broker, request: OffsetCommitRequest) -> Res
         OffsetCommitResponseTopic::default().with_partitions(answers.collect()).with_name(topic.name)
     });
     Ok(OffsetCommitResponse::default().with_topics(topics.collect()))
+}
+
+pub(super) fn check_group_id(id: &str) -> Result<(), ErrorCode> {
+    if (1..=LONGEST_GROUP_ID).contains(&id.len()) { Ok(()) } else { Err(ErrorCode::InvalidGroupId) }
+}
+
+/// A consumer that picks its own partitions names no generation, and may always commit.
+fn check_committer(broker: &Broker, request: &OffsetCommitRequest) -> Result<(), ErrorCode> {
+    check_group_id(&request.group_id)?;
+    match request.generation_id_or_member_epoch {
+        ..0 => Ok(()),
+        generation => {
+            with_group(broker, &request.group_id, |group, now| group.hear_from(&request.member_id, generation, now))
+        }
+    }
 }
 
 fn check(

@@ -1,0 +1,116 @@
+use weir_kafka::{Consumer, ConsumerSettings, ErrorCode, Position, Producer, ProducerSettings, Sequence};
+use weir_simulator::{Simulation, check_seeds, try_simulate};
+
+use crate::world::*;
+
+fn numbered(producer: Sequence, number: i32) -> kafka_protocol::messages::ProduceRequest {
+    produce(batch(&number.to_string(), 0, Some(Sequence { first: number, ..producer })))
+}
+
+#[test]
+fn batches_resent_to_a_new_leader_get_their_first_offsets() {
+    check_seeds(0..20, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (producer, first_leader) = (world.new_producer().await, world.leader().await);
+        let mut connection = world.connect().await;
+        assert_eq!(write(&mut connection, numbered(producer, 0)).await, Ok(0));
+        // The broker dies with some of these committed, and none answered.
+        simulation.at_crash_point("log-after-sequencing", |process| process.stop());
+        for number in 1..=5 {
+            connection.send(&numbered(producer, number)).await.unwrap();
+        }
+        simulation.sleep(seconds(3)).await;
+        assert_ne!(world.leader().await.name(), first_leader.name());
+        assert!(world.offset(Position::Latest).await > 1);
+
+        let mut connection = world.connect().await;
+        for number in 1..=5 {
+            connection.send(&numbered(producer, number)).await.unwrap();
+        }
+        for number in 1..=5 {
+            assert_eq!(fate(&mut connection).await, Ok(number));
+        }
+        assert_eq!(write(&mut connection, numbered(producer, 0)).await, Err(ErrorCode::DuplicateSequenceNumber));
+        assert_eq!(write(&mut connection, numbered(producer, 7)).await, Err(ErrorCode::OutOfOrderSequenceNumber));
+        assert_eq!(world.values().await, ["0", "1", "2", "3", "4", "5"]);
+    });
+}
+
+#[test]
+fn a_commit_that_times_out_is_a_retriable_error() {
+    check_seeds(0..20, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (producer, mut connection) = (world.new_producer().await, world.connect().await);
+        let voters = world.cluster.voters.processes().to_vec();
+        simulation.at_crash_point("log-before-sequencing", move |_| voters.iter().for_each(|voter| voter.pause()));
+        assert_eq!(write(&mut connection, numbered(producer, 0)).await, Err(ErrorCode::RequestTimedOut));
+
+        world.cluster.voters.processes().iter().for_each(|voter| voter.resume());
+        simulation.sleep(seconds(5)).await;
+        assert_eq!(write(&mut world.connect().await, numbered(producer, 0)).await, Ok(0));
+        assert_eq!(world.values().await, ["0"]);
+    });
+}
+
+#[test]
+fn a_broker_that_is_cut_off_sends_its_clients_away() {
+    check_seeds(0..20, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (leader, mut connection) = (world.leader().await, world.connect().await);
+        simulation.partition(std::slice::from_ref(&leader));
+        let waiting = fetch(0).with_max_wait_ms(30_000).with_min_bytes(1);
+        assert!(simulation.within(seconds(4), "the dismissal", connection.call(&waiting)).await.is_err());
+        simulation.sleep(seconds(4)).await;
+        assert_eq!(write(&mut world.connect().await, produce(batch("moved", 0, None))).await, Ok(0));
+
+        simulation.heal();
+        simulation.sleep(seconds(5)).await;
+        assert_eq!(world.leader().await.name(), leader.name());
+        assert_eq!(world.values().await, ["moved"]);
+    });
+}
+
+/// A former leader that knows nothing of later records is asked for one.
+async fn ask_a_former_leader(simulation: Simulation) {
+    let world = World::start(&simulation, 1, |settings| settings.isolation_limit = seconds(20)).await;
+    let (former, mut stale) = (world.leader().await, world.connect().await);
+    simulation.partition(&[former]);
+    simulation.sleep(seconds(6)).await;
+    assert_eq!(write(&mut world.connect().await, produce(batch("later", 0, None))).await, Ok(0));
+    if let Ok(response) = stale.call(&fetch(1)).await {
+        assert_ne!(response.responses[0].partitions[0].error_code, ErrorCode::OffsetOutOfRange.code());
+    }
+}
+
+#[test]
+fn a_former_leader_never_says_that_a_good_offset_is_out_of_range() {
+    check_seeds(0..10, ask_a_former_leader);
+    let planted = try_simulate(0, async |simulation| {
+        simulation.plant("log-trusts-stale-view");
+        ask_a_former_leader(simulation).await
+    });
+    assert!(planted.is_err());
+}
+
+#[test]
+fn a_record_gets_through_soon_after_any_machine_falls_silent() {
+    check_seeds(0..50, async |simulation| {
+        let world = World::start(&simulation, 10, |_| {}).await;
+        let producer = Producer::new(&world.client, ProducerSettings::default(), &[TOPIC], |_| {}).await.unwrap();
+        let assignment = world.partitions.iter().map(|partition| (partition.clone(), 0)).collect();
+        let mut consumer = Consumer::new(&world.client, ConsumerSettings::default(), assignment);
+        let mut round_trip = async || {
+            for partition in 0..10 {
+                producer.send_to(producer.topic(TOPIC).unwrap(), partition, 0, None, None, 0).await;
+            }
+            let mut batches = 0;
+            while batches < 10 {
+                batches += consumer.next().await.unwrap().batches.len();
+            }
+            producer.flush().await.unwrap();
+        };
+        round_trip().await;
+        simulation.pick(&world.cluster.machines).cut_power();
+        simulation.within(seconds(10), "a record for each partition", round_trip()).await;
+    });
+}

@@ -1,0 +1,7 @@
+//! The log, its stores and its voters, in the simulator.
+
+mod bad_input;
+mod chaos;
+mod failover;
+mod reading;
+mod world;

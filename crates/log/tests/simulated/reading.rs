@@ -1,0 +1,109 @@
+use std::time::Duration;
+
+use weir_kafka::{ConsumerSettings, Error, Position};
+use weir_log::{Retention, Settings};
+use weir_simulator::{Simulation, check_seeds, try_simulate};
+
+use crate::world::*;
+
+/// Makes a short log look like a long one: a deep index, many extents, and nothing in memory.
+fn shrink(settings: &mut Settings) {
+    (settings.policy.page_entries, settings.tail_bytes, settings.extents.roll_bytes) = (3, 0, 20_000);
+}
+
+/// Writes each number as a record with ten times that as its timestamp, in a flush of its own.
+async fn write_numbers(world: &World, numbers: std::ops::Range<i64>) {
+    let mut connection = world.connect().await;
+    for number in numbers {
+        assert_eq!(write(&mut connection, produce(batch(&number.to_string(), number * 10, None))).await, Ok(number));
+    }
+}
+
+fn texts(numbers: std::ops::Range<i64>) -> Vec<String> {
+    numbers.map(|number| number.to_string()).collect()
+}
+
+#[test]
+fn every_offset_and_timestamp_is_found_through_the_index() {
+    check_seeds(0..4, async |simulation| {
+        let world = World::start(&simulation, 1, shrink).await;
+        write_numbers(&world, 0..100).await;
+        for number in 0..100 {
+            let settings = ConsumerSettings { max_bytes: simulation.pick(&[1, 300, 1 << 20]), ..Default::default() };
+            assert_eq!(world.read(0, number, settings).await.unwrap(), texts(number..100));
+            assert_eq!(world.offset(Position::Timestamp(number * 10 - 5)).await, number);
+        }
+        assert_eq!(world.offset(Position::Timestamp(991)).await, -1);
+        assert!(matches!(world.read(0, 101, Default::default()).await, Err(Error::OffsetOutOfRange { .. })));
+        assert!(simulation.times_reached("log-reads-pages") > 0);
+    });
+}
+
+#[test]
+fn a_consumer_that_keeps_up_is_woken_and_served_from_memory() {
+    check_seeds(0..4, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let mut connection = world.connect().await;
+        connection.send(&fetch(0).with_max_wait_ms(30_000).with_min_bytes(1)).await.unwrap();
+        simulation.sleep(seconds(5)).await;
+        write_numbers(&world, 0..1).await;
+        let response = connection.receive::<kafka_protocol::messages::FetchRequest>();
+        let response = simulation.within(Duration::from_millis(50), "the answer", response).await.unwrap();
+        assert_eq!(response.responses[0].partitions[0].high_watermark, 1);
+        assert_eq!(world.values().await, ["0"]);
+        assert_eq!(simulation.times_reached("log-reads-history"), 0);
+    });
+}
+
+#[test]
+fn a_client_that_waits_for_each_answer_is_not_held_to_the_flush_interval() {
+    check_seeds(0..4, async |simulation| {
+        let world = World::start(&simulation, 1, |settings| settings.flush_interval = seconds(1)).await;
+        simulation.within(seconds(20), "writing one at a time", write_numbers(&world, 0..100)).await;
+    });
+}
+
+async fn hold_retention_back(simulation: Simulation) {
+    let world = World::start(&simulation, 1, |settings| {
+        shrink(settings);
+        settings.policy.retention = Retention { age_ms: 60_000, ..Retention::default() };
+        settings.extents.roll_age = seconds(30);
+    })
+    .await;
+    let commit =
+        async |group, offset| world.client.commit_offsets(group, &[(world.partitions[0].clone(), offset)]).await;
+    commit("hold:job", 0).await.unwrap();
+    commit("casual", 0).await.unwrap();
+    for round in 0..4 {
+        write_numbers(&world, round * 10..round * 10 + 10).await;
+        simulation.sleep(seconds(10)).await;
+    }
+    commit("hold:job", 25).await.unwrap();
+    assert_eq!(world.offset(Position::Earliest).await, 0, "nothing is a minute old yet");
+
+    simulation.sleep(seconds(120)).await;
+    let start = world.offset(Position::Earliest).await;
+    assert!((20..=25).contains(&start), "the log starts at {start}");
+    assert_eq!(world.read(0, start, Default::default()).await.unwrap(), texts(start..40));
+    assert_eq!(world.offset(Position::Timestamp(0)).await, start);
+    assert!(matches!(world.read(0, start - 1, Default::default()).await, Err(Error::OffsetOutOfRange { .. })));
+    assert_eq!(world.client.fetch_offsets("hold:job", &world.partitions).await.unwrap(), [Some(25)]);
+    assert_eq!(world.client.fetch_offsets("nobody", &world.partitions).await.unwrap(), [None]);
+
+    commit("hold:job", -1).await.unwrap();
+    simulation.sleep(seconds(10)).await;
+    assert_eq!(world.offset(Position::Earliest).await, 40);
+    assert_eq!(world.cluster.health().await.extents, 0);
+    write_numbers(&world, 40..50).await;
+    assert_eq!(world.read(0, 40, Default::default()).await.unwrap(), texts(40..50));
+}
+
+#[test]
+fn retention_deletes_old_records_but_never_passes_a_hold() {
+    check_seeds(0..10, hold_retention_back);
+    let planted = try_simulate(0, async |simulation| {
+        simulation.plant("log-ignores-holds");
+        hold_retention_back(simulation).await
+    });
+    assert!(planted.is_err());
+}

@@ -1,0 +1,127 @@
+//! A cluster with one topic, and short ways to talk to its brokers without any retries.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use kafka_protocol::messages::{FetchRequest, InitProducerIdRequest, ProduceRequest, TopicName};
+use weir_kafka::{
+    BatchBuilder, BatchReader, Client, Compression, Connection, Consumer, ConsumerSettings, Error, ErrorCode, Position,
+    Sequence, TopicPartition,
+};
+use weir_log::{Settings, SimulatedBrokers};
+use weir_simulator::{Machine, Simulation};
+use weir_store::SimulatedCluster;
+
+pub const TOPIC: &str = "readings";
+
+pub struct World {
+    pub simulation: Simulation,
+    pub cluster: SimulatedCluster,
+    pub brokers: SimulatedBrokers,
+    pub client: Client,
+    pub partitions: Vec<TopicPartition>,
+}
+
+impl World {
+    pub async fn start(simulation: &Simulation, partitions: i32, adjust: impl Fn(&mut Settings)) -> World {
+        let cluster = SimulatedCluster::start(simulation, 5).await;
+        let brokers = SimulatedBrokers::start(simulation, &cluster.voters, &cluster.machines, adjust);
+        let client = Client::new(&simulation.host(), brokers.addresses());
+        client.create_topic(TOPIC, partitions).await.unwrap();
+        simulation.sleep(seconds(1)).await;
+        let partitions = (0..partitions).map(|number| TopicPartition::new(TOPIC, number)).collect();
+        World { simulation: simulation.clone(), cluster, brokers, client, partitions }
+    }
+
+    /// The machine of the broker that leads partition 0.
+    pub async fn leader(&self) -> Machine {
+        let metadata = self.client.metadata(&[TOPIC]).await.unwrap();
+        self.simulation.machine(&metadata.leader(&self.partitions[0]).unwrap().host)
+    }
+
+    pub async fn connect_to(&self, machine: &Machine) -> Connection {
+        Connection::open(&self.simulation.host(), &machine.address(SimulatedBrokers::PORT)).await.unwrap()
+    }
+
+    pub async fn connect(&self) -> Connection {
+        self.connect_to(&self.leader().await).await
+    }
+
+    pub async fn new_producer(&self) -> Sequence {
+        let request = InitProducerIdRequest::default().with_transactional_id(None);
+        let response = self.connect().await.call(&request).await.unwrap();
+        assert_eq!(response.error_code, 0);
+        Sequence { producer: response.producer_id.0, epoch: 0, first: 0 }
+    }
+
+    /// The offset at `position` in partition 0.
+    pub async fn offset(&self, position: Position) -> i64 {
+        self.client.list_offsets(&self.partitions[..1], position).await.unwrap()[0]
+    }
+
+    /// The values of partition `number` from `offset` to its end. Checks that their offsets have no gaps.
+    pub async fn read(&self, number: usize, offset: i64, settings: ConsumerSettings) -> Result<Vec<String>, Error> {
+        let end = self.client.list_offsets(&self.partitions[number..=number], Position::Latest).await?[0];
+        let mut consumer = Consumer::new(&self.client, settings, vec![(self.partitions[number].clone(), offset)]);
+        let (mut reader, mut values) = (BatchReader::default(), Vec::new());
+        loop {
+            let fetched = consumer.next().await?;
+            for batch in &fetched.batches {
+                for record in reader.records(batch, fetched.from_offset).unwrap().map(Result::unwrap) {
+                    assert_eq!(record.offset, offset + values.len() as i64);
+                    values.push(String::from_utf8(record.value.unwrap().to_vec()).unwrap());
+                }
+            }
+            if fetched.next_offset >= end {
+                return Ok(values);
+            }
+        }
+    }
+
+    pub async fn values(&self) -> Vec<String> {
+        self.read(0, 0, ConsumerSettings::default()).await.unwrap()
+    }
+}
+
+pub fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+pub fn topic_name(name: &'static str) -> TopicName {
+    TopicName(name.into())
+}
+
+/// A batch of one record.
+pub fn batch(value: &str, timestamp: i64, sequence: Option<Sequence>) -> Bytes {
+    let mut builder = BatchBuilder::default();
+    builder.push(timestamp, None, Some(value.as_bytes()));
+    builder.finish(Compression::Lz4, sequence).bytes().clone()
+}
+
+/// A request to write `records` to partition 0.
+pub fn produce(records: Bytes) -> ProduceRequest {
+    let data = PartitionProduceData::default().with_records(Some(records));
+    let topic = TopicProduceData::default().with_name(topic_name(TOPIC)).with_partition_data(vec![data]);
+    ProduceRequest::default().with_acks(-1).with_timeout_ms(2_000).with_topic_data(vec![topic])
+}
+
+/// A request to read partition 0 from `offset`, without waiting.
+pub fn fetch(offset: i64) -> FetchRequest {
+    let partition = FetchPartition::default().with_fetch_offset(offset).with_partition_max_bytes(1 << 20);
+    FetchRequest::default()
+        .with_topics(vec![FetchTopic::default().with_topic(topic_name(TOPIC)).with_partitions(vec![partition])])
+}
+
+/// The answer to the oldest [`produce`] in flight.
+pub async fn fate(connection: &mut Connection) -> Result<i64, ErrorCode> {
+    let response = connection.receive::<ProduceRequest>().await.unwrap();
+    let answer = &response.responses[0].partition_responses[0];
+    ErrorCode::try_from_code(answer.error_code).map_or(Ok(answer.base_offset), Err)
+}
+
+pub async fn write(connection: &mut Connection, request: ProduceRequest) -> Result<i64, ErrorCode> {
+    connection.send(&request).await.unwrap();
+    fate(connection).await
+}
