@@ -73,7 +73,7 @@ impl Settings {
             flush_bytes: 4 << 20,
             tail_bytes: 16 << 20,
             extents: AppenderOptions { roll_bytes: 256 << 20, roll_age: Duration::from_secs(3600) },
-            isolation_limit: Duration::from_secs(3),
+            isolation_limit: Duration::from_secs(2),
             max_connections: 10_000,
         }
     }
