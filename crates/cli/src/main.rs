@@ -1,5 +1,6 @@
 //! The `weir` command.
 
+mod clients;
 mod cluster;
 mod roles;
 
@@ -22,6 +23,10 @@ enum Command {
     Status(cluster::Status),
     /// Stop a cluster on this computer, and keep its data.
     Down(cluster::Down),
+    /// Send the readings of simulated meters, or a workload program's records, to the log.
+    Load(clients::Load),
+    /// Work out every bill again from the log, and compare what each epoch wrote to the ledger.
+    Verify(clients::Verify),
     /// Write a cluster.toml for real machines.
     Configure(cluster::Configure),
     /// Prepare a real machine's folder, once, when its cluster is founded.
@@ -47,6 +52,8 @@ fn main() -> ExitCode {
         Command::Up(up) => up.run(),
         Command::Status(status) => status.run(),
         Command::Down(down) => down.run(),
+        Command::Load(load) => load.run(),
+        Command::Verify(verify) => verify.run(),
         Command::Configure(configure) => configure.run(),
         Command::Format(format) => format.run(),
         Command::Machine(machine) => machine.run(),

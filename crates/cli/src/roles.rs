@@ -1,12 +1,14 @@
 //! The hidden commands with which a machine starts its processes. Each runs in its own folder.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use weir_cluster::{Config, Role};
 use weir_meta::Meta;
-use weir_runtime::{Host, real};
+use weir_runtime::{Address, Host, real};
+use weir_store::Store;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -33,11 +35,35 @@ impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Command::Meta(place) => place.vote(),
-            Command::Store(place) => place.serve(Role::Store, async |_, _, _| std::future::pending().await),
-            Command::Log(place) => place.serve(Role::Log, async |_, _, _| std::future::pending().await),
-            Command::Ledger(place) => place.serve(Role::Ledger, async |_, _, _| std::future::pending().await),
+            Command::Store(place) => place.serve(Role::Store, store),
+            Command::Log(place) => place.serve(Role::Log, log),
+            Command::Ledger(place) => place.serve(Role::Ledger, ledger),
         }
     }
+}
+
+async fn store(host: Host, meta: Meta, config: &Config) -> Result<()> {
+    let zones: BTreeSet<_> = config.machines_with(Role::Store).map(|machine| machine.zone()).collect();
+    let settings = weir_store::Settings::new(config.machines_with(Role::Store).count(), zones.len());
+    Err(weir_store::serve(host, meta, settings).await.into())
+}
+
+async fn log(host: Host, meta: Meta, config: &Config) -> Result<()> {
+    let address = own_address(&meta);
+    let mut settings = weir_log::Settings::new(address.clone());
+    settings.policy.retention.age_ms = config.settings.retention.as_millis().try_into()?;
+    let store = Store::new(host.clone(), meta.clone());
+    let Err(error) = weir_log::serve(host, meta, store, settings).await;
+    Err(error).with_context(|| format!("cannot listen on {address}: stop what uses that port, or change `ports.kafka`"))
+}
+
+async fn ledger(host: Host, meta: Meta, _config: &Config) -> Result<()> {
+    let _listener = host.listen(&own_address(&meta), 0).await?;
+    std::future::pending().await
+}
+
+fn own_address(meta: &Meta) -> Address {
+    meta.identity().address.clone().expect("every role listens")
 }
 
 impl Place {

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Serialize, Serializer};
+use weir_catalog::extents::{Census, Health};
+use weir_catalog::ledger::Head;
 use weir_catalog::sessions::{ListSessions, Session};
 use weir_meta::{VoterStatus, Voters};
 use weir_runtime::{Address, Host};
@@ -41,12 +43,14 @@ pub struct Status {
     /// The machines with a process that is not doing its work.
     #[serde(skip)]
     pub(crate) ailing: Vec<String>,
+    #[serde(skip)]
+    pub(crate) unready_stores: usize,
 }
 
 /// What only the voters' leader can tell.
 struct Catalog {
     sessions: Vec<Session>,
-    missing_copies: u64,
+    stores: Health,
     epoch: u64,
 }
 
@@ -87,17 +91,21 @@ impl Status {
             kafka: config.addresses(Role::Log),
             ledger: config.addresses(Role::Ledger),
             console: format!("http://{console}"),
-            missing_copies: catalog.as_ref().map(|catalog| catalog.missing_copies),
+            missing_copies: catalog.as_ref().map(|catalog| catalog.stores.missing_copies),
             catching_up: votes.iter().filter(|vote| vote.is_none_or(|vote| vote.is_catching_up)).count(),
             epoch: catalog.as_ref().map(|catalog| catalog.epoch),
             problems: catalog.is_none().then(|| explain_no_quorum(&votes)).into_iter().collect(),
             processes: lists.concat(),
             ailing: Vec::new(),
+            unready_stores: 0,
         };
         status.mark_leaders(config, &votes);
         for machine in &config.machines {
             let vote = config.voter(machine).and_then(|voter| votes[voter.slot]);
             status.examine(machine, vote, catalog.as_ref());
+        }
+        if let Some(catalog) = &catalog {
+            status.examine_stores(&catalog.stores);
         }
         status
     }
@@ -134,6 +142,18 @@ impl Status {
         self.ailing.extend((!problems.is_empty()).then(|| name.clone()));
         self.problems.extend(problems);
     }
+
+    fn examine_stores(&mut self, health: &Health) {
+        let stores = self.processes.iter().filter(|process| process.role == Role::Store && !process.paused);
+        self.unready_stores = stores.count().saturating_sub(health.ready_stores);
+        let counts = [
+            (self.unready_stores, "stores have not yet checked their disks."),
+            (health.full_stores, "stores are out of space: free some, or shorten `retention`."),
+            (health.unavailable as usize, "files have no copy on a running machine: start the machines that are down."),
+        ];
+        self.problems
+            .extend(counts.iter().filter(|(count, _)| *count > 0).map(|(count, text)| format!("{count} {text}")));
+    }
 }
 
 impl Catalog {
@@ -147,7 +167,9 @@ impl Catalog {
 }
 
 async fn read_catalog(voters: &Voters) -> Option<Catalog> {
-    Some(Catalog { sessions: voters.query(ListSessions::default()).await.ok()?, missing_copies: 0, epoch: 0 })
+    let (sessions, stores, epoch) =
+        tokio::join!(voters.query(ListSessions::default()), voters.query(Census), voters.query(Head));
+    Some(Catalog { sessions: sessions.ok()?, stores: stores.ok()?, epoch: epoch.ok()?.0 })
 }
 
 async fn processes_of(host: &Host, machine: &Machine, known: &[Process]) -> Vec<Process> {

@@ -54,7 +54,7 @@ impl Differences {
         }
     }
 
-    fn between<R: Row>(&mut self, mut due: &[R], mut found: &[R]) {
+    pub(crate) fn between<R: Row>(&mut self, mut due: &[R], mut found: &[R]) {
         while let Some(first) = due.first().into_iter().chain(found.first()).min_by_key(|row| row.key()) {
             let (due, found) = (take_key(&mut due, first.key()), take_key(&mut found, first.key()));
             if due != found {

@@ -78,6 +78,15 @@ impl Oracle {
         differences
     }
 
+    /// Like [`Oracle::check_epoch`], for an epoch that the `_changes` tables no longer hold.
+    pub fn check_rejects(&mut self, epoch: u64, log: LogSlice, mut written: Vec<RejectRow>) -> Differences {
+        let due = self.apply_epoch(epoch, log, &written);
+        let mut differences = Differences::default();
+        written.sort_unstable();
+        differences.between(&due.rejects, &written);
+        differences
+    }
+
     /// Moves on by one epoch, and returns the rows that it must write, sorted by key.
     ///
     /// Where the specification allows several answers, this takes one that explains `claimed`, the rejects that the

@@ -43,6 +43,14 @@ impl LogSlice {
         self.left_open.append(&mut other.left_open);
     }
 
+    /// The meters that have a valid contract here, in order.
+    pub fn contracted_meters(&self) -> Vec<i64> {
+        let mut meters: Vec<_> = self.contracts.iter().map(|(_, contract)| contract.meter).collect();
+        meters.sort_unstable();
+        meters.dedup();
+        meters
+    }
+
     /// The ledger decides about a value that is left open when it first meets it, and must then keep to that.
     pub(crate) fn settle_open_values(&mut self, claims: &Claims, precedents: &mut BTreeMap<(Topic, Vec<u8>), bool>) {
         for (position, value, verdict) in std::mem::take(&mut self.left_open) {

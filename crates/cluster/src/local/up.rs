@@ -19,7 +19,7 @@ impl LocalCluster {
     /// Starts every machine that is down, and waits until they serve and, if there is a job, an epoch is visible.
     pub fn up(&self) -> Result<Status> {
         let started = self.start_missing()?;
-        self.wait_for_machines(&started, |_| true)?;
+        self.wait_for_machines(&started, |status| status.unready_stores == 0)?;
         if self.config.settings.job.is_none() {
             self.create_topics()?;
         }

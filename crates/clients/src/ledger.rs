@@ -1,0 +1,126 @@
+//! A reader of the ledger that rides out failures.
+
+use std::fmt::Display;
+use std::pin::pin;
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use futures::TryStreamExt;
+use tokio::time::{sleep, timeout};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage, SimpleQueryRow};
+use weir_runtime::Address;
+
+use crate::Target;
+
+/// How long a node may take over a trivial request before it is taken for dead.
+const QUICK_ANSWER: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// One connection to the ledger, which moves to the next node when its own fails.
+pub struct Ledger {
+    nodes: Vec<Address>,
+    node: usize,
+    patience: Duration,
+    connection: Option<Client>,
+}
+
+/// One row of an answer.
+pub struct Row(SimpleQueryRow);
+
+impl Row {
+    /// The value in the column `index`, which must not be null.
+    pub fn get<T: FromStr<Err: Display>>(&self, index: usize) -> Result<T> {
+        self.optional(index)?.with_context(|| format!("the ledger answered with a null in column {}", index + 1))
+    }
+
+    /// The value in the column `index`, unless it is null.
+    pub fn optional<T: FromStr<Err: Display>>(&self, index: usize) -> Result<Option<T>> {
+        let parse = |text: &str| text.parse().map_err(|error| anyhow!("the ledger answered `{text}`: {error}"));
+        self.0.try_get(index)?.map(parse).transpose()
+    }
+}
+
+impl Ledger {
+    /// A reader that starts at the node `first_node`, counted round.
+    pub fn new(target: &Target, first_node: usize) -> Ledger {
+        Ledger { nodes: target.ledger.clone(), node: first_node, patience: target.patience, connection: None }
+    }
+
+    /// The newest epoch, or 0 before the first.
+    pub async fn newest_epoch(&mut self) -> Result<u64> {
+        let rows = self.query_within(QUICK_ANSWER, "SELECT max(epoch) FROM epochs", |row| row.optional(0)).await?;
+        Ok(rows.into_iter().flatten().next().unwrap_or(0))
+    }
+
+    /// Runs `sql`, and converts each row with `read`.
+    pub async fn query<T>(&mut self, sql: &str, read: impl Fn(&Row) -> Result<T>) -> Result<Vec<T>> {
+        self.query_within(self.patience / 2, sql, read).await
+    }
+
+    /// Like [`Ledger::query`], but tries the next node if one takes longer than `limit`.
+    pub async fn query_within<T>(
+        &mut self,
+        limit: Duration,
+        sql: &str,
+        read: impl Fn(&Row) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let started = Instant::now();
+        loop {
+            let attempt = timeout(limit, self.attempt(sql, &read)).await;
+            let error = match attempt.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                Ok(rows) => return Ok(rows),
+                Err(error) => error.context(format!("{} failed at: {sql}", self.address())),
+            };
+            if !may_pass(&error) || started.elapsed() > self.patience {
+                return Err(error);
+            }
+            tracing::debug!("{error:#}");
+            self.connection = None;
+            self.node += 1;
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn attempt<T>(&mut self, sql: &str, read: &impl Fn(&Row) -> Result<T>) -> Result<Vec<T>> {
+        let client = match self.connection.take() {
+            Some(client) => client,
+            None => timeout(QUICK_ANSWER, connect(self.address())).await??,
+        };
+        let mut messages = pin!(self.connection.insert(client).simple_query_raw(sql).await?);
+        let mut rows = Vec::new();
+        while let Some(message) = messages.try_next().await? {
+            if let SimpleQueryMessage::Row(row) = message {
+                rows.push(read(&Row(row))?);
+            }
+        }
+        Ok(rows)
+    }
+
+    fn address(&self) -> &Address {
+        &self.nodes[self.node % self.nodes.len()]
+    }
+}
+
+async fn connect(address: &Address) -> Result<Client> {
+    let mut settings = tokio_postgres::Config::new();
+    let (client, connection) =
+        settings.host(&address.host).port(address.port).user("weir").dbname("weir").connect(NoTls).await?;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
+/// Whether the ledger said that it no longer keeps what was asked for.
+pub(crate) fn is_expired(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<tokio_postgres::Error>().and_then(|error| error.code()) == Some(&SqlState::SNAPSHOT_TOO_OLD)
+}
+
+/// Whether another node, or a later try, might succeed.
+fn may_pass(error: &anyhow::Error) -> bool {
+    match error.downcast_ref::<tokio_postgres::Error>() {
+        // The classes of errors in the statement or its data.
+        Some(error) => error.code().is_none_or(|state| !["0A", "22", "42", "72"].contains(&&state.code()[..2])),
+        None => error.is::<tokio::time::error::Elapsed>(),
+    }
+}

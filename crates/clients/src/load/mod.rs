@@ -1,0 +1,190 @@
+//! Sends a workload to the log on schedule, with idempotent producers.
+
+mod line;
+#[cfg(test)]
+mod tests;
+mod town;
+mod workload;
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::sync::mpsc::{self, SyncSender};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use futures::FutureExt;
+use tokio::sync::oneshot;
+use weir_kafka::{Client, Producer, ProducerSettings, Receipt};
+use weir_oracle::Topic;
+use weir_runtime::Host;
+
+pub use town::Town;
+use workload::Lines;
+pub use workload::Workload;
+
+use crate::Target;
+
+/// Marks set-up records among the times at which records were due.
+const SET_UP: u64 = u64::MAX;
+
+/// How to send.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// What to send.
+    pub workload: Workload,
+    /// How many shards to split it into. Each has a thread and a producer.
+    pub producers: usize,
+    /// How many times faster than scheduled. At 0 it goes flat out, and a record is due when it is sent.
+    pub speed: f64,
+}
+
+/// A batch that the log has acknowledged.
+#[derive(Clone, Debug)]
+pub struct Acknowledged {
+    /// Its topic and partition.
+    pub partition: (Topic, i32),
+    /// Where its records are.
+    pub offsets: Range<i64>,
+    /// When its first and last records were due, counted from the start. Nothing for set-up.
+    pub due: Option<RangeInclusive<Duration>>,
+}
+
+/// A load whose set-up is in the log, and whose clock has not started.
+pub struct Load {
+    shards: Vec<(oneshot::Sender<Instant>, JoinHandle<Result<()>>)>,
+}
+
+/// A load that is being sent.
+pub struct Running {
+    threads: Vec<JoinHandle<Result<()>>>,
+}
+
+type Observer = Arc<dyn Fn(Acknowledged) + Send + Sync>;
+
+impl Load {
+    /// Sends the set-up, and waits until it is acknowledged. `observer` hears of every batch, on many threads.
+    pub fn set_up(
+        target: &Target,
+        plan: &Plan,
+        observer: impl Fn(Acknowledged) + Send + Sync + 'static,
+    ) -> Result<Load> {
+        let observer: Observer = Arc::new(observer);
+        let (ready, readiness) = mpsc::sync_channel(plan.producers);
+        let start_shard = |index| {
+            let (start, started) = oneshot::channel();
+            let shard = Shard { target: target.clone(), plan: plan.clone(), index, observer: observer.clone() };
+            let ready = ready.clone();
+            (start, thread::spawn(move || crate::block_on(async |host| shard.run(&host, ready, started).await)))
+        };
+        let shards: Vec<_> = (0..plan.producers).map(start_shard).collect();
+        drop(ready);
+        if readiness.iter().count() < shards.len() {
+            Running { threads: shards.into_iter().map(|(_, thread)| thread).collect() }.finish()?;
+            unreachable!("a shard that never became ready has failed");
+        }
+        Ok(Load { shards })
+    }
+
+    /// Sends the rest, with `start` as the time 0 of its schedule.
+    pub fn start(self, start: Instant) -> Running {
+        let release = |(signal, thread): (oneshot::Sender<Instant>, _)| {
+            // A shard that has died tells why when it is joined.
+            let _ = signal.send(start);
+            thread
+        };
+        Running { threads: self.shards.into_iter().map(release).collect() }
+    }
+}
+
+impl Running {
+    /// Whether [`Running::finish`] would return at once.
+    pub fn is_finished(&self) -> bool {
+        self.threads.iter().all(JoinHandle::is_finished)
+    }
+
+    /// Waits until every record is acknowledged.
+    pub fn finish(self) -> Result<()> {
+        self.threads.into_iter().try_for_each(|thread| thread.join().map_err(|_| anyhow!("a producer panicked"))?)
+    }
+}
+
+struct Shard {
+    target: Target,
+    plan: Plan,
+    index: usize,
+    observer: Observer,
+}
+
+impl Shard {
+    async fn run(&self, host: &Host, ready: SyncSender<()>, started: oneshot::Receiver<Instant>) -> Result<()> {
+        let (client, observer) = (Client::new(host, self.target.kafka.clone()), self.observer.clone());
+        let on_receipt = move |receipt: Receipt<'_>| acknowledged(&receipt).into_iter().for_each(&*observer);
+        let topics = Topic::ALL.map(Topic::name);
+        let producer =
+            self.patiently(Producer::new(&client, ProducerSettings::default(), &topics, on_receipt)).await??;
+        let mut lines = Lines::open(&self.plan.workload, self.index, self.plan.producers)?;
+
+        self.send(&producer, &mut lines, None).await?;
+        ready.send(())?;
+        drop(ready);
+        match started.await {
+            Ok(start) => self.send(&producer, &mut lines, Some(start)).await,
+            Err(_) => Ok(()),
+        }
+    }
+
+    /// Sends the set-up, or with a `start` all the rest.
+    async fn send(&self, producer: &Producer, lines: &mut Lines, start: Option<Instant>) -> Result<()> {
+        let topics = Topic::ALL.map(|topic| producer.topic(topic.name()).expect("the producer has every topic"));
+        // The schedule of the line before, and when that was due.
+        let mut previous = None;
+        while let Some(line) = lines.peek().await? {
+            let due_micros = match (start, line.send_ms) {
+                (None, None) => SET_UP,
+                (None, Some(_)) => break,
+                (Some(_), None) => anyhow::bail!("the workload printed a set-up line after a timed one"),
+                (Some(start), Some(send_ms)) => match previous {
+                    Some((previous_ms, due_micros)) if previous_ms == send_ms => due_micros,
+                    _ => previous.insert((send_ms, self.wait_until_due(start, send_ms).await.as_micros() as u64)).1,
+                },
+            };
+            let (topic, key, value) = (topics[line.topic as usize], line.key.as_deref(), line.value.as_deref());
+            let send = || producer.send(topic, line.timestamp_ms, key, value, due_micros);
+            // Nearly every record finds room at once, and is not worth a timer.
+            if send().now_or_never().is_none() {
+                self.patiently(send()).await?;
+            }
+            lines.advance();
+        }
+        Ok(self.patiently(producer.flush()).await??)
+    }
+
+    async fn wait_until_due(&self, start: Instant, send_ms: u64) -> Duration {
+        if self.plan.speed == 0.0 {
+            return start.elapsed();
+        }
+        let due = Duration::from_millis(send_ms).div_f64(self.plan.speed);
+        if due > start.elapsed() {
+            tokio::time::sleep_until((start + due).into()).await;
+        }
+        due
+    }
+
+    async fn patiently<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        let patience = self.target.patience;
+        let outcome = tokio::time::timeout(patience, work).await.ok();
+        outcome.with_context(|| format!("the log has taken nothing for {patience:?}: see `weir status`"))
+    }
+}
+
+/// A batch that was refused fails the next flush.
+fn acknowledged(receipt: &Receipt<'_>) -> Option<Acknowledged> {
+    let first_offset = *receipt.outcome.as_ref().ok()?;
+    let (first, last) = (*receipt.tags.first()?, *receipt.tags.last()?);
+    Some(Acknowledged {
+        partition: (receipt.partition.topic.parse().ok()?, receipt.partition.partition),
+        offsets: first_offset..first_offset + receipt.tags.len() as i64,
+        due: (first != SET_UP).then(|| Duration::from_micros(first)..=Duration::from_micros(last)),
+    })
+}
