@@ -1,0 +1,184 @@
+//! Runs queries with DataFusion, on threads of their own.
+//!
+//! A query tells its connection that it is complete in so many words. If it panics instead, only its task unwinds, and
+//! the client gets an error: silence is never taken for the end of the rows.
+
+mod arithmetic;
+mod catalog;
+mod memory;
+mod planner;
+mod subqueries;
+mod sum;
+mod syntax;
+
+use std::cell::OnceCell;
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use datafusion::catalog::SchemaProvider;
+use futures::StreamExt;
+use tokio::runtime::Runtime;
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+
+use self::planner::Planner;
+use crate::Settings;
+use crate::error::{Result, SqlError, SqlState};
+use crate::values::{Column, Format, Parameter, RowEncoder};
+
+/// Rows go to the connection in pieces of about this size, and the query runs at most [`PIECES_AHEAD`] ahead.
+const PIECE_BYTES: usize = 256 << 10;
+const PIECES_AHEAD: usize = 2;
+/// Planning recurses as deeply as expressions nest. Untouched stack costs no memory.
+const STACK_BYTES: usize = 256 << 20;
+
+/// The ledger's tables at one epoch.
+pub(crate) type Tables = Arc<dyn SchemaProvider>;
+
+type LazyPlanner = LazyLock<Planner, Box<dyn FnOnce() -> Planner + Send>>;
+
+pub(crate) struct Engine {
+    threads: OnceCell<Runtime>,
+    thread_count: usize,
+    planner: Arc<LazyPlanner>,
+}
+
+/// All that determines a query's answer, besides the tables.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Request {
+    pub text: Arc<str>,
+    /// The parameters' types, where the client gave them.
+    pub types: Vec<u32>,
+    pub parameters: Vec<Parameter>,
+    /// The formats of the result's columns.
+    pub formats: Vec<Format>,
+}
+
+/// What a statement takes and gives.
+pub(crate) struct Description {
+    pub parameters: Vec<u32>,
+    pub columns: Vec<Column>,
+}
+
+/// Rows, as whole `DataRow` messages.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Rows {
+    pub messages: Bytes,
+    pub count: usize,
+}
+
+/// What a query reports: first that it is planned, and then its rows.
+pub(crate) enum Event {
+    /// A query is `repeatable` if it would always give the same answer from the same tables.
+    Planned {
+        columns: Arc<[Column]>,
+        repeatable: bool,
+    },
+    Rows {
+        rows: Rows,
+        last: bool,
+    },
+}
+
+/// A query under way. Dropping it stops the query.
+pub(crate) struct Running {
+    events: mpsc::Receiver<Result<Event>>,
+    task: AbortHandle,
+}
+
+impl Engine {
+    pub fn new(settings: Settings) -> Self {
+        let thread_count = settings.query_threads;
+        let planner = Arc::new(LazyPlanner::new(Box::new(move || Planner::new(&settings))));
+        Self { threads: OnceCell::new(), thread_count, planner }
+    }
+
+    pub fn run(&self, request: Request, tables: Tables) -> Running {
+        let (sender, events) = mpsc::channel(PIECES_AHEAD);
+        let planner = self.planner.clone();
+        let task = self.threads().spawn(async move {
+            if let Err(error) = answer(&planner, request, tables, &sender).await {
+                // The connection may have gone.
+                let _ = sender.send(Err(error)).await;
+            }
+        });
+        Running { events, task: task.abort_handle() }
+    }
+
+    pub async fn describe(&self, text: Arc<str>, declared: Vec<u32>, tables: Tables) -> Result<Description> {
+        let planner = self.planner.clone();
+        let task = self.threads().spawn(async move { planner.describe(&text, &declared, tables).await });
+        task.await.map_err(|_| panicked())?
+    }
+
+    fn threads(&self) -> &Runtime {
+        self.threads.get_or_init(|| {
+            tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(self.thread_count)
+                .thread_name("query")
+                .thread_stack_size(STACK_BYTES)
+                .build()
+                .expect("the operating system has no room for query threads")
+        })
+    }
+}
+
+impl Drop for Engine {
+    fn drop(&mut self) {
+        // Merely dropping the threads would wait for them, which the Host's thread may not do.
+        self.threads.take().map(Runtime::shutdown_background);
+    }
+}
+
+async fn answer(
+    planner: &Planner,
+    request: Request,
+    tables: Tables,
+    events: &mpsc::Sender<Result<Event>>,
+) -> Result<()> {
+    let send = async |event| events.send(Ok(event)).await.map_err(|_| SqlState::CANCELLED.error("the client has gone"));
+    let mut query = planner.start(&request, tables).await?;
+    Format::check_count(&request.formats, query.columns.len())?;
+    send(Event::Planned { columns: query.columns.into(), repeatable: query.repeatable }).await?;
+
+    let (mut piece, mut count) = (Vec::new(), 0);
+    while let Some(batch) = query.batches.next().await.transpose()? {
+        let encoder = RowEncoder::new(&batch, &request.formats)?;
+        for row in 0..batch.num_rows() {
+            encoder.put(&mut piece, row);
+            count += 1;
+            if piece.len() >= PIECE_BYTES {
+                let messages = std::mem::replace(&mut piece, Vec::with_capacity(PIECE_BYTES + 4096)).into();
+                send(Event::Rows { rows: Rows { messages, count: std::mem::take(&mut count) }, last: false }).await?;
+            }
+        }
+    }
+    send(Event::Rows { rows: Rows { messages: piece.into(), count }, last: true }).await
+}
+
+impl Request {
+    /// Roughly how many bytes it holds.
+    pub fn size(&self) -> usize {
+        let values = self.parameters.iter().map(|parameter| parameter.value.as_ref().map_or(0, |value| value.len()));
+        let lists = size_of_val(&self.types[..]) + size_of_val(&self.parameters[..]) + self.formats.len();
+        self.text.len() + lists + values.sum::<usize>()
+    }
+}
+
+impl Running {
+    /// Must not be called after the last rows or an error.
+    pub async fn next(&mut self) -> Result<Event> {
+        self.events.recv().await.unwrap_or_else(|| Err(panicked()))
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+fn panicked() -> SqlError {
+    SqlState::INTERNAL
+        .error("the query failed because of a bug; the ledger is unharmed, and the node's log has details")
+}

@@ -1,0 +1,198 @@
+//! What is done to a query's syntax tree before it is planned.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Select, SelectItem,
+    SetExpr, Statement, Value, Visit, Visitor, visit_expressions, visit_expressions_mut, visit_relations,
+};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+
+use crate::error::{Result, SqlError, SqlState};
+
+/// The protocol counts parameters in 16 bits.
+const MAX_PARAMETERS: usize = u16::MAX as usize;
+
+/// Each use of a parameter copies it.
+const MAX_BOUND_BYTES: usize = 4 << 20;
+
+/// Padding allocates outside the query's memory account.
+const MAX_PADDED_LENGTH: u32 = 1000;
+
+/// Parses one statement, whatever it does.
+pub(super) fn parse(text: &str) -> Result<Statement> {
+    only(Parser::parse_sql(&PostgreSqlDialect {}, text)?)
+}
+
+pub(super) fn only(statements: Vec<Statement>) -> Result<Statement> {
+    let [statement] = statements.try_into().map_err(|_| SqlState::SYNTAX.error("expected one statement"))?;
+    Ok(statement)
+}
+
+/// Refuses all but plain queries, at any depth.
+pub(super) fn check_reads_only(statement: &Statement) -> Result<()> {
+    statement.visit(&mut ReadsOnly).break_value().map_or(Ok(()), Err)
+}
+
+struct ReadsOnly;
+
+impl Visitor for ReadsOnly {
+    type Break = SqlError;
+
+    fn pre_visit_statement(&mut self, statement: &Statement) -> ControlFlow<SqlError> {
+        use Statement::*;
+        match statement {
+            Query(_) | Explain { .. } => ControlFlow::Continue(()),
+            Declare { .. } | Fetch { .. } | Close { .. } | Prepare { .. } | Execute { .. } | LISTEN { .. } => {
+                let message = "this statement is not supported; prepare and fetch through the driver instead";
+                ControlFlow::Break(SqlState::NOT_SUPPORTED.error(message))
+            }
+            Copy { to: true, target: ast::CopyTarget::Stdout, .. } => {
+                ControlFlow::Break(SqlState::NOT_SUPPORTED.error("COPY is not supported; use SELECT, or psql --csv"))
+            }
+            _ => ControlFlow::Break(read_only()),
+        }
+    }
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<SqlError> {
+        if query.locks.is_empty() { ControlFlow::Continue(()) } else { ControlFlow::Break(read_only()) }
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<SqlError> {
+        if select.into.is_none() { ControlFlow::Continue(()) } else { ControlFlow::Break(read_only()) }
+    }
+
+    fn pre_visit_expr(&mut self, expression: &Expr) -> ControlFlow<SqlError> {
+        match expression {
+            Expr::Function(function) if pads_without_bound(function) => {
+                let message = format!("the length to pad to must be a number up to {MAX_PADDED_LENGTH}");
+                ControlFlow::Break(SqlState::LIMIT_EXCEEDED.error(message))
+            }
+            _ => ControlFlow::Continue(()),
+        }
+    }
+}
+
+pub(super) fn read_only() -> SqlError {
+    SqlState::READ_ONLY.error("the ledger is read-only: only its job writes to it")
+}
+
+fn pads_without_bound(function: &ast::Function) -> bool {
+    let is_short = |length: &Expr| length.to_string().parse().is_ok_and(|length: u32| length <= MAX_PADDED_LENGTH);
+    matches!(last_part(&function.name).as_deref(), Some("lpad" | "rpad"))
+        && !matches!(&function.args, FunctionArguments::List(list)
+            if matches!(list.args.get(1), Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(length))) if is_short(length)))
+}
+
+/// Whether the statement reads a table for which `is_wanted` holds.
+pub(super) fn reads_table(statement: &Statement, is_wanted: impl Fn(&str) -> bool) -> bool {
+    let check = |name: &ObjectName| match last_part(name).is_some_and(|name| is_wanted(&name)) {
+        true => ControlFlow::Break(()),
+        false => ControlFlow::Continue(()),
+    };
+    visit_relations(statement, check).is_break()
+}
+
+/// The highest `n` of any `$n`.
+pub(super) fn parameter_count(statement: &Statement) -> usize {
+    let mut count = 0;
+    let _ = visit_expressions(statement, |expression| {
+        count = count.max(parameter_number(expression).unwrap_or(0));
+        ControlFlow::<()>::Continue(())
+    });
+    count
+}
+
+fn parameter_number(expression: &Expr) -> Option<usize> {
+    let Expr::Value(ast::ValueWithSpan { value: Value::Placeholder(name), .. }) = expression else { return None };
+    name.strip_prefix('$')?.parse().ok().filter(|number| (1..=MAX_PARAMETERS).contains(number))
+}
+
+/// Turns each `x = ANY($n)` into `x = $n`, whose type DataFusion can infer, and returns the numbers.
+pub(super) fn unwrap_array_parameters(statement: &mut Statement) -> Vec<usize> {
+    let mut numbers = Vec::new();
+    let _ = visit_expressions_mut(statement, |expression| {
+        if let Expr::AnyOp { left, compare_op, right, .. } = expression
+            && let Some(number) = parameter_number(right)
+        {
+            numbers.push(number);
+            *expression = Expr::BinaryOp { left: left.clone(), op: compare_op.clone(), right: right.clone() };
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    numbers
+}
+
+/// Puts `constants` in the place of the parameters.
+pub(super) fn bind(statement: &mut Statement, constants: &[Expr]) -> Result<()> {
+    let mut budget = MAX_BOUND_BYTES;
+    let outcome = visit_expressions_mut(statement, |expression| {
+        if let Some(constant) = parameter_number(expression).and_then(|number| constants.get(number - 1)) {
+            let Some(left) = budget.checked_sub(constant.to_string().len()) else {
+                return ControlFlow::Break(SqlState::LIMIT_EXCEEDED.error("the parameters are too large"));
+            };
+            budget = left;
+            *expression = constant.clone();
+        }
+        // Scans can skip by an IN list.
+        if let Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } = expression
+            && let Expr::Array(array) = &**right
+        {
+            *expression = Expr::InList { expr: left.clone(), list: array.elem.clone(), negated: false };
+        }
+        ControlFlow::Continue(())
+    });
+    outcome.break_value().map_or(Ok(()), Err)
+}
+
+/// The names that PostgreSQL would give the result's columns, unless there is a `*` among them.
+///
+/// DataFusion names a column after its whole expression, and refuses two of one name, so repeats get an alias here.
+pub(super) fn name_columns(statement: &mut Statement) -> Option<Vec<String>> {
+    let Statement::Query(query) = statement else { return None };
+    let mut body = &mut *query.body;
+    let select = loop {
+        match body {
+            SetExpr::Select(select) => break select,
+            SetExpr::SetOperation { left, .. } => body = left,
+            SetExpr::Query(query) => body = &mut query.body,
+            _ => return None,
+        }
+    };
+    let names = select.projection.iter().map(|item| match item {
+        SelectItem::UnnamedExpr(expression) => Some(column_name(expression).unwrap_or_else(|| "?column?".into())),
+        SelectItem::ExprWithAlias { alias, .. } => Some(normalise(alias)),
+        _ => None,
+    });
+    let names: Vec<String> = names.collect::<Option<_>>()?;
+    let mut seen = HashSet::new();
+    for (index, (item, name)) in select.projection.iter_mut().zip(&names).enumerate() {
+        if let SelectItem::UnnamedExpr(expression) = item
+            && !seen.insert(name)
+        {
+            let alias = Ident::with_quote('"', format!("{name} {index}"));
+            *item = SelectItem::ExprWithAlias { expr: expression.clone(), alias };
+        }
+    }
+    Some(names)
+}
+
+fn column_name(expression: &Expr) -> Option<String> {
+    match expression {
+        Expr::Identifier(name) => Some(normalise(name)),
+        Expr::CompoundIdentifier(parts) => parts.last().map(normalise),
+        Expr::Function(function) => last_part(&function.name),
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => column_name(inner),
+        _ => None,
+    }
+}
+
+fn last_part(name: &ObjectName) -> Option<String> {
+    name.0.last()?.as_ident().map(normalise)
+}
+
+fn normalise(name: &Ident) -> String {
+    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
+}

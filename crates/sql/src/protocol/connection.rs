@@ -1,0 +1,238 @@
+//! The conversation with one client, and the running of its statements.
+
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{RecordBatch, StringArray};
+use datafusion::arrow::datatypes::DataType;
+use pgwire::messages::PgWireFrontendMessage as Incoming;
+use pgwire::messages::extendedquery::PortalSuspended;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use tokio::time::Instant;
+
+use super::cancel::Client;
+use super::extended::Named;
+use super::wire::Wire;
+use crate::cache::Answer;
+use crate::cursor::Cursor;
+use crate::engine::{Request, Rows};
+use crate::error::{Result, SqlError, SqlState};
+use crate::node::Node;
+use crate::session::Session;
+use crate::statement::Statement;
+use crate::values::{Column, RowEncoder};
+use crate::variables::Variables;
+
+pub(super) struct Connection {
+    pub link: Link,
+    pub node: Rc<Node>,
+    pub session: Session,
+    pub named: Named,
+    /// After an error in the extended protocol, messages are skipped until the next `Sync`.
+    skipping: bool,
+}
+
+/// The client, and the ways in which it can cut a wait short.
+pub(super) struct Link {
+    pub wire: Wire,
+    client: Client,
+    deadline: Option<Instant>,
+}
+
+pub(super) enum Failure {
+    Statement(SqlError),
+    Connection(io::Error),
+}
+
+impl From<SqlError> for Failure {
+    fn from(error: SqlError) -> Self {
+        Self::Statement(error)
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Connection(error)
+    }
+}
+
+impl Connection {
+    pub fn new(wire: Wire, node: Rc<Node>, client: Client, variables: Variables) -> Self {
+        let link = Link { wire, client, deadline: None };
+        Self { link, node, session: Session::new(variables), named: Named::default(), skipping: false }
+    }
+
+    pub async fn run(mut self) -> io::Result<()> {
+        loop {
+            match self.receive().await? {
+                Incoming::Terminate(_) => return Ok(()),
+                Incoming::Sync(_) => self.finish_exchange().await?,
+                _ if self.skipping => {}
+                Incoming::Query(query) => {
+                    let outcome = self.simple_query(&query.query).await;
+                    self.report(outcome)?;
+                    self.finish_exchange().await?;
+                }
+                message => {
+                    let outcome = self.extended(message).await;
+                    self.skipping = outcome.is_err();
+                    self.report(outcome)?;
+                    let wire = &mut self.link.wire;
+                    if self.skipping { wire.flush().await? } else { wire.flush_if_full().await? }
+                }
+            }
+        }
+    }
+
+    async fn receive(&mut self) -> io::Result<Incoming> {
+        let wire = &mut self.link.wire;
+        let was_idle = wire.is_drained();
+        let message = if self.session.status() == TransactionStatus::Idle && !self.named.has_portals() {
+            wire.receive().await?
+        } else if let Ok(message) = tokio::time::timeout(self.node.settings.stall_limit, wire.receive()).await {
+            message?
+        } else {
+            return Err(wire.close(SqlState::IDLE_IN_TRANSACTION.error("idle in a transaction for too long")).await);
+        };
+        if was_idle {
+            self.link.client.forget_cancellation();
+        }
+        Ok(message)
+    }
+
+    fn report(&mut self, outcome: Result<(), Failure>) -> io::Result<()> {
+        match outcome {
+            Ok(()) => {}
+            Err(Failure::Connection(error)) => return Err(error),
+            Err(Failure::Statement(error)) => {
+                self.session.fail();
+                self.link.wire.send_error(&error);
+            }
+        }
+        Ok(())
+    }
+
+    async fn finish_exchange(&mut self) -> io::Result<()> {
+        self.skipping = false;
+        if self.session.status() == TransactionStatus::Idle {
+            self.named.close_portals();
+        }
+        self.link.wire.send(ReadyForQuery::new(self.session.status()));
+        self.link.wire.flush().await
+    }
+
+    async fn simple_query(&mut self, text: &str) -> Result<(), Failure> {
+        let statements = Statement::split(text)?;
+        if statements.is_empty() {
+            self.link.wire.send(EmptyQueryResponse::new());
+        }
+        for statement in statements {
+            match self.open(&statement, Request::default()).await? {
+                Some(mut cursor) => {
+                    self.link.wire.send_columns(&cursor.columns, &[]);
+                    self.send_rows(&statement, &mut cursor, usize::MAX).await?;
+                }
+                None => self.control(&statement)?,
+            }
+            self.link.wire.flush_if_full().await?;
+        }
+        Ok(())
+    }
+
+    /// Starts `statement` if it is one that gives rows. `request` has all but its text.
+    pub async fn open(&mut self, statement: &Statement, request: Request) -> Result<Option<Cursor>, Failure> {
+        self.session.admit(statement)?;
+        self.start_clock();
+        match statement {
+            Statement::Query(text) => {
+                let view = self.link.wait(self.session.view(&self.node.source)).await?;
+                Ok(Some(self.link.wait(self.node.open(Request { text: text.clone(), ..request }, &view)).await?))
+            }
+            Statement::Show(name) => Ok(Some(self.show(name, &request)?)),
+            _ => Ok(None),
+        }
+    }
+
+    pub fn start_clock(&mut self) {
+        self.link.deadline = self.session.variables().statement_timeout().map(|timeout| Instant::now() + timeout);
+    }
+
+    fn show(&self, name: &str, request: &Request) -> Result<Cursor> {
+        let value = StringArray::from(vec![self.session.variables().get(name)?]);
+        let mut message = Vec::new();
+        let batch = RecordBatch::try_from_iter([(name, Arc::new(value) as _)])?;
+        RowEncoder::new(&batch, &request.formats)?.put(&mut message, 0);
+        let rows = Rows { messages: message.into(), count: 1 };
+        Ok(Cursor::over(Answer { columns: [Column::new(name, &DataType::Utf8)].into(), rows }))
+    }
+
+    /// Sends up to `limit` rows, and then says whether there may be more.
+    pub async fn send_rows(&mut self, statement: &Statement, cursor: &mut Cursor, limit: usize) -> Result<(), Failure> {
+        let mut sent = 0;
+        while sent < limit {
+            let Some(rows) = self.link.wait(cursor.next(limit - sent)).await? else {
+                let tag =
+                    if matches!(statement, Statement::Show(_)) { "SHOW".into() } else { format!("SELECT {sent}") };
+                self.link.wire.send(CommandComplete::new(tag));
+                return Ok(());
+            };
+            self.link.wire.send_encoded(&rows.messages).await?;
+            sent += rows.count;
+        }
+        self.link.wire.send(PortalSuspended::new());
+        Ok(())
+    }
+
+    /// Runs a statement that gives no rows.
+    pub fn control(&mut self, statement: &Statement) -> Result<()> {
+        let session = &mut self.session;
+        let tag = match statement {
+            Statement::Begin => {
+                session.begin();
+                "BEGIN"
+            }
+            Statement::Commit | Statement::Rollback => {
+                self.named.close_portals();
+                if session.end(*statement == Statement::Commit) { "COMMIT" } else { "ROLLBACK" }
+            }
+            Statement::Savepoint(name) => session.savepoint(name).map(|()| "SAVEPOINT")?,
+            Statement::Release(name) => session.release(name).map(|()| "RELEASE")?,
+            Statement::RollbackTo(name) => session.rollback_to(name).map(|()| "ROLLBACK")?,
+            Statement::Set { name, value, local } => session.set(name, value.as_deref(), *local).map(|()| "SET")?,
+            Statement::SetTransaction => "SET",
+            Statement::Reset(Some(name)) => session.set(name, None, false).map(|()| "RESET")?,
+            Statement::Reset(None) => session.reset_all().map(|()| "RESET")?,
+            Statement::Deallocate(name) => self.named.deallocate(name.as_deref())?,
+            Statement::DiscardAll => {
+                session.reset_all()?;
+                self.named = Named::default();
+                "DISCARD ALL"
+            }
+            Statement::Query(_) | Statement::Show(_) => unreachable!("{statement:?} gives rows"),
+        };
+        self.link.wire.send(CommandComplete::new(tag.into()));
+        Ok(())
+    }
+}
+
+impl Link {
+    /// Waits for `work`, unless the client cancels it, hangs up, or has set a time limit that passes.
+    pub async fn wait<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T, Failure> {
+        let deadline = self.deadline;
+        let timed_out = async {
+            match deadline {
+                Some(deadline) => tokio::time::sleep_until(deadline).await,
+                None => std::future::pending().await,
+            }
+        };
+        let cancelled = |cause| Err(SqlState::CANCELLED.error(format!("canceling statement due to {cause}")).into());
+        tokio::select! {
+            biased;
+            () = self.client.cancelled() => cancelled("user request"),
+            () = timed_out => cancelled("statement timeout"),
+            outcome = work => Ok(outcome?),
+            () = self.wire.hung_up() => Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What a query's conditions say about the epochs and keys that a scan needs.
+//!
+//! The answers may be too wide, but never too narrow: DataFusion applies the conditions again.
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use weir_ledger::{ColumnSchema, Epoch, EpochFilter, Value};
+
+use super::columns::key_value;
+
+/// Each key costs a file from each run, so beyond this a whole scan is about as quick.
+const MOST_KEYS: usize = 1000;
+
+/// The range of `epoch` outside which `condition` is never true.
+pub(super) fn epochs(condition: &Expr) -> EpochFilter {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => intersection(epochs(left), epochs(right)),
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => hull(epochs(left), epochs(right)),
+        Expr::InList(list) if !list.negated && is_column(&list.expr, "epoch") => {
+            let each = list.list.iter().map(|item| compared_epochs(Operator::Eq, item.as_literal()));
+            each.reduce(hull).unwrap_or_default()
+        }
+        _ => comparison(condition, "epoch")
+            .map(|(operator, constant)| compared_epochs(operator, Some(constant)))
+            .unwrap_or_default(),
+    }
+}
+
+fn compared_epochs(operator: Operator, constant: Option<&ScalarValue>) -> EpochFilter {
+    let Some(&ScalarValue::Int64(Some(number))) = constant else { return EpochFilter::default() };
+    let epoch = |shift: i64| Some(Epoch(number.saturating_add(shift).try_into().unwrap_or(0)));
+    let (from, through) = match operator {
+        Operator::Eq => (epoch(0), epoch(0)),
+        Operator::Gt => (epoch(1), None),
+        Operator::GtEq => (epoch(0), None),
+        Operator::Lt => (None, epoch(-1)),
+        Operator::LtEq => (None, epoch(0)),
+        _ => (None, None),
+    };
+    EpochFilter { from, through }
+}
+
+fn intersection(one: EpochFilter, other: EpochFilter) -> EpochFilter {
+    EpochFilter { from: one.from.max(other.from), through: one.through.into_iter().chain(other.through).min() }
+}
+
+fn hull(one: EpochFilter, other: EpochFilter) -> EpochFilter {
+    let through = one.through.zip(other.through).map(|(one, other)| one.max(other));
+    EpochFilter { from: one.from.min(other.from), through }
+}
+
+/// The distinct values of `column` for which `condition` can be true, if they are known and few.
+pub(super) fn keys(condition: &Expr, column: &ColumnSchema) -> Option<Vec<Value>> {
+    let mut keys = listed_keys(condition, column).filter(|keys| keys.len() <= MOST_KEYS)?;
+    keys.sort_by(|one, other| one.partial_cmp(other).expect("keys are never floats"));
+    keys.dedup();
+    Some(keys)
+}
+
+fn listed_keys(condition: &Expr, column: &ColumnSchema) -> Option<Vec<Value>> {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
+            [left, right].into_iter().filter_map(|side| listed_keys(side, column)).min_by_key(Vec::len)
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            Some([listed_keys(left, column)?, listed_keys(right, column)?].concat())
+        }
+        Expr::InList(list) if !list.negated && is_column(&list.expr, &column.name) => {
+            list.list.iter().map(|item| key_value(item.as_literal()?, column.kind)).collect()
+        }
+        _ => match comparison(condition, &column.name)? {
+            (Operator::Eq, constant) => Some(vec![key_value(constant, column.kind)?]),
+            _ => None,
+        },
+    }
+}
+
+/// Reads `condition` as: the column, an operator, a constant.
+fn comparison<'a>(condition: &'a Expr, column: &str) -> Option<(Operator, &'a ScalarValue)> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return None };
+    match (is_column(left, column), is_column(right, column)) {
+        (true, _) => Some((*op, right.as_literal()?)),
+        (_, true) => Some((op.swap()?, left.as_literal()?)),
+        _ => None,
+    }
+}
+
+fn is_column(expression: &Expr, name: &str) -> bool {
+    matches!(expression, Expr::Column(column) if column.name == name)
+}

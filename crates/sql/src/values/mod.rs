@@ -1,0 +1,96 @@
+//! Values in PostgreSQL's text and binary forms.
+//!
+//! This is not left to `arrow-pg`, whose decimals have 28 digits where the ledger's have 38.
+
+mod numeric;
+mod parameters;
+mod rows;
+
+use datafusion::arrow::datatypes::DataType;
+use pgwire::api::Type;
+
+pub(crate) use self::parameters::{Parameter, array_type};
+pub(crate) use self::rows::RowEncoder;
+use crate::error::{Result, SqlState};
+
+/// PostgreSQL counts time from 2000-01-01.
+const DAYS_FROM_1970_TO_2000: i32 = 10_957;
+const MICROS_FROM_1970_TO_2000: i64 = DAYS_FROM_1970_TO_2000 as i64 * 86_400_000_000;
+
+/// How a value is written on the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Format {
+    Text = 0,
+    Binary = 1,
+}
+
+impl Format {
+    /// The format of value `index`. No format means text for all, and a single one applies to all.
+    pub fn of(formats: &[Format], index: usize) -> Format {
+        formats.get(index).or(formats.first()).copied().unwrap_or(Format::Text)
+    }
+
+    /// Checks that `formats` can apply to `count` values.
+    pub fn check_count(formats: &[Format], count: usize) -> Result<()> {
+        if formats.len() > 1 && formats.len() != count {
+            return Err(SqlState::PROTOCOL_VIOLATION.error(format!("{} formats for {count} values", formats.len())));
+        }
+        Ok(())
+    }
+}
+
+/// A column of a result.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Column {
+    pub name: String,
+    pub kind: Type,
+    /// PostgreSQL's packing of a `NUMERIC`'s precision and scale, or -1.
+    pub modifier: i32,
+}
+
+impl Column {
+    pub fn new(name: impl Into<String>, data_type: &DataType) -> Self {
+        Self { name: name.into(), kind: postgres_type(data_type), modifier: type_modifier(data_type) }
+    }
+
+    /// The width of the column's binary form, or -1 if it varies.
+    pub fn width(&self) -> i16 {
+        match self.kind {
+            Type::BOOL => 1,
+            Type::INT2 => 2,
+            Type::INT4 | Type::FLOAT4 | Type::DATE => 4,
+            Type::INT8 | Type::FLOAT8 | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
+            Type::INTERVAL => 16,
+            _ => -1,
+        }
+    }
+}
+
+/// The type as which clients see an Arrow type. Those without a counterpart are shown as text.
+pub(crate) fn postgres_type(data_type: &DataType) -> Type {
+    match data_type {
+        DataType::Boolean => Type::BOOL,
+        DataType::Int8 | DataType::UInt8 | DataType::Int16 => Type::INT2,
+        DataType::UInt16 | DataType::Int32 => Type::INT4,
+        DataType::UInt32 | DataType::Int64 | DataType::UInt64 => Type::INT8,
+        DataType::Float16 | DataType::Float32 => Type::FLOAT4,
+        DataType::Float64 => Type::FLOAT8,
+        DataType::Decimal32(..) | DataType::Decimal64(..) | DataType::Decimal128(..) | DataType::Decimal256(..) => {
+            Type::NUMERIC
+        }
+        DataType::Binary | DataType::LargeBinary | DataType::BinaryView | DataType::FixedSizeBinary(_) => Type::BYTEA,
+        DataType::Timestamp(_, None) => Type::TIMESTAMP,
+        DataType::Timestamp(_, Some(_)) => Type::TIMESTAMPTZ,
+        DataType::Date32 | DataType::Date64 => Type::DATE,
+        DataType::Interval(_) | DataType::Duration(_) => Type::INTERVAL,
+        DataType::Dictionary(_, values) => postgres_type(values),
+        _ => Type::TEXT,
+    }
+}
+
+pub(crate) fn type_modifier(data_type: &DataType) -> i32 {
+    match *data_type {
+        DataType::Decimal128(precision, scale @ 0..) => (i32::from(precision) << 16 | i32::from(scale)) + 4,
+        _ => -1,
+    }
+}

@@ -1,0 +1,168 @@
+//! Turns a bound parameter into a typed constant of the syntax tree.
+//!
+//! Planning with constants gives each `NUMERIC` its own scale, and lets scans skip by them. No SQL text is built.
+
+use bytes::Buf;
+use datafusion::arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
+use datafusion::sql::sqlparser::ast::{Array, CastKind, DataType, ExactNumberInfo, Expr, TimezoneInfo, Value};
+use pgwire::api::Type;
+
+use super::{DAYS_FROM_1970_TO_2000, Format, MICROS_FROM_1970_TO_2000, numeric};
+use crate::error::{Result, SqlError, SqlState};
+
+/// A parameter's value, as the client sent it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Parameter {
+    pub format: Format,
+    pub value: Option<Box<[u8]>>,
+}
+
+impl Parameter {
+    pub const NULL: Self = Self { format: Format::Text, value: None };
+
+    pub fn to_constant(&self, kind: &Type) -> Result<Expr> {
+        match (element_type(kind), self.value.as_deref()) {
+            (Some(element), Some(bytes)) => {
+                let elements = match self.format {
+                    Format::Text => split_text_array(bytes),
+                    Format::Binary => split_binary_array(bytes),
+                };
+                let elements = elements.ok_or_else(|| invalid(kind, self.format))?;
+                let constants = elements.into_iter().map(|value| constant(&element, self.format, value));
+                Ok(Expr::Array(Array { elem: constants.collect::<Result<_>>()?, named: true }))
+            }
+            (Some(element), None) => {
+                Ok(Expr::Array(Array { elem: vec![constant(&element, self.format, None)?], named: true }))
+            }
+            (None, value) => constant(kind, self.format, value),
+        }
+    }
+}
+
+/// The arrays that can be parameters, with their elements.
+const ARRAYS: [(Type, Type); 6] = [
+    (Type::INT2_ARRAY, Type::INT2),
+    (Type::INT4_ARRAY, Type::INT4),
+    (Type::INT8_ARRAY, Type::INT8),
+    (Type::NUMERIC_ARRAY, Type::NUMERIC),
+    (Type::TEXT_ARRAY, Type::TEXT),
+    (Type::VARCHAR_ARRAY, Type::VARCHAR),
+];
+
+fn element_type(kind: &Type) -> Option<Type> {
+    ARRAYS.into_iter().find(|(array, _)| array == kind).map(|(_, element)| element)
+}
+
+/// The type of a parameter that is an array of `kind`.
+pub(crate) fn array_type(kind: &Type) -> Type {
+    ARRAYS.into_iter().find(|(_, element)| element == kind).map_or(Type::TEXT_ARRAY, |(array, _)| array)
+}
+
+fn constant(kind: &Type, format: Format, value: Option<&[u8]>) -> Result<Expr> {
+    let data_type = sql_type(kind)?;
+    let Some(bytes) = value else {
+        return Ok(cast(Value::Null, data_type));
+    };
+    let text = match format {
+        Format::Text => String::from_utf8(bytes.to_vec()).ok(),
+        Format::Binary => binary_to_text(kind, bytes),
+    };
+    let text = text.ok_or_else(|| invalid(kind, format))?;
+    Ok(match *kind {
+        Type::NUMERIC => {
+            let is_numeric = |character: char| character.is_ascii_digit() || "+-.eE".contains(character);
+            if !text.chars().all(is_numeric) || text.parse::<f64>().is_err() {
+                return Err(invalid(kind, format));
+            }
+            // Without a point it would be planned as an integer, and the column would not be as described.
+            Expr::value(Value::Number(if text.contains(['.', 'e', 'E']) { text } else { text + "." }, false))
+        }
+        Type::BYTEA => {
+            let digits = text.strip_prefix("\\x").ok_or_else(|| invalid(kind, format))?;
+            Expr::value(Value::HexStringLiteral(digits.into()))
+        }
+        _ => cast(Value::SingleQuotedString(text), data_type),
+    })
+}
+
+fn cast(value: Value, data_type: DataType) -> Expr {
+    Expr::Cast { kind: CastKind::Cast, expr: Box::new(Expr::value(value)), data_type, array: false, format: None }
+}
+
+fn sql_type(kind: &Type) -> Result<DataType> {
+    Ok(match *kind {
+        Type::BOOL => DataType::Boolean,
+        // Some drivers send each integer in the smallest type that holds it, where `$1 * $2` would overflow.
+        Type::INT2 | Type::INT4 | Type::INT8 | Type::OID => DataType::BigInt(None),
+        Type::FLOAT4 => DataType::Real,
+        Type::FLOAT8 => DataType::DoublePrecision,
+        Type::NUMERIC => DataType::Numeric(ExactNumberInfo::None),
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR => DataType::Text,
+        Type::BYTEA => DataType::Bytea,
+        Type::DATE => DataType::Date,
+        Type::TIMESTAMP => DataType::Timestamp(None, TimezoneInfo::None),
+        Type::TIMESTAMPTZ => DataType::Timestamp(None, TimezoneInfo::WithTimeZone),
+        Type::INTERVAL => DataType::Interval { fields: None, precision: None },
+        _ => return Err(SqlState::NOT_SUPPORTED.error(format!("parameters of type {kind} are not supported"))),
+    })
+}
+
+fn binary_to_text(kind: &Type, bytes: &[u8]) -> Option<String> {
+    Some(match *kind {
+        Type::BOOL => (u8::from_be_bytes(bytes.try_into().ok()?) != 0).to_string(),
+        Type::INT2 => i16::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        Type::INT4 => i32::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        Type::OID => u32::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        Type::INT8 => i64::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        Type::FLOAT4 => f32::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        Type::FLOAT8 => f64::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        Type::NUMERIC => numeric::binary_to_text(bytes)?,
+        Type::BYTEA => bytes.iter().fold("\\x".into(), |text, byte| text + &format!("{byte:02x}")),
+        Type::DATE => {
+            let days = i32::from_be_bytes(bytes.try_into().ok()?).checked_add(DAYS_FROM_1970_TO_2000)?;
+            date32_to_datetime(days)?.date().to_string()
+        }
+        Type::TIMESTAMP | Type::TIMESTAMPTZ => {
+            let micros = i64::from_be_bytes(bytes.try_into().ok()?).checked_add(MICROS_FROM_1970_TO_2000)?;
+            timestamp_us_to_datetime(micros)?.to_string()
+        }
+        Type::INTERVAL => {
+            let mut bytes = bytes;
+            let (micros, days) = (bytes.try_get_i64().ok()?, bytes.try_get_i32().ok()?);
+            format!("{} months {days} days {micros} microseconds", bytes.try_get_i32().ok()?)
+        }
+        _ => String::from_utf8(bytes.to_vec()).ok()?,
+    })
+}
+
+/// Splits `{a,"b",NULL}`. Elements with escapes or commas in them are refused, not guessed at.
+fn split_text_array(bytes: &[u8]) -> Option<Vec<Option<&[u8]>>> {
+    let inside = bytes.strip_prefix(b"{")?.strip_suffix(b"}")?;
+    if inside.is_empty() {
+        return Some(Vec::new());
+    }
+    let elements = inside.split(|byte| *byte == b',').map(|element| match element.trim_ascii() {
+        null if null.eq_ignore_ascii_case(b"null") => Some(None),
+        [b'"', text @ .., b'"'] | text => (!text.iter().any(|byte| b"\"\\{}".contains(byte))).then_some(Some(text)),
+    });
+    elements.collect()
+}
+
+fn split_binary_array(mut bytes: &[u8]) -> Option<Vec<Option<&[u8]>>> {
+    let dimensions = bytes.try_get_u32().ok().filter(|dimensions| *dimensions <= 1)?;
+    // Flags and the element type, and then each dimension's bounds.
+    bytes = bytes.get(8 + 8 * dimensions as usize..)?;
+    let mut elements = Vec::new();
+    while !bytes.is_empty() {
+        elements.push(match usize::try_from(bytes.try_get_i32().ok()?) {
+            Ok(length) => Some(bytes.split_off(..length)?),
+            Err(_) => None,
+        });
+    }
+    Some(elements)
+}
+
+fn invalid(kind: &Type, format: Format) -> SqlError {
+    let state = if format == Format::Text { SqlState::INVALID_TEXT } else { SqlState::INVALID_BINARY };
+    state.error(format!("a parameter is not a valid {kind}"))
+}

@@ -1,0 +1,225 @@
+//! Turns Arrow batches into `DataRow` messages, with no allocation for each row.
+
+use std::fmt::Display;
+use std::io::Write;
+
+use bytes::BufMut;
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
+use datafusion::arrow::compute::{CastOptions, cast_with_options};
+use datafusion::arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Decimal256Type, Float32Type, Float64Type, Int16Type,
+    Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
+    TimestampMicrosecondType,
+};
+use datafusion::arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
+use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
+use pgwire::api::Type;
+
+use super::{DAYS_FROM_1970_TO_2000, Format, MICROS_FROM_1970_TO_2000, numeric, postgres_type};
+use crate::error::{Result, SqlState};
+
+/// Appends one column's value in a row, which is not null.
+type Writer = Box<dyn Fn(&mut Vec<u8>, usize) + Send + Sync>;
+
+/// Encodes the rows of one batch.
+pub(crate) struct RowEncoder {
+    columns: Vec<(ArrayRef, Writer)>,
+}
+
+impl RowEncoder {
+    pub fn new(batch: &RecordBatch, formats: &[Format]) -> Result<Self> {
+        let columns = batch.columns().iter().enumerate().map(|(index, array)| {
+            let array = normalise(array)?;
+            let writer = match Format::of(formats, index) {
+                Format::Text => text_writer(&array),
+                Format::Binary => binary_writer(&array),
+            };
+            Ok((array, writer))
+        });
+        Ok(Self { columns: columns.collect::<Result<_>>()? })
+    }
+
+    /// Appends the whole message for `row`.
+    pub fn put(&self, output: &mut Vec<u8>, row: usize) {
+        output.push(b'D');
+        let message = reserve_length(output);
+        output.extend_from_slice(&(self.columns.len() as u16).to_be_bytes());
+        for (array, write) in &self.columns {
+            let value = reserve_length(output);
+            if array.is_valid(row) {
+                write(output, row);
+                set_length(output, value, value + 4);
+            }
+        }
+        set_length(output, message, message);
+    }
+}
+
+/// Until it is set, the length says that the value is null.
+fn reserve_length(output: &mut Vec<u8>) -> usize {
+    output.extend_from_slice(&(-1i32).to_be_bytes());
+    output.len() - 4
+}
+
+fn set_length(output: &mut [u8], position: usize, counted_from: usize) {
+    let length = i32::try_from(output.len() - counted_from).expect("a row is under 2 GiB");
+    output[position..position + 4].copy_from_slice(&length.to_be_bytes());
+}
+
+/// Casts to the one Arrow type that the writers take for each PostgreSQL type.
+fn normalise(array: &ArrayRef) -> Result<ArrayRef> {
+    let cast = |target| Ok(cast_with_options(array, &target, &CastOptions { safe: false, ..Default::default() })?);
+    match (postgres_type(array.data_type()), array.data_type()) {
+        (_, DataType::Dictionary(_, values)) => normalise(&cast((**values).clone())?),
+        (_, DataType::Decimal32(_, scale) | DataType::Decimal64(_, scale)) => cast(DataType::Decimal128(38, *scale)),
+        (Type::BOOL | Type::NUMERIC, _) => Ok(array.clone()),
+        (Type::INT2, _) => cast(DataType::Int16),
+        (Type::INT4, _) => cast(DataType::Int32),
+        (Type::INT8, _) => cast(DataType::Int64),
+        (Type::FLOAT4, _) => cast(DataType::Float32),
+        (Type::FLOAT8, _) => cast(DataType::Float64),
+        (Type::BYTEA, _) => cast(DataType::Binary),
+        (Type::DATE, _) => cast(DataType::Date32),
+        (Type::INTERVAL, _) => cast(DataType::Interval(IntervalUnit::MonthDayNano)),
+        (_, DataType::Timestamp(_, zone)) => cast(DataType::Timestamp(TimeUnit::Microsecond, zone.clone())),
+        (_, DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View | DataType::Null) => cast(DataType::Utf8),
+        _ => display(array),
+    }
+}
+
+fn display(array: &ArrayRef) -> Result<ArrayRef> {
+    if matches!(array.data_type(), DataType::Union(..) | DataType::RunEndEncoded(..)) {
+        return Err(SqlState::NOT_SUPPORTED.error(format!("cannot send a value of type {}", array.data_type())));
+    }
+    let formatter = ArrayFormatter::try_new(array, &FormatOptions::new().with_null("NULL"))?;
+    let texts =
+        (0..array.len()).map(|row| array.is_valid(row).then(|| formatter.value(row).try_to_string()).transpose());
+    Ok(std::sync::Arc::new(texts.collect::<Result<StringArray, _>>()?))
+}
+
+fn each<T: ArrowPrimitiveType>(
+    array: &ArrayRef,
+    write: impl Fn(&mut Vec<u8>, T::Native) + Send + Sync + 'static,
+) -> Writer {
+    let values = array.as_primitive::<T>().values().clone();
+    Box::new(move |output, row| write(output, values[row]))
+}
+
+fn text_writer(array: &ArrayRef) -> Writer {
+    match *array.data_type() {
+        DataType::Boolean => {
+            let array = array.as_boolean().clone();
+            Box::new(move |output, row| output.push(if array.value(row) { b't' } else { b'f' }))
+        }
+        DataType::Int16 => each::<Int16Type>(array, put_integer),
+        DataType::Int32 => each::<Int32Type>(array, put_integer),
+        DataType::Int64 => each::<Int64Type>(array, put_integer),
+        DataType::Float32 => each::<Float32Type>(array, put_float),
+        DataType::Float64 => each::<Float64Type>(array, put_float),
+        DataType::Decimal128(..) | DataType::Decimal256(..) => decimal_writer(array, numeric::put_text),
+        DataType::Binary => {
+            let array = array.as_binary::<i32>().clone();
+            Box::new(move |output, row| {
+                output.extend_from_slice(b"\\x");
+                array.value(row).iter().for_each(|byte| put(output, format_args!("{byte:02x}")));
+            })
+        }
+        DataType::Date32 => each::<Date32Type>(array, |output, days| match date32_to_datetime(days) {
+            Some(time) => put(output, time.date()),
+            None => put_infinity(output, days < 0),
+        }),
+        DataType::Timestamp(_, ref zone) => {
+            let offset = if zone.is_some() { "+00" } else { "" };
+            each::<TimestampMicrosecondType>(array, move |output, micros| match timestamp_us_to_datetime(micros) {
+                Some(time) => put(output, format_args!("{time}{offset}")),
+                None => put_infinity(output, micros < 0),
+            })
+        }
+        DataType::Interval(_) => each::<IntervalMonthDayNanoType>(array, put_interval),
+        _ => string_writer(array),
+    }
+}
+
+fn binary_writer(array: &ArrayRef) -> Writer {
+    match *array.data_type() {
+        DataType::Boolean => {
+            let array = array.as_boolean().clone();
+            Box::new(move |output, row| output.push(array.value(row).into()))
+        }
+        DataType::Int16 => each::<Int16Type>(array, BufMut::put_i16),
+        DataType::Int32 => each::<Int32Type>(array, BufMut::put_i32),
+        DataType::Int64 => each::<Int64Type>(array, BufMut::put_i64),
+        DataType::Float32 => each::<Float32Type>(array, BufMut::put_f32),
+        DataType::Float64 => each::<Float64Type>(array, BufMut::put_f64),
+        DataType::Decimal128(..) | DataType::Decimal256(..) => decimal_writer(array, numeric::put_binary),
+        DataType::Binary => {
+            let array = array.as_binary::<i32>().clone();
+            Box::new(move |output, row| output.extend_from_slice(array.value(row)))
+        }
+        // To PostgreSQL, the smallest integer is minus infinity.
+        DataType::Date32 => {
+            each::<Date32Type>(array, |output, days| output.put_i32(days.saturating_sub(DAYS_FROM_1970_TO_2000)))
+        }
+        DataType::Timestamp(..) => each::<TimestampMicrosecondType>(array, |output, micros| {
+            output.put_i64(micros.saturating_sub(MICROS_FROM_1970_TO_2000));
+        }),
+        DataType::Interval(_) => each::<IntervalMonthDayNanoType>(array, |output, interval| {
+            output.put_i64(interval.nanoseconds / 1000);
+            output.put_i32(interval.days);
+            output.put_i32(interval.months);
+        }),
+        _ => string_writer(array),
+    }
+}
+
+fn string_writer(array: &ArrayRef) -> Writer {
+    let array = array.as_string::<i32>().clone();
+    Box::new(move |output, row| output.extend_from_slice(array.value(row).as_bytes()))
+}
+
+fn decimal_writer(array: &ArrayRef, write: fn(&mut Vec<u8>, &str, i8)) -> Writer {
+    match *array.data_type() {
+        DataType::Decimal128(_, scale) => {
+            each::<Decimal128Type>(array, move |output, units| write(output, itoa::Buffer::new().format(units), scale))
+        }
+        DataType::Decimal256(_, scale) => {
+            each::<Decimal256Type>(array, move |output, units| write(output, &units.to_string(), scale))
+        }
+        _ => unreachable!("only decimals are written as decimals"),
+    }
+}
+
+fn put(output: &mut Vec<u8>, value: impl Display) {
+    write!(output, "{value}").expect("a vector takes every write");
+}
+
+fn put_integer(output: &mut Vec<u8>, value: impl itoa::Integer) {
+    output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
+}
+
+fn put_float<T: Display + Into<f64> + Copy>(output: &mut Vec<u8>, value: T) {
+    match value.into() {
+        f64::INFINITY => put(output, "Infinity"),
+        f64::NEG_INFINITY => put(output, "-Infinity"),
+        _ => put(output, value),
+    }
+}
+
+fn put_infinity(output: &mut Vec<u8>, negative: bool) {
+    put(output, if negative { "-infinity" } else { "infinity" });
+}
+
+fn put_interval(output: &mut Vec<u8>, interval: IntervalMonthDayNano) {
+    for (count, unit) in [(interval.months, "mons"), (interval.days, "days")] {
+        if count != 0 {
+            put(output, format_args!("{count} {unit} "));
+        }
+    }
+    let sign = if interval.nanoseconds < 0 { "-" } else { "" };
+    let micros = interval.nanoseconds.unsigned_abs() / 1000;
+    let seconds = micros / 1_000_000;
+    put(output, format_args!("{sign}{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60));
+    if !micros.is_multiple_of(1_000_000) {
+        put(output, format_args!(".{:06}", micros % 1_000_000));
+    }
+}

@@ -1,0 +1,119 @@
+//! A connection's settings: what `SET` and `SHOW` act on.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::error::{Result, SqlState};
+
+pub(crate) const DATABASE: &str = "weir";
+pub(crate) const USER: &str = "weir";
+
+/// The setting that picks an epoch to read.
+pub(crate) const EPOCH: &str = "weir.epoch";
+
+/// The PostgreSQL version whose catalog and protocol clients should assume.
+pub(crate) const SERVER_VERSION: &str = concat!("15.0 (Weir ", env!("CARGO_PKG_VERSION"), ")");
+
+/// Settings that every client is told when it connects. They cannot change.
+pub(crate) const REPORTED: &[(&str, &str)] = &[
+    ("server_version", SERVER_VERSION),
+    ("server_encoding", "UTF8"),
+    ("client_encoding", "UTF8"),
+    ("DateStyle", "ISO, MDY"),
+    ("IntervalStyle", "postgres"),
+    ("TimeZone", "UTC"),
+    ("integer_datetimes", "on"),
+    ("standard_conforming_strings", "on"),
+    ("is_superuser", "off"),
+];
+
+/// Settings that drivers like to set, and that make no difference here: they stay at these values.
+const IGNORED: &[(&str, &str)] = &[
+    ("bytea_output", "hex"),
+    ("client_min_messages", "notice"),
+    ("default_transaction_isolation", "serializable"),
+    ("default_transaction_read_only", "on"),
+    ("extra_float_digits", "1"),
+    ("lock_timeout", "0"),
+    ("max_identifier_length", "63"),
+    ("search_path", "public"),
+    ("server_version_num", "150000"),
+    ("transaction_isolation", "serializable"),
+    ("transaction_read_only", "on"),
+];
+
+const CHANGEABLE: &[(&str, &str)] = &[(EPOCH, "newest"), ("statement_timeout", "0"), ("application_name", "")];
+
+/// The settings that differ from their defaults.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Variables(BTreeMap<&'static str, String>);
+
+impl Variables {
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        let Some((name, default)) = find(CHANGEABLE, name) else {
+            return set_fixed(name, value);
+        };
+        if value == default {
+            self.0.remove(name);
+            return Ok(());
+        }
+        match name {
+            EPOCH if value.parse::<u64>().is_err() => {
+                Err(SqlState::INVALID_SETTING.error(format!("{EPOCH} must be an epoch's number, or DEFAULT")))
+            }
+            "statement_timeout" if parse_duration(value).is_none() => {
+                Err(SqlState::INVALID_SETTING.error("statement_timeout must be like 500, '500ms', '5s' or '2min'"))
+            }
+            _ => {
+                self.0.insert(name, value.into());
+                Ok(())
+            }
+        }
+    }
+
+    pub fn get(&self, name: &str) -> Result<&str> {
+        let (name, default) = known(name)?;
+        Ok(self.0.get(name).map_or(default, String::as_str))
+    }
+
+    /// The epoch to read, if not the newest.
+    pub fn epoch(&self) -> Option<u64> {
+        self.0.get(EPOCH)?.parse().ok()
+    }
+
+    pub fn statement_timeout(&self) -> Option<Duration> {
+        parse_duration(self.0.get("statement_timeout")?).filter(|timeout| !timeout.is_zero())
+    }
+}
+
+fn set_fixed(name: &str, value: &str) -> Result<()> {
+    let (name, fixed) = known(name)?;
+    let plain = |text: &str| text.to_lowercase().replace("etc/", "").replace('-', "");
+    if plain(fixed).starts_with(&plain(value)) || find(IGNORED, name).is_some() {
+        return Ok(());
+    }
+    Err(SqlState::NOT_SUPPORTED.error(format!("{name} is always {fixed} in the ledger")))
+}
+
+fn known(name: &str) -> Result<(&'static str, &'static str)> {
+    [CHANGEABLE, REPORTED, IGNORED]
+        .into_iter()
+        .find_map(|list| find(list, name))
+        .ok_or_else(|| SqlState::UNKNOWN_SETTING.error(format!("unrecognized configuration parameter \"{name}\"")))
+}
+
+fn find(list: &[(&'static str, &'static str)], name: &str) -> Option<(&'static str, &'static str)> {
+    list.iter().copied().find(|(known, _)| known.eq_ignore_ascii_case(name))
+}
+
+fn parse_duration(text: &str) -> Option<Duration> {
+    let (number, unit) = text.split_at(text.find(|character: char| !character.is_ascii_digit()).unwrap_or(text.len()));
+    let unit_ms = match unit.trim() {
+        "" | "ms" => 1,
+        "s" => 1000,
+        "min" => 60_000,
+        "h" => 3_600_000,
+        _ => return None,
+    };
+    Some(Duration::from_millis(u64::from(number.parse::<u32>().ok()?) * unit_ms))
+}
