@@ -14,6 +14,9 @@
 //! This holds while one voter at a time has really lost something, until its log reaches its floor. Any number
 //! may restart with their disks intact. `journal/boot-gate.md` has the evidence.
 
+#[cfg(test)]
+mod model;
+
 use serde::{Deserialize, Serialize};
 
 use crate::LogId;

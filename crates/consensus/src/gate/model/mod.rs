@@ -1,0 +1,223 @@
+//! An exhaustive search of small clusters, for any way in which the gate could lose a commit or stall.
+//!
+//! Any request may be made at any time, any number of times. Its reply may arrive or be lost, and a few
+//! messages may be delayed for as long as the search likes. Each rule has a [`Flaw`] that must be found.
+
+mod checks;
+mod symmetry;
+mod world;
+
+use stateright::{Model, Property};
+
+use self::world::{Body, Disk, FIRST_NONCE, Message, Role, Voter, World, pairs};
+use super::Memory;
+use crate::LogId;
+
+const ONE_LEADER: &str = "a term has one leader";
+const COMMITS_LAST: &str = "a commit is never lost";
+const CAN_ELECT: &str = "all voters but one can elect a leader";
+
+/// How far the search goes.
+#[derive(Clone, Copy, Debug)]
+struct Bounds {
+    voters: usize,
+    /// Whether the search starts with a leader that all have voted for, and whose first entry nobody else has.
+    starts_led: bool,
+    campaigns: u8,
+    /// A leader adds an entry when it is elected, and more until its log is this long.
+    entries: usize,
+    boots: u8,
+    /// How many messages may be delayed at once.
+    delayed: usize,
+    /// Whether replies may be lost, besides those that are delayed for ever.
+    loses_replies: bool,
+    /// Whether a disk may go back to any earlier state, and not only to its first or to none.
+    backups: bool,
+    budget: Budget,
+    flaw: Option<Flaw>,
+}
+
+/// Which disks may be damaged before another has caught up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Budget {
+    /// None, which is the promise.
+    OneDisk,
+    /// Any number may be emptied. The cluster may then stall.
+    AnyWipes,
+    /// Any number may be old, which nothing could survive.
+    Unlimited,
+}
+
+/// A rule left out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Flaw {
+    NoGate,
+    OneReportFewer,
+    NoFloor,
+    KeepsOwnTerm,
+    KeepsOldAcknowledgements,
+    KeepsOldVotes,
+    HearsOldIncarnations,
+    BlankReports,
+    NeverLowersFloor,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Action {
+    Campaign(usize),
+    Propose(usize),
+    Request { from: usize, to: usize, body: Body, fate: Fate },
+    Arrive { delayed: usize, fate: Fate },
+    BackUp(usize),
+    Boot { slot: usize, from: Source, has_low_nonce: bool },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fate {
+    Answered,
+    ReplyLost,
+    ReplyDelayed,
+    Delayed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Source {
+    IntactDisk,
+    EmptyDisk,
+    FirstDisk,
+    Backup,
+}
+
+impl Model for Bounds {
+    type State = World;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<World> {
+        let mut world = World::founded(self.voters);
+        if self.starts_led {
+            world.campaign(0);
+            (1..self.voters).for_each(|to| world.exchange(0, to, Body::AskVote { term: 1, last: LogId::START }, None));
+            world.campaigns = 0;
+        }
+        vec![world]
+    }
+
+    fn actions(&self, world: &World, actions: &mut Vec<Action>) {
+        if world.has_two_leaders || world.has_lost_commit {
+            return;
+        }
+        let fates =
+            &[Fate::ReplyLost, Fate::Answered, Fate::ReplyDelayed, Fate::Delayed][usize::from(!self.loses_replies)..];
+        for (from, to) in pairs(self.voters) {
+            let fates = &fates[..fates.len() - if world.delayed.len() < self.delayed { 0 } else { 2 }];
+            for body in requests(&world.voters[from]) {
+                actions.extend(fates.iter().map(|&fate| Action::Request { from, to, body: body.clone(), fate }));
+            }
+        }
+        for delayed in 0..world.delayed.len() {
+            actions.extend(fates[..fates.len() - 1].iter().map(|&fate| Action::Arrive { delayed, fate }));
+        }
+        for (slot, voter) in world.voters.iter().enumerate() {
+            if voter.role != Role::Leader && world.campaigns < self.campaigns && voter.gate.is_caught_up() {
+                actions.push(Action::Campaign(slot));
+            }
+            if voter.role == Role::Leader && voter.log.len() < self.entries {
+                actions.push(Action::Propose(slot));
+            }
+            if world.boots < self.boots {
+                self.disk_actions(world, slot, actions);
+            }
+        }
+    }
+
+    fn next_state(&self, before: &World, action: Action) -> Option<World> {
+        let mut world = before.clone();
+        match action {
+            Action::Campaign(slot) => world.campaign(slot),
+            Action::Propose(slot) => world.voters[slot].propose(),
+            Action::Request { from, to, body, fate } => self.send(&mut world, before.message(from, to, body), fate),
+            Action::Arrive { delayed, fate } => {
+                let message = world.delayed.remove(delayed);
+                self.send(&mut world, message, fate);
+            }
+            Action::BackUp(slot) => world.voters[slot].backup = Some(before.voters[slot].disk()),
+            Action::Boot { slot, from, has_low_nonce } => self.boot(&mut world, slot, from, has_low_nonce),
+        }
+        (world != *before).then(|| {
+            world.normalize();
+            world
+        })
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_LEADER, |_, world: &World| !world.has_two_leaders),
+            Property::always(COMMITS_LAST, |_, world: &World| !world.has_lost_commit),
+            Property::always(CAN_ELECT, |bounds: &Bounds, world: &World| match bounds.voters {
+                // Delayed messages only add to what a sound network would deliver.
+                _ if bounds.budget != Budget::OneDisk || !world.delayed.is_empty() => true,
+                3 => world.can_elect(None, bounds.flaw),
+                voters => (0..voters).all(|dead| world.can_elect(Some(dead), bounds.flaw)),
+            }),
+        ]
+    }
+}
+
+fn requests(voter: &Voter) -> Vec<Body> {
+    let term = voter.term;
+    let append = |length| Body::Append { term, log: voter.log[..length].to_vec() };
+    match voter.role {
+        Role::Follower if voter.gate.is_caught_up() => Vec::new(),
+        Role::Follower => vec![Body::Probe],
+        Role::Candidate => vec![Body::AskVote { term, last: voter.last() }],
+        Role::Leader => (1..=voter.log.len()).map(append).collect(),
+    }
+}
+
+impl Bounds {
+    fn disk_actions(&self, world: &World, slot: usize, actions: &mut Vec<Action>) {
+        actions.push(Action::Boot { slot, from: Source::IntactDisk, has_low_nonce: false });
+        if self.backups && world.voters.iter().all(|voter| voter.backup.is_none()) {
+            actions.push(Action::BackUp(slot));
+        }
+        let is_another_damaged = world.voters.iter().any(|other| other.is_damaged && other.gate.slot != slot);
+        let sources: &[Source] = match self.budget {
+            Budget::OneDisk if is_another_damaged => &[],
+            Budget::AnyWipes => &[Source::EmptyDisk],
+            _ if world.voters[slot].backup.is_some() => &[Source::EmptyDisk, Source::FirstDisk, Source::Backup],
+            _ => &[Source::EmptyDisk, Source::FirstDisk],
+        };
+        for &from in sources {
+            actions.extend([false, true].map(|has_low_nonce| Action::Boot { slot, from, has_low_nonce }));
+        }
+    }
+
+    fn send(&self, world: &mut World, message: Message, fate: Fate) {
+        if fate == Fate::Delayed {
+            return world.delayed.push(message);
+        }
+        match world.deliver(message, self.flaw) {
+            Some(reply) if fate == Fate::Answered => drop(world.deliver(reply, self.flaw)),
+            Some(reply) if fate == Fate::ReplyDelayed => world.delayed.push(reply),
+            _ => {}
+        }
+    }
+
+    fn boot(&self, world: &mut World, slot: usize, from: Source, has_low_nonce: bool) {
+        world.boots += 1;
+        let old = &mut world.voters[slot];
+        let disk = match from {
+            Source::IntactDisk => old.disk(),
+            Source::EmptyDisk => Disk::empty(Memory::blank(self.voters)),
+            Source::FirstDisk => Disk::empty(Memory::founding(self.voters)),
+            Source::Backup => old.backup.take().expect("there is a backup"),
+        };
+        let step = u64::from(world.boots);
+        let nonce = if has_low_nonce { FIRST_NONCE - step } else { FIRST_NONCE + step };
+        let is_damaged = old.is_damaged || from != Source::IntactDisk;
+        *old = Voter { is_damaged, backup: old.backup.take(), ..Voter::boot(slot, disk, nonce, self.flaw) };
+        if world.boots == self.boots {
+            world.voters.iter_mut().for_each(|voter| voter.backup = None);
+        }
+    }
+}
