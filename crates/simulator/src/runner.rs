@@ -181,7 +181,7 @@ thread_local! {
     static FIRST_PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
 }
 
-/// Keeps panics inside simulations for their [`Failure`], and prints them only if a backtrace is wanted.
+/// Keeps panics inside simulations for their [`Failure`], and prints them only if a log is wanted.
 fn catch_panic_messages() {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| {
@@ -193,7 +193,7 @@ fn catch_panic_messages() {
                 *first = format!("{}: {}", place.trim(), panic.to_string().replacen(":\n", ": ", 1));
                 true
             });
-            if !is_kept || std::env::var_os("RUST_BACKTRACE").is_some() {
+            if !is_kept || std::env::var_os("WEIR_LOG").is_some() {
                 print(panic);
             }
         }));

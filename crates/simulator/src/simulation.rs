@@ -3,7 +3,8 @@ use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_runtime::Host;
+use bytes::Bytes;
+use weir_runtime::{Address, Host};
 
 use crate::world::World;
 use crate::{Machine, NetworkFaults, Process};
@@ -109,6 +110,11 @@ impl Simulation {
     /// Exempts a port from [`NetworkFaults::repeat`], for a protocol in which a frame means nothing by itself.
     pub fn never_repeat_to(&self, port: u16) {
         self.world.network.never_repeated.borrow_mut().insert(port);
+    }
+
+    /// Shows `tap` every frame that a client sends from now on, and where to. It replaces any earlier tap.
+    pub fn tap_requests(&self, tap: impl FnMut(Address, &Bytes) + 'static) {
+        self.world.network.tap.replace(Some(Box::new(tap)));
     }
 
     /// Holds up all that `from` sends to `to`, until [`Simulation::heal`].

@@ -42,6 +42,9 @@ use crate::{Catalog, Context, Event};
 use repair::Urgency;
 use stores::Store;
 
+/// Far more than a disk holds, and so little that no sum of offsets overflows.
+const LONGEST_EXTENT: u64 = 1 << 48;
+
 /// Every extent that lives, and every store that has ever joined.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Extents {
@@ -115,7 +118,7 @@ impl Extents {
     /// Whether [`Extents::confirm`] may be called for `span`, which its writer has synced on every copy.
     pub fn check_confirm(&self, span: Span) -> Result<(), Refusal> {
         let extent = self.extents.get(&span.extent).ok_or(Refusal::Gone(span.extent))?;
-        if extent.is_open || planted("catalog-confirms-sealed-extent") {
+        if span.end() <= LONGEST_EXTENT && (extent.is_open || planted("catalog-confirms-sealed-extent")) {
             return Ok(());
         }
         self.check(span).inspect_err(|_| reached("extent-sealed-before-confirmation"))

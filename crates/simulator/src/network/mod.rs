@@ -55,9 +55,12 @@ pub(crate) struct Network {
     pub(crate) never_repeated: RefCell<BTreeSet<u16>>,
     /// Pairs of machines of which the first cannot reach the second.
     pub(crate) cuts: RefCell<BTreeSet<(usize, usize)>>,
+    pub(crate) tap: RefCell<Option<Tap>>,
     /// Sockets whose next packet could not get through.
     held: RefCell<Vec<Socket>>,
 }
+
+pub(crate) type Tap = Box<dyn FnMut(Address, &Bytes)>;
 
 impl Default for Network {
     fn default() -> Network {
@@ -66,6 +69,7 @@ impl Default for Network {
             socket_buffer: Cell::new(256 << 10),
             never_repeated: RefCell::default(),
             cuts: RefCell::default(),
+            tap: RefCell::default(),
             held: RefCell::default(),
         }
     }
@@ -81,6 +85,7 @@ impl Network {
 
     pub(crate) fn dismantle(&self) {
         self.held.take();
+        self.tap.take();
     }
 
     fn can_pass(&self, from: &MachineState, to: &MachineState) -> bool {

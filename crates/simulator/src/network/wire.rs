@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use weir_runtime::{Connection, Frame, FrameReceiver, FrameSender};
+use weir_runtime::{Address, Connection, Frame, FrameReceiver, FrameSender};
 
 use crate::machine::MachineState;
 use crate::world::World;
@@ -95,6 +95,9 @@ impl Socket {
         let (world, faults) = (&self.wire.world, self.wire.world.network.faults.get());
         let some_time = || world.duration_of_any_scale(faults.longest_delay);
         world.trace_bytes(&frame);
+        if let Some(tap) = world.network.tap.borrow_mut().as_mut().filter(|_| self.side == CLIENT) {
+            tap(Address::new(&self.route().1.name, self.wire.port), &frame);
+        }
         if self.side == CLIENT
             && world.chance(faults.repeat)
             && !world.network.never_repeated.borrow().contains(&self.wire.port)

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use weir_catalog::extents::CopyId;
+use weir_catalog::extents::{CopyId, DutiesSince};
 use weir_runtime::faults::reached;
 
 use super::Server;
@@ -34,7 +34,17 @@ impl Server {
         if !blocks::are_sound(extent, first_block..end, &stored) {
             return Err(Refusal::Malformed);
         }
+        if self.files.written(copy) == 0 && !self.is_allocated(copy).await {
+            return Err(Refusal::Malformed);
+        }
         self.write(copy, first_block, stored, sync).await
+    }
+
+    /// The file of a copy that the catalog never allocated would look like lost metadata, and stop this store for good.
+    async fn is_allocated(&self, copy: CopyId) -> bool {
+        let (revision, known_up_to) = (self.inventory.borrow().revision(), self.inventory.borrow().last_copy());
+        let duties = DutiesSince { store: self.id, revision };
+        copy <= known_up_to || self.meta.query(duties).await.is_some_and(|duties| copy <= duties.last_copy)
     }
 
     /// Adds verified blocks to a copy, for its writer or for a repair.
