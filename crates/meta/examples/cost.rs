@@ -7,16 +7,20 @@ mod common;
 
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
 use weir_catalog::job::JobState;
 use weir_catalog::log::{CommitOffsets, Committed, PartitionId};
 use weir_catalog::sessions::Role;
+use weir_meta::Urgency::{AtOnce, CanWait};
 use weir_meta::{Identity, Meta};
 use weir_runtime::{Host, real};
 
 const PHASE: Duration = Duration::from_secs(10);
 /// A store, a broker, a ledger node and a coordinator on each of five machines.
 const SERVERS: u32 = 20;
+
+/// Commands a second, their urgency, and reads a second.
+const LOADS: [(u32, weir_meta::Urgency, u32); 5] =
+    [(0, AtOnce, 0), (60, AtOnce, 10), (60, CanWait, 10), (60, CanWait, 50), (600, CanWait, 50)];
 
 fn main() {
     let voters = common::RealVoters::start(5);
@@ -25,16 +29,21 @@ fn main() {
         for index in 0..SERVERS {
             sessions.push(Meta::join(&host, Identity { role: Role::Store, index, ..voters.tool() }).await);
         }
-        println!("commands/s  reads/s  cores  command p50  command p99");
-        for (commands, reads) in [(0, 0), (60, 10), (60, 50), (600, 50)] {
+        println!("commands/s  reads/s  cores  command p50  command p99  urgency");
+        for (commands, urgency, reads) in LOADS {
             let (cpu_before, started) = (voters_cpu(), host.now());
-            let writing = pace(&host, commands, async || _ = sessions[0].execute(flush_sized_command()).await);
+            let writing =
+                pace(&host, commands, async || _ = sessions[0].execute_with(urgency, flush_sized_command()).await);
             let reading = pace(&host, reads, async || _ = sessions[1].query(JobState).await);
             let (waits, _, ()) = futures::join!(writing, reading, host.sleep(PHASE));
             let seconds = (host.now() - started).as_secs_f64();
             let percentile = |share: usize| waits.get(waits.len() * share / 100).copied().unwrap_or_default();
             let (rate, cores) = (waits.len() as f64 / seconds, (voters_cpu() - cpu_before) / seconds);
-            println!("{rate:10.0} {reads:8} {cores:6.3} {:12.1?} {:12.1?}", percentile(50), percentile(99));
+            println!(
+                "{rate:10.0} {reads:8} {cores:6.3} {:>12.1?} {:>12.1?}  {urgency:?}",
+                percentile(50),
+                percentile(99)
+            );
         }
     });
 }
@@ -55,12 +64,17 @@ async fn pace(host: &Host, per_second: u32, call: impl AsyncFn()) -> Vec<Duratio
 
 /// About 3 KB, with an item for each of 128 partitions.
 fn flush_sized_command() -> CommitOffsets {
-    let offset = |partition| (PartitionId(partition), Committed { offset: 1 << 30, note: "x".repeat(16) });
+    let note = |partition| "x".repeat(if partition == 0 { 2000 } else { 0 });
+    let offset = |partition| (PartitionId(partition), Committed { offset: 1 << 30, note: note(partition) });
     CommitOffsets { group: "cost".into(), offsets: (0..128).map(offset).collect() }
 }
 
 /// The seconds used by every thread but this one, which plays the clients.
 fn voters_cpu() -> f64 {
-    let seconds = |clock| Duration::try_from(clock_gettime(clock)).expect("a CPU time").as_secs_f64();
-    seconds(ClockId::ProcessCPUTime) - seconds(ClockId::ThreadCPUTime)
+    let seconds = |path| {
+        let stat = std::fs::read_to_string(path).expect("this measurement needs Linux");
+        let hundredths = stat.split(' ').skip(13).take(2).map(|field| field.parse::<f64>().expect("a CPU time"));
+        hundredths.sum::<f64>() / 100.0
+    };
+    seconds("/proc/self/stat") - seconds("/proc/thread-self/stat")
 }

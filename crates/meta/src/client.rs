@@ -13,7 +13,7 @@ use weir_runtime::{Host, Moment, Task};
 
 use crate::protocol::{Ask, beat_interval, digest, encode};
 use crate::voters::decode;
-use crate::{Identity, Voters};
+use crate::{Identity, Urgency, Voters};
 
 /// How many commands a session may have under way. This bounds the replies that the catalog keeps for it.
 const MOST_COMMANDS: usize = 64;
@@ -78,6 +78,11 @@ impl Meta {
     /// Commands that are under way together may be applied in any order. One that is cancelled is applied
     /// at most once, and never after a command that was begun once all before it had returned or been cancelled.
     pub async fn execute<C: Command>(&self, command: C) -> C::Reply {
+        self.execute_with(Urgency::AtOnce, command).await
+    }
+
+    /// Like [`Meta::execute`], for a command that may not be in a hurry.
+    pub async fn execute_with<C: Command>(&self, urgency: Urgency, command: C) -> C::Reply {
         let shared = &*self.shared;
         let _room = shared.room.acquire().await;
         let sequence = shared.next_sequence.replace(shared.next_sequence.get() + 1);
@@ -88,7 +93,7 @@ impl Meta {
             settled_below: unsettled.oldest(),
             command: command.into(),
         };
-        decode(shared.ask(Ask::Change, encode(&Change::Submit(submission))).await)
+        decode(shared.ask(Ask::Change(urgency), encode(&Change::Submit(submission))).await)
     }
 
     /// Answers `query` from a catalog that holds every command which had been applied when the call began.
@@ -124,7 +129,7 @@ impl Meta {
     /// Ends the session now, rather than leaving it to expire.
     pub async fn leave(self) {
         let shared = &self.shared;
-        shared.voters.ask(None, Ask::Change, encode(&Change::End(shared.session))).await;
+        shared.voters.ask(None, Ask::Change(Urgency::AtOnce), encode(&Change::End(shared.session))).await;
         shared.end(Ended::Expired(shared.session));
     }
 
@@ -168,7 +173,7 @@ async fn register(voters: &Voters, identity: &Identity, nonce: u64) -> Result<Se
     let (zone, address) = (identity.zone.clone(), identity.address.clone());
     let mut registration = Registration { node: identity.node(), zone, address, nonce, replaces: None };
     loop {
-        match voters.ask(None, Ask::Change, encode(&Change::Register(registration.clone()))).await {
+        match voters.ask(None, Ask::Change(Urgency::AtOnce), encode(&Change::Register(registration.clone()))).await {
             Outcome::Registered(session) => return Ok(session),
             Outcome::Occupied(previous) => registration.replaces = Some(previous),
             Outcome::Halted(rewound) => return Err(rewound),

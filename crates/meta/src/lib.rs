@@ -13,7 +13,7 @@ mod voters;
 
 pub use client::{Ended, Meta};
 pub use identity::Identity;
-pub use protocol::VoterStatus;
+pub use protocol::{Urgency, VoterStatus};
 pub use server::{ServeError, Settings, format, serve};
 #[cfg(feature = "simulator")]
 pub use simulated::SimulatedVoters;

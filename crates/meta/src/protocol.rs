@@ -42,12 +42,24 @@ pub(crate) enum Ask {
     /// Nothing but the sign of life.
     Beat,
     /// The payload is a change.
-    Change,
+    Change(Urgency),
     /// The payload is a query.
     Query,
     /// The payload is a query, to be answered once the answer has another digest.
     Watch { unlike: u128 },
 }
+
+/// How soon a command is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Urgency {
+    /// As soon as possible.
+    AtOnce,
+    /// It may wait 25 ms to share its messages and syncs with others, which is most of what a command costs.
+    CanWait,
+}
+
+/// The longest that the leader holds back a command that [can wait](Urgency::CanWait).
+pub(crate) const GATHERING: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Reply {

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_catalog::job::{BeginGeneration, JobState};
-use weir_meta::{Ended, Identity, Meta, SimulatedVoters};
+use weir_meta::{Ended, Identity, Meta, SimulatedVoters, Urgency};
 use weir_runtime::Host;
 use weir_simulator::{Campaign, DiskFaults, Machine, MachineImage, NetworkFaults, Simulation, check_seeds, simulate};
 
@@ -129,7 +129,8 @@ impl Counter {
         let before = self.highest.get();
         self.begun.update(|begun| begun + 1);
         let _under_way = UnderWay::new(&self.under_way);
-        let value = meta.execute(BeginGeneration).await.generation.0;
+        let urgency = if before.is_multiple_of(3) { Urgency::CanWait } else { Urgency::AtOnce };
+        let value = meta.execute_with(urgency, BeginGeneration).await.generation.0;
         assert!(value > before, "a command took {value} after {before} had been seen");
         assert!(self.taken.borrow_mut().insert(value), "two commands took {value}");
         self.saw(value);

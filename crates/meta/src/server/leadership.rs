@@ -1,5 +1,6 @@
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use weir_catalog::changes::{Change, Outcome, Rewound};
 use weir_catalog::{AnyQuery, Catalog};
 use weir_consensus::{LogId, TICK};
@@ -7,7 +8,7 @@ use weir_runtime::faults::{planted, reached};
 
 use super::presence::{ConnectionId, Presence};
 use super::voter::{Call, Responder, State};
-use crate::protocol::{Ask, LONGEST_WATCH, Reply, digest, encode};
+use crate::protocol::{Ask, LONGEST_WATCH, Reply, Urgency, digest, encode};
 
 /// How often the catalog is told that time passes.
 const CATALOG_TICKS: u64 = 20;
@@ -20,6 +21,8 @@ pub(super) struct Leadership {
     pub term: u64,
     ticks: u64,
     now_ms: i64,
+    /// Changes that wait for company.
+    gathered: Vec<(Bytes, Responder)>,
     proposals: BTreeMap<LogId, Responder>,
     /// One round is under way at a time. Reads that come meanwhile share the next.
     round: Option<Round>,
@@ -55,6 +58,7 @@ impl Leadership {
             term,
             ticks: 0,
             now_ms: 0,
+            gathered: Vec::new(),
             proposals: BTreeMap::new(),
             round: None,
             next_reads: Vec::new(),
@@ -81,8 +85,13 @@ impl Leadership {
         match ask {
             Ask::Beat => respond(responder, state.applied, Outcome::Done),
             // An entry that cannot be read would stop every voter.
-            Ask::Change if postcard::from_bytes::<Change>(&payload).is_err() => {}
-            Ask::Change => self.proposals.extend(state.propose(&payload, now_ms).map(|id| (id, responder))),
+            Ask::Change(_) if postcard::from_bytes::<Change>(&payload).is_err() => {}
+            Ask::Change(urgency) => {
+                self.gathered.push((payload, responder));
+                if urgency == Urgency::AtOnce {
+                    self.propose_gathered(state);
+                }
+            }
             Ask::Query => {
                 self.next_reads.extend(postcard::from_bytes(&payload).map(|query| Read::Query(query, responder)));
             }
@@ -97,6 +106,16 @@ impl Leadership {
                     respond(oldest.responder, state.applied, Outcome::Done);
                 }
             }
+        }
+    }
+
+    pub fn is_gathering(&self) -> bool {
+        !self.gathered.is_empty()
+    }
+
+    pub fn propose_gathered(&mut self, state: &mut State) {
+        for (change, responder) in self.gathered.drain(..) {
+            self.proposals.extend(state.propose(&change, self.now_ms).map(|id| (id, responder)));
         }
     }
 

@@ -20,7 +20,7 @@ use weir_runtime::{Address, Host, rpc};
 use self::journal::Journal;
 use self::presence::ConnectionId;
 use self::voter::{Call, Voter};
-use crate::protocol::{MetaService, Reply, Request, encode};
+use crate::protocol::{GATHERING, MetaService, Reply, Request, encode};
 
 /// How often a link that is in use is tried, and how long that may take besides the bytes that are ahead of it.
 const LINK_CHECK: Duration = Duration::from_secs(2);
@@ -79,6 +79,7 @@ pub async fn serve(host: &Host, settings: Settings) -> ServeError {
     };
     let _checks: Vec<_> = (0..settings.voters.len()).map(|slot| host.spawn(server.clone().check_link(slot))).collect();
     let _ticks = host.spawn(server.clone().keep_time());
+    let _gathering = host.spawn(server.clone().keep_gathering());
     let _settling = host.spawn(server.clone().keep_settling());
     let writing = host.spawn(server.clone().keep_writing(journal));
     let address = &settings.voters[settings.slot];
@@ -102,6 +103,7 @@ struct Server {
     voter: RefCell<Voter>,
     links: Vec<Link>,
     has_input: Notify,
+    began_gathering: Notify,
     write: Cell<Option<weir_consensus::Write>>,
     has_write: Notify,
 }
@@ -129,6 +131,7 @@ impl Server {
             voter: RefCell::new(Voter::new(replica, compact_after_bytes)),
             links: settings.voters.iter().map(link).collect(),
             has_input: Notify::new(),
+            began_gathering: Notify::new(),
             write: Cell::new(None),
             has_write: Notify::new(),
         })
@@ -146,6 +149,17 @@ impl Server {
         }
     }
 
+    async fn keep_gathering(self: Rc<Self>) {
+        loop {
+            if self.voter.borrow().is_gathering() {
+                self.host.sleep(GATHERING).await;
+                self.feed(Voter::propose_gathered);
+            } else {
+                self.began_gathering.notified().await;
+            }
+        }
+    }
+
     /// A task of its own, so that all inputs which arrive together share their messages and their sync.
     async fn keep_settling(self: Rc<Self>) {
         loop {
@@ -156,6 +170,9 @@ impl Server {
                 link.unchecked_bytes.update(|unchecked| unchecked + bytes.len() as u64);
                 link.client.tell(&Request::Peer, vec![bytes]);
                 link.is_used.notify_one();
+            }
+            if self.voter.borrow().is_gathering() {
+                self.began_gathering.notify_waiters();
             }
             if write.is_some() {
                 self.write.set(write);

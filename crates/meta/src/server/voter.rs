@@ -57,6 +57,17 @@ impl Voter {
         }
     }
 
+    /// Whether changes are being held back until [`Voter::propose_gathered`].
+    pub fn is_gathering(&self) -> bool {
+        self.leadership.as_ref().is_some_and(Leadership::is_gathering)
+    }
+
+    pub fn propose_gathered(&mut self) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.propose_gathered(&mut self.state);
+        }
+    }
+
     pub fn disconnected(&mut self, connection: ConnectionId) {
         if let Some(leadership) = &mut self.leadership {
             leadership.disconnected(connection);
