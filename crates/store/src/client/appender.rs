@@ -208,7 +208,8 @@ impl OpenExtent {
             let stored = blocks::encode(extent, piece.start, piece.end - piece.start, &mut data);
             try_join_all(sources.iter().map(|source| {
                 let (session, copy) = (source.session, source.copy);
-                let append = Append { session, extent, copy, first_block: piece.start, sync: piece.end == end };
+                let (copy_checksum, sync) = (blocks::copy_checksum(extent, copy), piece.end == end);
+                let append = Append { session, extent, copy, copy_checksum, first_block: piece.start, sync };
                 source.peer.call(Request::Append(append), vec![stored.clone()], patience)
             }))
         });

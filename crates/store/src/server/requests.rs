@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use weir_catalog::extents::{CopyId, DutiesSince};
+use weir_catalog::extents::CopyId;
 use weir_runtime::faults::reached;
 
 use super::Server;
@@ -24,27 +24,18 @@ impl Server {
 
     async fn append(
         &self,
-        Append { session, extent, copy, first_block, sync }: Append,
+        Append { session, extent, copy, copy_checksum, first_block, sync }: Append,
         stored: Bytes,
     ) -> Result<(), Refusal> {
         if session != self.meta.session() {
             return Err(Refusal::Closed);
         }
         let end = first_block.checked_add((stored.len() / STORED_BYTES) as u64).ok_or(Refusal::Malformed)?;
-        if !blocks::are_sound(extent, first_block..end, &stored) {
-            return Err(Refusal::Malformed);
-        }
-        if self.files.written(copy) == 0 && !self.is_allocated(copy).await {
+        if copy_checksum != blocks::copy_checksum(extent, copy) || !blocks::are_sound(extent, first_block..end, &stored)
+        {
             return Err(Refusal::Malformed);
         }
         self.write(copy, first_block, stored, sync).await
-    }
-
-    /// The file of a copy that the catalog never allocated would look like lost metadata, and stop this store for good.
-    async fn is_allocated(&self, copy: CopyId) -> bool {
-        let (revision, known_up_to) = (self.inventory.borrow().revision(), self.inventory.borrow().last_copy());
-        let duties = DutiesSince { store: self.id, revision };
-        copy <= known_up_to || self.meta.query(duties).await.is_some_and(|duties| copy <= duties.last_copy)
     }
 
     /// Adds verified blocks to a copy, for its writer or for a repair.
