@@ -1,3 +1,5 @@
+use super::WARM_BATCH;
+
 /// A bit for each entry of a table.
 #[derive(Default)]
 pub struct Bitmap(Vec<u64>);
@@ -35,6 +37,19 @@ impl Bitmap {
 
     pub fn count(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    /// Visits the places of [`Bitmap::iter`], several at a time.
+    #[inline]
+    pub fn for_each_batch(&self, mut visit: impl FnMut(&[usize])) {
+        let (mut places, mut batch) = (self.iter(), [0; WARM_BATCH]);
+        loop {
+            let count = batch.iter_mut().zip(&mut places).map(|(slot, place)| *slot = place).count();
+            visit(&batch[..count]);
+            if count < WARM_BATCH {
+                return;
+            }
+        }
     }
 
     /// The places whose bits are set, in order.

@@ -149,10 +149,13 @@ impl<K: Key, V> Table<K, V> {
 
     /// Visits the entries that have changed since the last snapshot.
     pub fn for_each_changed(&mut self, mut visit: impl FnMut(&K, &mut V)) {
-        for place in self.changed.iter() {
-            let (key, value) = &mut self.entries[place];
-            visit(key, value);
-        }
+        self.changed.for_each_batch(|places| {
+            warm_entries(&self.entries, places);
+            for &place in places {
+                let (key, value) = &mut self.entries[place];
+                visit(key, value);
+            }
+        });
     }
 
     /// Visits every entry.
@@ -188,14 +191,11 @@ impl<K: Key, V> Table<K, V> {
 
     fn warm(&self, hashes: &[Hash32]) {
         self.index.warm(hashes);
-        let Some(last) = self.entries.len().checked_sub(1) else { return };
         let mut places = [0; WARM_BATCH];
         for (place, &hash) in places.iter_mut().zip(hashes) {
             *place = self.index.find(hash, |_| true).unwrap_or(0);
         }
-        // Comparing is how safe code loads a key. The next key too, since an entry may straddle two cache lines.
-        let same_as_next = |&&place: &&usize| self.entries[place].0 == self.entries[last.min(place + 1)].0;
-        black_box(places[..hashes.len()].iter().filter(same_as_next).count());
+        warm_entries(&self.entries, &places[..hashes.len()]);
     }
 
     fn add(&mut self, hash: Hash32, key: K, value: V) -> usize {
@@ -229,6 +229,19 @@ impl<K: Key, V> Table<K, V> {
         self.chain.move_out(home);
         Some((self.entries.swap_remove(place), home))
     }
+}
+
+/// Loads entries into the processor's cache. No branch waits for a load, so the misses overlap.
+#[inline]
+fn warm_entries<K: Key, V>(entries: &[(K, V)], places: &[usize]) {
+    let (Some(last), [first_place, .., last_place]) = (entries.len().checked_sub(1), places) else { return };
+    // The processor sees neighbours coming by itself.
+    if last_place.wrapping_sub(*first_place) < 2 * places.len() {
+        return;
+    }
+    // Comparing is how safe code loads a key. The next key too, since an entry may straddle two cache lines.
+    let same_as_next = |&&place: &&usize| entries[place].0 == entries[last.min(place + 1)].0;
+    black_box(places.iter().filter(same_as_next).count());
 }
 
 /// A value in a [`Table`]. Reading it is free; only a mutable access puts it in the next snapshot.

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::extents::Span;
 use weir_catalog::{Key, Token, TokenRange};
 
-use super::Table;
 use super::chain::Label;
+use super::{Table, warm_entries};
 use crate::encoding::encode;
 use crate::storage::cover_by_extent;
 
@@ -104,13 +104,16 @@ impl<K: Key, V: Serialize> Table<K, V> {
             encode(key, bytes);
         }
         let label = delta.label;
-        for place in self.changed.iter() {
-            let entry = &self.entries[place];
-            let (section, bytes) = writer.section_of(entry.0.token(&self.tokenizer));
-            section.entries += 1;
-            encode(entry, bytes);
-            self.homes[place] = label;
-        }
+        self.changed.for_each_batch(|places| {
+            warm_entries(&self.entries, places);
+            for &place in places {
+                let entry = &self.entries[place];
+                let (section, bytes) = writer.section_of(entry.0.token(&self.tokenizer));
+                section.entries += 1;
+                encode(entry, bytes);
+                self.homes[place] = label;
+            }
+        });
         self.chain.move_in(label, entries);
         self.changed.clear();
 
