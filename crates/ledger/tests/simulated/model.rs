@@ -161,7 +161,9 @@ impl Model {
 
     async fn check(&self, snapshot: &Snapshot, scan: Scan) {
         let (mut expected, mut found) = (self.answer(snapshot, &scan), snapshot.rows(&scan).await.unwrap());
-        [&mut expected, &mut found].map(|rows| rows.sort_by(|left, right| left.partial_cmp(right).unwrap()));
+        for rows in [&mut expected, &mut found] {
+            rows.sort_by(|left, right| left.partial_cmp(right).unwrap());
+        }
         assert!(
             found == expected,
             "wrong rows: {scan:?} at {} gave {} for {}",
