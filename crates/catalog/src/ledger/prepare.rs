@@ -6,8 +6,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 
-use super::{File, Ledger, Refusal, Retention, Table, TableSchema, check_files, digest, extents_of};
-use crate::extents::ExtentId;
+use super::{File, Ledger, Refusal, Retention, Table, TableSchema, digest, extents_of};
+use crate::extents::{ExtentId, Extents, Span};
 use crate::job::{Epoch, Generation};
 use crate::{Catalog, Command, Context, Query};
 
@@ -88,8 +88,10 @@ impl Command for Declare {
 pub struct Prepare {
     /// Its name.
     pub id: TransactionId,
-    /// Its files, which the stores have confirmed. There may be none.
+    /// Its files. There may be none.
     pub tables: Vec<TableFiles>,
+    /// The appends that hold the files, synced on all copies. This command confirms them, which saves another.
+    pub written: Vec<Span>,
 }
 
 impl Command for Prepare {
@@ -103,12 +105,26 @@ impl Command for Prepare {
             if digest(&table.schema) != written.schema_digest {
                 return Err(Refusal::WrongSchema(written.table.clone()));
             }
-            check_files(&catalog.extents, &written.files)?;
         }
+        self.check_files(&catalog.extents)?;
+        self.written.into_iter().for_each(|span| catalog.extents.confirm(span));
         let transaction = Transaction { tables: self.tables, committed: false };
         transaction.extents().into_iter().for_each(|extent| catalog.extents.retain(extent));
         catalog.ledger.transactions.insert(self.id, transaction);
         Ok(catalog.ledger.retention)
+    }
+}
+
+impl Prepare {
+    fn check_files(&self, extents: &Extents) -> Result<(), Refusal> {
+        let is_written = |file: &File| {
+            self.written.iter().any(|span| span.extent == file.span.extent && file.span.end() <= span.end())
+        };
+        if !self.tables.iter().flat_map(|table| &table.files).all(is_written) {
+            return Err(Refusal::Files("one lies outside what was written".into()));
+        }
+        let checked = self.written.iter().try_for_each(|span| extents.check_confirm(*span));
+        checked.map_err(|cause| Refusal::Files(cause.to_string()))
     }
 }
 

@@ -19,6 +19,11 @@ pub(crate) struct FileSink<'a> {
     written: Vec<Written>,
 }
 
+enum Confirmation {
+    Now,
+    Later,
+}
+
 impl<'a> FileSink<'a> {
     pub fn new(appender: &'a Appender) -> Self {
         Self { appender, waiting: Vec::new(), waiting_bytes: 0, files: Vec::new(), written: Vec::new() }
@@ -41,7 +46,13 @@ impl<'a> FileSink<'a> {
 
     /// Makes all that was pushed durable, and returns the files pushed since the last call, in order.
     pub async fn finish(&mut self) -> Vec<File> {
-        self.append().await;
+        self.append(Confirmation::Now).await;
+        std::mem::take(&mut self.files)
+    }
+
+    /// As [`Self::finish`], but leaves it to the caller's own command to confirm the last append.
+    pub async fn stage(&mut self) -> Vec<File> {
+        self.append(Confirmation::Later).await;
         std::mem::take(&mut self.files)
     }
 
@@ -54,16 +65,19 @@ impl<'a> FileSink<'a> {
         self.waiting_bytes += file.bytes.len();
         self.waiting.push((file, is_index));
         if self.waiting_bytes >= APPEND_BYTES {
-            self.append().await;
+            self.append(Confirmation::Now).await;
         }
     }
 
-    async fn append(&mut self) {
+    async fn append(&mut self, confirmation: Confirmation) {
         if self.waiting.is_empty() {
             return;
         }
         let parts: Vec<_> = self.waiting.iter().map(|(file, _)| file.bytes.clone()).collect();
-        let written = self.appender.write_parts(&parts).await;
+        let written = match confirmation {
+            Confirmation::Now => self.appender.write_parts(&parts).await,
+            Confirmation::Later => self.appender.stage_parts(&parts).await,
+        };
         self.waiting_bytes = 0;
         let mut start = 0;
         for (EncodedFile { bytes, rows, tokens, epochs }, is_index) in self.waiting.drain(..) {

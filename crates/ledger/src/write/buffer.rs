@@ -111,7 +111,7 @@ enum Problem {
 
 impl Row<'_> {
     /// Gives a `BIGINT`.
-    #[inline]
+    #[inline(always)]
     pub fn integer(&mut self, value: i64) -> &mut Self {
         match self.next_column() {
             Some((ColumnType::BigInt, Values::Integers(values))) => values.push(value),
@@ -121,7 +121,7 @@ impl Row<'_> {
     }
 
     /// Gives a `NUMERIC` without its point: 150 is 1.50 in a column of scale 2. It may have up to 38 digits.
-    #[inline]
+    #[inline(always)]
     pub fn numeric(&mut self, value: i128) -> &mut Self {
         const LIMIT: u128 = 10u128.pow(38);
         match self.next_column() {

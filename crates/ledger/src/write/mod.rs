@@ -15,7 +15,7 @@ use weir_catalog::ledger::{
 };
 use weir_meta::Meta;
 use weir_runtime::Host;
-use weir_runtime::faults::crash_point;
+use weir_runtime::faults::{crash_point, reached};
 use weir_store::Store;
 
 use crate::file::{FileSink, encode_next, tokens};
@@ -49,23 +49,30 @@ impl Ledger {
     /// same key of a table, the later wins.
     pub async fn prepare(&self, id: TransactionId, buffers: &[RowBuffer]) -> Result<(), Refusal> {
         let buffers: Vec<_> = buffers.iter().filter(|buffer| buffer.rows() > 0).collect();
-        let mut sink = FileSink::new(&self.extents.appender);
-        let mut counts = Vec::new();
-        for buffer in &buffers {
-            let schema = buffer.schema();
+        for schema in buffers.iter().map(|buffer| buffer.schema()) {
             schema.validate().map_err(|problem| Refusal::InvalidSchema { table: schema.name.clone(), problem })?;
-            counts.push(self.encode(buffer, &mut sink).await);
         }
-        let mut files = sink.finish().await.into_iter();
-        let tables = buffers.iter().zip(counts);
-        let tables =
-            tables.map(|(buffer, count)| TableFiles::new(buffer.schema(), files.by_ref().take(count).collect()));
+        loop {
+            let mut sink = FileSink::new(&self.extents.appender);
+            let tables = self.stage(&buffers, &mut sink).await;
+            let written = sink.written();
+            let last_extent = written.last().map(|span| span.extent);
 
-        crash_point("ledger-before-prepare");
-        let retention = self.meta.execute(Prepare { id, tables: tables.collect() }).await?;
-        crash_point("ledger-after-prepare");
-        self.extents.roll_if_due(sink.written().last().map(|span| span.extent), retention, self.host.now());
-        Ok(())
+            crash_point("ledger-before-prepare");
+            match self.meta.execute(Prepare { id, tables, written }).await {
+                Ok(retention) => {
+                    crash_point("ledger-after-prepare");
+                    self.extents.roll_if_due(last_extent, retention, self.host.now());
+                    return Ok(());
+                }
+                // The extent was sealed under this writer, as when one of its stores has gone.
+                Err(Refusal::Files(_)) => {
+                    reached("ledger-prepare-rewritten");
+                    last_extent.into_iter().for_each(|extent| self.extents.appender.abandon(extent));
+                }
+                Err(refusal) => return Err(refusal),
+            }
+        }
     }
 
     /// Commits `transactions`, which are some or all of an epoch's. Repeating this is harmless.
@@ -108,6 +115,17 @@ impl Ledger {
     /// The latest visible epoch, or 0 before the first.
     pub async fn head(&self) -> Epoch {
         self.meta.query(Head).await
+    }
+
+    /// Writes all buffers' files, as a rule in one append.
+    async fn stage(&self, buffers: &[&RowBuffer], sink: &mut FileSink<'_>) -> Vec<TableFiles> {
+        let mut counts = Vec::new();
+        for buffer in buffers {
+            counts.push(self.encode(buffer, sink).await);
+        }
+        let mut files = sink.stage().await.into_iter();
+        let tables = buffers.iter().zip(counts);
+        tables.map(|(buffer, count)| TableFiles::new(buffer.schema(), files.by_ref().take(count).collect())).collect()
     }
 
     /// Sorts and encodes a buffer, and returns how many files that made.

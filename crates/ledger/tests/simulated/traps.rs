@@ -161,6 +161,32 @@ pub async fn frozen_writer(simulation: Simulation) {
 }
 
 #[test]
+fn a_transaction_survives_the_loss_of_a_machine_between_its_write_and_its_prepare() {
+    let summary = check_seeds(0..8, async |simulation| {
+        let cluster = Cluster::start(&simulation, 5, None).await;
+        let writer = simulation.machine("writers").client("writer");
+        let (host, joining) = (writer.host(), cluster.clone());
+        simulation.at_crash_point("ledger-before-prepare", |process| process.machine().set_link_delay(20 * SECOND));
+        let preparing = writer.host().spawn(async move {
+            let client = joining.client_on(host).await;
+            client.declare_job().await;
+            client.prepare(1, 1, 0, 1).await
+        });
+        simulation.until(10 * SECOND, "the writer", || simulation.times_reached("ledger-before-prepare") > 0).await;
+        let lost = simulation.pick(&cluster.machines);
+        lost.wipe();
+        lost.start();
+        simulation.sleep(15 * SECOND).await;
+        writer.machine().set_link_delay(Default::default());
+
+        let (epoch, client) = (preparing.await, cluster.client(&simulation).await);
+        client.commit(&epoch).await;
+        check_job(&client.reader.snapshot().await, &[epoch]).await;
+    });
+    assert!(summary.reached.contains_key("ledger-prepare-rewritten"), "no seed lost a store of the writer's");
+}
+
+#[test]
 fn a_reader_that_is_cut_off_gives_no_answer() {
     check(async |simulation| {
         let (cluster, client) = start(&simulation).await;
