@@ -4,7 +4,6 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
 use weir_catalog::Tokenizer;
 use weir_ledger::{ColumnType, Epoch, Generation, Ledger, RowBuffer, TableSchema, TransactionId};
@@ -116,6 +115,9 @@ impl Writer {
     }
 }
 
+/// The time that this thread has run for.
 fn cpu() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").expect("the benchmark needs Linux");
+    let nanoseconds = statistics.split(' ').next().and_then(|first| first.parse().ok());
+    Duration::from_nanos(nanoseconds.expect("the first number is the time run"))
 }
