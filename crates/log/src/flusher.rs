@@ -5,6 +5,7 @@ use std::rc::Rc;
 use bytes::{Bytes, BytesMut};
 use weir_catalog::log::{Append, Appended, Bounds, Fate, Page, StagedBatch, StagedPage};
 use weir_kafka::Batch;
+use weir_meta::Urgency;
 use weir_runtime::faults::{crash_point, planted, reached};
 use weir_store::Appender;
 
@@ -15,15 +16,16 @@ use crate::staging::Request;
 pub(crate) async fn run(broker: Rc<Broker>) {
     let Broker { host, staging, settings, .. } = &*broker;
     let appender = broker.store.appender(settings.extents);
-    let mut pages = Vec::new();
+    let (mut pages, mut urgency) = (Vec::new(), Urgency::AtOnce);
     loop {
         staging.wait_for_any().await;
         let started = host.now();
         staging.flushing_since.set(Some(started));
-        pages = flush(&broker, &appender, staging.take(), &pages).await;
+        pages = flush(&broker, &appender, staging.take(), &pages, urgency).await;
         staging.flushing_since.set(None);
         // A flush costs about the same whatever its size, so gather for as long as nobody is held up.
-        let _ = host.timeout(started + settings.flush_interval - host.now(), staging.wait_for_urgency()).await;
+        let woken = host.timeout(started + settings.flush_interval - host.now(), staging.wait_for_urgency()).await;
+        urgency = if woken.is_ok() { Urgency::AtOnce } else { Urgency::CanWait };
     }
 }
 
@@ -37,13 +39,19 @@ struct Chunk {
 }
 
 /// Commits and answers `requests`, and gives the pages for the next flush.
-async fn flush(broker: &Broker, appender: &Appender, mut requests: Vec<Request>, pages: &[Page]) -> Vec<Page> {
+async fn flush(
+    broker: &Broker,
+    appender: &Appender,
+    mut requests: Vec<Request>,
+    pages: &[Page],
+    urgency: Urgency,
+) -> Vec<Page> {
     let chunk = Chunk::assemble(&requests, pages);
     if planted("log-acknowledges-early") {
         let guess = |batch: &StagedBatch| Fate::Appended(broker.view.borrow().bounds(batch.partition).end);
         answer(std::mem::take(&mut requests), &chunk.arrivals, &Vec::from_iter(chunk.batches.iter().map(guess)));
     }
-    let Appended { fates, pages } = commit(broker, appender, &chunk).await;
+    let Appended { fates, pages } = commit(broker, appender, &chunk, urgency).await;
     publish(broker, chunk.bytes, &chunk.batches, &fates);
     answer(requests, &chunk.arrivals, &fates);
     pages
@@ -65,13 +73,13 @@ impl Chunk {
     }
 }
 
-async fn commit(broker: &Broker, appender: &Appender, chunk: &Chunk) -> Appended {
+async fn commit(broker: &Broker, appender: &Appender, chunk: &Chunk, urgency: Urgency) -> Appended {
     loop {
         crash_point("log-before-staging");
         let written = appender.stage(chunk.bytes.clone()).await;
         crash_point("log-before-sequencing");
         let append = Append { chunk: written.span, batches: chunk.batches.clone(), pages: chunk.pages.clone() };
-        match broker.meta.execute(append).await {
+        match broker.meta.execute_with(urgency, append).await {
             Ok(appended) => {
                 crash_point("log-after-sequencing");
                 return appended;
