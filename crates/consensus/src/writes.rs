@@ -24,7 +24,7 @@ pub(crate) struct Writes {
     under_way: Option<Waiting>,
     /// For how long the write has been under way.
     pub ticks: u64,
-    /// How much has been appended since the journal was last replaced.
+    /// About how much log has been added since the last snapshot.
     pub appended_bytes: u64,
 }
 

@@ -32,7 +32,7 @@ fn every_command_applies_once_and_no_read_is_stale() {
         "voter-takes-snapshot",
     ];
     for state in rare_states.into_iter().filter(|_| summary.passed > 1) {
-        assert!(summary.reached.get(state).is_some(), "no seed reached {state}");
+        assert!(summary.reached.contains_key(state), "no seed reached {state}");
     }
 }
 

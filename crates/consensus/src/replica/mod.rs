@@ -73,6 +73,7 @@ impl Replica {
         // What was read may not be synced, and may be followed by rubbish.
         let mut writes = Writes::default();
         writes.replace(journal::whole(owner, &ballot, &log));
+        writes.appended_bytes = log.after_snapshot().map(|entry| entry.data.len() as u64).sum();
         let delivered = log.snapshot_id.index;
         let restore = (delivered > 0).then(|| Event::Restore(log.snapshot_id, log.snapshot.clone()));
         let silence = slog::Logger::root(slog::Discard, slog::o!());

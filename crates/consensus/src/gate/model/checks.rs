@@ -2,9 +2,10 @@
 
 use stateright::{Checker, HasDiscoveries, Model};
 
-use super::{Bounds, Budget, CAN_ELECT, COMMITS_LAST, Flaw, ONE_LEADER};
+use super::{Bounds, Budget, CAN_ELECT, COMMITS_LAST, Fate, Flaw, ONE_LEADER};
 
 const THREADS: usize = 4;
+const ALL_FATES: &[Fate] = &[Fate::Answered, Fate::ReplyLost, Fate::ReplyDelayed, Fate::Delayed];
 
 /// Two elections among three voters, and two starts from any kind of disk.
 const THREE: Bounds = Bounds {
@@ -14,7 +15,7 @@ const THREE: Bounds = Bounds {
     entries: 1,
     boots: 2,
     delayed: 0,
-    loses_replies: false,
+    fates: &[Fate::Answered, Fate::ReplyDelayed, Fate::Delayed],
     backups: false,
     budget: Budget::OneDisk,
     flaw: None,
@@ -85,7 +86,7 @@ fn two_old_disks_at_once_are_beyond_the_gate() {
 #[test]
 #[ignore = "takes minutes"]
 fn long_three_voters() {
-    assert_sound(Bounds { boots: 1, delayed: 1, loses_replies: true, ..THREE });
+    assert_sound(Bounds { boots: 1, delayed: 1, fates: ALL_FATES, ..THREE });
     assert_sound(Bounds { entries: 2, backups: true, ..THREE_LED });
     assert_sound(Bounds { boots: 3, budget: Budget::AnyWipes, ..THREE_LED });
     assert_sound(Bounds { boots: 3, ..THREE_LED });
@@ -101,7 +102,8 @@ fn long_rival_candidates_among_five() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn long_delayed_messages_among_five() {
-    assert_unsafe(Bounds { delayed: 1, ..FIVE_LED }, Flaw::HearsOldIncarnations);
-    assert_sound(Bounds { delayed: 1, ..FIVE_LED });
+fn long_late_replies_among_five() {
+    let bounds = Bounds { delayed: 1, fates: &[Fate::Answered, Fate::ReplyDelayed], ..FIVE_LED };
+    assert_unsafe(bounds, Flaw::HearsOldIncarnations);
+    assert_sound(bounds);
 }

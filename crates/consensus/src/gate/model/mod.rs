@@ -1,7 +1,7 @@
 //! An exhaustive search of small clusters, for any way in which the gate could lose a commit or stall.
 //!
-//! Any request may be made at any time, any number of times. Its reply may arrive or be lost, and a few
-//! messages may be delayed for as long as the search likes. Each rule has a [`Flaw`] that must be found.
+//! Any request may be made at any time, any number of times. Within the [`Bounds`], replies are lost, and
+//! messages are delayed for as long as the search likes. Each rule has a [`Flaw`] that must be found.
 
 mod checks;
 mod symmetry;
@@ -29,8 +29,8 @@ struct Bounds {
     boots: u8,
     /// How many messages may be delayed at once.
     delayed: usize,
-    /// Whether replies may be lost, besides those that are delayed for ever.
-    loses_replies: bool,
+    /// What may become of a request. A message that is delayed may also never arrive.
+    fates: &'static [Fate],
     /// Whether a disk may go back to any earlier state, and not only to its first or to none.
     backups: bool,
     budget: Budget,
@@ -106,16 +106,16 @@ impl Model for Bounds {
         if world.has_two_leaders || world.has_lost_commit {
             return;
         }
-        let fates =
-            &[Fate::ReplyLost, Fate::Answered, Fate::ReplyDelayed, Fate::Delayed][usize::from(!self.loses_replies)..];
+        let has_room = world.delayed.len() < self.delayed;
+        let fates = self.fates.iter().filter(|fate| has_room || matches!(fate, Fate::Answered | Fate::ReplyLost));
         for (from, to) in pairs(self.voters) {
-            let fates = &fates[..fates.len() - if world.delayed.len() < self.delayed { 0 } else { 2 }];
             for body in requests(&world.voters[from]) {
-                actions.extend(fates.iter().map(|&fate| Action::Request { from, to, body: body.clone(), fate }));
+                actions.extend(fates.clone().map(|&fate| Action::Request { from, to, body: body.clone(), fate }));
             }
         }
         for delayed in 0..world.delayed.len() {
-            actions.extend(fates[..fates.len() - 1].iter().map(|&fate| Action::Arrive { delayed, fate }));
+            let fates = self.fates.iter().filter(|&&fate| fate != Fate::Delayed);
+            actions.extend(fates.map(|&fate| Action::Arrive { delayed, fate }));
         }
         for (slot, voter) in world.voters.iter().enumerate() {
             if voter.role != Role::Leader && world.campaigns < self.campaigns && voter.gate.is_caught_up() {
