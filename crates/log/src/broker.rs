@@ -93,6 +93,13 @@ impl Broker {
         self.host.now() - self.meta.last_contact() >= self.settings.isolation_limit
     }
 
+    /// Waits until the broker is isolated.
+    pub async fn isolation(&self) {
+        while !self.is_isolated() {
+            self.dismissal.notified().await;
+        }
+    }
+
     /// Closes connections while the broker is isolated, so that their clients ask another.
     pub async fn guard_against_isolation(self: Rc<Self>) {
         loop {

@@ -3,7 +3,7 @@
 //! Produce requests are staged as they arrive, so that several share a flush. All other work is done in turn, and all
 //! answers leave in the order of their requests.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, pin::pin, rc::Rc, time::Duration};
 
 use anyhow::{Context, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
@@ -13,6 +13,8 @@ use crate::api::{self, Answer};
 use crate::{broker::Broker, pace::Pace};
 
 const MOST_UNANSWERED: usize = 1024;
+/// How long a dismissed client's connection stays open, to tell it that its writes have no outcome yet.
+const FAREWELL: Duration = Duration::from_millis(100);
 
 pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, _seat: OwnedSemaphorePermit) {
     if broker.is_isolated() {
@@ -21,12 +23,16 @@ pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, _seat: Owned
     let pace = RefCell::default();
     let memory = Semaphore::new(broker.settings.max_batch_bytes);
     let (queue, answers) = mpsc::channel(MOST_UNANSWERED);
+    let mut writing = pin!(write(&mut *link.sender, answers));
     let outcome = tokio::select! {
         biased;
-        () = broker.dismissal.notified() => return,
-        outcome = write(&mut *link.sender, answers) => outcome,
-        outcome = read(&broker, &mut *link.receiver, &pace, &memory, queue) => outcome,
+        () = broker.dismissal.notified() => None,
+        outcome = &mut writing => Some(outcome),
+        outcome = read(&broker, &mut *link.receiver, &pace, &memory, queue) => Some(outcome),
     };
+    if outcome.is_none() {
+        let _ = broker.host.timeout(FAREWELL, writing).await;
+    }
     tracing::debug!(reason = ?outcome, "closing a connection");
 }
 

@@ -45,7 +45,12 @@ pub(super) async fn begin<'a>(
     let flushed = (!batches.is_empty()).then(|| broker.staging.push(batches, is_held_up));
     Ok(Box::pin(async move {
         let fates = match flushed {
-            Some(flushed) => host.timeout(deadline - host.now(), flushed).await.ok().and_then(Result::ok),
+            Some(flushed) => tokio::select! {
+                biased;
+                fates = flushed => fates.ok(),
+                () = host.sleep_until(deadline) => None,
+                () = broker.isolation() => None,
+            },
             None => None,
         };
         pace.borrow_mut().on_answer(host.now());
