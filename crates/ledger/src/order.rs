@@ -1,8 +1,10 @@
-//! The order of a keyed table: by token, then by key. Writers and merges share this one sort.
+//! The order of a keyed table: by token, then by [`rank`], then by key. Writers and merges share this one sort.
 
 use std::cmp::Ordering;
 
-use crate::column::{Column, Values};
+use weir_catalog::{Token, Tokenizer};
+
+use crate::column::{Column, Value, Values};
 
 /// Below this many rows, clearing the radix sort's counters costs more than comparing.
 const FEWEST_FOR_RADIX: usize = 512;
@@ -10,17 +12,70 @@ const FEWEST_FOR_RADIX: usize = 512;
 const WIDEST_DIGIT: u32 = 11;
 
 /// Puts rows in order, and keeps only the last row of each key. Returns the numbers of the rows kept.
-pub(crate) fn latest_in_order(tokens: &[u32], keys: &[Column]) -> Vec<u32> {
+pub(crate) fn latest_in_order(tokens: &[u32], keys: &[Column], tokenizer: &Tokenizer) -> Vec<u32> {
     let entries = sort_by_token(tokens);
     match keys.iter().map(|key| &key.values).collect::<Vec<_>>()[..] {
         [Values::Integers(only)] => keep_latest(entries, |left, right| only[left].cmp(&only[right])),
         [Values::Integers(first), Values::Integers(second)] => {
-            keep_latest(entries, |left, right| (first[left], second[left]).cmp(&(first[right], second[right])))
+            keep_latest(entries, |left, right| (second[left], first[left]).cmp(&(second[right], first[right])))
         }
-        _ => keep_latest(entries, |left, right| {
-            keys.iter().map(|key| key.compare(left, right)).find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
-        }),
+        _ => {
+            let rest: Vec<_> = keys[1..].iter().collect();
+            let ranks: Vec<_> = (0..tokens.len()).map(|row| rank(&rest, row, tokenizer)).collect();
+            keep_latest(entries, |left, right| {
+                let by_rank = ranks[left].cmp(&ranks[right]);
+                keys.iter().fold(by_rank, |order, key| order.then_with(|| key.compare(left, right)))
+            })
+        }
     }
+}
+
+/// The tokens of a first key column, cut to their top 32 bits: ample to order by, and half the sorting.
+///
+/// They are not stored, since hashing an integer again takes only a few multiplications.
+pub(crate) fn tokens(key: &Column, tokenizer: &Tokenizer) -> Vec<u32> {
+    match &key.values {
+        Values::Integers(keys) => keys.iter().map(|&key| top(tokenizer.integer(key as u64))).collect(),
+        _ => (0..key.len()).map(|row| top(hash_cell(key, row, tokenizer))).collect(),
+    }
+}
+
+/// The token of one value, as in [`tokens`].
+pub(crate) fn token(key: &Value, tokenizer: &Tokenizer) -> u32 {
+    top(hash(key, tokenizer))
+}
+
+/// Orders the rows of one token by the `rest` of their key, in a number small enough for the catalog.
+///
+/// With it, a merge can stop within a token, so that its memory is bounded even if all rows share their first column.
+pub(crate) fn rank(rest: &[&Column], row: usize, tokenizer: &Tokenizer) -> u64 {
+    match rest {
+        // Often a time, which takes almost no room when it is in order.
+        [Column { values: Values::Integers(only), .. }] => only[row].abs_diff(i64::MIN),
+        _ => rest.iter().fold(0, |rank, column| rank.rotate_left(23) ^ hash_cell(column, row, tokenizer).0),
+    }
+}
+
+fn hash_cell(column: &Column, row: usize, tokenizer: &Tokenizer) -> Token {
+    match &column.values {
+        Values::Strings(strings) => tokenizer.bytes(strings.get(row)),
+        _ => hash(&column.value(row), tokenizer),
+    }
+}
+
+fn hash(key: &Value, tokenizer: &Tokenizer) -> Token {
+    match key {
+        Value::Integer(key) => tokenizer.integer(*key as u64),
+        Value::Boolean(key) => tokenizer.integer(u64::from(*key)),
+        Value::Numeric(key) => tokenizer.bytes(&key.to_le_bytes()),
+        Value::String(key) => tokenizer.bytes(key),
+        // No key equals these, so any token serves.
+        Value::Null | Value::Double(_) => Token(0),
+    }
+}
+
+fn top(token: Token) -> u32 {
+    (token.0 >> 32) as u32
 }
 
 /// A token above a row number, so that sorting entries keeps the rows of one token in the order written.

@@ -47,6 +47,8 @@ pub struct File {
     pub rows: u64,
     /// The top 32 bits of its rows' tokens. Zero in an append-only table.
     pub tokens: Bounds<u32>,
+    /// Where its first row stands among the rows with that token, which may fill many files.
+    pub first_rank: u64,
     /// The epochs that wrote its rows. If there is just one, the file has no epoch column.
     pub epochs: Bounds<Epoch>,
     /// Whether it is an index.

@@ -14,8 +14,9 @@ use weir_catalog::Tokenizer;
 use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{Bounds, ColumnType, TableSchema};
 
-use super::{epoch_position, stored_columns, token};
+use super::{epoch_position, stored_columns};
 use crate::column::{Column, Element, Strings, Values};
+use crate::order::{rank, token};
 
 /// A lookup reads one whole file of each run, and each file costs the catalog an entry until it is indexed.
 pub(crate) const FILE_ROWS: usize = 16 * 1024;
@@ -29,6 +30,7 @@ pub(crate) struct EncodedFile {
     pub bytes: Bytes,
     pub rows: usize,
     pub tokens: Bounds<u32>,
+    pub first_rank: u64,
     pub epochs: Bounds<Epoch>,
 }
 
@@ -51,8 +53,9 @@ pub(crate) fn encode_next(schema: &TableSchema, stored: &[Column], rows: &[u32],
     }
     let token = |row| if schema.is_keyed() { token(&columns[0].value(row), tokenizer) } else { 0 };
     let tokens = Bounds { first: token(0), last: token(rows.len() - 1) };
+    let first_rank = rank(&Vec::from_iter(columns[..schema.key_columns].iter().skip(1)), 0, tokenizer);
     let bytes = write_parquet(schema, columns).expect("valid columns can be encoded in memory").into();
-    EncodedFile { bytes, rows: rows.len(), tokens, epochs }
+    EncodedFile { bytes, rows: rows.len(), tokens, first_rank, epochs }
 }
 
 fn rows_that_fit(stored: &[Column], rows: &[u32]) -> usize {

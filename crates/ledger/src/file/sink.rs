@@ -39,6 +39,7 @@ impl<'a> FileSink<'a> {
             bytes: postcard::to_stdvec(&(INDEX_FORMAT, files)).expect("files can be encoded").into(),
             rows: files.iter().map(|file| file.rows as usize).sum(),
             tokens: Bounds::around(files.iter().map(|file| file.tokens)).expect("an index is not empty"),
+            first_rank: 0,
             epochs: Bounds::around(files.iter().map(|file| file.epochs)).expect("an index is not empty"),
         };
         self.enqueue(index, true).await;
@@ -80,9 +81,9 @@ impl<'a> FileSink<'a> {
         };
         self.waiting_bytes = 0;
         let mut start = 0;
-        for (EncodedFile { bytes, rows, tokens, epochs }, is_index) in self.waiting.drain(..) {
+        for (EncodedFile { bytes, rows, tokens, first_rank, epochs }, is_index) in self.waiting.drain(..) {
             let span = written.span.slice(start..start + bytes.len() as u64);
-            self.files.push(File { span, rows: rows as u64, tokens, epochs, is_index });
+            self.files.push(File { span, rows: rows as u64, tokens, first_rank, epochs, is_index });
             start += span.length;
         }
         self.written.push(written);

@@ -1,7 +1,7 @@
 //! Merging files into rows.
 //!
-//! Files are opened in the order of their first tokens. All rows below the first token of the next file are then at
-//! hand, and are merged by their keys alone. The other columns of a file are decoded only if one of its rows wins.
+//! Files are opened in the order of their first rows. All rows before the first of the next file are then at hand,
+//! and are merged by their keys alone. The other columns of a file are decoded only if one of its rows wins.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -15,12 +15,12 @@ use super::Selection;
 use super::plan::Step;
 use crate::column::{Batch, Column, Element, Pick};
 use crate::error::ReadError;
-use crate::file::{OpenFile, deleted_position, epoch_position, stored_columns, tokens};
-use crate::order::latest_in_order;
+use crate::file::{OpenFile, deleted_position, epoch_position, stored_columns};
+use crate::order::{latest_in_order, rank, tokens};
 
 /// Turns the reads of a [`Piece`](crate::Piece) into rows, on any thread.
 ///
-/// It holds about one file of each run. All rows with the same first key column are merged at once.
+/// It holds about one file of each run.
 pub struct Decoder {
     selection: Arc<Selection>,
     tokens: Bounds<u32>,
@@ -31,7 +31,7 @@ pub struct Decoder {
 /// An open file with rows still to give.
 struct Source {
     /// Higher is newer.
-    age_rank: usize,
+    recency: usize,
     file: OpenFile,
     /// Empty unless they are needed.
     tokens: Vec<u32>,
@@ -50,16 +50,16 @@ impl Decoder {
     pub fn decode(&mut self, files: Vec<Bytes>) -> Result<Batch, ReadError> {
         let step = self.steps.pop_front().expect("every read was decoded already");
         assert_eq!(files.len(), step.files.len(), "reads must be decoded in order");
-        for ((age_rank, file), bytes) in step.files.iter().zip(files) {
-            let source = self.open(*age_rank, file, bytes, step.merges)?;
+        for ((recency, file), bytes) in step.files.iter().zip(files) {
+            let source = self.open(*recency, file, bytes, step.merges)?;
             self.sources.push(source);
         }
         if let Some(file) = step.recorded.map(OpenFile::of_columns) {
-            self.sources.push(Source { age_rank: 0, remaining: 0..file.rows(), file, tokens: Vec::new() });
+            self.sources.push(Source { recency: 0, remaining: 0..file.rows(), file, tokens: Vec::new() });
         }
         let mut picks = match step.merges {
-            true => self.pick_latest(step.next_token)?,
-            false => pick_all(&self.advance(None)),
+            true => self.pick_latest(step.next_start)?,
+            false => pick_all(&self.advance(None)?),
         };
         self.filter(&mut picks)?;
         let batch = self.gather(&picks)?;
@@ -72,32 +72,31 @@ impl Decoder {
         self.sources.iter().map(|source| source.file.bytes() + size_of_val(source.tokens.as_slice())).sum()
     }
 
-    fn open(&self, age_rank: usize, entry: &File, bytes: Bytes, merges: bool) -> Result<Source, ReadError> {
+    fn open(&self, recency: usize, entry: &File, bytes: Bytes, merges: bool) -> Result<Source, ReadError> {
         let Selection { schema, tokenizer, .. } = &*self.selection;
         let mut file = OpenFile::new(schema, entry, bytes)?;
         if !merges && self.tokens.contains(entry.tokens) {
-            return Ok(Source { age_rank, remaining: 0..file.rows(), file, tokens: Vec::new() });
+            return Ok(Source { recency, remaining: 0..file.rows(), file, tokens: Vec::new() });
         }
         let tokens = tokens(file.load(schema, 0)?, tokenizer);
         let start = tokens.partition_point(|&token| token < self.tokens.first);
         let end = tokens.partition_point(|&token| token <= self.tokens.last);
-        Ok(Source { age_rank, file, tokens, remaining: start..end })
+        Ok(Source { recency, file, tokens, remaining: start..end })
     }
 
-    /// Takes from each source its rows below `next_token`.
-    fn advance(&mut self, next_token: Option<u32>) -> Vec<Range<usize>> {
+    /// Takes from each source its rows before `next_start`.
+    fn advance(&mut self, next_start: Option<(u32, u64)>) -> Result<Vec<Range<usize>>, ReadError> {
         let advance = |source: &mut Source| {
             let Range { start, end } = source.remaining;
-            let below = |next| start + source.tokens[start..end].partition_point(|&token| token < next);
-            source.remaining.start = next_token.map_or(end, below);
-            start..source.remaining.start
+            source.remaining.start = next_start.map_or(Ok(end), |next| source.find(next, &self.selection))?;
+            Ok(start..source.remaining.start)
         };
         self.sources.iter_mut().map(advance).collect()
     }
 
-    fn pick_latest(&mut self, next_token: Option<u32>) -> Result<Vec<Pick>, ReadError> {
-        self.sources.sort_by_key(|source| source.age_rank);
-        let ranges = self.advance(next_token);
+    fn pick_latest(&mut self, next_start: Option<(u32, u64)>) -> Result<Vec<Pick>, ReadError> {
+        self.sources.sort_by_key(|source| source.recency);
+        let ranges = self.advance(next_start)?;
         let schema = &self.selection.schema;
         let mut tokens = Vec::with_capacity(ranges.iter().map(Range::len).sum());
         let mut keys: Vec<_> = schema.columns[..schema.key_columns].iter().map(|key| Column::empty(key.kind)).collect();
@@ -110,7 +109,10 @@ impl Decoder {
             }
         }
         let all = pick_all(&ranges);
-        Ok(latest_in_order(&tokens, &keys).into_iter().map(|row| all[row as usize]).collect())
+        Ok(latest_in_order(&tokens, &keys, &self.selection.tokenizer)
+            .into_iter()
+            .map(|row| all[row as usize])
+            .collect())
     }
 
     fn filter(&mut self, picks: &mut Vec<Pick>) -> Result<(), ReadError> {
@@ -172,6 +174,20 @@ impl Decoder {
             rows: picks.len(),
             columns: selection.columns.iter().map(gather).collect::<Result<_, ReadError>>()?,
         })
+    }
+}
+
+impl Source {
+    /// The first remaining row that has at least this token and rank.
+    fn find(&mut self, (token, lowest_rank): (u32, u64), selection: &Selection) -> Result<usize, ReadError> {
+        let Selection { schema, tokenizer, .. } = selection;
+        let Range { start, end } = self.remaining;
+        let first = start + self.tokens[start..end].partition_point(|&other| other < token);
+        (1..schema.key_columns).try_for_each(|position| self.file.load(schema, position).map(drop))?;
+        let rest: Vec<_> = (1..schema.key_columns).filter_map(|position| self.file.loaded(position)).collect();
+        Ok((first..end)
+            .find(|&row| self.tokens[row] > token || rank(&rest, row, tokenizer) >= lowest_rank)
+            .unwrap_or(end))
     }
 }
 

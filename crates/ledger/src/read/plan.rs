@@ -53,8 +53,8 @@ pub(crate) struct Stream {
 pub(super) struct Step {
     /// Each with its place in its stream.
     pub files: Vec<(usize, File)>,
-    /// The token at which the stream's next file starts, if there is one.
-    pub next_token: Option<u32>,
+    /// The token and rank at which the stream's next file starts, if there is one.
+    pub next_start: Option<(u32, u64)>,
     pub merges: bool,
     /// Stored columns that are in no file.
     pub recorded: Option<Vec<Column>>,
@@ -79,7 +79,7 @@ pub(super) fn plan_pieces(
         let files = streams.iter().flat_map(|stream| &stream.files).skip(index as usize).step_by(pieces as usize);
         let mut steps = plan_steps(&selection, &Stream { files: files.copied().collect(), merges: false }, tokens);
         if let Some(recorded) = recorded.take() {
-            steps.push(Step { files: Vec::new(), next_token: None, merges: false, recorded: Some(recorded) });
+            steps.push(Step { files: Vec::new(), next_start: None, merges: false, recorded: Some(recorded) });
         }
         Piece::new(Arc::clone(&selection), tokens, steps.into())
     };
@@ -95,7 +95,8 @@ pub(crate) fn plan_piece(selection: Arc<Selection>, streams: &[Stream], tokens: 
 fn plan_steps(selection: &Selection, stream: &Stream, tokens: Bounds<u32>) -> Vec<Step> {
     let files = stream.files.iter().copied().enumerate().filter(|(_, file)| file.tokens.overlaps(tokens));
     let mut files: Vec<_> = files.collect();
-    files.sort_by_key(|(_, file)| file.tokens.first);
+    let start = |(_, file): &(usize, File)| (file.tokens.first, file.first_rank);
+    files.sort_by_key(start);
     let merges = stream.merges && selection.schema.is_keyed();
     let (mut rest, mut steps) = (files.as_slice(), Vec::new());
     while !rest.is_empty() {
@@ -107,8 +108,8 @@ fn plan_steps(selection: &Selection, stream: &Stream, tokens: Bounds<u32>) -> Ve
         };
         let files: Vec<_> = rest.iter().take(STEP_FILES).take_while(has_room).copied().collect();
         rest = &rest[files.len()..];
-        let next_token = rest.first().filter(|_| merges).map(|(_, file)| file.tokens.first);
-        steps.push(Step { files, next_token, merges, recorded: None });
+        let next_start = rest.first().filter(|_| merges).map(start);
+        steps.push(Step { files, next_start, merges, recorded: None });
     }
     steps
 }

@@ -12,7 +12,7 @@ use super::plan::{ALL_TOKENS, plan_pieces};
 use super::{Piece, Reader, Relation, Selection, Stream, TableView, View, record_columns};
 use crate::column::Value;
 use crate::error::ReadError;
-use crate::file::token;
+use crate::order::token;
 
 /// All tables as of one epoch. Its files stay for as long as it is held, whatever maintenance does. Clones are cheap.
 #[derive(Clone)]

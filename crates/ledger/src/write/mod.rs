@@ -18,8 +18,8 @@ use weir_runtime::Host;
 use weir_runtime::faults::{crash_point, reached};
 use weir_store::Store;
 
-use crate::file::{FileSink, encode_next, tokens};
-use crate::order::latest_in_order;
+use crate::file::{FileSink, encode_next};
+use crate::order::{latest_in_order, tokens};
 
 /// A process's handle for writing to the ledger. Clones are cheap.
 ///
@@ -133,7 +133,7 @@ impl Ledger {
         let (schema, columns, tokenizer) = (buffer.schema(), buffer.columns(), self.meta.tokenizer());
         let order = match schema.key_columns {
             0 => (0..buffer.rows() as u32).collect(),
-            keys => latest_in_order(&tokens(&columns[0], &tokenizer), &columns[..keys]),
+            keys => latest_in_order(&tokens(&columns[0], &tokenizer), &columns[..keys], &tokenizer),
         };
         let (mut rest, mut files) = (order.as_slice(), 0);
         while !rest.is_empty() {

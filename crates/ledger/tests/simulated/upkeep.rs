@@ -78,6 +78,42 @@ pub async fn held_snapshot(simulation: Simulation) {
 }
 
 #[test]
+fn rows_that_share_their_first_key_column_are_merged_in_bounded_memory() {
+    check_seeds(0..2, async |simulation| {
+        const USERS: i64 = 400_000;
+        let (_, client) = start(&simulation).await;
+        let is_text = simulation.seed() == 1;
+        let user = if is_text { ColumnType::Text } else { ColumnType::BigInt };
+        let schema = TableSchema::new("users").key("tenant", ColumnType::BigInt).key("user", user);
+        client.ledger.declare(&schema).await.unwrap();
+        // Epoch n writes every nth user, and the eighth is merged with those before it.
+        for epoch in 1..=10 {
+            let mut buffer = RowBuffer::new(schema.clone());
+            for user in (-USERS / 2..USERS / 2).filter(|user| user % epoch as i64 == 0) {
+                let mut row = buffer.upsert();
+                row.integer(7);
+                if is_text { row.text(&format!("user number {user}")) } else { row.integer(user) }.finish().unwrap();
+            }
+            client.ledger.prepare(id(1, epoch, 0), &[buffer]).await.unwrap();
+            client.commit(&describe(epoch, epoch - 1, &[id(1, epoch, 0)])).await;
+            simulation.sleep(10 * SECOND).await;
+        }
+        for epoch in [7, 10] {
+            let snapshot = client.reader.snapshot().await.as_of(Epoch(epoch)).unwrap();
+            let mut piece = snapshot.plan(&Scan::of("users")).await.unwrap().remove(0);
+            for spans in &piece.reads {
+                let batch = piece.decoder.decode(snapshot.read(spans).await.unwrap()).unwrap();
+                assert!(batch.rows < USERS as usize / 3, "{} rows were merged at once", batch.rows);
+            }
+            let last_write = |user: i64| (1..=epoch as i64).rfind(|epoch| user % epoch == 0).unwrap();
+            let mut expected: Vec<_> = (-USERS / 2..USERS / 2).map(last_write).collect();
+            expected.sort_unstable();
+            assert!(integers(&snapshot, "users", &[2]).await.concat() == expected);
+        }
+    });
+}
+
+#[test]
 fn a_merge_that_was_overtaken_is_refused() {
     check_seeds(0..2, overtaken_merge);
 }
