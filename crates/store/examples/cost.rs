@@ -63,7 +63,8 @@ async fn serve(host: Host, index: usize, addresses: Vec<Address>) {
         panic!("{}", weir_meta::serve(&host, settings).await);
     }
     let (name, address) = (format!("m{index}"), Some(addresses[index].clone()));
-    let identity = Identity { machine: name.clone(), zone: name, role: Role::Store, address, ..Identity::tool(CLUSTER, voters) };
+    let identity =
+        Identity { machine: name.clone(), zone: name, role: Role::Store, address, ..Identity::tool(CLUSTER, voters) };
     let meta = Meta::join(&host, identity).await;
     panic!("{}", weir_store::serve(host, meta, Settings::new(STORES, STORES)).await);
 }
@@ -87,7 +88,9 @@ impl Bench {
             let start = self.host.random() % (span.length / BLOCK_BYTES) * BLOCK_BYTES;
             span.slice(start..start + BLOCK_BYTES)
         };
-        for (label, readers, batch) in [("4,000 reads/s of 4 KB, by 10", 40, 10), ("40,000 reads/s of 4 KB, by 100", 40, 100)] {
+        for (label, readers, batch) in
+            [("4,000 reads/s of 4 KB, by 10", 40, 10), ("40,000 reads/s of 4 KB, by 100", 40, 100)]
+        {
             let read = async |_| {
                 let spans: Vec<Span> = (0..batch).map(|_| random_block()).collect();
                 self.store.read_many(&spans).await.unwrap();
@@ -142,7 +145,8 @@ impl Bench {
 fn cpu_seconds(process: u32) -> f64 {
     let status = std::fs::read_to_string(format!("/proc/{process}/stat")).expect("this is Linux");
     let user_and_system = status.rsplit_once(')').unwrap().1.split_whitespace().skip(11).take(2);
-    user_and_system.map(|ticks| ticks.parse::<f64>().unwrap()).sum::<f64>() / rustix::param::clock_ticks_per_second() as f64
+    user_and_system.map(|ticks| ticks.parse::<f64>().unwrap()).sum::<f64>()
+        / rustix::param::clock_ticks_per_second() as f64
 }
 
 struct Server(Child);

@@ -1,31 +1,18 @@
-use std::cell::Cell;
-use std::fs;
-use std::io::{self, IoSlice};
-use std::ops::Range;
 use std::path::PathBuf;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::{fs, io};
 
 use async_trait::async_trait;
-use bytes::Bytes;
 
-use crate::{Disk, Durability, File};
-
-/// The most pieces that Linux takes in one write.
-const MOST_PIECES: usize = 1024;
+use super::file::OpenFile;
+use crate::{Disk, File};
 
 pub(super) struct Folder(pub(super) PathBuf);
 
 impl Folder {
     async fn open_with(&self, name: &str, create: bool) -> io::Result<Rc<dyn File>> {
         let path = self.0.join(name);
-        let (file, length) = off_thread(move || {
-            let file = fs::File::options().read(true).write(true).create_new(create).open(path)?;
-            let length = file.metadata()?.len();
-            Ok((file, length))
-        })
-        .await?;
-        Ok(Rc::new(OpenFile { file: Arc::new(file), length: Cell::new(length) }))
+        Ok(Rc::new(off_thread(move || OpenFile::open(&path, create)).await?))
     }
 }
 
@@ -78,65 +65,9 @@ impl Disk for Folder {
     }
 }
 
-struct OpenFile {
-    file: Arc<fs::File>,
-    length: Cell<u64>,
-}
-
-#[async_trait(?Send)]
-impl File for OpenFile {
-    fn length(&self) -> u64 {
-        self.length.get()
-    }
-
-    async fn append(&self, pieces: Vec<Bytes>, durability: Durability) -> io::Result<()> {
-        let (file, start) = (self.file.clone(), self.length());
-        let end = off_thread(move || {
-            let end = write_all_at(&file, &pieces, start)?;
-            if durability == Durability::Synced {
-                file.sync_data()?;
-            }
-            Ok(end)
-        })
-        .await?;
-        self.length.set(end);
-        Ok(())
-    }
-
-    async fn read(&self, ranges: Vec<Range<u64>>) -> io::Result<Vec<Bytes>> {
-        if ranges.iter().any(|range| range.end > self.length()) {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-        let file = self.file.clone();
-        off_thread(move || ranges.into_iter().map(|range| read_range(&file, range)).collect()).await
-    }
-}
-
-fn write_all_at(file: &fs::File, pieces: &[Bytes], mut position: u64) -> io::Result<u64> {
-    let mut slices: Vec<_> = pieces.iter().filter(|piece| !piece.is_empty()).map(|piece| IoSlice::new(piece)).collect();
-    let mut rest = &mut slices[..];
-    while !rest.is_empty() {
-        let written = rustix::io::pwritev(file, &rest[..rest.len().min(MOST_PIECES)], position)?;
-        IoSlice::advance_slices(&mut rest, written);
-        position += written as u64;
-    }
-    Ok(position)
-}
-
-fn read_range(file: &fs::File, range: Range<u64>) -> io::Result<Bytes> {
-    let length = range.end.saturating_sub(range.start) as usize;
-    let mut bytes = Vec::with_capacity(length);
-    while bytes.len() < length {
-        let position = range.start + bytes.len() as u64;
-        if rustix::io::pread(file, rustix::buffer::spare_capacity(&mut bytes), position)? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-    }
-    bytes.truncate(length);
-    Ok(bytes.into())
-}
-
 /// A slow disk must not keep the process from its sockets and its heartbeats.
-async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
+pub(super) async fn off_thread<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(io::Error::other)?
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, reason = "this is the one place that reads real clocks and entropy")]
 
 mod disk;
+mod file;
 mod network;
 
 use std::io;
@@ -28,6 +29,7 @@ pub fn run<T>(folder: &Path, main: impl AsyncFnOnce(Host) -> T) -> T {
         .max_blocking_threads(DISK_THREADS)
         .build()
         .expect("the operating system has no room for an event loop");
+    allow_many_files();
     if let Some(observer) = Environment::read() {
         faults::observe(Some(Rc::new(observer)));
     }
@@ -35,6 +37,13 @@ pub fn run<T>(folder: &Path, main: impl AsyncFnOnce(Host) -> T) -> T {
     let value = tokio::task::LocalSet::new().block_on(&runtime, main(host));
     runtime.shutdown_background();
     value
+}
+
+/// The usual soft limit of 1,024 is too few for a store's files, or for a socket to each of 1,000 workers.
+fn allow_many_files() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
 struct OperatingSystem {

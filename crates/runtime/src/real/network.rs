@@ -1,4 +1,5 @@
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -7,6 +8,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 
+use super::file::{LEAST_DIRECT_BYTES, ending_on_page};
 use crate::{Address, Connection, Frame, FrameReceiver, FrameSender, Listener};
 
 /// Small frames arrive several to a read. What does not fit here is read straight into its own buffer.
@@ -84,32 +86,32 @@ struct Receiver {
     /// Bytes read from the socket, of which the first `taken` have been handed on.
     ahead: Vec<u8>,
     taken: usize,
-    /// The frame that is arriving, and its full length. Kept here so that a cancelled call loses nothing.
-    partial: Option<(Vec<u8>, usize)>,
+    /// The frame that is arriving, and where in its buffer it lies. Kept here so that a cancelled call loses nothing.
+    partial: Option<(Vec<u8>, Range<usize>)>,
 }
 
 #[async_trait(?Send)]
 impl FrameReceiver for Receiver {
     async fn receive(&mut self) -> io::Result<Bytes> {
-        let (frame, length) = match &mut self.partial {
+        let (frame, place) = match &mut self.partial {
             Some(partial) => partial,
             None => {
                 let begun = self.begin_frame().await?;
                 self.partial.insert(begun)
             }
         };
-        while frame.len() < *length {
-            let missing = *length - frame.len();
+        while frame.len() < place.end {
+            let missing = place.end - frame.len();
             some_bytes(self.reader.read_buf(&mut frame.limit(missing)).await?)?;
         }
-        let frame = std::mem::take(frame);
+        let frame = Bytes::from(std::mem::take(frame)).slice(place.clone());
         self.partial = None;
-        Ok(frame.into())
+        Ok(frame)
     }
 }
 
 impl Receiver {
-    async fn begin_frame(&mut self) -> io::Result<(Vec<u8>, usize)> {
+    async fn begin_frame(&mut self) -> io::Result<(Vec<u8>, Range<usize>)> {
         while self.ahead.len() - self.taken < LENGTH_BYTES {
             self.ahead.drain(..std::mem::take(&mut self.taken));
             self.ahead.reserve_exact(READ_AHEAD - self.ahead.len());
@@ -121,10 +123,12 @@ impl Receiver {
             let problem = format!("a frame of {length} bytes is over the limit of {}", self.largest_frame);
             return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
         }
-        let mut frame = Vec::with_capacity(length);
+        // A bulk payload ends its frame. If it is whole pages, this lets it go to the disk from where it lands.
+        let mut frame = if length < LEAST_DIRECT_BYTES { Vec::with_capacity(length) } else { ending_on_page(length) };
+        let start = frame.len();
         frame.extend_from_slice(&unread[..length.min(unread.len())]);
-        self.taken += LENGTH_BYTES + frame.len();
-        Ok((frame, length))
+        self.taken += LENGTH_BYTES + frame.len() - start;
+        Ok((frame, start..start + length))
     }
 }
 

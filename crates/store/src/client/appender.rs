@@ -200,9 +200,10 @@ impl OpenExtent {
     async fn append(&mut self, parts: &[Bytes], patience: Patience) -> Result<Written, Failure> {
         let mut data = Parts::new(parts);
         let extent = self.hold.extent();
-        let span = Span { extent, offset: self.blocks * BLOCK_BYTES, length: data.remaining() as u64 };
-        // Even an empty write takes a block, so that whatever is confirmed exists on the disks.
-        let end = span.blocks().end.max(self.blocks + 1);
+        let length = data.remaining() as u64;
+        // An empty write lies after a block of padding, so that confirming it gives its extent copies like any other.
+        let span = Span { extent, offset: (self.blocks + u64::from(length == 0)) * BLOCK_BYTES, length };
+        let end = span.blocks().end;
         let sources = &self.copies.sources;
         let sends = blocks::pieces(self.blocks..end).map(|piece| {
             let stored = blocks::encode(extent, piece.start, piece.end - piece.start, &mut data);
