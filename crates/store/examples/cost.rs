@@ -81,29 +81,41 @@ impl Bench {
         println!("{:<34}{:>8}{:>8}{:>8}{:>9}{:>9}", "cores for", "stores", "client", "both", "p50 ms", "p99 ms");
         let second = Duration::from_secs(1);
         self.measure("nothing", 1, second, async |_| {}).await;
-        self.write("60 appends/s of 300 KB", 5, second / 12, 300_000).await;
-        let written = self.write("2 appends/s of 20 MB", 2, second, 20_000_000).await;
-        let random_block = || {
+        let (long, single) = (AppenderOptions::default(), AppenderOptions { roll_bytes: 0, ..Default::default() });
+        self.write("60 appends/s of 300 KB", 5, second / 12, 300_000, long).await;
+        self.write("20 appends/s of 900 KB", 5, second / 4, 900_000, long).await;
+        let large = self.write("2 appends/s of 20 MB", 2, second, 20_000_000, long).await;
+        let many = self.write("20 new extents/s of 2 MB", 20, second, 2_000_000, single).await;
+        self.read("4,000 cold 4 KB reads/s, by 100", 4, &many).await;
+        self.store.read_many(&many.iter().map(|written| written.span).collect::<Vec<_>>()).await.unwrap();
+        self.read("40,000 cached reads/s, by 100", 40, &many).await;
+        let read_whole = async |reader: usize| drop(self.store.read(large[reader].span).await.unwrap());
+        self.measure("2 reads/s of 20 MB", 2, second, read_whole).await;
+    }
+
+    async fn read(&self, label: &str, readers: usize, written: &[Written]) {
+        let random_block = |_| {
             let span = written[self.host.random() as usize % written.len()].span;
             let start = self.host.random() % (span.length / BLOCK_BYTES) * BLOCK_BYTES;
             span.slice(start..start + BLOCK_BYTES)
         };
-        for (label, readers, batch) in
-            [("4,000 reads/s of 4 KB, by 10", 40, 10), ("40,000 reads/s of 4 KB, by 100", 40, 100)]
-        {
-            let read = async |_| {
-                let spans: Vec<Span> = (0..batch).map(|_| random_block()).collect();
-                self.store.read_many(&spans).await.unwrap();
-            };
-            self.measure(label, readers, second / 10, read).await;
-        }
-        let read_whole = async |reader: usize| drop(self.store.read(written[reader].span).await.unwrap());
-        self.measure("2 reads/s of 20 MB", 2, second, read_whole).await;
+        let read = async |_| {
+            let spans: Vec<Span> = (0..100).map(random_block).collect();
+            self.store.read_many(&spans).await.unwrap();
+        };
+        self.measure(label, readers, Duration::from_millis(100), read).await;
     }
 
-    async fn write(&self, label: &str, writers: usize, interval: Duration, length: usize) -> Vec<Written> {
+    async fn write(
+        &self,
+        label: &str,
+        writers: usize,
+        interval: Duration,
+        length: usize,
+        options: AppenderOptions,
+    ) -> Vec<Written> {
         let bytes: Bytes = (0..length / 8).flat_map(|_| self.host.random().to_le_bytes()).collect();
-        let appenders: Vec<_> = (0..writers).map(|_| self.store.appender(AppenderOptions::default())).collect();
+        let appenders: Vec<_> = (0..writers).map(|_| self.store.appender(options)).collect();
         let written = std::cell::RefCell::new(Vec::new());
         let write = async |writer: usize| {
             let one = appenders[writer].write(bytes.clone()).await;
