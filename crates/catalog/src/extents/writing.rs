@@ -6,10 +6,12 @@ use super::{CopyState, Extent, ExtentId, Location, Refusal, Span, StoreId};
 use crate::{Catalog, Command, Context};
 
 /// Opens an extent, which the sender's session then holds.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AllocateExtent {
-    /// Stores that have just failed the sender.
+    /// Stores that have just failed the sender. They get no copy, even if that leaves the extent one short.
     pub avoid: Vec<StoreId>,
+    /// Stores that failed it a while ago. They get a copy only if the extent would otherwise be short.
+    pub dislike: Vec<StoreId>,
 }
 
 /// Nothing can be written for now.
@@ -33,7 +35,10 @@ impl Command for AllocateExtent {
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         let Catalog { extents, sessions, .. } = catalog;
         let home = sessions.get(context.session).map(|session| session.node.machine.as_str());
-        let stores = extents.place(sessions, home, &self.avoid, context.index);
+        let mut stores = extents.place(sessions, home, &[&self.avoid[..], &self.dislike].concat(), context.index);
+        if stores.len() < extents.layout.copies() {
+            stores = extents.place(sessions, home, &self.avoid, context.index);
+        }
         let needed = extents.layout.fewest_copies();
         if stores.len() < needed {
             let full = extents.stores.iter().filter(|store| store.is_full).count();

@@ -1,4 +1,4 @@
-//! A real file, written and read with as little CPU as we could find (see `journal/extents.md`).
+//! A real file, written and read for the least CPU. `journal/extents.md` has the measurements.
 
 use std::cell::Cell;
 use std::fs;
@@ -6,6 +6,7 @@ use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -20,6 +21,8 @@ const PAGE_BYTES: usize = 4096;
 pub(super) const LEAST_DIRECT_BYTES: usize = 32 << 10;
 /// A read that is longer than this leaves the thread even if it is cached.
 const MOST_INLINE_BYTES: u64 = 2 << 20;
+/// Long enough for a solid-state disk to answer.
+const FETCH_TIME: Duration = Duration::from_millis(1);
 
 pub(super) struct OpenFile {
     handles: Arc<Handles>,
@@ -67,9 +70,14 @@ impl File for OpenFile {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         let mut reads: Vec<_> = ranges.into_iter().map(Read::new).collect();
-        // Waking another thread costs more than copying what is cached. This also starts fetching what is not.
+        // Waking another thread costs more than copying what is cached. Trying also starts fetching what is not,
+        // and then one timer wakes all the reads that missed, where each would have needed a thread.
         if reads.iter().map(|read| read.missing() as u64).sum::<u64>() <= MOST_INLINE_BYTES {
-            reads.iter_mut().for_each(|read| read.take_cached(&self.handles.cached));
+            let mut take_cached = || reads.iter_mut().map(|read| read.take_cached(&self.handles.cached)).max();
+            if take_cached() == Some(Cached::Coming) {
+                tokio::time::sleep(FETCH_TIME).await;
+                take_cached();
+            }
         }
         if reads.iter().any(|read| read.missing() > 0) {
             let handles = self.handles.clone();
@@ -134,6 +142,13 @@ struct Read {
     filled: usize,
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Cached {
+    All,
+    Coming,
+    Unknown,
+}
+
 impl Read {
     fn new(range: Range<u64>) -> Read {
         Read { start: range.start, bytes: vec![0; range.end.saturating_sub(range.start) as usize], filled: 0 }
@@ -143,8 +158,17 @@ impl Read {
         self.bytes.len() - self.filled
     }
 
-    fn take_cached(&mut self, file: &fs::File) {
-        self.filled = system::read_cached(file, &mut self.bytes, self.start);
+    fn take_cached(&mut self, file: &fs::File) -> Cached {
+        if self.missing() == 0 {
+            return Cached::All;
+        }
+        match system::read_cached(file, &mut self.bytes[self.filled..], self.start + self.filled as u64) {
+            Ok(count) => self.filled += count,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            // A real error shows again when the rest is read.
+            Err(_) => return Cached::Unknown,
+        }
+        if self.missing() == 0 { Cached::All } else { Cached::Coming }
     }
 
     fn finish(&mut self, file: &fs::File) -> io::Result<()> {
@@ -166,9 +190,9 @@ mod system {
         rustix::fs::open(path, OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()).ok().map(File::from)
     }
 
-    /// How many bytes could be had without waiting. A real error shows again when the rest is read.
-    pub(super) fn read_cached(file: &File, buffer: &mut [u8], position: u64) -> usize {
-        preadv2(file, &mut [IoSliceMut::new(buffer)], position, ReadWriteFlags::NOWAIT).unwrap_or(0)
+    /// How many bytes could be had without waiting.
+    pub(super) fn read_cached(file: &File, buffer: &mut [u8], position: u64) -> std::io::Result<usize> {
+        Ok(preadv2(file, &mut [IoSliceMut::new(buffer)], position, ReadWriteFlags::NOWAIT)?)
     }
 }
 
@@ -180,7 +204,7 @@ mod system {
         None
     }
 
-    pub(super) fn read_cached(_file: &File, _buffer: &mut [u8], _position: u64) -> usize {
-        0
+    pub(super) fn read_cached(_file: &File, _buffer: &mut [u8], _position: u64) -> std::io::Result<usize> {
+        Err(std::io::ErrorKind::Unsupported.into())
     }
 }

@@ -150,8 +150,9 @@ impl Appender {
         let mut complaint = None;
         let mut is_choosy = true;
         loop {
-            let avoid = if is_choosy { self.store.directory.suspects() } else { Vec::new() };
-            match allocate_in_background(self.store.clone(), AllocateExtent { avoid }).await {
+            let avoid = self.store.directory.stores_where(|peer| is_choosy && peer.is_suspect());
+            let dislike = self.store.directory.stores_where(|peer| peer.is_disliked(self.store.host.now()));
+            match allocate_in_background(self.store.clone(), AllocateExtent { avoid, dislike }).await {
                 Ok((hold, copies)) => {
                     let is_old = Rc::new(Cell::new(false));
                     return OpenExtent { hold, copies, blocks: 0, _aging: self.age(is_old.clone()), is_old };

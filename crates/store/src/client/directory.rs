@@ -79,8 +79,8 @@ impl Directory {
         self.host.spawn(async move { meta.execute(ReportDamage(vec![(extent, copy)])).await }).detach();
     }
 
-    pub(super) fn suspects(&self) -> Vec<StoreId> {
-        self.peers.borrow().iter().filter(|(_, peer)| peer.is_suspect()).map(|(store, _)| *store).collect()
+    pub(super) fn stores_where(&self, is_wanted: impl Fn(&Peer) -> bool) -> Vec<StoreId> {
+        self.peers.borrow().iter().filter(|(_, peer)| is_wanted(peer)).map(|(store, _)| *store).collect()
     }
 
     fn source(&self, Replica { copy, store, session, address, .. }: Replica) -> Source {

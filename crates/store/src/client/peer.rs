@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::sync::Semaphore;
 use weir_runtime::faults::reached;
 use weir_runtime::rpc::{Client, Realm};
-use weir_runtime::{Address, Host};
+use weir_runtime::{Address, Host, Moment};
 
 use crate::protocol::{Refusal, Reply, Request, StoreService};
 
@@ -20,6 +20,8 @@ const SILENT_TICKS: u32 = 4;
 const STALLED: Duration = Duration::from_secs(4);
 /// The seconds between probes of a suspect. After the last it is forgiven, and the catalog's word on it stands.
 const PROBE_PAUSES: [u64; 8] = [1, 1, 2, 4, 8, 15, 15, 15];
+/// How long others are preferred to a store that failed. Its answering a probe says nothing of its disk.
+const DISLIKED_FOR: Duration = Duration::from_secs(60);
 /// How many reads may be under way at one store. Each has a reply of up to a mebibyte.
 const MOST_READS: usize = 32;
 
@@ -55,6 +57,7 @@ pub(super) struct Peer {
     client: RefCell<Rc<Client<StoreService>>>,
     replies: Cell<u64>,
     is_suspect: Cell<bool>,
+    disliked_until: Cell<Moment>,
     pub(super) reads: Semaphore,
 }
 
@@ -66,6 +69,7 @@ impl Peer {
             client: RefCell::new(Rc::new(Client::new(host, realm, address))),
             replies: Cell::new(0),
             is_suspect: Cell::new(false),
+            disliked_until: Cell::default(),
             reads: Semaphore::new(MOST_READS),
         }
     }
@@ -77,7 +81,12 @@ impl Peer {
         }
     }
 
-    /// Whether it has lately failed this process.
+    /// Whether it has failed this process within the last minute.
+    pub(super) fn is_disliked(&self, now: Moment) -> bool {
+        now < self.disliked_until.get()
+    }
+
+    /// Whether it has failed this process, and answered no probe since.
     pub(super) fn is_suspect(&self) -> bool {
         self.is_suspect.get()
     }
@@ -143,6 +152,7 @@ impl Peer {
     }
 
     fn suspect(self: &Rc<Self>) {
+        self.disliked_until.set(self.host.now() + DISLIKED_FOR);
         if !self.is_suspect.replace(true) {
             self.host.spawn(probe(self.host.clone(), Rc::downgrade(self))).detach();
         }

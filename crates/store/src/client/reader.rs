@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use weir_catalog::extents::{BLOCK_BYTES, CopyId, ExtentId, Span, StoreId};
-use weir_runtime::Backoff;
 use weir_runtime::faults::{planted, reached};
+use weir_runtime::{Backoff, Moment};
 
 use super::Store;
 use super::directory::{Copies, Source};
@@ -70,7 +70,7 @@ pub(super) async fn read(store: &Store, spans: &[Span]) -> Result<Vec<Bytes>, Re
     let mut retries = Backoff::new(Duration::from_millis(10), Duration::from_secs(1));
     let mut patience = Patience::LEAST;
     while !missing.is_empty() {
-        let (batches, exhausted) = plan(std::mem::take(&mut missing));
+        let (batches, exhausted) = plan(std::mem::take(&mut missing), store.host.now());
         if batches.is_empty() {
             missing = start_over(store, spans, &exhausted).await?;
             if missing.len() == exhausted.len() {
@@ -116,11 +116,11 @@ fn check(span: Span, copies: Option<&Rc<Copies>>) -> Result<Rc<Copies>, ReadErro
 }
 
 /// Groups pieces by the store to ask next, and sets aside those that have no copy left to try.
-fn plan(pieces: Vec<Piece>) -> (Vec<Batch>, Vec<Piece>) {
+fn plan(pieces: Vec<Piece>, now: Moment) -> (Vec<Batch>, Vec<Piece>) {
     let (mut batches, mut exhausted) = (Vec::<Batch>::new(), Vec::new());
     let mut filling = BTreeMap::<StoreId, usize>::new();
     for piece in pieces {
-        let Some(Source { copy, store, peer, .. }) = piece.next_source() else {
+        let Some(Source { copy, store, peer, .. }) = piece.next_source(now) else {
             exhausted.push(piece);
             continue;
         };
@@ -174,9 +174,9 @@ impl Piece {
         self.blocks.end - self.blocks.start
     }
 
-    fn next_source(&self) -> Option<&Source> {
+    fn next_source(&self, now: Moment) -> Option<&Source> {
         let untried = self.copies.sources.iter().filter(|source| !self.tried.contains(&source.copy));
-        untried.min_by_key(|source| source.peer.is_suspect())
+        untried.min_by_key(|source| (source.peer.is_suspect(), source.peer.is_disliked(now)))
     }
 }
 

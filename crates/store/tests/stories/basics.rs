@@ -90,6 +90,21 @@ fn a_silent_store_costs_a_writer_and_a_reader_about_a_second_once() {
 }
 
 #[test]
+fn a_stuck_disk_at_home_holds_up_one_write_and_not_each() {
+    check_seeds(0..10, async |simulation| {
+        let cluster = SimulatedCluster::start(&simulation, 5).await;
+        let store = client_on(&cluster, &cluster.machines[0]).await;
+        let stuck = DiskFaults { delay: 60 * MINUTE, ..Default::default() };
+        cluster.machines[0].process("store").disk().set_faults(stuck);
+        simulation.within(5 * SECOND, "the first write", write_alone(&store, pattern(0, 100))).await;
+        for _ in 0..30 {
+            simulation.sleep(SECOND).await;
+            simulation.within(SECOND / 2, "a later write", write_alone(&store, pattern(0, 100))).await;
+        }
+    });
+}
+
+#[test]
 fn slow_disks_and_links_are_not_taken_for_dead_for_ever() {
     check_seeds(0..10, async |simulation| {
         let cluster = SimulatedCluster::start(&simulation, 5).await;
