@@ -31,6 +31,7 @@ macro_rules! contract {
 
 contract!(
     appended_bytes_are_read_back,
+    whole_pages_mix_with_other_appends,
     names_are_unique_and_listed_in_order,
     a_rename_replaces_and_open_files_outlive_their_names,
     frames_arrive_whole_and_in_order,
@@ -55,6 +56,22 @@ async fn appended_bytes_are_read_back(host: Host, _: &str) {
     assert_eq!(file.read(vec![5..7]).await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
     assert_eq!(earlier.read(vec![0..5]).await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
     assert!(host.disk().free_bytes().await.unwrap() > 0);
+}
+
+/// The real disk writes these in two different ways, and reads them in three.
+async fn whole_pages_mix_with_other_appends(host: Host, _: &str) {
+    let file = host.disk().create("file").await.unwrap();
+    let mut all = Vec::new();
+    for length in [64 << 10, 4096, 3 << 20, 100, 64 << 10, 3996, 64 << 10] {
+        let bytes: Bytes = (0..length / 4).flat_map(|_| (host.random() as u32).to_le_bytes()).collect();
+        all.extend_from_slice(&bytes);
+        file.append(vec![bytes.slice(..7), bytes.slice(7..)], Unsynced).await.unwrap();
+        let (start, end) = (all.len() - length, all.len());
+        let read = file.read(vec![start as u64..end as u64, 1..9]).await.unwrap();
+        assert!(read[0] == all[start..] && read[1] == all[1..9]);
+    }
+    let reopened = host.disk().open("file").await.unwrap();
+    assert!(reopened.read(vec![0..1, 0..reopened.length()]).await.unwrap()[1] == all);
 }
 
 async fn names_are_unique_and_listed_in_order(host: Host, _: &str) {

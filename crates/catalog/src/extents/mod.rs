@@ -22,6 +22,8 @@ mod reading;
 mod repair;
 mod span;
 mod stores;
+#[cfg(test)]
+mod tests;
 mod writing;
 
 use std::collections::{BTreeMap, BTreeSet};

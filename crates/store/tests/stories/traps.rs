@@ -97,7 +97,32 @@ fn a_late_deletion_spares_the_new_copy_of_the_same_extent_on_the_same_store() {
 #[test]
 fn a_file_that_arrives_before_its_store_hears_of_it_is_not_deleted() {
     check_seeds(0..30, busy_collector);
-    assert_caught("store-deletes-live-file", busy_collector);
+    check_seeds(0..30, stale_duties);
+    assert_caught("store-deletes-live-file", stale_duties);
+}
+
+/// The catalog's answers to one store are held up again and again, while a writer's blocks get through.
+async fn stale_duties(simulation: Simulation) {
+    let cluster = SimulatedCluster::start(&simulation, 4).await;
+    let (voters, without_voter) = (&cluster.machines[..3], &cluster.machines[3]);
+    without_voter.set_link_delay(SECOND / 50);
+    let mut all = Vec::new();
+    for _ in 0..20 {
+        for tag in 0..6 {
+            if tag == 2 {
+                voters.iter().for_each(|voter| simulation.cut_one_way(voter, without_voter));
+            }
+            all.push(write_alone(&cluster.store, pattern(tag, 100)).await);
+            simulation.sleep(simulation.duration(Duration::ZERO..SECOND / 10)).await;
+        }
+        simulation.heal();
+        simulation.sleep(2 * SECOND).await;
+    }
+    cluster.whole().await;
+    assert_eq!(simulation.times_reached("copy-damaged"), 0, "a live file was deleted");
+    for written in &all {
+        assert_copies_alike(&simulation, &cluster, written).await;
+    }
 }
 
 async fn busy_collector(simulation: Simulation) {
