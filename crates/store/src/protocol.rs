@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 use weir_catalog::extents::{CopyId, ExtentId};
-use weir_catalog::sessions::SessionId;
+use weir_catalog::sessions::{ClusterId, SessionId};
 use weir_runtime::rpc::Service;
 
 use crate::blocks::{PIECE_BLOCKS, STORED_BYTES};
@@ -23,7 +24,7 @@ pub(crate) enum Request {
     /// Answered at once, without touching the disk.
     Ping,
     /// The payload is the blocks.
-    Append(Append),
+    Append { append: Append, signature: u64 },
     /// At most [`PIECE_BLOCKS`] in all.
     Read(Vec<(CopyId, Range<u64>)>),
 }
@@ -39,6 +40,15 @@ pub(crate) struct Append {
     pub(crate) first_block: u64,
     /// Whether these blocks, and all before them, must be durable before the reply.
     pub(crate) sync: bool,
+}
+
+impl Append {
+    /// Shows that a member of the cluster sent exactly this. A stray or damaged request must not make a file:
+    /// one of a copy that was never allocated would look like lost metadata, and stop the store for good.
+    pub(crate) fn signature(&self, cluster: ClusterId) -> u64 {
+        let words = [self.session.0, self.extent.0, self.copy.0, self.first_block, u64::from(self.sync)];
+        SipHasher13::new_with_key(&cluster.0.to_be_bytes()).hash(words.map(u64::to_le_bytes).as_flattened())
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

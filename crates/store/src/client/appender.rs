@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, oneshot};
 use weir_catalog::extents::{AllocateExtent, BLOCK_BYTES, ConfirmSpan, ExtentId, Span, TooFewStores};
+use weir_catalog::sessions::ClusterId;
 use weir_runtime::faults::{crash_point, planted, reached};
 use weir_runtime::{Backoff, Task};
 
@@ -110,7 +111,7 @@ impl Appender {
                 None => self.allocate().await,
             };
             let started = self.store.host.now();
-            match extent.append(parts, self.patience.get()).await {
+            match extent.append(parts, self.store.meta.cluster(), self.patience.get()).await {
                 Ok(written) => {
                     if self.store.host.now() - started < TICK {
                         self.patience.set(self.patience.get().less());
@@ -198,7 +199,7 @@ async fn allocate_in_background(store: Store, command: AllocateExtent) -> Result
 }
 
 impl OpenExtent {
-    async fn append(&mut self, parts: &[Bytes], patience: Patience) -> Result<Written, Failure> {
+    async fn append(&mut self, parts: &[Bytes], cluster: ClusterId, patience: Patience) -> Result<Written, Failure> {
         let mut data = Parts::new(parts);
         let extent = self.hold.extent();
         let length = data.remaining() as u64;
@@ -212,7 +213,8 @@ impl OpenExtent {
                 let (session, copy) = (source.session, source.copy);
                 let (copy_checksum, sync) = (blocks::copy_checksum(extent, copy), piece.end == end);
                 let append = Append { session, extent, copy, copy_checksum, first_block: piece.start, sync };
-                source.peer.call(Request::Append(append), vec![stored.clone()], patience)
+                let request = Request::Append { append, signature: append.signature(cluster) };
+                source.peer.call(request, vec![stored.clone()], patience)
             }))
         });
         stream::iter(sends).buffered(WINDOW).try_for_each(async |_| Ok(())).await?;

@@ -2,7 +2,7 @@ use std::fmt;
 use std::rc::Rc;
 
 use weir_catalog::extents::{DropHold, ExtentId};
-use weir_meta::Meta;
+use weir_meta::{Meta, Urgency};
 use weir_runtime::Host;
 
 /// Keeps an extent that this process wrote alive, until the last clone is dropped or the session ends.
@@ -37,6 +37,6 @@ impl fmt::Debug for Hold {
 impl Drop for Held {
     fn drop(&mut self) {
         let (meta, extent) = (self.meta.clone(), self.extent);
-        self.host.spawn(async move { meta.execute(DropHold(vec![extent])).await }).detach();
+        self.host.spawn(async move { meta.execute_with(Urgency::CanWait, DropHold(vec![extent])).await }).detach();
     }
 }

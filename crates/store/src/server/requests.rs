@@ -16,24 +16,22 @@ impl Server {
     pub(super) async fn answer(self: Rc<Self>, request: Request, payload: Bytes) -> (Reply, Vec<Bytes>) {
         let outcome = match request {
             Request::Ping => Ok((Reply::Done, Vec::new())),
-            Request::Append(append) => self.append(append, payload).await.map(|()| (Reply::Done, Vec::new())),
+            Request::Append { append, signature } => {
+                self.append(append, signature, payload).await.map(|()| (Reply::Done, Vec::new()))
+            }
             Request::Read(ranges) => self.read(&ranges).await,
         };
         outcome.unwrap_or_else(|refusal| (Reply::Refused(refusal), Vec::new()))
     }
 
-    async fn append(
-        &self,
-        Append { session, extent, copy, copy_checksum, first_block, sync }: Append,
-        stored: Bytes,
-    ) -> Result<(), Refusal> {
+    async fn append(&self, append: Append, signature: u64, stored: Bytes) -> Result<(), Refusal> {
+        let Append { session, extent, copy, first_block, sync } = append;
+        let end = first_block.checked_add((stored.len() / STORED_BYTES) as u64).ok_or(Refusal::Malformed)?;
+        if signature != append.signature(self.meta.cluster()) || !blocks::are_sound(extent, first_block..end, &stored) {
+            return Err(Refusal::Malformed);
+        }
         if session != self.meta.session() {
             return Err(Refusal::Closed);
-        }
-        let end = first_block.checked_add((stored.len() / STORED_BYTES) as u64).ok_or(Refusal::Malformed)?;
-        if copy_checksum != blocks::copy_checksum(extent, copy) || !blocks::are_sound(extent, first_block..end, &stored)
-        {
-            return Err(Refusal::Malformed);
         }
         self.write(copy, first_block, stored, sync).await
     }

@@ -97,6 +97,7 @@ fn a_late_deletion_spares_the_new_copy_of_the_same_extent_on_the_same_store() {
 #[test]
 fn a_file_that_arrives_before_its_store_hears_of_it_is_not_deleted() {
     check_seeds(0..30, busy_collector);
+    assert_caught("store-deletes-live-file", busy_collector);
     check_seeds(0..30, stale_duties);
     assert_caught("store-deletes-live-file", stale_duties);
 }
