@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use weir_catalog::extents::{BLOCK_BYTES, CopyId, ExtentId, Span};
+use weir_catalog::extents::{BLOCK_BYTES, ExtentId, Span};
 
 /// The size of a block with its checksum.
 pub(crate) const STORED_BYTES: usize = 4096;
@@ -54,11 +54,6 @@ pub(crate) fn decode(span: Span, first: u64, stored: &[u8], output: &mut Vec<u8>
             output[position..][..data.len()].copy_from_slice(data);
         }
     }
-}
-
-/// Ties the name of a copy to its extent.
-pub(crate) fn copy_checksum(extent: ExtentId, copy: CopyId) -> u32 {
-    checksum(extent, copy.0, &[])
 }
 
 /// Cuts `blocks` into pieces that each fit one message.

@@ -35,8 +35,6 @@ pub(crate) struct Append {
     pub(crate) session: SessionId,
     pub(crate) extent: ExtentId,
     pub(crate) copy: CopyId,
-    /// The blocks' own checksums do not cover `copy`, and a file under a garbled name would stop its store for good.
-    pub(crate) copy_checksum: u32,
     pub(crate) first_block: u64,
     /// Whether these blocks, and all before them, must be durable before the reply.
     pub(crate) sync: bool,

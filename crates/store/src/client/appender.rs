@@ -211,8 +211,7 @@ impl OpenExtent {
             let stored = blocks::encode(extent, piece.start, piece.end - piece.start, &mut data);
             try_join_all(sources.iter().map(|source| {
                 let (session, copy) = (source.session, source.copy);
-                let (copy_checksum, sync) = (blocks::copy_checksum(extent, copy), piece.end == end);
-                let append = Append { session, extent, copy, copy_checksum, first_block: piece.start, sync };
+                let append = Append { session, extent, copy, first_block: piece.start, sync: piece.end == end };
                 let request = Request::Append { append, signature: append.signature(cluster) };
                 source.peer.call(request, vec![stored.clone()], patience)
             }))
