@@ -1,14 +1,38 @@
-//! The job's generation and its latest checkpoint.
+//! Who coordinates the job, its generation, and its latest checkpoint.
+//!
+//! A checkpoint becomes the truth at one command, [`CompleteCheckpoint`], which checks the generation in the
+//! same step. So once [`BeginGeneration`] has returned, the checkpoint that it named stays the latest until
+//! the new generation completes another.
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::faults::{planted, reached};
 
+use crate::extents::{self, ExtentId, Span};
+use crate::sessions::{Session, SessionId};
 use crate::{Catalog, Command, Context, Query};
 
 /// What the catalog knows of the job.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Job {
+    /// Only this session may begin a generation.
+    pub coordinator: Option<SessionId>,
     /// Only this generation may complete a checkpoint.
     pub generation: Generation,
+    /// The only checkpoint that is kept. Its output may be visible, so no older one could be used.
+    pub latest: Option<Checkpoint>,
+    /// The extents that the latest checkpoint references.
+    extents: BTreeSet<ExtentId>,
+}
+
+/// A complete checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Its number.
+    pub epoch: Epoch,
+    /// Where its offsets, transactions and state are listed.
+    pub manifest: Span,
 }
 
 /// One attempt at running the job, from a restore until a failure. It only grows, and fences all before it.
@@ -38,16 +62,106 @@ impl std::fmt::Display for Epoch {
     }
 }
 
-/// Fences the running generation.
+/// Why a command about the job changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The sender is not the coordinator.
+    #[error("another process coordinates the job")]
+    NotCoordinator,
+    /// A later generation has begun.
+    #[error("{0} is over")]
+    Fenced(Generation),
+    /// The checkpoint is not the one after the latest.
+    #[error("{0} does not follow the latest checkpoint")]
+    OutOfTurn(Epoch),
+    /// The checkpoint names bytes that are not safely stored.
+    #[error("the checkpoint cannot be completed: {0}")]
+    Extent(#[from] extents::Refusal),
+}
+
+/// Makes the sender the coordinator, unless another is up, and fences the running generation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClaimJob;
+
+impl Command for ClaimJob {
+    /// How far generations have got. It is 1 only for the first claim.
+    type Reply = Result<Generation, Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let job = &mut catalog.job;
+        if job.coordinator.is_some_and(|other| other != context.session && catalog.sessions.is_up(other)) {
+            return Err(Refusal::NotCoordinator);
+        }
+        job.coordinator = Some(context.session);
+        job.generation.0 += 1;
+        Ok(job.generation)
+    }
+}
+
+/// Fences the running generation, and says which checkpoint the next starts from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BeginGeneration;
 
 impl Command for BeginGeneration {
-    type Reply = Job;
+    type Reply = Result<(Generation, Option<Checkpoint>), Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, _context: &Context) -> Job {
-        catalog.job.generation.0 += 1;
-        catalog.job.clone()
+    fn apply(self, Catalog { job, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+        if job.coordinator != Some(context.session) {
+            return Err(Refusal::NotCoordinator);
+        }
+        job.generation.0 += 1;
+        Ok((job.generation, job.latest))
+    }
+}
+
+/// The decision: from here on the checkpoint's transactions must be committed, whoever has to do it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CompleteCheckpoint {
+    /// The generation that took it.
+    pub generation: Generation,
+    /// The checkpoint.
+    pub checkpoint: Checkpoint,
+    /// Where its state lies.
+    pub extents: BTreeSet<ExtentId>,
+}
+
+impl Command for CompleteCheckpoint {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, Catalog { job, extents, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+        let CompleteCheckpoint { generation, checkpoint, extents: mut needed } = self;
+        if generation != job.generation && !planted("decision-skips-fence") {
+            reached("stale-decision-is-refused");
+            return Err(Refusal::Fenced(generation));
+        }
+        if checkpoint.epoch != job.latest.map_or(Epoch(0), |latest| latest.epoch).next() {
+            return Err(Refusal::OutOfTurn(checkpoint.epoch));
+        }
+        extents.check(checkpoint.manifest)?;
+        if let Some(&gone) = needed.iter().find(|&&extent| !extents.contains(extent)) {
+            reached("decision-names-deleted-extent");
+            return Err(extents::Refusal::Gone(gone).into());
+        }
+        if planted("checkpoint-references-no-state") {
+            needed.clear();
+        }
+        needed.insert(checkpoint.manifest.extent);
+        needed.difference(&job.extents).for_each(|&extent| extents.retain(extent));
+        job.extents.difference(&needed).for_each(|&extent| extents.release(extent));
+        (job.latest, job.extents) = (Some(checkpoint), needed);
+        Ok(())
+    }
+}
+
+/// Asks for the coordinator's session, if it is up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CurrentCoordinator;
+
+impl Query for CurrentCoordinator {
+    type Reply = Option<Session>;
+
+    fn answer(&self, catalog: &Catalog) -> Option<Session> {
+        catalog.sessions.get(catalog.job.coordinator?).filter(|session| session.is_up).cloned()
     }
 }
 

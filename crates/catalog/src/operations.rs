@@ -127,7 +127,9 @@ commands! {
     ledger::InstallArchive,
 
     // The job.
+    job::ClaimJob,
     job::BeginGeneration,
+    job::CompleteCheckpoint,
 }
 
 queries! {
@@ -155,5 +157,6 @@ queries! {
     ledger::Claims,
 
     // The job.
+    job::CurrentCoordinator,
     job::JobState,
 }

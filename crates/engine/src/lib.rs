@@ -1,1 +1,27 @@
 //! Pipelines, workers, barriers and the coordinator.
+//!
+//! A job is written against [`Pipeline`]. Every worker ([`work`]) builds the whole of it, and runs it for one
+//! share of the keys and of the sources' partitions. The coordinator ([`coordinate`]) injects a numbered
+//! barrier every interval. As it passes, each worker saves its offsets and its state, and pre-commits its
+//! output. When all have, the checkpoint is complete, and only then is the output committed.
+
+mod checkpoint;
+mod coordinator;
+mod dataflow;
+mod exchange;
+mod link;
+mod pipeline;
+mod protocol;
+pub mod report;
+mod settings;
+mod worker;
+
+pub use checkpoint::{Offsets, Transaction};
+pub use coordinator::coordinate;
+pub use exchange::QueueBound;
+pub use pipeline::{
+    Archive, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Interrupt, Job, Keyed, Operator, Output,
+    Partitions, Pipeline, Reader, Replica, Setup, SideOutput, Sink, Source, State, Stream,
+};
+pub use settings::{Environment, Settings};
+pub use worker::work;

@@ -19,6 +19,7 @@ mod table;
 pub use archive::{
     Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup,
 };
+pub use encoding::encode;
 pub use memory::{MemoryFiles, Traffic};
 pub use storage::{FileWriter, Files, Holds, StateError, Storage};
 pub use table::{Entry, Table, TableManifest, TableSnapshot};

@@ -1,1 +1,70 @@
 //! Write a stream processing job whose results are never lost or counted twice.
+//!
+//! A job is a function that lays out a [`Pipeline`], in a program that hands it to [`main`]:
+//!
+//! ```no_run
+//! use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
+//! use weir::{Current, Interrupt, Operator, Output, Pipeline, State};
+//!
+//! fn word_count(pipeline: &Pipeline) {
+//!     weir::log::read(pipeline, "lines", |record| String::from_utf8_lossy(record.value.unwrap_or(b"")).into_owned())
+//!         .flat_map(|line| line.split_whitespace().map(String::from).collect::<Vec<_>>())
+//!         .combine_by(|word| (word, 1), |sum, more| *sum += more)
+//!         .process("count", |setup| Count(setup.state("counts")))
+//!         .into_stream()
+//!         .map(|(word, count)| Counted { word, count })
+//!         .write_to(Ledger::new(pipeline).table());
+//! }
+//!
+//! struct Count(State<String, i64>);
+//!
+//! impl Operator for Count {
+//!     type Key = String;
+//!     type Input = i64;
+//!     type Output = i64;
+//!
+//!     fn process(&mut self, word: Current<String>, more: &i64, output: &mut Output<Self>) -> Result<(), Interrupt> {
+//!         let mut count = self.0.get_mut(word);
+//!         *count += more;
+//!         output.emit(word, *count);
+//!         Ok(())
+//!     }
+//! }
+//!
+//! struct Counted {
+//!     word: String,
+//!     count: i64,
+//! }
+//!
+//! impl Row for Counted {
+//!     fn schema() -> TableSchema {
+//!         TableSchema::new("words").key("word", ColumnType::Text).column("count", ColumnType::BigInt)
+//!     }
+//!
+//!     fn write(&self, cells: &mut Cells) {
+//!         cells.text(&self.word).integer(self.count);
+//!     }
+//! }
+//!
+//! fn main() -> std::process::ExitCode {
+//!     weir::main(word_count)
+//! }
+//! ```
+//!
+//! Run it with `weir up --dir D --job PATH`. Write to the topic with any Kafka client, and read the table with
+//! any PostgreSQL client.
+
+pub mod json;
+mod launch;
+pub mod ledger;
+pub mod log;
+
+pub use anyhow::{Error, Result};
+pub use launch::{Launch, main};
+pub use weir_catalog::job::{Epoch, Generation};
+pub use weir_catalog::{Key, Token, Tokenizer};
+pub use weir_engine::{
+    Archive, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Environment, Interrupt, Job, Keyed,
+    Offsets, Operator, Output, Partitions, Pipeline, QueueBound, Reader, Replica, Settings, Setup, SideOutput, Sink,
+    Source, State, Stream, Transaction,
+};

@@ -1,1 +1,47 @@
-//! Kelvane Power's billing job.
+//! Kelvane Power's billing job, as `docs/billing.md` specifies it, on Weir's public API alone.
+
+mod accumulate;
+mod aggregate;
+mod periods;
+mod tables;
+mod tariff_join;
+mod units;
+mod validate;
+
+use weir::Pipeline;
+use weir::ledger::Ledger;
+
+use crate::accumulate::Accumulate;
+use crate::aggregate::Aggregate;
+use crate::periods::Periods;
+use crate::tariff_join::{AcceptPrices, TariffJoin};
+
+/// Lays out the four stages.
+pub fn billing(pipeline: &Pipeline) {
+    let (rejects, intervals, held) = (pipeline.side_output(), pipeline.side_output(), pipeline.side_output());
+
+    let readings = weir::log::read(pipeline, "readings", validate::reading).divert_errors(&rejects);
+    let contracts = weir::log::read(pipeline, "contracts", validate::contract).divert_errors(&rejects);
+    let prices = weir::log::read(pipeline, "prices", validate::price).divert_errors(&rejects);
+
+    // There are few tariffs and every meter needs one, so prices go to the meters rather than the other way.
+    let prices = prices
+        .key_by(|pair| pair)
+        .process("accept prices", |setup| AcceptPrices::new(setup, &rejects))
+        .broadcast("price list", |list: &mut Periods<_>, price| assert!(list.insert(price)));
+
+    let bills = readings
+        .key_by(|pair| pair)
+        .process("aggregate", |setup| Aggregate::new(setup, &intervals, &rejects))
+        .connect(contracts.key_by(|pair| pair))
+        .process("tariff join", |setup| TariffJoin::new(setup, &prices, &held, &rejects))
+        .into_stream()
+        .combine_by(|(_meter, charge)| charge, |total, more| total.add(&more))
+        .process("accumulate", Accumulate::new);
+
+    let ledger = Ledger::new(pipeline);
+    bills.into_stream().map(|(_key, bill)| bill).write_to(ledger.table());
+    intervals.into_stream().write_to(ledger.table());
+    held.into_stream().write_to(ledger.table());
+    rejects.into_stream().write_to(ledger.table());
+}

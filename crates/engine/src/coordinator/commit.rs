@@ -1,0 +1,124 @@
+//! The durable steps: completing a checkpoint, committing it, and recovering from a crash in between.
+//!
+//! Completing is one command in the catalog, and from then on the checkpoint is the truth. Its transactions
+//! are committed afterwards, by whichever coordinator gets that far. Every step can be repeated, and a
+//! coordinator that has been replaced can only commit what was decided or abort what never can be.
+
+use anyhow::{Context, bail};
+use weir_catalog::job::{BeginGeneration, Checkpoint, CompleteCheckpoint, Epoch, Generation};
+use weir_runtime::faults;
+use weir_store::{Appender, AppenderOptions};
+
+use super::machine::Event;
+use crate::checkpoint::{Manifest, Offsets};
+use crate::dataflow::Outline;
+use crate::{Commit, Environment};
+
+pub(super) struct Committer {
+    environment: Environment,
+    job: Outline,
+    manifests: Appender,
+}
+
+impl Committer {
+    pub fn new(environment: &Environment, job: Outline) -> Committer {
+        let manifests = environment.store.appender(AppenderOptions::default());
+        Committer { environment: environment.clone(), job, manifests }
+    }
+
+    /// Begins a generation, and leaves the sinks with exactly the output of the checkpoint that it starts from.
+    pub async fn recover(&self) -> anyhow::Result<Event> {
+        // One command fences and reads, so a decision that is still on its way is either seen here or refused.
+        let (generation, latest) = self.environment.meta.execute(BeginGeneration).await?;
+        faults::crash_point("coordinator-after-new-generation");
+        let mut manifest = match latest {
+            Some(checkpoint) => self.read(checkpoint).await?,
+            None => Manifest::default(),
+        };
+        self.check_fit(&manifest)?;
+
+        for (name, sink) in &self.job.sinks {
+            sink.fence(generation).await.with_context(|| format!("cannot open the sink `{name}`"))?;
+        }
+        faults::crash_point("coordinator-after-fence");
+        if manifest.epoch > Epoch(0) && !faults::planted("recovery-aborts-decided-transactions") {
+            self.commit(&manifest).await?;
+        }
+        faults::crash_point("coordinator-after-finishing-commits");
+        for (name, sink) in &self.job.sinks {
+            sink.abort_before(generation).await.with_context(|| format!("cannot clean up the sink `{name}`"))?;
+        }
+        faults::crash_point("coordinator-after-aborts");
+
+        for (name, source) in &self.job.sources {
+            if !manifest.offsets.contains_key(name) {
+                let start = source.start().await.with_context(|| format!("cannot open the source `{name}`"))?;
+                manifest.offsets.insert(name.clone(), start);
+            }
+        }
+        Ok(Event::Recovered(generation, manifest))
+    }
+
+    /// Completes the checkpoint, and then commits it.
+    pub async fn complete(&self, generation: Generation, manifest: &Manifest) -> anyhow::Result<Event> {
+        let Environment { host, meta, .. } = &self.environment;
+        let began = host.now();
+        faults::crash_point("coordinator-before-manifest");
+        let written = self.manifests.write(manifest.encode()).await;
+        let checkpoint = Checkpoint { epoch: manifest.epoch, manifest: written.span };
+        if faults::planted("coordinator-commits-before-deciding") {
+            self.commit(manifest).await?;
+        }
+        faults::crash_point("coordinator-before-decision");
+        meta.execute(CompleteCheckpoint { generation, checkpoint, extents: manifest.extents() }).await?;
+        faults::crash_point("coordinator-after-decision");
+
+        let decided = host.now();
+        self.commit(manifest).await?;
+        faults::crash_point("coordinator-after-commit");
+        Ok(Event::Committed { decision: decided - began, commit: host.now() - decided })
+    }
+
+    /// Lets the sources forget what lies before `offsets`, which must be those of a complete checkpoint.
+    pub async fn release(&self, offsets: &Offsets) {
+        for (name, source) in &self.job.sources {
+            if let Some(offsets) = offsets.get(name)
+                && let Err(error) = source.release(offsets).await
+            {
+                tracing::warn!("the source `{name}` keeps more than it needs to: {error:#}");
+            }
+        }
+    }
+
+    async fn commit(&self, manifest: &Manifest) -> anyhow::Result<()> {
+        let Manifest { epoch, offsets, transactions, .. } = manifest;
+        for (name, sink) in &self.job.sinks {
+            let Some(transactions) = transactions.get(name) else { continue };
+            let commit = Commit { epoch: *epoch, transactions, offsets };
+            sink.commit(commit).await.with_context(|| format!("cannot commit {epoch} to the sink `{name}`"))?;
+        }
+        Ok(())
+    }
+
+    async fn read(&self, checkpoint: Checkpoint) -> anyhow::Result<Manifest> {
+        let read = async { Manifest::decode(&self.environment.store.read(checkpoint.manifest).await?) };
+        read.await.with_context(|| {
+            format!("cannot read the checkpoint of {}, and will not fall back to an older one", checkpoint.epoch)
+        })
+    }
+
+    /// Refuses a job that would silently drop part of the checkpoint.
+    fn check_fit(&self, manifest: &Manifest) -> anyhow::Result<()> {
+        let state = manifest.state.iter().map(|part| &part.name).find(|name| !self.job.states.contains(*name));
+        let source = manifest.offsets.keys().find(|name| !self.job.sources.contains_key(*name));
+        let sink = manifest.transactions.keys().find(|name| !self.job.sinks.contains_key(*name));
+        if let Some(name) = state.or(source).or(sink) {
+            bail!(
+                "the checkpoint of {} holds `{name}`, which this job does not have. Nothing was changed. \
+                 Run the job that wrote it, or give the part its old name back",
+                manifest.epoch
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,319 @@
+//! The coordinator's decisions: events in, effects out, and no I/O.
+//!
+//! A barrier is never cancelled. Whatever goes wrong, the answer is the same: a new generation, which fences
+//! the old one and starts from the latest complete checkpoint. Timeouts only choose when to do that.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use weir_catalog::job::Generation;
+use weir_catalog::sessions::SessionId;
+use weir_runtime::{Moment, faults};
+
+use super::roster::{Member, Roster};
+use super::run::{Run, Step};
+use crate::Settings;
+use crate::checkpoint::Manifest;
+use crate::exchange::Routes;
+use crate::protocol::{Failure, Notice, Order, Progress, WorkerIndex};
+use crate::report::{CheckpointReport, JobReport, RecoveryReport};
+
+/// After a failure, long enough to hear of the other workers that went with it.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+const KEPT_CHECKPOINTS: usize = 1024;
+const KEPT_RECOVERIES: usize = 64;
+
+#[derive(Debug)]
+pub(super) struct Coordinator {
+    settings: Settings,
+    roster: Roster,
+    phase: Phase,
+    /// Generations that have failed since the last commit.
+    failures: u32,
+    /// What the wall clock read when the steady clock started, for reports.
+    clock_start_ms: i64,
+    report: JobReport,
+    effects: VecDeque<Effect>,
+}
+
+#[derive(Debug)]
+enum Phase {
+    /// Waits for [`Effect::Recover`], for `not_before`, and for workers.
+    Preparing {
+        recovered: Option<(Generation, Manifest)>,
+        not_before: Moment,
+    },
+    Running(Run),
+}
+
+#[derive(Debug)]
+pub(super) enum Event {
+    Joined(Member),
+    Left(SessionId, String),
+    Heard(SessionId, Notice),
+    /// The outcome of [`Effect::Recover`].
+    Recovered(Generation, Manifest),
+    /// The outcome of [`Effect::Complete`].
+    Committed {
+        decision: Duration,
+        commit: Duration,
+    },
+    /// Either effect met an error that a new generation may cure.
+    Obstructed(String),
+    /// [`Coordinator::deadline`] has come.
+    Timer,
+}
+
+/// `Recover` and `Complete` are never under way together.
+#[derive(Debug)]
+pub(super) enum Effect {
+    Send(SessionId, Order),
+    /// Begin a generation, finish the latest checkpoint's commits, and abort all other transactions.
+    Recover {
+        after: Duration,
+    },
+    /// Make the checkpoint the truth, and then commit its transactions.
+    Complete(Generation, Manifest),
+}
+
+/// Why a generation ends.
+#[derive(Debug)]
+pub(super) struct Setback {
+    cause: String,
+    /// Whether the job's own code or data is at fault, so that trying again at once would not help.
+    is_persistent: bool,
+}
+
+impl Coordinator {
+    pub fn new(now: Moment, wall_clock_ms: i64, settings: Settings, is_first_start: bool) -> Coordinator {
+        let mut coordinator = Coordinator {
+            roster: Roster::new(settings.workers, is_first_start),
+            settings,
+            phase: Phase::Preparing { recovered: None, not_before: now },
+            failures: 0,
+            clock_start_ms: wall_clock_ms - now.since_start().as_millis() as i64,
+            report: JobReport::default(),
+            effects: VecDeque::new(),
+        };
+        let cause = if is_first_start { "the job is starting" } else { "a new coordinator has taken over" };
+        coordinator.restart(now, cause.to_owned(), Duration::ZERO);
+        coordinator
+    }
+
+    pub fn handle(&mut self, now: Moment, event: Event) {
+        match event {
+            Event::Joined(member) => self.roster.join(now, member),
+            Event::Left(session, why) => self.handle_left(now, session, why),
+            Event::Heard(session, notice) => self.handle_notice(now, session, notice),
+            Event::Recovered(generation, checkpoint) => {
+                let Phase::Preparing { recovered, .. } = &mut self.phase else { panic!("recovered while running") };
+                (self.report.generation, self.report.committed) = (generation, checkpoint.epoch);
+                *recovered = Some((generation, checkpoint));
+            }
+            Event::Committed { decision, commit } => self.handle_committed(now, decision, commit),
+            Event::Obstructed(cause) => self.retreat(now, Setback { cause, is_persistent: self.failures > 0 }),
+            Event::Timer => {}
+        }
+        if self.deadline().is_some_and(|deadline| deadline <= now) {
+            self.act_on_deadline(now);
+        }
+    }
+
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.effects.pop_front()
+    }
+
+    /// When [`Event::Timer`] is next due.
+    pub fn deadline(&self) -> Option<Moment> {
+        match &self.phase {
+            Phase::Preparing { recovered: Some(_), not_before } => Some(self.roster.ready_at()?.max(*not_before)),
+            Phase::Running(Run { step: Step::Open { barrier_at }, .. }) => Some(*barrier_at),
+            _ => None,
+        }
+    }
+
+    /// By how much to stretch the heartbeats' timeout, so that a machine that is only slow gets a commit done.
+    pub fn patience(&self) -> u32 {
+        self.failures.saturating_sub(1).clamp(1, 6)
+    }
+
+    pub fn report(&self, now: Moment) -> JobReport {
+        match &self.phase {
+            Phase::Preparing { .. } => self.report.clone(),
+            Phase::Running(run) => {
+                JobReport { workers: run.workers(), straggler: run.straggler(now), ..self.report.clone() }
+            }
+        }
+    }
+
+    fn act_on_deadline(&mut self, now: Moment) {
+        let patience = self.patience();
+        match &mut self.phase {
+            Phase::Preparing { recovered, .. } => {
+                let (generation, checkpoint) = recovered.take().expect("there is no deadline before recovery");
+                let run = Run::new(generation, self.roster.choose(now), checkpoint.epoch);
+                let routes = Routes::new(run.members.len(), self.settings.most_direct_workers);
+                for (index, member) in run.members.iter().enumerate() {
+                    let deployment = run.deployment(WorkerIndex(index), routes, patience, &checkpoint);
+                    self.effects.push_back(Effect::Send(member.session, Order::Deploy(Box::new(deployment))));
+                }
+                tracing::info!("{generation} starts from {} on {} workers", checkpoint.epoch, run.members.len());
+                self.phase = Phase::Running(run);
+            }
+            Phase::Running(run) => {
+                run.begin_checkpoint(now);
+                tell_all(&mut self.effects, run, Order::Inject(run.generation, run.epoch));
+            }
+        }
+    }
+
+    fn handle_left(&mut self, now: Moment, session: SessionId, why: String) {
+        self.roster.leave(now, session);
+        if let Phase::Running(run) = &self.phase
+            && let Some(worker) = run.place_of(session)
+        {
+            self.fail(now, Setback { cause: format!("lost {}: {why}", run.name(worker)), is_persistent: false });
+        }
+    }
+
+    fn handle_notice(&mut self, now: Moment, session: SessionId, notice: Notice) {
+        // Notices outlive their generations, so stale ones are routine.
+        let Phase::Running(run) = &mut self.phase else { return };
+        let Some(worker) = run.place_of(session) else { return };
+        match notice {
+            Notice::Pong(activity) => run.activities[worker.0] = activity.map(|it| *it).unwrap_or_default(),
+            Notice::About(generation, progress) if generation == run.generation => {
+                self.handle_progress(now, worker, progress);
+            }
+            Notice::About(..) => faults::reached("coordinator-ignores-stale-notice"),
+        }
+    }
+
+    fn handle_progress(&mut self, now: Moment, worker: WorkerIndex, progress: Progress) {
+        let Phase::Running(run) = &mut self.phase else { return };
+        match (progress, &mut run.step) {
+            (Progress::Running, Step::Restoring { waiting }) => {
+                if waiting.remove(&worker) && waiting.is_empty() {
+                    // What is replayed has already waited, so it is committed as soon as it has been read.
+                    let wait = if run.catching_up.is_empty() { Duration::ZERO } else { self.settings.interval / 2 };
+                    run.step = Step::Open { barrier_at: now + wait };
+                    self.note_running(now);
+                }
+            }
+            (Progress::CaughtUp, _) => {
+                if run.catching_up.remove(&worker) && run.catching_up.is_empty() {
+                    run.hurry(now);
+                }
+            }
+            (Progress::Crowded(epoch), step) => {
+                if epoch > run.epoch || matches!(step, Step::Open { .. }) && epoch == run.epoch {
+                    run.hurry(now);
+                }
+            }
+            (Progress::Prepared(epoch, snapshot, cost), _) if epoch == run.epoch => {
+                let manifest = run.collect(worker, *snapshot, cost);
+                self.effects.extend(manifest.map(|manifest| Effect::Complete(run.generation, manifest)));
+            }
+            (Progress::Failed(failure), _) => self.handle_failure(now, worker, failure),
+            (Progress::Running | Progress::Prepared(..), _) => {}
+        }
+    }
+
+    fn handle_failure(&mut self, now: Moment, worker: WorkerIndex, failure: Failure) {
+        let Phase::Running(run) = &self.phase else { return };
+        let setback = match failure {
+            Failure::PeerLost(peer, why) => {
+                // Both answer the coordinator but not each other. It cannot tell whose fault that is, so it
+                // tries without one, and then without the other.
+                let suspect = if self.failures.is_multiple_of(2) { peer } else { worker };
+                if let Some(member) = run.members.get(suspect.0).filter(|_| self.failures >= 2) {
+                    faults::reached("coordinator-benches-worker");
+                    self.roster.bench(now, member.session);
+                }
+                let cause = format!("{} lost touch with {}: {why}", run.name(worker), run.name(peer));
+                Setback { cause, is_persistent: false }
+            }
+            failure => Setback { cause: format!("on {}, {failure}", run.name(worker)), is_persistent: true },
+        };
+        self.fail(now, setback);
+    }
+
+    fn handle_committed(&mut self, now: Moment, decision: Duration, commit: Duration) {
+        let committed_at_ms = self.wall_clock_ms(now);
+        let Phase::Running(run) = &mut self.phase else { panic!("committed while not running") };
+        let Step::Completing { injected_at, report, is_hurried, failure } = &mut run.step else {
+            panic!("committed {} before it was complete", run.epoch)
+        };
+        let report =
+            CheckpointReport { committed_at_ms, decision, commit, total: now - *injected_at, ..report.clone() };
+        push_bounded(&mut self.report.checkpoints, report, KEPT_CHECKPOINTS);
+        (self.report.committed, self.report.problem, self.failures) = (run.epoch, None, 0);
+
+        // However long a checkpoint takes, the next epoch gets time to read something.
+        let interval = self.settings.interval;
+        let barrier_at = if *is_hurried { now } else { (*injected_at + interval).max(now + interval / 10) };
+        let failure = failure.take();
+        tell_all(&mut self.effects, run, Order::Completed(run.generation, run.epoch));
+        (run.epoch, run.step) = (run.epoch.next(), Step::Open { barrier_at });
+
+        let running = run.members.len();
+        if let Some(setback) = failure {
+            self.retreat(now, setback);
+        } else if self.roster.ready_at().is_some_and(|at| at <= now) && self.roster.choose(now).len() > running {
+            // Just after a commit, a restart has nothing to do twice.
+            self.restart(now, "more workers are available".to_owned(), Duration::ZERO);
+        }
+    }
+
+    fn fail(&mut self, now: Moment, setback: Setback) {
+        match &mut self.phase {
+            Phase::Running(Run { step: Step::Completing { failure, .. }, .. }) => _ = failure.get_or_insert(setback),
+            _ => self.retreat(now, setback),
+        }
+    }
+
+    fn retreat(&mut self, now: Moment, setback: Setback) {
+        self.failures = self.failures.saturating_add(1);
+        let first = if setback.is_persistent { 10 * SHORTEST_PAUSE } else { SHORTEST_PAUSE };
+        let pause = (first * (1 << (self.failures - 1).min(10))).min(LONGEST_PAUSE);
+        self.report.problem = Some(setback.cause.clone());
+        self.restart(now, setback.cause, pause);
+    }
+
+    fn restart(&mut self, now: Moment, cause: String, pause: Duration) {
+        tracing::warn!("going back to the latest checkpoint: {cause}");
+        let recovery = RecoveryReport { began_at_ms: self.wall_clock_ms(now), cause, took: None };
+        push_bounded(&mut self.report.recoveries, recovery, KEPT_RECOVERIES);
+        let preparing = Phase::Preparing { recovered: None, not_before: now + pause };
+        match std::mem::replace(&mut self.phase, preparing) {
+            Phase::Running(run) => {
+                tell_all(&mut self.effects, &run, Order::Stop(run.generation));
+                self.effects.push_back(Effect::Recover { after: Duration::ZERO });
+            }
+            Phase::Preparing { .. } => self.effects.push_back(Effect::Recover { after: pause }),
+        }
+    }
+
+    fn note_running(&mut self, now: Moment) {
+        let now_ms = self.wall_clock_ms(now);
+        if let Some(recovery) = self.report.recoveries.back_mut() {
+            recovery.took = Some(Duration::from_millis(now_ms.abs_diff(recovery.began_at_ms)));
+        }
+    }
+
+    fn wall_clock_ms(&self, now: Moment) -> i64 {
+        self.clock_start_ms + now.since_start().as_millis() as i64
+    }
+}
+
+fn tell_all(effects: &mut VecDeque<Effect>, run: &Run, order: Order) {
+    effects.extend(run.members.iter().map(|member| Effect::Send(member.session, order.clone())));
+}
+
+fn push_bounded<T>(history: &mut VecDeque<T>, item: T, kept: usize) {
+    if history.len() == kept {
+        history.pop_front();
+    }
+    history.push_back(item);
+}

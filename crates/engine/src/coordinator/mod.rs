@@ -1,0 +1,149 @@
+//! The coordinator: it injects barriers, decides that checkpoints are complete, and recovers from failures.
+//!
+//! [`machine`] decides, [`commit`] takes the durable steps, and this file joins them to the world. Several
+//! processes stand ready to coordinate. They hold nothing of the job, and the catalog says which one leads.
+
+mod commit;
+mod machine;
+mod roster;
+mod run;
+mod workers;
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::future::{pending, ready};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use tokio::sync::mpsc;
+use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation};
+use weir_runtime::{Moment, Task, rpc};
+
+use self::commit::Committer;
+use self::machine::{Coordinator, Effect, Event};
+use self::workers::Workers;
+use crate::checkpoint::Offsets;
+use crate::report::Inspection;
+use crate::{Environment, Job};
+
+const EVENT_QUEUE: usize = 1024;
+/// Telling the sources what they may forget costs a write, and there is no hurry.
+const RELEASE_PERIOD: Duration = Duration::from_secs(5);
+
+/// The state machine, while this process leads.
+type Leading = Rc<RefCell<Option<Coordinator>>>;
+
+/// Stands ready to coordinate `job`, and does so whenever nobody else does. Returns if the process must restart.
+pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<Infallible> {
+    let Environment { host, meta, .. } = &environment;
+    let committer = Rc::new(Committer::new(&environment, job.outline(&environment)?));
+    let address = meta.identity().address.as_ref().expect("a coordinator has an address");
+    let leading = Leading::default();
+    let inspections = rpc::serve::<Inspection, _, _>(host, meta.realm(), address, || {
+        let (host, leading) = (host.clone(), leading.clone());
+        move |(), _| ready((leading.borrow().as_ref().map(|machine| machine.report(host.now())), Vec::new()))
+    });
+    tokio::select! {
+        biased;
+        ended = meta.ended() => Err(ended.into()),
+        error = inspections => Err(error.into()),
+        never = take_turns(&environment, &committer, &leading) => Ok(never),
+    }
+}
+
+async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leading: &Leading) -> Infallible {
+    let Environment { host, meta, settings, .. } = environment;
+    loop {
+        let mut current = meta.query(CurrentCoordinator).await;
+        while current.as_ref().is_some_and(|session| session.id != meta.session()) {
+            current = meta.watch(CurrentCoordinator, &current).await;
+        }
+        let Ok(generation) = meta.execute(ClaimJob).await else { continue };
+        let is_first_start = generation == Generation(1);
+        leading.replace(Some(Coordinator::new(host.now(), host.wall_clock_ms(), settings.clone(), is_first_start)));
+        let replaced = async {
+            let mut current = None;
+            while current.as_ref().is_none_or(|it: &weir_catalog::sessions::Session| it.id == meta.session()) {
+                current = meta.watch(CurrentCoordinator, &current).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = replaced => tracing::warn!("another coordinator has taken over"),
+            never = lead(environment, committer, leading) => return never,
+        }
+        leading.take();
+    }
+}
+
+async fn lead(environment: &Environment, committer: &Rc<Committer>, leading: &Leading) -> Infallible {
+    let host = &environment.host;
+    let (events, mut inbox) = mpsc::channel(EVENT_QUEUE);
+    let workers = Workers::new(environment, events);
+    let _following = host.spawn(workers.clone().follow());
+    let mut shell = Shell { environment, committer, workers, step: None, completing: None, releasing: None };
+    loop {
+        let deadline = {
+            let mut leading = leading.borrow_mut();
+            let machine = leading.as_mut().expect("this process leads");
+            std::iter::from_fn(|| machine.poll_effect()).for_each(|effect| shell.perform(effect));
+            shell.workers.patience.set(machine.patience());
+            machine.deadline()
+        };
+        let event = tokio::select! {
+            biased;
+            event = shell.finish_step() => event,
+            Some(event) = inbox.recv() => event,
+            () = deadline.map_or_else(|| Box::pin(pending()) as _, |at| host.sleep_until(at)) => Event::Timer,
+        };
+        leading.borrow_mut().as_mut().expect("this process leads").handle(host.now(), event);
+    }
+}
+
+/// Carries out the state machine's effects.
+struct Shell<'a> {
+    environment: &'a Environment,
+    committer: &'a Rc<Committer>,
+    workers: Rc<Workers>,
+    /// The recovery or the completion that is under way.
+    step: Option<LocalBoxFuture<'a, anyhow::Result<Event>>>,
+    completing: Option<Offsets>,
+    releasing: Option<(Moment, Task)>,
+}
+
+impl Shell<'_> {
+    fn perform(&mut self, effect: Effect) {
+        let (host, committer) = (&self.environment.host, self.committer);
+        let previous = match effect {
+            Effect::Send(worker, order) => return self.workers.send(worker, &order),
+            Effect::Recover { after } => self.step.replace(Box::pin(async move {
+                host.sleep(after).await;
+                committer.recover().await
+            })),
+            Effect::Complete(generation, manifest) => {
+                self.completing = Some(manifest.offsets.clone());
+                self.step.replace(Box::pin(async move { committer.complete(generation, &manifest).await }))
+            }
+        };
+        assert!(previous.is_none(), "two durable steps are under way");
+    }
+
+    /// Cancelling loses nothing.
+    async fn finish_step(&mut self) -> Event {
+        let Some(step) = &mut self.step else { return pending().await };
+        let event = step.await.unwrap_or_else(|error| Event::Obstructed(format!("{error:#}")));
+        self.step = None;
+        if let (Some(offsets), Event::Committed { .. }) = (self.completing.take(), &event) {
+            self.release(offsets);
+        }
+        event
+    }
+
+    fn release(&mut self, offsets: Offsets) {
+        let (host, committer) = (&self.environment.host, self.committer.clone());
+        if self.releasing.as_ref().is_none_or(|(began, _)| host.now() - *began >= RELEASE_PERIOD) {
+            self.releasing = Some((host.now(), host.spawn(async move { committer.release(&offsets).await })));
+        }
+    }
+}

@@ -1,0 +1,174 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use weir_catalog::TokenRange;
+use weir_catalog::job::{Epoch, Generation};
+use weir_catalog::sessions::SessionId;
+use weir_runtime::{Moment, faults};
+
+use super::machine::Setback;
+use super::roster::Member;
+use crate::checkpoint::{Manifest, Offsets, WorkerSnapshot};
+use crate::exchange::Routes;
+use crate::protocol::{Activity, Deployment, SnapshotCost, WorkerIndex};
+use crate::report::{CheckpointReport, Delay, Straggler, WorkerReport};
+
+/// A checkpoint that has taken this long is worth explaining.
+const SLOW: Duration = Duration::from_secs(1);
+
+/// One generation, as its coordinator sees it. At most one checkpoint is under way.
+#[derive(Debug)]
+pub(super) struct Run {
+    pub generation: Generation,
+    pub members: Vec<Member>,
+    /// The epoch that the workers are in, or are closing.
+    pub epoch: Epoch,
+    pub step: Step,
+    pub catching_up: BTreeSet<WorkerIndex>,
+    pub activities: Vec<Activity>,
+    places: BTreeMap<SessionId, WorkerIndex>,
+}
+
+#[derive(Debug)]
+pub(super) enum Step {
+    Restoring {
+        waiting: BTreeSet<WorkerIndex>,
+    },
+    Open {
+        barrier_at: Moment,
+    },
+    Collecting(Collection),
+    /// The decision and the commits are being made. A failure meanwhile waits for them, to save the epoch.
+    Completing {
+        injected_at: Moment,
+        report: CheckpointReport,
+        is_hurried: bool,
+        failure: Option<Setback>,
+    },
+}
+
+/// The workers' parts of a checkpoint, as they come in.
+#[derive(Debug)]
+pub(super) struct Collection {
+    pub injected_at: Moment,
+    pub is_hurried: bool,
+    snapshots: BTreeMap<WorkerIndex, WorkerSnapshot>,
+    report: CheckpointReport,
+}
+
+impl Run {
+    pub fn new(generation: Generation, members: Vec<Member>, restored: Epoch) -> Run {
+        let everyone: BTreeSet<_> = (0..members.len()).map(WorkerIndex).collect();
+        Run {
+            generation,
+            places: members.iter().map(|member| member.session).zip(everyone.iter().copied()).collect(),
+            activities: vec![Activity::default(); members.len()],
+            members,
+            epoch: restored.next(),
+            step: Step::Restoring { waiting: everyone.clone() },
+            catching_up: everyone,
+        }
+    }
+
+    pub fn place_of(&self, session: SessionId) -> Option<WorkerIndex> {
+        self.places.get(&session).copied()
+    }
+
+    pub fn name(&self, worker: WorkerIndex) -> String {
+        self.members.get(worker.0).map_or_else(|| worker.to_string(), |member| member.node.to_string())
+    }
+
+    /// The share of the worker at `index`: a run of key groups, and a run of each source's partitions.
+    pub fn deployment(&self, index: WorkerIndex, routes: Routes, patience: u32, checkpoint: &Manifest) -> Deployment {
+        let workers = self.members.len();
+        let tokens = TokenRange::share(index.0, workers);
+        let offsets: Offsets = (checkpoint.offsets.iter())
+            .map(|(source, offsets)| {
+                let own = offsets.iter().enumerate().filter(|(place, _)| place * workers / offsets.len() == index.0);
+                (source.clone(), own.map(|(_, (&partition, &offset))| (partition, offset)).collect())
+            })
+            .collect();
+        Deployment {
+            generation: self.generation,
+            index,
+            routes,
+            patience,
+            peers: routes.peers(index).map(|peer| (peer, self.members[peer.0].address.clone())).collect(),
+            epoch: checkpoint.epoch,
+            offsets,
+            state: checkpoint.state.iter().filter(|part| part.tokens.intersection(tokens).is_some()).cloned().collect(),
+        }
+    }
+
+    pub fn begin_checkpoint(&mut self, now: Moment) {
+        let report = CheckpointReport { epoch: self.epoch, ..CheckpointReport::default() };
+        let snapshots = BTreeMap::new();
+        self.step = Step::Collecting(Collection { injected_at: now, is_hurried: false, snapshots, report });
+    }
+
+    /// Makes the next barrier come as soon as it can.
+    pub fn hurry(&mut self, now: Moment) {
+        match &mut self.step {
+            Step::Restoring { .. } => {}
+            Step::Open { barrier_at } => *barrier_at = now,
+            Step::Collecting(Collection { is_hurried, .. }) | Step::Completing { is_hurried, .. } => *is_hurried = true,
+        }
+    }
+
+    /// Notes that `worker` has made its part durable, and gives the manifest once all have.
+    pub fn collect(&mut self, worker: WorkerIndex, snapshot: WorkerSnapshot, cost: SnapshotCost) -> Option<Manifest> {
+        let slowest = self.name(worker);
+        let Step::Collecting(Collection { injected_at, is_hurried, snapshots, report }) = &mut self.step else {
+            return None;
+        };
+        snapshots.insert(worker, snapshot);
+        report.alignment = report.alignment.max(cost.alignment);
+        report.pause = report.pause.max(cost.pause);
+        report.upload = report.upload.max(cost.upload);
+        report.state_bytes += cost.state_bytes;
+        if snapshots.len() < self.members.len() {
+            return None;
+        }
+        let mut manifest = Manifest::assemble(self.epoch, std::mem::take(snapshots).into_values());
+        if faults::planted("manifest-leaves-out-a-transaction") {
+            manifest.transactions.values_mut().filter(|list| list.len() > 1).for_each(|list| _ = list.pop());
+        }
+        let report = CheckpointReport { slowest, ..std::mem::take(report) };
+        self.step = Step::Completing { injected_at: *injected_at, report, is_hurried: *is_hurried, failure: None };
+        Some(manifest)
+    }
+
+    pub fn workers(&self) -> Vec<WorkerReport> {
+        let report = |(member, activity): (&Member, &Activity)| WorkerReport {
+            name: member.node.to_string(),
+            records_read: activity.records_read,
+            backlog: activity.backlog,
+        };
+        self.members.iter().zip(&self.activities).map(report).collect()
+    }
+
+    /// Who holds up a slow checkpoint. Queues fill backwards from the slow task, so that is the one with the
+    /// most queued. Where nothing is queued, it is whoever is at the earliest stage.
+    pub fn straggler(&self, now: Moment) -> Option<Straggler> {
+        let Step::Collecting(collection) = &self.step else { return None };
+        let waited = Some(now - collection.injected_at).filter(|waited| *waited >= SLOW)?;
+        let unfinished = (0..self.members.len()).map(WorkerIndex).filter(|it| !collection.snapshots.contains_key(it));
+        let worker = unfinished.max_by_key(|worker| {
+            let activity = &self.activities[worker.0];
+            let queue = activity.queue.as_ref().map(|queue| (queue.stage, queue.bytes));
+            (queue, std::cmp::Reverse((activity.is_uploading, activity.aligning)))
+        })?;
+        let cause = match self.activities[worker.0].clone() {
+            Activity { is_uploading: true, .. } => Delay::Upload,
+            Activity { queue: Some(queue), .. } => Delay::Queue {
+                operator: queue.operator,
+                from: self.name(queue.from),
+                bytes: queue.bytes,
+                hottest_key: queue.hottest_key,
+            },
+            Activity { awaited: Some(peer), .. } => Delay::Barrier(self.name(peer)),
+            _ => Delay::Unknown,
+        };
+        Some(Straggler { epoch: self.epoch, waited, worker: self.name(worker), cause })
+    }
+}

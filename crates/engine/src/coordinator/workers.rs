@@ -1,0 +1,122 @@
+//! The coordinator's connections to the workers, and the heartbeats on them.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use weir_catalog::sessions::{ListSessions, Role, Session, SessionId};
+use weir_runtime::{Backoff, Moment, Task};
+
+use super::machine::Event;
+use super::roster::Member;
+use crate::protocol::{Hello, Notice, Order};
+use crate::{Environment, link};
+
+const SHORTEST_BEAT: Duration = Duration::from_millis(400);
+/// Keeps the coordinator to a few hundred heartbeats a second, however many workers there are.
+const BEAT_PER_WORKER: Duration = Duration::from_millis(2);
+const MISSED_BEATS: u32 = 4;
+
+pub(super) struct Workers {
+    environment: Environment,
+    events: mpsc::Sender<Event>,
+    links: RefCell<BTreeMap<SessionId, Rc<link::Sender>>>,
+    /// Multiplies the number of heartbeats that may be missed.
+    pub patience: Cell<u32>,
+}
+
+impl Workers {
+    pub fn new(environment: &Environment, events: mpsc::Sender<Event>) -> Rc<Workers> {
+        Rc::new(Workers { environment: environment.clone(), events, links: RefCell::default(), patience: Cell::new(1) })
+    }
+
+    /// An order that cannot be sent is dropped, and the worker is then reported as having left.
+    pub fn send(&self, worker: SessionId, order: &Order) {
+        if let Some(link) = self.links.borrow().get(&worker) {
+            link.send(order);
+        }
+    }
+
+    /// Keeps in touch with every worker that has a session.
+    pub async fn follow(self: Rc<Self>) -> Infallible {
+        let Environment { host, meta, .. } = &self.environment;
+        let query = ListSessions { role: Some(Role::Worker) };
+        let mut attending: BTreeMap<SessionId, Task<Infallible>> = BTreeMap::new();
+        let mut sessions = meta.query(query.clone()).await;
+        loop {
+            let mut before = std::mem::take(&mut attending);
+            for Session { id: session, node, address, .. } in sessions.iter().cloned() {
+                let Some(address) = address else { continue };
+                let attend = || host.spawn(self.clone().attend(Member { session, node, address }));
+                attending.insert(session, before.remove(&session).unwrap_or_else(attend));
+            }
+            for (session, task) in before {
+                drop(task);
+                self.part_with(session, "its process has ended".to_owned()).await;
+            }
+            sessions = meta.watch(query.clone(), &sessions).await;
+        }
+    }
+
+    async fn attend(self: Rc<Self>, member: Member) -> Infallible {
+        let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
+        loop {
+            let Err(why) = self.converse(&member, &mut backoff).await;
+            self.part_with(member.session, format!("{why:#}")).await;
+            self.environment.host.sleep(backoff.next_pause()).await;
+        }
+    }
+
+    async fn converse(&self, member: &Member, backoff: &mut Backoff) -> anyhow::Result<Infallible> {
+        let Environment { host, meta, settings, .. } = &self.environment;
+        let beat = SHORTEST_BEAT.max(BEAT_PER_WORKER * settings.workers as u32);
+        let greet = async {
+            let (sender, mut receiver) =
+                link::open(host, meta.realm(), host.connect(&member.address, link::LARGEST_MESSAGE).await?);
+            sender.send(&Hello::Coordinator(member.session));
+            sender.send(&Order::Ping);
+            receiver.receive::<Notice>().await?;
+            anyhow::Ok((Rc::new(sender), receiver))
+        };
+        let (sender, mut receiver) = host.timeout(beat * MISSED_BEATS, greet).await??;
+        backoff.reset();
+        self.links.borrow_mut().insert(member.session, sender.clone());
+        self.events.send(Event::Joined(member.clone())).await?;
+
+        // Silence is counted in beats, not by the clock, so that a coordinator that was paused blames nobody.
+        let mut missed = 0;
+        let mut next_beat = next_multiple(host.now(), beat);
+        loop {
+            tokio::select! {
+                biased;
+                received = receiver.receive() => {
+                    missed = 0;
+                    self.events.send(Event::Heard(member.session, received?.0)).await?;
+                }
+                () = host.sleep_until(next_beat) => {
+                    anyhow::ensure!(missed < MISSED_BEATS * self.patience.get(), "it has stopped answering");
+                    missed += 1;
+                    next_beat = next_multiple(host.now(), beat);
+                    sender.send(&Order::Ping);
+                }
+            }
+        }
+    }
+
+    async fn part_with(&self, session: SessionId, why: String) {
+        // Room is taken first, so that being cancelled cannot lose the news.
+        let Ok(room) = self.events.reserve().await else { return };
+        if self.links.borrow_mut().remove(&session).is_some() {
+            room.send(Event::Left(session, why));
+        }
+    }
+}
+
+/// All heartbeats fall on the same moments, so they share one wake-up.
+fn next_multiple(now: Moment, period: Duration) -> Moment {
+    let periods = now.since_start().as_nanos() / period.as_nanos() + 1;
+    Moment::after_start(Duration::from_nanos((periods * period.as_nanos()) as u64))
+}

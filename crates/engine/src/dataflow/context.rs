@@ -1,0 +1,84 @@
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use futures::task::AtomicWaker;
+use weir_catalog::{TokenRange, Tokenizer};
+use weir_state::Storage;
+
+use crate::Environment;
+use crate::protocol::{Failure, WorkerIndex};
+
+/// What all parts of one worker's dataflow share.
+pub(crate) struct Context {
+    pub environment: Environment,
+    pub storage: Storage,
+    pub tokenizer: Tokenizer,
+    pub here: WorkerIndex,
+    pub workers: usize,
+    /// Wakes the worker when something outside its loop has made work for it.
+    pub waker: AtomicWaker,
+    /// The operator whose code is running. A panic leaves it set, and so names the culprit.
+    running: RefCell<Rc<str>>,
+    /// Counts writes and emitted records, to show whether a call has had any effect.
+    effects: Cell<u64>,
+    failure: RefCell<Option<Failure>>,
+}
+
+impl Context {
+    pub fn new(environment: &Environment, here: WorkerIndex, workers: usize) -> Rc<Context> {
+        let tokenizer = environment.meta.tokenizer();
+        Rc::new(Context {
+            storage: Storage::new(environment.host.clone(), environment.store.clone(), tokenizer),
+            environment: environment.clone(),
+            tokenizer,
+            here,
+            workers,
+            waker: AtomicWaker::new(),
+            running: RefCell::new("the pipeline's builder".into()),
+            effects: Cell::new(0),
+            failure: RefCell::new(None),
+        })
+    }
+
+    /// The keys that this worker owns.
+    pub fn tokens(&self) -> TokenRange {
+        TokenRange::share(self.here.0, self.workers)
+    }
+
+    pub fn batch_records(&self) -> usize {
+        self.environment.settings.batch_records.max(1)
+    }
+
+    /// Runs code of `operator`. An error ends the generation before anything more is prepared.
+    pub fn run_as(&self, operator: &Rc<str>, code: impl FnOnce() -> anyhow::Result<()>) {
+        let caller = self.running.replace(operator.clone());
+        if let Err(error) = code() {
+            self.blame_running(format!("{error:#}"));
+        }
+        self.running.replace(caller);
+    }
+
+    pub fn blame_running(&self, cause: String) {
+        self.fail(Failure::Operator { operator: self.running.borrow().to_string(), cause });
+    }
+
+    /// Only the first failure is kept: the rest follow from it.
+    pub fn fail(&self, failure: Failure) {
+        self.failure.borrow_mut().get_or_insert(failure);
+        self.waker.wake();
+    }
+
+    pub fn check(&self) -> Result<(), Failure> {
+        self.failure.borrow().clone().map_or(Ok(()), Err)
+    }
+
+    #[inline]
+    pub fn note_effect(&self) {
+        self.effects.set(self.effects.get().wrapping_add(1));
+    }
+
+    #[inline]
+    pub fn effects(&self) -> u64 {
+        self.effects.get()
+    }
+}

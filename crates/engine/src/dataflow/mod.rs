@@ -1,0 +1,85 @@
+//! One worker's instance of a job: what the pipeline API builds, and what the worker drives.
+
+mod combiner;
+mod context;
+mod edge;
+mod input;
+mod keyed;
+mod pipe;
+mod saved;
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use weir_catalog::job::Epoch;
+
+pub(crate) use self::combiner::Combiner;
+pub(crate) use self::context::Context;
+pub(crate) use self::edge::{Edge, Shuffle};
+pub(crate) use self::input::{Input, SourceInput};
+pub(crate) use self::keyed::{Fetch, KeyedNode, Prefetch, Resident};
+pub(crate) use self::pipe::{Flush, Pipe};
+pub(crate) use self::saved::{Cold, Durable, Hot, Saved, Snapshot};
+use crate::pipeline::{Partitions, Sink};
+use crate::protocol::Stage;
+
+/// All parts of a job, each list in an order in which records only flow forwards.
+#[derive(Default)]
+pub(crate) struct Dataflow {
+    pub inputs: Vec<(Rc<str>, Box<dyn Input>)>,
+    pub pipes: Vec<Rc<dyn Flush>>,
+    pub edges: Vec<Rc<dyn Edge>>,
+    pub nodes: Vec<Placed>,
+    pub states: BTreeMap<String, Rc<dyn Saved>>,
+    pub outline: Outline,
+}
+
+/// What the coordinator needs to know of a job.
+#[derive(Default)]
+pub(crate) struct Outline {
+    pub sources: BTreeMap<String, Rc<dyn Partitions>>,
+    pub sinks: BTreeMap<String, Rc<dyn Sink>>,
+    pub states: BTreeSet<String>,
+}
+
+/// A node, and where it stands.
+pub(crate) struct Placed {
+    pub name: Rc<str>,
+    pub stage: Stage,
+    pub node: Rc<dyn Node>,
+    /// The last epoch that it has ended.
+    pub ended: Cell<Epoch>,
+}
+
+/// An operator that holds records back, and so has a part in closing an epoch.
+pub(crate) trait Node {
+    /// Goes on with records that were waiting, and says whether there were any.
+    fn advance(&self, _is_closing: bool) -> anyhow::Result<bool> {
+        Ok(false)
+    }
+
+    /// Whether so many records wait that it must be given no more.
+    fn is_full(&self) -> bool {
+        false
+    }
+
+    /// Whether no records wait.
+    fn is_settled(&self) -> bool {
+        true
+    }
+
+    /// Emits all that belongs to the epoch. Called once all of the epoch's input has been processed.
+    fn end_epoch(&self) -> anyhow::Result<()>;
+}
+
+impl Dataflow {
+    pub fn last_stage(&self) -> Stage {
+        self.edges.iter().map(|edge| edge.stage()).max().unwrap_or(Stage::SOURCES)
+    }
+
+    /// Pushes every record that is in a pipe as far as it can go.
+    pub fn flush(&self) {
+        self.pipes.iter().for_each(|pipe| pipe.flush());
+    }
+}

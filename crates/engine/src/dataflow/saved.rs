@@ -1,0 +1,152 @@
+//! Each kind of state, as a checkpoint sees it.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::LocalBoxFuture;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use weir_catalog::extents::Span;
+use weir_catalog::{Key, TokenRange};
+use weir_state::{Archive, ArchiveManifest, ArchiveOptions, Holds, Table, TableManifest};
+
+use super::Context;
+
+/// One named piece of state.
+#[async_trait(?Send)]
+pub(crate) trait Saved {
+    /// Loads this worker's keys from what the checkpoint's workers described. `memory` is an archive's budget.
+    async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> anyhow::Result<()>;
+
+    /// Fixes the state as it is now, and may add to `bytes`, which the caller then makes durable.
+    fn snapshot(&self, bytes: &mut Vec<Bytes>) -> Option<Snapshot>;
+
+    /// Whether it shares the memory budget.
+    fn is_archive(&self) -> bool {
+        false
+    }
+
+    /// A wait, if writes are too far ahead of the store.
+    fn congestion(&self) -> Option<LocalBoxFuture<'static, ()>> {
+        None
+    }
+}
+
+/// Finishes a snapshot, given where the bytes went.
+pub(crate) type Snapshot = Box<dyn FnOnce(Option<Span>) -> LocalBoxFuture<'static, Durable>>;
+
+/// A snapshot of one piece of state that is safe in the store.
+pub(crate) struct Durable {
+    pub tokens: TokenRange,
+    pub description: Bytes,
+    pub spans: Vec<Span>,
+    pub holds: Holds,
+}
+
+pub(crate) struct Hot<K, V> {
+    pub table: RefCell<Table<K, V>>,
+    pub context: Rc<Context>,
+    tokens: TokenRange,
+    /// All workers have the same broadcast state, so one saves it.
+    is_saved_here: bool,
+}
+
+impl<K: Key, V> Hot<K, V> {
+    pub fn keyed(context: &Rc<Context>) -> Hot<K, V> {
+        Hot::new(context, context.tokens(), true)
+    }
+
+    pub fn broadcast(context: &Rc<Context>) -> Hot<K, V> {
+        Hot::new(context, TokenRange::ALL, context.here.0 == 0)
+    }
+
+    fn new(context: &Rc<Context>, tokens: TokenRange, is_saved_here: bool) -> Hot<K, V> {
+        Hot {
+            table: RefCell::new(Table::new(&context.storage, tokens)),
+            context: context.clone(),
+            tokens,
+            is_saved_here,
+        }
+    }
+}
+
+#[async_trait(?Send)]
+impl<K: Key, V: Serialize + DeserializeOwned> Saved for Hot<K, V> {
+    async fn restore(&self, descriptions: Vec<Bytes>, _memory: usize) -> anyhow::Result<()> {
+        let manifests: Vec<TableManifest> = decode_all(&descriptions)?;
+        self.table.replace(Table::restore(&self.context.storage, self.tokens, &manifests).await?);
+        Ok(())
+    }
+
+    fn snapshot(&self, bytes: &mut Vec<Bytes>) -> Option<Snapshot> {
+        if !self.is_saved_here {
+            self.table.borrow_mut().forget_changes();
+            return None;
+        }
+        let (snapshot, tokens) = (self.table.borrow_mut().snapshot(bytes), self.tokens);
+        Some(Box::new(move |span| {
+            let manifest = snapshot.finish(span);
+            let (description, spans) = (encode(&manifest), manifest.spans());
+            Box::pin(std::future::ready(Durable { tokens, description, spans, holds: Holds::default() }))
+        }))
+    }
+}
+
+pub(crate) struct Cold<K, V> {
+    pub archive: RefCell<Archive<K, V>>,
+    pub context: Rc<Context>,
+    /// Slots that were asked for while they were not in memory.
+    pub misses: RefCell<Vec<(K, u64)>>,
+    options: ArchiveOptions,
+}
+
+impl<K: Key, V: Serialize + DeserializeOwned> Cold<K, V> {
+    pub fn new(context: &Rc<Context>, retention: Option<u64>) -> Cold<K, V> {
+        let options = ArchiveOptions { retention, ..ArchiveOptions::default() };
+        let archive = RefCell::new(Archive::open(&context.storage, context.tokens(), options, []));
+        Cold { archive, context: context.clone(), misses: RefCell::default(), options }
+    }
+}
+
+#[async_trait(?Send)]
+impl<K: Key, V: Serialize + DeserializeOwned + 'static> Saved for Cold<K, V> {
+    async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> anyhow::Result<()> {
+        let manifests: Vec<ArchiveManifest> = decode_all(&descriptions)?;
+        let options = ArchiveOptions { memory_bytes: memory, ..self.options };
+        self.archive.replace(Archive::open(&self.context.storage, self.context.tokens(), options, &manifests));
+        Ok(())
+    }
+
+    fn snapshot(&self, _bytes: &mut Vec<Bytes>) -> Option<Snapshot> {
+        let (snapshot, tokens) = (self.archive.borrow_mut().snapshot(), self.context.tokens());
+        Some(Box::new(move |_| {
+            Box::pin(async move {
+                let weir_state::ArchiveSnapshot { manifest, holds } = snapshot.await;
+                Durable { tokens, description: encode(&manifest), spans: manifest.spans(), holds }
+            })
+        }))
+    }
+
+    fn is_archive(&self) -> bool {
+        true
+    }
+
+    fn congestion(&self) -> Option<LocalBoxFuture<'static, ()>> {
+        let archive = self.archive.borrow();
+        archive.is_full().then(|| Box::pin(archive.room()) as _)
+    }
+}
+
+fn encode(manifest: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(manifest).expect("a manifest can always be encoded").into()
+}
+
+fn decode_all<M: DeserializeOwned>(descriptions: &[Bytes]) -> anyhow::Result<Vec<M>> {
+    let decode = |description: &Bytes| match postcard::take_from_bytes(description) {
+        Ok((manifest, [])) => Ok(manifest),
+        _ => Err(anyhow::anyhow!("it was saved as another kind of state")),
+    };
+    descriptions.iter().map(decode).collect()
+}

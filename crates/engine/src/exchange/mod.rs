@@ -1,0 +1,335 @@
+//! How records and barriers travel between workers: routing, credit and alignment, with no I/O.
+//!
+//! Operators are sorted into *stages* by how many exchanges lie behind them. All records that go into one
+//! stage share its channels, and so one barrier for each channel closes them all. A channel that has
+//! delivered its barrier gives nothing more until this worker has taken its snapshot. That is alignment,
+//! and it is what makes every epoch an exact prefix of the input.
+
+mod channel;
+mod routes;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_catalog::job::Epoch;
+use weir_runtime::{Moment, faults};
+
+use self::channel::{Incoming, Outgoing};
+use self::routes::Hop;
+pub(crate) use self::routes::Routes;
+pub use self::window::QueueBound;
+use self::window::Window;
+use crate::protocol::{EdgeId, Stage, WorkerIndex};
+
+/// One worker's ends of all channels.
+#[derive(Debug)]
+pub(crate) struct Exchange {
+    here: WorkerIndex,
+    routes: Routes,
+    lanes: BTreeMap<Lane, Channels>,
+    /// Peers for which something may be due.
+    stirred: BTreeSet<WorkerIndex>,
+}
+
+/// One hop into one stage. Lanes never wait for each other's credit, and only ever for later lanes' room,
+/// so the exchange cannot deadlock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Lane {
+    stage: Stage,
+    hop: Hop,
+}
+
+#[derive(Debug)]
+struct Channels {
+    /// Both in order of peer.
+    outgoing: Vec<Outgoing>,
+    incoming: Vec<Incoming>,
+    window: Window,
+    /// The incoming channel whose turn it is.
+    turn: usize,
+    /// A barrier that goes out once all that this worker relays from before it has gone.
+    deferred_barrier: Option<Epoch>,
+}
+
+/// Encoded records of one edge, for one worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Parcel {
+    pub edge: EdgeId,
+    pub addressee: WorkerIndex,
+    /// Travels as the message's payload, so that it is never copied.
+    #[serde(skip)]
+    pub records: Bytes,
+}
+
+/// What a channel carries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Item {
+    Parcel(Parcel),
+    Barrier { epoch: Epoch, after_bytes: u64 },
+}
+
+/// A receiver's leave to send.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Credit {
+    lane: Lane,
+    allowed_bytes: u64,
+    window: u64,
+}
+
+/// One message from a worker to a peer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Shipment {
+    credits: Vec<Credit>,
+    items: Vec<(Lane, Item)>,
+}
+
+/// A parcel to work on, of which [`Exchange::drained`] must then be told.
+#[derive(Debug)]
+pub(crate) struct Delivery {
+    pub edge: EdgeId,
+    pub records: Bytes,
+    lane: Lane,
+    channel: usize,
+}
+
+impl Exchange {
+    /// The channels of worker `here`, into the stages from 1 to `last_stage`.
+    pub fn new(here: WorkerIndex, routes: Routes, last_stage: Stage, bound: QueueBound) -> Exchange {
+        let first_window = Window::first_channel_bytes(bound);
+        let channels = |hop| {
+            let receivers = routes.peers(here).filter(|&peer| routes.joins(hop, here, peer));
+            let senders = routes.peers(here).filter(|&peer| routes.joins(hop, peer, here));
+            let incoming: Vec<_> = senders.map(|peer| Incoming::new(peer, first_window)).collect();
+            let outgoing = receivers.map(|peer| Outgoing::new(peer, first_window)).collect();
+            Channels { outgoing, window: Window::new(bound, incoming.len()), incoming, turn: 0, deferred_barrier: None }
+        };
+        let lanes = (1..=last_stage.0).flat_map(|stage| Lane::both(Stage(stage)));
+        let lanes = lanes.map(|lane| (lane, channels(lane.hop))).collect();
+        Exchange { here, routes, lanes, stirred: routes.peers(here).collect() }
+    }
+
+    /// Queues `parcel` for its addressee's `stage`. Callers stay in bounds by asking [`Exchange::has_room_after`].
+    pub fn send(&mut self, stage: Stage, parcel: Parcel) {
+        assert!(!parcel.records.is_empty() && parcel.addressee != self.here);
+        let (hop, peer) = self.routes.next(self.here, parcel.addressee);
+        self.lane(Lane { stage, hop }).to(peer).expect("routes lead along channels").push_parcel(parcel);
+        self.stirred.insert(peer);
+    }
+
+    /// Follows all that was sent into `stage` with the barrier of `epoch`.
+    pub fn send_barrier(&mut self, stage: Stage, epoch: Epoch) {
+        let [row, column] = Lane::both(stage);
+        self.push_barrier(row, epoch);
+        self.lane(column).deferred_barrier = Some(epoch);
+    }
+
+    /// Whether `stage` may take in more, given what it would send on.
+    pub fn has_room_after(&self, stage: Stage) -> bool {
+        let later = self.lanes.iter().filter(|(lane, _)| lane.stage > stage);
+        later.flat_map(|(_, channels)| &channels.outgoing).all(Outgoing::has_room)
+    }
+
+    /// How large a parcel for `stage` should grow before it is sent.
+    pub fn parcel_bytes(&self, stage: Stage) -> usize {
+        let channels = Lane::both(stage).into_iter().flat_map(|lane| &self.lanes[&lane].outgoing);
+        channels.map(Outgoing::shipment_bytes).min().map_or(usize::MAX, |bytes| bytes as usize / self.routes.rows())
+    }
+
+    /// Takes in a message from `peer`. An error means that the two disagree, and the generation must end.
+    pub fn handle_shipment(&mut self, now: Moment, peer: WorkerIndex, shipment: Shipment) -> Result<(), &'static str> {
+        const UNKNOWN: &str = "used a channel that does not exist";
+        for credit in shipment.credits {
+            self.lanes.get_mut(&credit.lane).and_then(|lane| lane.to(peer)).ok_or(UNKNOWN)?.handle_credit(credit);
+            self.stirred.insert(peer);
+        }
+        for (lane, item) in shipment.items {
+            if let Item::Parcel(parcel) = &item
+                && !(parcel.addressee == self.here
+                    || lane.hop == Hop::Row
+                        && parcel.addressee.0 < self.routes.workers()
+                        && self.routes.joins(Hop::Column, self.here, parcel.addressee))
+            {
+                return Err("sent a parcel the wrong way");
+            }
+            let channels = self.lanes.get_mut(&lane).ok_or(UNKNOWN)?;
+            channels.from(peer).ok_or(UNKNOWN)?.push(item)?;
+            channels.observe(now, 0);
+        }
+        Ok(())
+    }
+
+    /// Passes on the parcels that are for others, as far as there is room, and then the barriers behind them.
+    pub fn relay(&mut self, now: Moment) {
+        let row_lanes: Vec<Lane> = self.lanes.keys().copied().filter(|lane| lane.hop == Hop::Row).collect();
+        for row in row_lanes {
+            let column = Lane { hop: Hop::Column, ..row };
+            for channel in 0..self.lanes[&row].incoming.len() {
+                while let Some(parcel) = self.lanes[&row].incoming[channel].front().cloned()
+                    && self.lane(column).to(parcel.addressee).is_some_and(|onward| onward.has_room())
+                {
+                    self.drain(now, row, channel, parcel.records.len());
+                    self.send(row.stage, parcel);
+                }
+            }
+            if let Some(epoch) = self.lanes[&column].deferred_barrier
+                && self.lanes[&row].is_at_barrier(epoch)
+            {
+                self.lane(column).deferred_barrier = None;
+                self.push_barrier(column, epoch);
+            }
+        }
+    }
+
+    /// The next parcel of the open epoch for this worker's `stage`. Channels take turns.
+    pub fn next_delivery(&mut self, stage: Stage) -> Option<Delivery> {
+        let here = self.here;
+        // The second hop first: it is what the first waits for.
+        Lane::both(stage).into_iter().rev().find_map(|lane| {
+            let channels = self.lane(lane);
+            if faults::planted("worker-reads-past-barrier") {
+                channels.incoming.iter_mut().for_each(Incoming::overtake_barrier);
+            }
+            let count = channels.incoming.len();
+            let (channel, parcel) = (0..count).map(|step| (channels.turn + step) % count).find_map(|channel| {
+                Some((channel, channels.incoming[channel].front().filter(|parcel| parcel.addressee == here)?))
+            })?;
+            let delivery = Delivery { edge: parcel.edge, records: parcel.records.clone(), lane, channel };
+            channels.turn = channel + 1;
+            Some(delivery)
+        })
+    }
+
+    /// Notes that the first `bytes` of `delivery` have been worked through.
+    pub fn drained(&mut self, now: Moment, delivery: &Delivery, bytes: usize) {
+        self.drain(now, delivery.lane, delivery.channel, bytes);
+    }
+
+    /// Whether every channel into `stage` has delivered all of `epoch`, and all of it has been relayed.
+    pub fn is_aligned(&self, stage: Stage, epoch: Epoch) -> bool {
+        let is_done = |channels: &Channels| channels.deferred_barrier.is_none() && channels.is_at_barrier(epoch);
+        Lane::both(stage).iter().all(|lane| is_done(&self.lanes[lane]))
+    }
+
+    /// Lets the next epoch in, once the snapshot of `epoch` has been taken.
+    pub fn lift_barriers(&mut self, now: Moment, epoch: Epoch) {
+        for channels in self.lanes.values_mut() {
+            channels.incoming.iter_mut().for_each(|channel| channel.lift_barrier(epoch));
+            channels.observe(now, 0);
+        }
+    }
+
+    /// The next message to send. Whatever else is waiting for the same peer rides along.
+    pub fn poll_shipment(&mut self) -> Option<(WorkerIndex, Shipment)> {
+        while let Some(peer) = self.stirred.pop_first() {
+            if !self.lanes.values_mut().any(|channels| channels.is_due(peer)) {
+                continue;
+            }
+            let mut shipment = Shipment::default();
+            for (&lane, channels) in &mut self.lanes {
+                let window = channels.window.channel_bytes();
+                shipment.credits.extend(channels.from(peer).and_then(|channel| channel.grant(lane, window)));
+                if let Some(channel) = channels.to(peer) {
+                    shipment.items.extend(std::iter::from_fn(|| channel.pop()).map(|item| (lane, item)));
+                }
+            }
+            return Some((peer, shipment));
+        }
+        None
+    }
+
+    /// The peers that owe credit, or the barrier that `aligning` names.
+    pub fn awaited_peers(&self, aligning: Option<Stage>) -> BTreeSet<WorkerIndex> {
+        let mut peers = BTreeSet::new();
+        for (lane, channels) in &self.lanes {
+            peers.extend(channels.outgoing.iter().filter(|channel| channel.is_out_of_credit()).map(|it| it.peer));
+            if aligning == Some(lane.stage) {
+                let is_silent = |channel: &&Incoming| channel.barrier().is_none() && channel.front().is_none();
+                peers.extend(channels.incoming.iter().filter(is_silent).map(|channel| channel.peer));
+            }
+        }
+        peers
+    }
+
+    /// The channel with the most work waiting in front of its barrier, in the latest stage that has any.
+    pub fn fullest_channel(&self) -> Option<(Stage, WorkerIndex, EdgeId, u64)> {
+        self.lanes.iter().rev().find_map(|(lane, channels)| {
+            let waiting = channels.incoming.iter().filter_map(|channel| {
+                let parcel = channel.front().filter(|parcel| parcel.addressee == self.here)?;
+                Some((lane.stage, channel.peer, parcel.edge, channel.queued_bytes()))
+            });
+            waiting.max_by_key(|&(.., bytes)| bytes)
+        })
+    }
+
+    fn drain(&mut self, now: Moment, lane: Lane, channel: usize, bytes: usize) {
+        let channels = self.lane(lane);
+        channels.incoming[channel].drain(bytes);
+        channels.observe(now, bytes as u64);
+        let peer = channels.incoming[channel].peer;
+        self.stirred.insert(peer);
+    }
+
+    fn push_barrier(&mut self, lane: Lane, epoch: Epoch) {
+        for channel in &mut self.lanes.get_mut(&lane).expect("the lane exists").outgoing {
+            channel.push_barrier(epoch);
+            self.stirred.insert(channel.peer);
+        }
+    }
+
+    fn lane(&mut self, lane: Lane) -> &mut Channels {
+        self.lanes.get_mut(&lane).expect("the lane exists")
+    }
+}
+
+impl Lane {
+    fn both(stage: Stage) -> [Lane; 2] {
+        [Hop::Row, Hop::Column].map(|hop| Lane { stage, hop })
+    }
+}
+
+impl Channels {
+    fn to(&mut self, peer: WorkerIndex) -> Option<&mut Outgoing> {
+        let index = self.outgoing.binary_search_by_key(&peer, |channel| channel.peer).ok()?;
+        Some(&mut self.outgoing[index])
+    }
+
+    fn from(&mut self, peer: WorkerIndex) -> Option<&mut Incoming> {
+        let index = self.incoming.binary_search_by_key(&peer, |channel| channel.peer).ok()?;
+        Some(&mut self.incoming[index])
+    }
+
+    fn is_due(&mut self, peer: WorkerIndex) -> bool {
+        let window = self.window.channel_bytes();
+        self.to(peer).is_some_and(|channel| channel.is_due())
+            || self.from(peer).is_some_and(|channel| channel.is_credit_due(window))
+    }
+
+    fn is_at_barrier(&self, epoch: Epoch) -> bool {
+        self.incoming.iter().all(|channel| channel.barrier() == Some(epoch))
+    }
+
+    fn observe(&mut self, now: Moment, drained_bytes: u64) {
+        let is_backlogged = self.incoming.iter().any(|channel| channel.front().is_some());
+        self.window.observe(now, drained_bytes, is_backlogged);
+    }
+}
+
+impl Parcel {
+    fn size(&self) -> u64 {
+        self.records.len() as u64
+    }
+}
+
+impl Shipment {
+    /// The records of each parcel, which are not part of the encoded message.
+    pub fn payloads(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        self.items.iter_mut().filter_map(|(_, item)| match item {
+            Item::Parcel(parcel) => Some(&mut parcel.records),
+            Item::Barrier { .. } => None,
+        })
+    }
+}

@@ -1,0 +1,148 @@
+//! Whole jobs' exchanges joined by hand, under schedules drawn from a seed.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const STAGE: Stage = Stage(1);
+const RECORD_BYTES: usize = 16;
+
+struct Job {
+    now: Moment,
+    exchanges: Vec<Exchange>,
+    wires: BTreeMap<(WorkerIndex, WorkerIndex), VecDeque<Shipment>>,
+    messages: usize,
+}
+
+impl Job {
+    fn new(workers: usize, most_direct: Option<usize>, bound: QueueBound) -> Job {
+        let routes = Routes::new(workers, most_direct);
+        let exchanges = (0..workers).map(|index| Exchange::new(WorkerIndex(index), routes, STAGE, bound)).collect();
+        Job { now: Moment::default(), exchanges, wires: BTreeMap::new(), messages: 0 }
+    }
+
+    /// Sends a record that names its sender, its epoch and its number.
+    fn send(&mut self, from: usize, to: usize, epoch: Epoch, number: u64) {
+        let records = [(from as u32).to_be_bytes(), (epoch.0 as u32).to_be_bytes()].concat();
+        let records = [&records[..], &number.to_be_bytes()].concat().into();
+        self.exchanges[from].send(STAGE, Parcel { edge: EdgeId(0), addressee: WorkerIndex(to), records });
+    }
+
+    fn take(&mut self, worker: usize) -> Option<(usize, Epoch, u64)> {
+        use bytes::Buf;
+        let delivery = self.exchanges[worker].next_delivery(STAGE)?;
+        self.exchanges[worker].drained(self.now, &delivery, RECORD_BYTES);
+        let mut record = delivery.records;
+        Some((record.get_u32() as usize, Epoch(record.get_u32().into()), record.get_u64()))
+    }
+
+    /// Moves messages, but only on the wires that `is_open` allows.
+    fn carry(&mut self, mut is_open: impl FnMut() -> bool) {
+        for exchange in &mut self.exchanges {
+            exchange.relay(self.now);
+            while let Some((peer, shipment)) = exchange.poll_shipment() {
+                self.messages += 1;
+                self.wires.entry((exchange.here, peer)).or_default().push_back(shipment);
+            }
+        }
+        for (&(from, to), wire) in &mut self.wires {
+            while let Some(shipment) = wire.pop_front_if(|_| is_open()) {
+                self.exchanges[to.0].handle_shipment(self.now, from, shipment).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn every_record_arrives_once_in_order_and_in_its_own_epoch() {
+    for seed in 0..200 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let workers = random.random_range(2..14);
+        let bound = if random.random() { QueueBound::Bytes(random.random_range(1..99)) } else { QueueBound::default() };
+        let mut job = Job::new(workers, Some(random.random_range(1..9)), bound);
+        let (mut epochs, mut is_closing) = (vec![Epoch(1); workers], vec![false; workers]);
+        let (mut sent, mut taken) = (vec![vec![0; workers]; workers], vec![vec![0; workers]; workers]);
+        for step in 0.. {
+            assert!(step < 1_000_000, "seed {seed} is stuck");
+            if epochs.iter().all(|&epoch| epoch == Epoch(4)) {
+                break;
+            }
+            let (here, there) = (random.random_range(0..workers), random.random_range(0..workers));
+            let is_open = !is_closing[here] && epochs[here] < Epoch(4);
+            if is_open && random.random_ratio(1, 60) {
+                job.exchanges[here].send_barrier(STAGE, epochs[here]);
+                is_closing[here] = true;
+            } else if is_open && here != there && job.exchanges[here].has_room_after(Stage(0)) {
+                job.send(here, there, epochs[here], sent[here][there]);
+                sent[here][there] += 1;
+            }
+            if let Some((from, epoch, number)) = job.take(here) {
+                assert_eq!((epoch, number), (epochs[here], taken[from][here]), "seed {seed}");
+                taken[from][here] += 1;
+            }
+            if is_closing[here] && job.exchanges[here].is_aligned(STAGE, epochs[here]) {
+                job.exchanges[here].lift_barriers(job.now, epochs[here]);
+                (epochs[here], is_closing[here]) = (epochs[here].next(), false);
+            }
+            if step % 4 == 0 {
+                job.carry(|| random.random_ratio(1, 3));
+            }
+        }
+        assert_eq!(sent, taken, "seed {seed}");
+    }
+}
+
+/// How long a barrier takes to reach a receiver that has 64 inputs and gets through 3,000 records a second.
+fn barrier_delay_behind_a_slow_receiver(bound: QueueBound) -> Duration {
+    let mut job = Job::new(65, Some(65), bound);
+    let work = |job: &mut Job| {
+        job.now += Duration::from_millis(100);
+        job.carry(|| true);
+        (0..300).for_each(|_| _ = job.take(0));
+    };
+    for _ in 0..100 {
+        for sender in 1..65 {
+            while job.exchanges[sender].has_room_after(Stage(0)) {
+                job.send(sender, 0, Epoch(1), 0);
+            }
+        }
+        work(&mut job);
+    }
+    let injected = job.now;
+    job.exchanges.iter_mut().for_each(|exchange| exchange.send_barrier(STAGE, Epoch(1)));
+    while !job.exchanges[0].is_aligned(STAGE, Epoch(1)) {
+        work(&mut job);
+    }
+    job.now - injected
+}
+
+#[test]
+fn queues_bounded_in_time_keep_a_barrier_quick_where_fixed_ones_do_not() {
+    assert!(barrier_delay_behind_a_slow_receiver(QueueBound::Bytes(64 << 10)) > Duration::from_secs(60));
+    assert!(barrier_delay_behind_a_slow_receiver(QueueBound::default()) < Duration::from_secs(2));
+}
+
+#[test]
+fn barriers_do_not_grow_with_the_square_of_the_workers() {
+    let mut job = Job::new(1000, None, QueueBound::default());
+    job.carry(|| true);
+    job.messages = 0;
+    job.exchanges.iter_mut().for_each(|exchange| exchange.send_barrier(STAGE, Epoch(1)));
+    (0..3).for_each(|_| job.carry(|| true));
+    assert!(job.exchanges.iter().all(|exchange| exchange.is_aligned(STAGE, Epoch(1))));
+    assert!(job.messages < 64_000, "{} messages", job.messages);
+}
+
+#[test]
+fn a_barrier_exposes_a_lost_parcel() {
+    let mut job = Job::new(2, None, QueueBound::Bytes(2 * RECORD_BYTES as u64));
+    job.send(0, 1, Epoch(1), 0);
+    let _lost = job.exchanges[0].poll_shipment();
+    job.exchanges[0].send_barrier(STAGE, Epoch(1));
+    let (_, barrier) = job.exchanges[0].poll_shipment().unwrap();
+    assert!(job.exchanges[1].handle_shipment(job.now, WorkerIndex(0), barrier).is_err());
+}

@@ -1,0 +1,82 @@
+use std::time::Duration;
+
+use weir_runtime::Moment;
+
+/// How much may be on its way to one lane of a receiver.
+///
+/// A barrier waits behind everything that was sent before it, so queues are bounded in time rather than in
+/// bytes: the window is what the receiver has lately drained in [`QueueBound::Time`]. The time that counts is
+/// all in which work was waiting, since being held up by a later stage delays a barrier just as working does.
+#[derive(Debug)]
+pub(super) struct Window {
+    bound: QueueBound,
+    channels: u64,
+    /// For all of the lane's channels together.
+    bytes: u64,
+    backlogged_since: Option<Moment>,
+    backlogged_for: Duration,
+    drained_bytes: u64,
+}
+
+/// What limits the records that wait between two stages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum QueueBound {
+    /// As many as the receiver gets through in this time.
+    Time(Duration),
+    /// This many bytes on every channel, however slow the receiver is.
+    Bytes(u64),
+}
+
+impl Default for QueueBound {
+    fn default() -> QueueBound {
+        QueueBound::Time(Duration::from_millis(250))
+    }
+}
+
+const FIRST_LANE_BYTES: u64 = 64 << 10;
+const MOST_LANE_BYTES: u64 = 4 << 20;
+const LEAST_CHANNEL_BYTES: u64 = 256;
+
+impl Window {
+    pub fn new(bound: QueueBound, channels: usize) -> Window {
+        Window {
+            bound,
+            channels: channels.max(1) as u64,
+            bytes: FIRST_LANE_BYTES,
+            backlogged_since: None,
+            backlogged_for: Duration::ZERO,
+            drained_bytes: 0,
+        }
+    }
+
+    /// The window that every channel starts with, before its receiver has said anything.
+    pub fn first_channel_bytes(bound: QueueBound) -> u64 {
+        match bound {
+            QueueBound::Time(_) => 4 * LEAST_CHANNEL_BYTES,
+            QueueBound::Bytes(bytes) => bytes.max(1),
+        }
+    }
+
+    pub fn channel_bytes(&self) -> u64 {
+        match self.bound {
+            QueueBound::Time(_) => (self.bytes / self.channels).max(LEAST_CHANNEL_BYTES),
+            QueueBound::Bytes(bytes) => bytes.max(1),
+        }
+    }
+
+    /// Notes that `drained_bytes` more are done, and whether work is waiting from `now` on.
+    pub fn observe(&mut self, now: Moment, drained_bytes: u64, is_backlogged: bool) {
+        let QueueBound::Time(target) = self.bound else { return };
+        if let Some(since) = self.backlogged_since {
+            self.backlogged_for += now - since;
+        }
+        self.backlogged_since = is_backlogged.then_some(now);
+        self.drained_bytes += drained_bytes;
+
+        if drained_bytes > 0 && (self.backlogged_for >= target || self.drained_bytes >= self.bytes) {
+            let in_target_time = self.drained_bytes as f64 * target.div_duration_f64(self.backlogged_for);
+            self.bytes = (in_target_time as u64).clamp(1, (2 * self.bytes).min(MOST_LANE_BYTES));
+            (self.backlogged_for, self.drained_bytes) = (Duration::ZERO, 0);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! What the engine asks of the systems that a job reads from and writes to.
+
+use std::collections::BTreeMap;
+use std::task::{Context, Poll};
+
+use async_trait::async_trait;
+use futures::future::LocalBoxFuture;
+use weir_catalog::job::{Epoch, Generation};
+
+use crate::{Offsets, Transaction};
+
+/// An input that can be read again from any offset that a checkpoint holds.
+pub trait Source: Partitions {
+    /// What it yields.
+    type Record: 'static;
+    /// Reads one worker's share.
+    type Reader: Reader<Self::Record>;
+
+    /// Starts to read each of some partitions at its offset.
+    fn open(&self, offsets: BTreeMap<u32, i64>) -> Self::Reader;
+}
+
+/// The coordinator's side of a [`Source`].
+#[async_trait(?Send)]
+pub trait Partitions: 'static {
+    /// Every partition, with the offset at which a new job begins.
+    async fn start(&self) -> anyhow::Result<BTreeMap<u32, i64>>;
+
+    /// Says that nothing before `offsets` will be read again, and that all from there on may be.
+    async fn release(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()>;
+}
+
+/// One worker's side of a [`Source`].
+pub trait Reader<T>: 'static {
+    /// Adds the next records, a few thousand at most, in the order of each partition. It must never skip any.
+    fn poll_read(&mut self, task: &mut Context<'_>, records: &mut Vec<T>) -> Poll<anyhow::Result<()>>;
+
+    /// For each partition, the first offset that has not been yielded.
+    fn offsets(&self) -> BTreeMap<u32, i64>;
+
+    /// How many records are known to be waiting. `None` until it has heard.
+    fn backlog(&self) -> Option<u64>;
+}
+
+/// An output store with two-phase commit.
+///
+/// Each worker has one transaction in each epoch, even if it wrote nothing. A call that cannot tell whether
+/// it succeeded must keep trying, or fail: it is then repeated, so every call here must be harmless twice.
+#[async_trait(?Send)]
+pub trait Sink: 'static {
+    /// On a worker: takes all that was written since the last call, at once, and then makes it durable and
+    /// invisible as `transaction`. From then on it must never expire. Fails if the generation is fenced.
+    fn pre_commit(&self, transaction: Transaction) -> LocalBoxFuture<'static, anyhow::Result<()>>;
+
+    /// On a worker: the memory taken by what was written since the last pre-commit.
+    fn buffered_bytes(&self) -> u64;
+
+    /// On the coordinator: refuses every later pre-commit of a generation before `generation`.
+    async fn fence(&self, generation: Generation) -> anyhow::Result<()>;
+
+    /// On the coordinator: shows an epoch to readers, whole. The epoch before it is already visible.
+    async fn commit(&self, commit: Commit<'_>) -> anyhow::Result<()>;
+
+    /// On the coordinator: finds and aborts what is still pre-committed by generations before `generation`.
+    async fn abort_before(&self, generation: Generation) -> anyhow::Result<()>;
+}
+
+/// The output of one complete checkpoint.
+#[derive(Clone, Copy, Debug)]
+pub struct Commit<'a> {
+    /// Its number. The first is 1, and each is one more than the last.
+    pub epoch: Epoch,
+    /// All of its transactions, of which some or all may be committed already.
+    pub transactions: &'a [Transaction],
+    /// How far it covers the input.
+    pub offsets: &'a Offsets,
+}
+
+/// Where a stream's records go: a part of a [`Sink`], such as one table.
+pub trait Destination<T>: 'static {
+    /// Names it in errors.
+    fn name(&self) -> String;
+
+    /// Adds `records` to the open transaction.
+    fn write(&mut self, records: &[T]) -> anyhow::Result<()>;
+}

@@ -1,0 +1,135 @@
+//! The API in which jobs are written.
+
+mod connector;
+mod keyed;
+mod operator;
+mod state;
+mod stream;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::rc::Rc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use self::connector::{Commit, Destination, Partitions, Reader, Sink, Source};
+pub use self::keyed::{Either, Keyed};
+pub use self::operator::{Current, Interrupt, Operator, Output, Setup};
+pub use self::state::{Archive, Broadcast, Replica, State};
+pub use self::stream::{Emitter, SideOutput, Stream};
+use crate::Environment;
+use crate::dataflow::{Context, Dataflow, Node, Outline, Pipe, Placed, Saved, SourceInput};
+use crate::protocol::{Failure, Stage, WorkerIndex};
+
+/// What can travel between workers, and be kept as state.
+pub trait Data: Serialize + DeserializeOwned + 'static {}
+
+impl<T: Serialize + DeserializeOwned + 'static> Data for T {}
+
+/// A job: a function that lays out a [`Pipeline`].
+///
+/// Every worker calls it at every start, and the coordinator too, so it must lay out the same pipeline each time.
+#[derive(Clone)]
+pub struct Job(Rc<dyn Fn(&Pipeline)>);
+
+impl Job {
+    /// The job that `lay_out` describes.
+    pub fn new(lay_out: impl Fn(&Pipeline) + 'static) -> Job {
+        Job(Rc::new(lay_out))
+    }
+
+    pub(crate) fn instantiate(&self, context: &Rc<Context>) -> Result<Dataflow, Failure> {
+        let parts = Parts { context: context.clone(), dataflow: RefCell::default(), names: RefCell::default() };
+        let pipeline = Pipeline(Rc::new(parts));
+        contain_panics(context, || (self.0)(&pipeline))?;
+        Ok(pipeline.0.dataflow.take())
+    }
+
+    pub(crate) fn outline(&self, environment: &Environment) -> Result<Outline, Failure> {
+        Ok(self.instantiate(&Context::new(environment, WorkerIndex(0), 1))?.outline)
+    }
+}
+
+/// Runs a job's code, and turns a panic in it into a failure that names the operator.
+pub(crate) fn contain_panics<T>(context: &Context, code: impl FnOnce() -> T) -> Result<T, Failure> {
+    // Nothing that the code touched is used again: the failure ends the generation.
+    let value = catch_unwind(AssertUnwindSafe(code)).map_err(|payload| {
+        let text = payload.downcast_ref::<&str>().map(|text| (*text).to_owned());
+        match text.or_else(|| payload.downcast_ref::<String>().cloned()) {
+            Some(text) => context.blame_running(format!("it panicked: {text}")),
+            None => resume_unwind(payload),
+        }
+    });
+    context.check()?;
+    Ok(value.expect("a panic is a failure"))
+}
+
+/// A job's sources, operators and sinks, while they are being laid out.
+///
+/// Checkpoints know each part by its name, so a name must be unique, and stay the same when the code changes.
+#[derive(Clone)]
+pub struct Pipeline(Rc<Parts>);
+
+struct Parts {
+    context: Rc<Context>,
+    dataflow: RefCell<Dataflow>,
+    names: RefCell<BTreeSet<Rc<str>>>,
+}
+
+impl Pipeline {
+    /// The records of `source`. Its offsets are saved with every checkpoint.
+    pub fn source<S: Source>(&self, name: &str, source: S) -> Stream<S::Record> {
+        let (name, source, pipe) = (self.claim(name), Rc::new(source), self.pipe());
+        let mut dataflow = self.dataflow();
+        dataflow.outline.sources.insert(name.to_string(), source.clone());
+        dataflow.inputs.push((name.clone(), Box::new(SourceInput::new(source, pipe.clone()))));
+        Stream { pipeline: self.clone(), pipe, stage: Stage::SOURCES, origin: name }
+    }
+
+    /// Makes `sink` take part in every checkpoint. Streams reach it through its [`Destination`]s.
+    pub fn sink(&self, name: &str, sink: Rc<dyn Sink>) {
+        let name = self.claim(name);
+        self.dataflow().outline.sinks.insert(name.to_string(), sink);
+    }
+
+    /// A stream that any number of operators can emit into, beside their main output.
+    pub fn side_output<T: 'static>(&self) -> SideOutput<T> {
+        SideOutput::new(self)
+    }
+
+    /// What sources and sinks need in order to reach their systems.
+    pub fn environment(&self) -> &Environment {
+        &self.0.context.environment
+    }
+
+    fn context(&self) -> &Rc<Context> {
+        &self.0.context
+    }
+
+    fn dataflow(&self) -> std::cell::RefMut<'_, Dataflow> {
+        self.0.dataflow.borrow_mut()
+    }
+
+    fn pipe<T>(&self) -> Rc<Pipe<T>> {
+        Pipe::new(self.context())
+    }
+
+    fn claim(&self, name: &str) -> Rc<str> {
+        let name: Rc<str> = name.into();
+        assert!(self.0.names.borrow_mut().insert(name.clone()), "two parts of the job are named `{name}`; rename one");
+        name
+    }
+
+    fn add_node(&self, name: Rc<str>, stage: Stage, node: Rc<dyn Node>) {
+        self.dataflow().nodes.push(Placed { name, stage, node, ended: Default::default() });
+    }
+
+    fn add_state(&self, name: &str, state: Rc<dyn Saved>) {
+        let name = self.claim(name).to_string();
+        let mut dataflow = self.dataflow();
+        dataflow.outline.states.insert(name.clone());
+        dataflow.states.insert(name, state);
+    }
+}

@@ -1,0 +1,149 @@
+use std::cell::Cell;
+use std::rc::Rc;
+
+use weir_catalog::Key;
+
+use super::{Archive, Broadcast, Data, Emitter, Pipeline, Replica, SideOutput, State};
+use crate::dataflow::{Cold, Fetch, Hot, Prefetch, Resident};
+use crate::protocol::Stage;
+
+/// A table this small is in the processor's cache anyway.
+const WORTH_PREFETCHING: usize = 4096;
+
+/// A step of a job that remembers things for each key.
+///
+/// Whatever it must remember after a crash goes into state that it got from its [`Setup`]. Its other fields
+/// start anew with every recovery.
+pub trait Operator: Sized + 'static {
+    /// What its records and its state are keyed by.
+    type Key: Key;
+    /// What it takes in.
+    type Input: 'static;
+    /// What it emits, under the same keys.
+    type Output: 'static;
+
+    /// Handles one record. An error or a panic stops the job, and nothing of the epoch is committed.
+    fn process(
+        &mut self,
+        key: Current<'_, Self::Key>,
+        input: &Self::Input,
+        output: &mut Output<Self>,
+    ) -> Result<(), Interrupt>;
+
+    /// Called when all of an epoch's records have been handled, and all broadcast tables have all of it.
+    /// What it writes and emits still belongs to that epoch.
+    fn end_epoch(&mut self, _output: &mut Output<Self>) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+/// A key that this worker owns. Only its holder can touch the key's state, or emit under it.
+#[derive(Debug)]
+pub struct Current<'a, K>(&'a K);
+
+impl<'a, K> Current<'a, K> {
+    pub(crate) fn new(key: &'a K) -> Current<'a, K> {
+        Current(key)
+    }
+}
+
+impl<K> Clone for Current<'_, K> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<K> Copy for Current<'_, K> {}
+
+impl<K> std::ops::Deref for Current<'_, K> {
+    type Target = K;
+
+    fn deref(&self) -> &K {
+        self.0
+    }
+}
+
+/// An operator's main output.
+pub struct Output<O: Operator>(pub(super) Emitter<(O::Key, O::Output)>);
+
+impl<O: Operator> Output<O> {
+    /// Hands `value` to the next step.
+    #[inline]
+    pub fn emit(&mut self, key: Current<'_, O::Key>, value: O::Output) {
+        self.0.emit((key.0.clone(), value));
+    }
+}
+
+/// Why [`Operator::process`] did not finish: it failed, or it has to wait for an [`Archive`]. Pass it on with `?`.
+#[derive(Debug)]
+pub struct Interrupt(Option<anyhow::Error>);
+
+impl Interrupt {
+    pub(super) const WAITING: Interrupt = Interrupt(None);
+
+    pub(crate) fn into_failure(self) -> Option<anyhow::Error> {
+        self.0
+    }
+}
+
+impl<E: Into<anyhow::Error>> From<E> for Interrupt {
+    fn from(error: E) -> Interrupt {
+        Interrupt(Some(error.into()))
+    }
+}
+
+/// Gives an operator its state and its side outputs while it is being built.
+pub struct Setup<O: Operator> {
+    pipeline: Pipeline,
+    operator: Rc<str>,
+    pub(super) stage: Rc<Cell<Stage>>,
+    pub(super) prefetches: Vec<Prefetch<O>>,
+    pub(super) fetches: Vec<Fetch>,
+}
+
+impl<O: Operator> Setup<O> {
+    pub(super) fn new(pipeline: &Pipeline, operator: Rc<str>, stage: Stage) -> Setup<O> {
+        let stage = Rc::new(Cell::new(stage));
+        Setup { pipeline: pipeline.clone(), operator, stage, prefetches: Vec::new(), fetches: Vec::new() }
+    }
+
+    /// One value for each key, always in memory.
+    pub fn state<V: Data>(&mut self, name: &str) -> State<O::Key, V> {
+        let state = Rc::new(Hot::keyed(self.pipeline.context()));
+        self.pipeline.add_state(&format!("{}/{name}", self.operator), state.clone());
+        let prefetched = state.clone();
+        self.prefetches.push(Box::new(move |batch| {
+            let table = prefetched.table.borrow();
+            if table.len() >= WORTH_PREFETCHING {
+                table.prefetch(batch.iter().map(|(key, _)| key));
+            }
+        }));
+        State(state)
+    }
+
+    /// Any number of values for each key, in numbered slots, which may be far more than fits in memory.
+    ///
+    /// With a `retention`, a slot that lies further than that below its key's highest may be forgotten.
+    pub fn archive<V: Data>(&mut self, name: &str, retention: Option<u64>) -> Archive<O::Key, V> {
+        let state = Rc::new(Cold::new(self.pipeline.context(), retention));
+        self.pipeline.add_state(&format!("{}/{name}", self.operator), state.clone());
+        let missed = state.clone();
+        self.fetches.push(Box::new(move || {
+            let misses = missed.misses.take();
+            let fetch = missed.archive.borrow_mut().fetch(misses.iter().map(|(key, slot)| (key, *slot)));
+            Box::pin(async move { Rc::new(fetch.await) as Resident })
+        }));
+        Archive(state)
+    }
+
+    /// Lets the operator emit into `side_output`.
+    pub fn emitter<T: 'static>(&mut self, side_output: &SideOutput<T>) -> Emitter<T> {
+        side_output.emitter(self.stage.clone())
+    }
+
+    /// Lets the operator read `broadcast`, and makes its epochs end only after the table's do.
+    pub fn read<K, V>(&mut self, broadcast: &Broadcast<K, V>) -> Replica<K, V> {
+        self.stage.set(self.stage.get().max(broadcast.stage));
+        Replica(broadcast.state.clone())
+    }
+}

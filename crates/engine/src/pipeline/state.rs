@@ -1,0 +1,111 @@
+use std::cell::{Ref, RefMut};
+use std::rc::Rc;
+
+use weir_catalog::Key;
+use weir_state::Lookup;
+
+use super::{Current, Data, Interrupt};
+use crate::dataflow::{Cold, Hot};
+use crate::protocol::Stage;
+
+/// One value for each key, in memory. A checkpoint saves the values that were borrowed mutably since the last.
+pub struct State<K, V>(pub(super) Rc<Hot<K, V>>);
+
+impl<K: Key, V> State<K, V> {
+    /// The value of `key`, if it has one.
+    #[inline]
+    pub fn get(&self, key: Current<'_, K>) -> Option<Ref<'_, V>> {
+        Ref::filter_map(self.0.table.borrow(), |table| table.get(&key)).ok()
+    }
+
+    /// The value of `key`, to change. A key without one is first given the default.
+    #[inline]
+    pub fn get_mut(&mut self, key: Current<'_, K>) -> RefMut<'_, V>
+    where
+        V: Default,
+    {
+        self.0.context.note_effect();
+        RefMut::map(self.0.table.borrow_mut(), |table| table.entry(&key).into_mut())
+    }
+
+    /// Forgets `key`, and returns its value.
+    pub fn remove(&mut self, key: Current<'_, K>) -> Option<V> {
+        self.0.context.note_effect();
+        self.0.table.borrow_mut().remove(&key)
+    }
+
+    /// Visits the keys whose values have changed in this epoch.
+    pub fn for_each_changed(&mut self, mut visit: impl FnMut(Current<'_, K>, &mut V)) {
+        self.0.context.note_effect();
+        self.0.table.borrow_mut().for_each_changed(|key, value| visit(Current::new(key), value));
+    }
+
+    /// Looks at every key of this worker, and makes those that are `is_chosen` count as changed.
+    pub fn change_if(&mut self, mut is_chosen: impl FnMut(Current<'_, K>, &V) -> bool) {
+        self.0.context.note_effect();
+        self.0.table.borrow_mut().for_each(|key, value| {
+            if is_chosen(Current::new(key), &value) {
+                value.into_mut();
+            }
+        });
+    }
+
+    /// Forgets those of the keys changed in this epoch whose values are `is_spent`.
+    pub fn remove_changed_if(&mut self, mut is_spent: impl FnMut(&V) -> bool) {
+        let mut spent = Vec::new();
+        self.for_each_changed(|key, value| spent.extend(is_spent(value).then(|| K::clone(&key))));
+        spent.iter().for_each(|key| _ = self.remove(Current::new(key)));
+    }
+}
+
+/// Values by key and *slot*, which is usually a time. It lies in the store, and is read as it is needed.
+pub struct Archive<K, V>(pub(super) Rc<Cold<K, V>>);
+
+impl<K: Key, V: Data> Archive<K, V> {
+    /// The value of `key` at `slot`.
+    ///
+    /// If only the store knows, this returns an interrupt. Pass it on with `?`: the record is set aside, with
+    /// the later ones of its key, and is processed again from the start when the answer has come. Other keys
+    /// go on meanwhile. So read archives before writing any state or emitting anything, or the job fails.
+    pub fn get(&self, key: Current<'_, K>, slot: u64) -> Result<Option<V>, Interrupt> {
+        match self.0.archive.borrow_mut().get(&key, slot) {
+            Lookup::Found(value) => Ok(Some(value)),
+            Lookup::Absent => Ok(None),
+            Lookup::NotInMemory => {
+                self.0.misses.borrow_mut().push((K::clone(&key), slot));
+                Err(Interrupt::WAITING)
+            }
+        }
+    }
+
+    /// Sets the value of `key` at `slot`. It never waits.
+    pub fn put(&mut self, key: Current<'_, K>, slot: u64, value: &V) {
+        self.0.context.note_effect();
+        self.0.archive.borrow_mut().put(&key, slot, value);
+    }
+}
+
+/// A table of which every worker has a copy. An operator asks for it with [`Setup::read`](super::Setup::read).
+pub struct Broadcast<K, V> {
+    pub(super) state: Rc<Hot<K, V>>,
+    pub(super) stage: Stage,
+}
+
+/// This worker's copy of a [`Broadcast`].
+///
+/// While an epoch is open, how much of that epoch it shows is a matter of timing. In
+/// [`Operator::end_epoch`](super::Operator::end_epoch) it shows all of it.
+pub struct Replica<K, V>(pub(super) Rc<Hot<K, V>>);
+
+impl<K: Key, V> Replica<K, V> {
+    /// The value of any `key`.
+    #[inline]
+    pub fn get(&self, key: &K) -> Option<Ref<'_, V>> {
+        Ref::filter_map(self.0.table.borrow(), |table| table.get(key)).ok()
+    }
+
+    /// Whether anything in it has changed in this epoch.
+    pub fn has_changed(&self) -> bool {
+        self.0.table.borrow().changed_len() > 0
+    }
+}

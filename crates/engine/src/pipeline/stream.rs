@@ -1,0 +1,191 @@
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use weir_catalog::Key;
+use weir_runtime::faults;
+
+use super::{Data, Destination, Keyed, Pipeline};
+use crate::dataflow::{Combiner, Context, Node, Pipe, Shuffle};
+use crate::protocol::Stage;
+
+/// Records on their way through a job, each on whichever worker it happens to be.
+#[must_use = "a stream that leads nowhere is thrown away"]
+pub struct Stream<T> {
+    pub(super) pipeline: Pipeline,
+    pub(super) pipe: Rc<Pipe<T>>,
+    pub(super) stage: Stage,
+    /// The nearest named part upstream, for errors in closures that have no name of their own.
+    pub(super) origin: Rc<str>,
+}
+
+impl<T: 'static> Stream<T> {
+    /// Turns each record into another.
+    pub fn map<U: 'static>(self, mut change: impl FnMut(T) -> U + 'static) -> Stream<U> {
+        self.then("map", move |batch, output| output.extend(batch.drain(..).map(&mut change)))
+    }
+
+    /// Keeps the records that `is_kept` likes.
+    pub fn filter(self, mut is_kept: impl FnMut(&T) -> bool + 'static) -> Stream<T> {
+        self.then("filter", move |batch, output| output.extend(batch.drain(..).filter(&mut is_kept)))
+    }
+
+    /// Turns each record into any number of others.
+    pub fn flat_map<I: IntoIterator<Item: 'static>>(self, mut expand: impl FnMut(T) -> I + 'static) -> Stream<I::Item> {
+        self.then("flat_map", move |batch, output| output.extend(batch.drain(..).flat_map(&mut expand)))
+    }
+
+    /// The records of both streams, in no particular order between the two.
+    pub fn merge(self, other: Stream<T>) -> Stream<T> {
+        let stage = self.stage.max(other.stage);
+        let merged = Stream { stage, ..self.then("merge", |batch, output| output.extend(batch.drain(..))) };
+        let output = merged.pipe.clone();
+        other.feed("merge", move |batch| output.extend(batch.drain(..)));
+        merged
+    }
+
+    /// Two streams that each have every record.
+    pub fn tee(self) -> (Stream<T>, Stream<T>)
+    where
+        T: Clone,
+    {
+        let copy = self.follower(self.stage);
+        let copies = copy.pipe.clone();
+        let original = self.then("tee", move |batch, output| {
+            copies.extend(batch.iter().cloned());
+            output.extend(batch.drain(..));
+        });
+        (original, copy)
+    }
+
+    /// Splits each record into a key and a value, and sends it to the worker that owns the key.
+    ///
+    /// Records of one key keep the order that they had in one partition of a source.
+    pub fn key_by<K: Key, V: Data>(self, mut split: impl FnMut(T) -> (K, V) + 'static) -> Keyed<K, V> {
+        let (shuffle, keyed) = Keyed::shuffled(&self);
+        self.feed("key_by", move |batch| shuffle.route(batch.drain(..).map(&mut split)));
+        keyed
+    }
+
+    /// Like [`Stream::key_by`], but may first `merge` values of one key, so that a hot key floods no worker.
+    ///
+    /// Which values are merged, and in which order, is a matter of timing. The result must not depend on it.
+    pub fn combine_by<K: Key, V: Data>(
+        self,
+        mut split: impl FnMut(T) -> (K, V) + 'static,
+        merge: impl Fn(&mut V, V) + 'static,
+    ) -> Keyed<K, V> {
+        let (shuffle, keyed) = Keyed::shuffled(&self);
+        let combiner = RefCell::new(Combiner::new(self.pipeline.context().tokenizer));
+        let node = Rc::new(Combining { combiner, shuffle });
+        self.pipeline.add_node(self.label("combine_by"), self.stage, node.clone());
+        self.feed("combine_by", move |batch| {
+            let mut combiner = node.combiner.borrow_mut();
+            node.shuffle.route(batch.drain(..).filter_map(|record| combiner.add(split(record), &merge)));
+        });
+        keyed
+    }
+
+    /// Writes each record to `destination`, where readers see it once its epoch commits.
+    pub fn write_to(self, mut destination: impl Destination<T>) {
+        self.attach(destination.name().into(), move |batch| destination.write(batch));
+    }
+
+    /// An empty stream that comes after this one.
+    pub(super) fn follower<U>(&self, stage: Stage) -> Stream<U> {
+        Stream { pipeline: self.pipeline.clone(), pipe: self.pipeline.pipe(), stage, origin: self.origin.clone() }
+    }
+
+    pub(super) fn then<U: 'static>(
+        self,
+        verb: &str,
+        mut step: impl FnMut(&mut Vec<T>, &Pipe<U>) + 'static,
+    ) -> Stream<U> {
+        let next = self.follower(self.stage);
+        let output = next.pipe.clone();
+        self.feed(verb, move |batch| step(batch, &output));
+        next
+    }
+
+    pub(super) fn feed(self, verb: &str, mut consumer: impl FnMut(&mut Vec<T>) + 'static) {
+        let name = self.label(verb);
+        self.attach(name, move |batch| {
+            consumer(batch);
+            Ok(())
+        });
+    }
+
+    /// All that feed a pipe were attached before its consumer is, so flushing in this order leaves nothing behind.
+    pub(super) fn attach(self, name: Rc<str>, consumer: impl FnMut(&mut Vec<T>) -> anyhow::Result<()> + 'static) {
+        self.pipe.attach(name, consumer);
+        self.pipeline.dataflow().pipes.push(self.pipe);
+    }
+
+    fn label(&self, verb: &str) -> Rc<str> {
+        format!("{verb} after {}", self.origin).into()
+    }
+}
+
+impl<T: 'static, E: 'static> Stream<Result<T, E>> {
+    /// Goes on with the good records, and sends the others to `errors`.
+    pub fn divert_errors(self, errors: &SideOutput<E>) -> Stream<T> {
+        let errors = errors.emitter(Rc::new(Cell::new(self.stage)));
+        self.then("divert_errors", move |batch, output| {
+            output.extend(batch.drain(..).filter_map(|record| record.map_err(|error| errors.emit(error)).ok()));
+        })
+    }
+}
+
+struct Combining<K, V> {
+    combiner: RefCell<Combiner<K, V>>,
+    shuffle: Rc<Shuffle<K, V>>,
+}
+
+impl<K: Key, V: Data> Node for Combining<K, V> {
+    fn end_epoch(&self) -> anyhow::Result<()> {
+        if !faults::planted("combiner-keeps-sums-past-barrier") {
+            self.shuffle.route(self.combiner.borrow_mut().drain());
+        }
+        Ok(())
+    }
+}
+
+/// A stream that operators emit into beside their main output. See [`Setup::emitter`](super::Setup::emitter).
+pub struct SideOutput<T> {
+    stream: Stream<T>,
+    /// The stage of each part that emits into it.
+    emitters: RefCell<Vec<Rc<Cell<Stage>>>>,
+}
+
+impl<T: 'static> SideOutput<T> {
+    pub(super) fn new(pipeline: &Pipeline) -> SideOutput<T> {
+        let origin = "a side output".into();
+        let stream = Stream { pipeline: pipeline.clone(), pipe: pipeline.pipe(), stage: Stage::SOURCES, origin };
+        SideOutput { stream, emitters: RefCell::default() }
+    }
+
+    /// All that is emitted into it. No more emitters can be made after this, so a job has no cycles.
+    pub fn into_stream(self) -> Stream<T> {
+        let stage = self.emitters.borrow().iter().map(|stage| stage.get()).max();
+        Stream { stage: stage.unwrap_or(Stage::SOURCES), ..self.stream }
+    }
+
+    pub(super) fn emitter(&self, stage: Rc<Cell<Stage>>) -> Emitter<T> {
+        self.emitters.borrow_mut().push(stage);
+        Emitter { pipe: self.stream.pipe.clone(), context: self.stream.pipeline.context().clone() }
+    }
+}
+
+/// One operator's way into a [`SideOutput`].
+pub struct Emitter<T> {
+    pub(super) pipe: Rc<Pipe<T>>,
+    pub(super) context: Rc<Context>,
+}
+
+impl<T> Emitter<T> {
+    /// Adds `record` to the stream.
+    #[inline]
+    pub fn emit(&self, record: T) {
+        self.context.note_effect();
+        self.pipe.push(record);
+    }
+}

@@ -1,0 +1,158 @@
+//! What coordinators and workers say to each other.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_catalog::job::{Epoch, Generation};
+use weir_catalog::sessions::SessionId;
+use weir_runtime::Address;
+
+use crate::checkpoint::{Offsets, StatePart, WorkerSnapshot};
+use crate::exchange::{Routes, Shipment};
+
+/// A worker's place among those of one generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct WorkerIndex(pub usize);
+
+/// How many exchanges lie between the sources and an operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Stage(pub u8);
+
+/// One place in the job where records change workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EdgeId(pub usize);
+
+/// The first message on a connection to a worker.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Hello {
+    /// Names the session that it means, since a new process may have taken over the port.
+    Coordinator(SessionId),
+    Peer {
+        generation: Generation,
+        from: WorkerIndex,
+    },
+}
+
+/// From the coordinator to a worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Order {
+    Ping,
+    /// Drop whatever is running, restore, and run as part of this generation.
+    Deploy(Box<Deployment>),
+    /// Drop this generation.
+    Stop(Generation),
+    /// Put the barrier of this epoch behind what the sources have read.
+    Inject(Generation, Epoch),
+    /// The checkpoint is complete, so the catalog now keeps its files.
+    Completed(Generation, Epoch),
+}
+
+/// A worker's share of a generation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Deployment {
+    pub generation: Generation,
+    pub index: WorkerIndex,
+    pub routes: Routes,
+    /// By how much to stretch timeouts, after generations that failed.
+    pub patience: u32,
+    pub peers: BTreeMap<WorkerIndex, Address>,
+    /// The checkpoint to restore.
+    pub epoch: Epoch,
+    /// The partitions to read, and from where.
+    pub offsets: Offsets,
+    /// The checkpoint's state that overlaps this worker's keys.
+    pub state: Vec<StatePart>,
+}
+
+/// From a worker to the coordinator.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Notice {
+    Pong(Option<Box<Activity>>),
+    About(Generation, Progress),
+}
+
+/// How a worker's generation is getting on.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Progress {
+    /// The state is restored, and the peers are connected.
+    Running,
+    /// The sources have reached the end of their input, for the first time in this generation.
+    CaughtUp,
+    /// The open epoch has used up the memory budget, so the next barrier should come early.
+    Crowded(Epoch),
+    /// The snapshot and the transactions of this epoch are durable.
+    Prepared(Epoch, Box<WorkerSnapshot>, SnapshotCost),
+    Failed(Failure),
+}
+
+/// What one worker's part in a checkpoint took.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SnapshotCost {
+    pub alignment: Duration,
+    pub pause: Duration,
+    pub upload: Duration,
+    pub state_bytes: u64,
+}
+
+/// Why a worker cannot go on with its generation.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error("lost touch with {0}: {1}")]
+    PeerLost(WorkerIndex, String),
+    #[error("operator `{operator}` failed: {cause}")]
+    Operator { operator: String, cause: String },
+    #[error("cannot restore `{state}` from {epoch}, and will not fall back to an older one: {cause}")]
+    Unrestorable { state: String, epoch: Epoch, cause: String },
+    #[error("{0}")]
+    Other(String),
+}
+
+/// What a worker is doing, as it tells every heartbeat.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Activity {
+    pub records_read: u64,
+    pub backlog: Option<u64>,
+    /// The stage whose barriers it waits for.
+    pub aligning: Option<Stage>,
+    pub is_uploading: bool,
+    /// A peer whose barrier has not come.
+    pub awaited: Option<WorkerIndex>,
+    /// The channel with the most records in front of its barrier.
+    pub queue: Option<Queue>,
+}
+
+/// Records that wait for an operator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Queue {
+    pub stage: Stage,
+    pub from: WorkerIndex,
+    pub operator: String,
+    pub bytes: u64,
+    /// The key that it has lately seen most, and that key's share.
+    pub hottest_key: Option<(String, f32)>,
+}
+
+/// From one worker to another.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum PeerMessage {
+    /// With the length of each parcel's records, which follow as the payload.
+    Shipment(Shipment, Vec<usize>),
+    Ping,
+    Pong,
+}
+
+impl Stage {
+    pub const SOURCES: Stage = Stage(0);
+
+    pub fn next(self) -> Stage {
+        Stage(self.0 + 1)
+    }
+}
+
+impl fmt::Display for WorkerIndex {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "worker #{}", self.0)
+    }
+}

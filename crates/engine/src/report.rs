@@ -1,0 +1,141 @@
+//! What the coordinator tells those who ask how the job is doing.
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_catalog::job::{Epoch, Generation};
+use weir_runtime::rpc::{self, Realm};
+use weir_runtime::{Address, Host};
+
+/// The job as its coordinator sees it. The histories go back only as far as this coordinator does.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct JobReport {
+    /// The generation that is running, or that ran last.
+    pub generation: Generation,
+    /// The newest epoch that readers can see.
+    pub committed: Epoch,
+    /// The generation's workers. Empty while the job is not running.
+    pub workers: Vec<WorkerReport>,
+    /// Why nothing is being committed, from a failure until the next commit.
+    pub problem: Option<String>,
+    /// What holds up the checkpoint that is under way, if it is slow.
+    pub straggler: Option<Straggler>,
+    /// The latest checkpoints, oldest first.
+    pub checkpoints: VecDeque<CheckpointReport>,
+    /// The latest restarts of the job, oldest first.
+    pub recoveries: VecDeque<RecoveryReport>,
+}
+
+/// One running worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorkerReport {
+    /// Its process, such as `worker 3 of m2`.
+    pub name: String,
+    /// How many records its sources have read in this generation.
+    pub records_read: u64,
+    /// How many records wait for it in the log, if it knows.
+    pub backlog: Option<u64>,
+}
+
+/// How long one checkpoint took. The workers' phases are each the longest of any worker.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CheckpointReport {
+    /// Its number.
+    pub epoch: Epoch,
+    /// When it became visible, in milliseconds since 1970.
+    pub committed_at_ms: i64,
+    /// From a worker's hearing of the barrier until all of its stages had aligned and ended the epoch.
+    pub alignment: Duration,
+    /// How long processing stood still for the snapshot.
+    pub pause: Duration,
+    /// Making the snapshot and the transactions durable, while processing went on.
+    pub upload: Duration,
+    /// Writing the manifest, and completing the checkpoint in the catalog.
+    pub decision: Duration,
+    /// Committing the transactions.
+    pub commit: Duration,
+    /// From injecting the barrier until the epoch was visible.
+    pub total: Duration,
+    /// What all workers' snapshots wrote, before replication.
+    pub state_bytes: u64,
+    /// The worker that finished last.
+    pub slowest: String,
+}
+
+/// One restart of the job from its latest checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecoveryReport {
+    /// When it began, in milliseconds since 1970.
+    pub began_at_ms: i64,
+    /// Why.
+    pub cause: String,
+    /// How long it was until all workers ran again, if they did.
+    pub took: Option<Duration>,
+}
+
+/// The task behind a slow checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Straggler {
+    /// The slow checkpoint.
+    pub epoch: Epoch,
+    /// How long ago its barrier was injected.
+    pub waited: Duration,
+    /// The worker that holds it up.
+    pub worker: String,
+    /// What that worker is busy with.
+    pub cause: Delay,
+}
+
+/// Why a worker has not finished its part of a checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Delay {
+    /// Records wait in front of a barrier.
+    Queue {
+        /// The operator that they wait for.
+        operator: String,
+        /// The worker at the other end of the fullest channel.
+        from: String,
+        /// What that channel holds.
+        bytes: u64,
+        /// The key that the operator has lately seen most, and that key's share of its records.
+        hottest_key: Option<(String, f32)>,
+    },
+    /// The barrier from this worker has not arrived.
+    Barrier(String),
+    /// The snapshot or a sink's transaction is being made durable.
+    Upload,
+    /// The worker has said nothing that explains it.
+    Unknown,
+}
+
+impl fmt::Display for Straggler {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} has waited {:.1?} for {}", self.epoch, self.waited, self.worker)?;
+        match &self.cause {
+            Delay::Queue { operator, from, bytes, hottest_key } => {
+                write!(formatter, ", whose `{operator}` has {bytes} bytes queued on the channel from {from}")?;
+                let Some((key, share)) = hottest_key else { return Ok(()) };
+                write!(formatter, "; its hottest key is {key}, with {:.0}% of its records", share * 100.0)
+            }
+            Delay::Barrier(from) => write!(formatter, ", which waits for the barrier on the channel from {from}"),
+            Delay::Upload => write!(formatter, ", which is writing its snapshot and pre-committing its output"),
+            Delay::Unknown => Ok(()),
+        }
+    }
+}
+
+/// Asks the coordinator at `address` for its report. `None` if it does not lead, or does not answer in `limit`.
+pub async fn inspect(host: &Host, realm: Realm, address: Address, limit: Duration) -> Option<JobReport> {
+    rpc::Client::<Inspection>::new(host, realm, address).call(&(), Vec::new(), limit).await.ok()?.0
+}
+
+pub(crate) struct Inspection;
+
+impl rpc::Service for Inspection {
+    const TAG: [u8; 4] = *b"WJR1";
+    const LARGEST_MESSAGE: usize = 16 << 20;
+    type Request = ();
+    type Reply = Option<JobReport>;
+}

@@ -1,0 +1,64 @@
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_meta::Meta;
+use weir_runtime::{Address, Host};
+use weir_store::Store;
+
+use crate::QueueBound;
+
+/// How a job is run. None of it changes the job's results.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// How many workers the cluster has when none is down. The job runs on as many as are alive.
+    pub workers: usize,
+    /// The time from one barrier to the next.
+    pub interval: Duration,
+    /// How many partitions a topic gets if the job has to create it.
+    pub partitions: u32,
+    /// What each worker may spend on cold state and on output that waits for a barrier, in bytes.
+    pub memory_budget: u64,
+    /// What limits the records that wait between two stages.
+    pub queue_bound: QueueBound,
+    /// Up to how many workers all talk to each other directly, rather than through a grid of relays.
+    pub most_direct_workers: Option<usize>,
+    /// How many records move through the operators at a time.
+    pub batch_records: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            workers: 1,
+            interval: Duration::from_secs(10),
+            partitions: 16,
+            memory_budget: 1 << 30,
+            queue_bound: QueueBound::default(),
+            most_direct_workers: None,
+            batch_records: 512,
+        }
+    }
+}
+
+/// What a job's process has at hand, and lends to its sources and sinks.
+#[derive(Clone)]
+pub struct Environment {
+    /// The clock and the network.
+    pub host: Host,
+    /// The catalog.
+    pub meta: Meta,
+    /// Bulk storage.
+    pub store: Store,
+    /// Brokers of the input log.
+    pub kafka: Vec<Address>,
+    /// How the job is run.
+    pub settings: Settings,
+}
+
+impl Environment {
+    /// The environment of a process that has joined its cluster as `meta`.
+    pub fn new(host: &Host, meta: Meta, kafka: Vec<Address>, settings: Settings) -> Environment {
+        Environment { host: host.clone(), store: Store::new(host.clone(), meta.clone()), meta, kafka, settings }
+    }
+}

@@ -1,0 +1,125 @@
+//! The worker: a process that runs one share of each generation of the job.
+//!
+//! It decides nothing. It waits to be called, obeys the newest generation that it has heard of, and says
+//! when it is done or cannot go on. A rollback happens in place: the process stays, and its state is dropped.
+
+mod peers;
+mod share;
+mod snapshot;
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use weir_catalog::job::Generation;
+use weir_runtime::{Connection, Task};
+
+use self::peers::Switchboard;
+use self::share::Share;
+use crate::protocol::{Deployment, Hello, Notice, Order, Progress};
+use crate::{Environment, Job, link};
+
+/// How long a connection may be silent before it is closed. A live coordinator speaks far more often.
+const SILENCE: Duration = Duration::from_secs(30);
+
+/// Runs shares of `job` as coordinators ask. Returns if the process must restart.
+pub async fn work(environment: Environment, job: Job) -> anyhow::Result<Infallible> {
+    let Environment { host, meta, .. } = environment.clone();
+    let address = meta.identity().address.as_ref().expect("a worker has an address");
+    let mut listener = host.listen(address, link::LARGEST_MESSAGE).await?;
+    let (newest, deployed, switchboard) = Default::default();
+    let worker = Rc::new(Worker { environment, job, newest, deployed, switchboard });
+    loop {
+        tokio::select! {
+            biased;
+            ended = meta.ended() => return Err(ended.into()),
+            connection = listener.accept() => host.spawn(worker.clone().answer(connection)).detach(),
+        }
+    }
+}
+
+struct Worker {
+    environment: Environment,
+    job: Job,
+    newest: Cell<Generation>,
+    deployed: RefCell<Option<Deployed>>,
+    switchboard: Rc<Switchboard>,
+}
+
+struct Deployed {
+    /// The connection that it came by. It lasts no longer than that does.
+    coordinator: Weak<link::Sender>,
+    share: Rc<Share>,
+    _running: Task,
+}
+
+/// Tells the coordinator how one generation is getting on.
+#[derive(Clone)]
+struct Reporter {
+    coordinator: Weak<link::Sender>,
+    generation: Generation,
+}
+
+impl Reporter {
+    fn report(&self, progress: Progress) {
+        if let Some(coordinator) = self.coordinator.upgrade() {
+            coordinator.send(&Notice::About(self.generation, progress));
+        }
+    }
+}
+
+impl Worker {
+    async fn answer(self: Rc<Self>, connection: Connection) {
+        let Environment { host, meta, .. } = &self.environment;
+        let (sender, mut receiver) = link::open(host, meta.realm(), connection);
+        match host.timeout(SILENCE, receiver.receive()).await {
+            Ok(Ok((Hello::Coordinator(session), _))) if session == meta.session() => {
+                let sender = Rc::new(sender);
+                while let Ok(Ok((order, _))) = host.timeout(SILENCE, receiver.receive()).await {
+                    self.obey(order, &sender);
+                }
+                self.deployed.borrow_mut().take_if(|it| it.coordinator.ptr_eq(&Rc::downgrade(&sender)));
+            }
+            Ok(Ok((Hello::Peer { generation, from }, _))) if generation >= self.newest.get() => {
+                self.switchboard.offer(generation, from, (sender, receiver));
+            }
+            _ => {}
+        }
+    }
+
+    fn obey(&self, order: Order, coordinator: &Rc<link::Sender>) {
+        let running = self.deployed.borrow().as_ref().map(|deployed| deployed.share.clone());
+        let share_of = |generation| running.as_ref().filter(|share| share.generation() == generation);
+        match order {
+            Order::Ping => coordinator.send(&Notice::Pong(running.as_ref().map(|share| Box::new(share.activity())))),
+            Order::Deploy(deployment) => self.deploy(*deployment, Rc::downgrade(coordinator)),
+            Order::Stop(generation) => _ = self.deployed.borrow_mut().take_if(|_| share_of(generation).is_some()),
+            Order::Inject(generation, epoch) => _ = share_of(generation).inspect(|share| share.inject(epoch)),
+            Order::Completed(generation, epoch) => _ = share_of(generation).inspect(|share| share.completed(epoch)),
+        }
+    }
+
+    fn deploy(&self, deployment: Deployment, coordinator: Weak<link::Sender>) {
+        let generation = deployment.generation;
+        if generation <= self.newest.get() {
+            return;
+        }
+        self.newest.set(generation);
+        self.deployed.take();
+        self.switchboard.hang_up_before(generation);
+
+        let reporter = Reporter { coordinator: coordinator.clone(), generation };
+        let share = match Share::new(&self.environment, &self.job, &deployment, reporter.clone()) {
+            Ok(share) => share,
+            Err(failure) => return reporter.report(Progress::Failed(failure)),
+        };
+        let (running, switchboard) = (share.clone(), self.switchboard.clone());
+        let task = self.environment.host.spawn(async move {
+            let Err(failure) = running.run(deployment, &switchboard).await;
+            tracing::warn!("{generation} cannot go on: {failure}");
+            reporter.report(Progress::Failed(failure));
+        });
+        self.deployed.replace(Some(Deployed { coordinator, share, _running: task }));
+    }
+}

@@ -1,0 +1,169 @@
+//! A worker's connections to the other workers of one generation.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tokio::sync::Notify;
+use weir_catalog::job::Generation;
+use weir_runtime::{Address, Task};
+
+use crate::dataflow::Context;
+use crate::exchange::{Exchange, Shipment};
+use crate::protocol::{Deployment, Failure, Hello, PeerMessage, WorkerIndex};
+use crate::{Environment, link};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+const WATCH_PERIOD: Duration = Duration::from_secs(1);
+const MISSED_PINGS: u32 = 3;
+/// Far more than any worker has peers.
+const MOST_WAITING_CALLS: usize = 4096;
+
+type Line = (link::Sender, link::Receiver);
+
+/// Holds peers' calls, which may come before the order to join their generation does.
+#[derive(Default)]
+pub(super) struct Switchboard {
+    calls: RefCell<BTreeMap<(Generation, WorkerIndex), Line>>,
+    rung: Notify,
+}
+
+impl Switchboard {
+    pub fn offer(&self, generation: Generation, from: WorkerIndex, line: Line) {
+        let mut calls = self.calls.borrow_mut();
+        calls.insert((generation, from), line);
+        if calls.len() > MOST_WAITING_CALLS {
+            calls.pop_first();
+        }
+        self.rung.notify_waiters();
+    }
+
+    pub fn hang_up_before(&self, generation: Generation) {
+        self.calls.borrow_mut().retain(|(called_for, _), _| *called_for >= generation);
+    }
+
+    async fn take(&self, generation: Generation, from: WorkerIndex) -> Line {
+        loop {
+            if let Some(line) = self.calls.borrow_mut().remove(&(generation, from)) {
+                return line;
+            }
+            self.rung.notified().await;
+        }
+    }
+}
+
+pub(super) struct Peers {
+    context: Rc<Context>,
+    patience: u32,
+    peers: BTreeMap<WorkerIndex, (Rc<Peer>, Task)>,
+}
+
+struct Peer {
+    index: WorkerIndex,
+    sender: link::Sender,
+    /// For how many periods it has been waited for, and has said nothing.
+    silent_periods: Cell<u32>,
+}
+
+impl Peers {
+    /// Connects to every peer. From then on, what they send goes straight into `exchange`.
+    pub async fn connect(
+        context: &Rc<Context>,
+        deployment: &Deployment,
+        switchboard: &Switchboard,
+        exchange: &Rc<RefCell<Exchange>>,
+    ) -> Result<Peers, Failure> {
+        let connect = async |(&index, address): (&WorkerIndex, &Address)| {
+            // The one who dials keeps the time, so the one who waits need not.
+            let (sender, receiver) = if deployment.index < index {
+                let dialled = dial(&context.environment, deployment, address).await;
+                dialled.map_err(|error| Failure::PeerLost(index, error.to_string()))?
+            } else {
+                let line = switchboard.take(deployment.generation, index).await;
+                line.0.send(&PeerMessage::Pong);
+                line
+            };
+            let peer = Rc::new(Peer { index, sender, silent_periods: Cell::new(0) });
+            let listening = peer.clone().listen(receiver, context.clone(), exchange.clone());
+            Ok((index, (peer, context.environment.host.spawn(listening))))
+        };
+        let peers = try_join_all(deployment.peers.iter().map(connect)).await?.into_iter().collect();
+        Ok(Peers { context: context.clone(), patience: deployment.patience, peers })
+    }
+
+    pub fn send(&self, peer: WorkerIndex, mut shipment: Shipment) {
+        let payload: Vec<Bytes> = shipment.payloads().map(std::mem::take).collect();
+        let message = PeerMessage::Shipment(shipment, payload.iter().map(Bytes::len).collect());
+        self.peers[&peer].0.sender.send_with(&message, payload);
+    }
+
+    /// Returns when a peer that is waited for cannot be reached. One that is merely slow answers its pings.
+    pub async fn watch(&self, awaited: impl Fn() -> BTreeSet<WorkerIndex>) -> Failure {
+        loop {
+            self.context.environment.host.sleep(WATCH_PERIOD).await;
+            for index in awaited() {
+                let peer = &self.peers[&index].0;
+                match peer.silent_periods.replace(peer.silent_periods.get() + 1) {
+                    0 => {}
+                    periods if periods <= MISSED_PINGS * self.patience => peer.sender.send(&PeerMessage::Ping),
+                    _ => return Failure::PeerLost(index, "it does not answer".to_owned()),
+                }
+            }
+        }
+    }
+}
+
+async fn dial(environment: &Environment, deployment: &Deployment, address: &Address) -> anyhow::Result<Line> {
+    let Environment { host, meta, .. } = environment;
+    let greet = async {
+        let (sender, mut receiver) =
+            link::open(host, meta.realm(), host.connect(address, link::LARGEST_MESSAGE).await?);
+        sender.send(&Hello::Peer { generation: deployment.generation, from: deployment.index });
+        receiver.receive::<PeerMessage>().await?;
+        Ok((sender, receiver))
+    };
+    host.timeout(CONNECT_TIMEOUT * deployment.patience, greet).await?
+}
+
+impl Peer {
+    async fn listen(self: Rc<Self>, receiver: link::Receiver, context: Rc<Context>, exchange: Rc<RefCell<Exchange>>) {
+        let Err(error) = self.take_messages(receiver, &context, &exchange).await;
+        context.fail(Failure::PeerLost(self.index, error.to_string()));
+    }
+
+    async fn take_messages(
+        &self,
+        mut receiver: link::Receiver,
+        context: &Context,
+        exchange: &RefCell<Exchange>,
+    ) -> anyhow::Result<Infallible> {
+        loop {
+            let (message, payload) = receiver.receive().await?;
+            self.silent_periods.set(0);
+            match message {
+                PeerMessage::Ping => self.sender.send(&PeerMessage::Pong),
+                PeerMessage::Pong => {}
+                PeerMessage::Shipment(mut shipment, lengths) => {
+                    fill(&mut shipment, &lengths, payload).ok_or(link::Broken::Garbage)?;
+                    let taken =
+                        exchange.borrow_mut().handle_shipment(context.environment.host.now(), self.index, shipment);
+                    taken.map_err(|problem| anyhow::anyhow!("it {problem}"))?;
+                    context.waker.wake();
+                }
+            }
+        }
+    }
+}
+
+/// Gives each parcel its piece of the payload.
+fn fill(shipment: &mut Shipment, lengths: &[usize], mut payload: Bytes) -> Option<()> {
+    let mut lengths = lengths.iter().copied();
+    for records in shipment.payloads() {
+        *records = payload.split_to(lengths.next().filter(|length| (1..=payload.len()).contains(length))?);
+    }
+    payload.is_empty().then_some(())
+}

@@ -1,0 +1,293 @@
+//! One worker's share of one generation: the loop that moves records, and closes epochs.
+//!
+//! An epoch closes stage by stage. The sources stop. Then each stage in turn waits for the barrier on all of
+//! its channels, emits what it still holds, and sends the barrier on to the next. After the last stage, all
+//! state reflects exactly the input before the barrier. The snapshot is taken, and the sources go on while
+//! it is made durable.
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::{self, Poll};
+use std::time::Duration;
+
+use weir_catalog::job::{Epoch, Generation};
+use weir_runtime::Moment;
+
+use super::Reporter;
+use super::peers::{Peers, Switchboard};
+use super::snapshot::{Snapshots, restore};
+use crate::dataflow::{Context, Dataflow};
+use crate::exchange::{Exchange, Parcel};
+use crate::pipeline::contain_panics;
+use crate::protocol::{Activity, Deployment, EdgeId, Failure, Progress, Queue, Stage};
+use crate::{Environment, Job};
+
+/// The loop lets sockets and heartbeats have their turn after this long, or this many rounds.
+const TIME_SLICE: Duration = Duration::from_millis(1);
+const ROUNDS_IN_A_SLICE: usize = 32;
+
+pub(super) struct Share {
+    context: Rc<Context>,
+    reporter: Reporter,
+    dataflow: RefCell<Dataflow>,
+    exchange: Rc<RefCell<Exchange>>,
+    snapshots: Snapshots,
+    /// The epoch that is open, or is closing.
+    epoch: Cell<Epoch>,
+    closing: Cell<Option<Closing>>,
+    is_crowded: Cell<bool>,
+    has_caught_up: Cell<bool>,
+    records_read: Cell<u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Closing {
+    since: Moment,
+    /// The first stage that has not ended the epoch.
+    stage: Stage,
+}
+
+impl Share {
+    pub fn new(
+        environment: &Environment,
+        job: &Job,
+        deployment: &Deployment,
+        reporter: Reporter,
+    ) -> Result<Rc<Share>, Failure> {
+        let Deployment { index, routes, epoch, .. } = *deployment;
+        let context = Context::new(environment, index, routes.workers());
+        let dataflow = job.instantiate(&context)?;
+        let exchange = Exchange::new(index, routes, dataflow.last_stage(), environment.settings.queue_bound);
+        Ok(Rc::new(Share {
+            snapshots: Snapshots::new(&context, reporter.clone()),
+            context,
+            reporter,
+            dataflow: RefCell::new(dataflow),
+            exchange: Rc::new(RefCell::new(exchange)),
+            epoch: Cell::new(epoch.next()),
+            closing: Cell::new(None),
+            is_crowded: Cell::new(false),
+            has_caught_up: Cell::new(false),
+            records_read: Cell::new(0),
+        }))
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.reporter.generation
+    }
+
+    pub fn inject(&self, epoch: Epoch) {
+        assert!(epoch == self.epoch.get() && self.closing.get().is_none(), "the barrier of {epoch} is out of turn");
+        self.closing.set(Some(Closing { since: self.now(), stage: Stage::SOURCES }));
+        self.context.waker.wake();
+    }
+
+    pub fn completed(&self, epoch: Epoch) {
+        assert_eq!(epoch.next(), self.epoch.get(), "a checkpoint completed without this worker");
+        self.snapshots.release();
+    }
+
+    /// Restores, connects, and then works until something fails.
+    pub async fn run(&self, deployment: Deployment, switchboard: &Switchboard) -> Result<Infallible, Failure> {
+        // The sources can fetch while the state loads.
+        for (name, input) in &mut self.dataflow.borrow_mut().inputs {
+            input.open(deployment.offsets.get(&**name).cloned().unwrap_or_default());
+        }
+        let states = self.dataflow.borrow().states.clone();
+        let connecting = Peers::connect(&self.context, &deployment, switchboard, &self.exchange);
+        let (peers, ()) = futures::try_join!(connecting, restore(&self.context, &states, &deployment))?;
+        drop(deployment);
+        self.reporter.report(Progress::Running);
+        tokio::select! {
+            biased;
+            failure = peers.watch(|| self.exchange.borrow().awaited_peers(self.aligning())) => Err(failure),
+            outcome = self.pump(&peers) => outcome,
+        }
+    }
+
+    async fn pump(&self, peers: &Peers) -> Result<Infallible, Failure> {
+        loop {
+            poll_fn(|task| {
+                self.context.waker.register(task.waker());
+                let began = self.now();
+                for round in 0..ROUNDS_IN_A_SLICE {
+                    if !contain_panics(&self.context, || self.round(task, peers))? {
+                        return if round == 0 { Poll::Pending } else { Poll::Ready(Ok(())) };
+                    }
+                    if self.now() - began >= TIME_SLICE {
+                        break;
+                    }
+                }
+                Poll::Ready(Ok::<(), Failure>(()))
+            })
+            .await?;
+            let congestion = self.dataflow.borrow().states.values().find_map(|state| state.congestion());
+            congestion.unwrap_or_else(|| self.context.environment.host.yield_now()).await;
+        }
+    }
+
+    /// Gives every stage one batch, if it has one and has room. Says whether anything was done.
+    fn round(&self, task: &mut task::Context<'_>, peers: &Peers) -> bool {
+        let dataflow = &mut *self.dataflow.borrow_mut();
+        let mut has_worked = self.resume_waiting_records(dataflow);
+        self.exchange.borrow_mut().relay(self.now());
+        for stage in (1..=dataflow.last_stage().0).rev().map(Stage) {
+            has_worked |= self.admits(dataflow, stage) && self.deliver(dataflow, stage);
+        }
+        has_worked |= self.admits(dataflow, Stage::SOURCES) && self.read_sources(dataflow, task);
+        has_worked |= self.close_stage(dataflow);
+        self.pack_parcels(dataflow, None);
+        while let Some((peer, shipment)) = self.exchange.borrow_mut().poll_shipment() {
+            peers.send(peer, shipment);
+            has_worked = true;
+        }
+        self.report_needs(dataflow);
+        has_worked
+    }
+
+    /// Backpressure. Whatever is not admitted waits in a sender, and in the end in the log.
+    fn admits(&self, dataflow: &Dataflow, stage: Stage) -> bool {
+        (!self.is_crowded.get() || self.closing.get().is_some())
+            && self.exchange.borrow().has_room_after(stage)
+            && !dataflow.nodes.iter().any(|placed| placed.stage >= stage && placed.node.is_full())
+    }
+
+    fn resume_waiting_records(&self, dataflow: &Dataflow) -> bool {
+        let (is_closing, mut has_worked) = (self.closing.get().is_some(), false);
+        for placed in &dataflow.nodes {
+            self.context.run_as(&placed.name, || placed.node.advance(is_closing).map(|it| has_worked |= it));
+        }
+        dataflow.flush();
+        has_worked
+    }
+
+    fn deliver(&self, dataflow: &Dataflow, stage: Stage) -> bool {
+        let Some(delivery) = self.exchange.borrow_mut().next_delivery(stage) else { return false };
+        let edge = dataflow.edges.get(delivery.edge.0).filter(|edge| edge.stage() == stage);
+        match edge.and_then(|edge| edge.feed(&delivery.records).ok()) {
+            Some(bytes) => {
+                dataflow.flush();
+                self.exchange.borrow_mut().drained(self.now(), &delivery, bytes);
+            }
+            None => {
+                let problem = "a peer sent records that do not decode; all machines must run the same build of the job";
+                self.context.fail(Failure::Other(problem.to_owned()));
+            }
+        }
+        true
+    }
+
+    fn read_sources(&self, dataflow: &mut Dataflow, task: &mut task::Context<'_>) -> bool {
+        let (may_read, mut has_worked) = (self.closing.get().is_none(), false);
+        for (name, input) in &mut dataflow.inputs {
+            self.context.run_as(name, || {
+                if let Poll::Ready(count) = input.poll_feed(task, self.context.batch_records(), may_read)? {
+                    self.records_read.set(self.records_read.get() + count as u64);
+                    has_worked = true;
+                }
+                Ok(())
+            });
+        }
+        dataflow.flush();
+        has_worked
+    }
+
+    /// Ends the epoch in the next stage, if all of the epoch has reached it.
+    fn close_stage(&self, dataflow: &Dataflow) -> bool {
+        let (Some(Closing { since, stage }), epoch) = (self.closing.get(), self.epoch.get()) else { return false };
+        let has_all_input = match stage {
+            Stage::SOURCES => dataflow.inputs.iter().all(|(_, input)| input.is_settled()),
+            stage => self.exchange.borrow().is_aligned(stage, epoch),
+        };
+        has_all_input && self.end_nodes(dataflow, stage) && {
+            if stage < dataflow.last_stage() {
+                self.pack_parcels(dataflow, Some(stage.next()));
+                self.exchange.borrow_mut().send_barrier(stage.next(), epoch);
+                self.closing.set(Some(Closing { since, stage: stage.next() }));
+            } else if self.context.check().is_ok() {
+                self.snapshots.take(dataflow, epoch, self.now() - since);
+                self.exchange.borrow_mut().lift_barriers(self.now(), epoch);
+                self.epoch.set(epoch.next());
+                self.closing.set(None);
+                self.is_crowded.set(false);
+            }
+            true
+        }
+    }
+
+    /// Ends the epoch in the stage's nodes, in order, and says whether all have. What one emits as it ends may
+    /// leave the next waiting for cold state, so this goes on from where it last stopped.
+    fn end_nodes(&self, dataflow: &Dataflow, stage: Stage) -> bool {
+        let epoch = self.epoch.get();
+        for placed in dataflow.nodes.iter().filter(|placed| placed.stage == stage && placed.ended.get() < epoch) {
+            if !placed.node.is_settled() {
+                self.context.run_as(&placed.name, || placed.node.advance(true).map(|_| ()));
+                dataflow.flush();
+                if !placed.node.is_settled() {
+                    return false;
+                }
+            }
+            self.context.run_as(&placed.name, || placed.node.end_epoch());
+            dataflow.flush();
+            placed.ended.set(epoch);
+        }
+        true
+    }
+
+    /// Hands the exchange the records that are worth a parcel, and all that go into the stage `emptied`.
+    fn pack_parcels(&self, dataflow: &Dataflow, emptied: Option<Stage>) {
+        let mut exchange = self.exchange.borrow_mut();
+        for (number, edge) in dataflow.edges.iter().enumerate() {
+            let stage = edge.stage();
+            let least_bytes = if emptied == Some(stage) { 1 } else { exchange.parcel_bytes(stage) };
+            edge.take_parcels(least_bytes, &mut |addressee, records| {
+                exchange.send(stage, Parcel { edge: EdgeId(number), addressee, records: records.into() });
+            });
+        }
+    }
+
+    /// Asks for the barrier, if there is a reason not to wait for it.
+    fn report_needs(&self, dataflow: &Dataflow) {
+        if !self.has_caught_up.get() && backlog(dataflow) == Some(0) {
+            self.has_caught_up.set(true);
+            self.reporter.report(Progress::CaughtUp);
+        }
+        let buffered_bytes: u64 = dataflow.outline.sinks.values().map(|sink| sink.buffered_bytes()).sum();
+        let is_over_budget = buffered_bytes > self.context.environment.settings.memory_budget / 2;
+        if is_over_budget && self.closing.get().is_none() && !self.is_crowded.replace(true) {
+            self.reporter.report(Progress::Crowded(self.epoch.get()));
+        }
+    }
+
+    pub fn activity(&self) -> Activity {
+        let (dataflow, exchange) = (self.dataflow.borrow(), self.exchange.borrow());
+        let queue = self.closing.get().and_then(|_| {
+            let (stage, from, edge, bytes) = exchange.fullest_channel()?;
+            let edge = dataflow.edges.get(edge.0)?;
+            let operator = edge.operator().borrow().to_string();
+            Some(Queue { stage, from, operator, bytes, hottest_key: edge.hottest_key() })
+        });
+        Activity {
+            records_read: self.records_read.get(),
+            backlog: backlog(&dataflow),
+            aligning: self.aligning(),
+            is_uploading: self.snapshots.is_uploading(),
+            awaited: exchange.awaited_peers(self.aligning()).pop_first(),
+            queue,
+        }
+    }
+
+    fn aligning(&self) -> Option<Stage> {
+        self.closing.get().map(|closing| closing.stage)
+    }
+
+    fn now(&self) -> Moment {
+        self.context.environment.host.now()
+    }
+}
+
+fn backlog(dataflow: &Dataflow) -> Option<u64> {
+    dataflow.inputs.iter().map(|(_, input)| input.backlog()).sum()
+}

@@ -1,0 +1,56 @@
+//! How a job's program becomes a worker or a coordinator.
+
+use std::convert::Infallible;
+use std::path::Path;
+use std::process::ExitCode;
+
+use clap::Parser;
+use serde::{Deserialize, Serialize};
+use weir_catalog::sessions::Role;
+use weir_engine::{Environment, Job, Pipeline, Settings};
+use weir_meta::{Identity, Meta};
+use weir_runtime::{Address, Host};
+
+/// What a machine tells a job's program when it starts it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Launch {
+    /// Who the process is to be: a worker or a coordinator, and where it listens.
+    pub identity: Identity,
+    /// Brokers of the input log.
+    pub kafka: Vec<Address>,
+    /// How the job is run.
+    pub settings: Settings,
+}
+
+impl Launch {
+    /// Joins the cluster and plays the part. Returns only if the process has to start again.
+    pub async fn run(self, host: Host, job: Job) -> anyhow::Result<Infallible> {
+        let role = self.identity.role;
+        let environment = Environment::new(&host, Meta::join(&host, self.identity).await, self.kafka, self.settings);
+        match role {
+            Role::Worker => weir_engine::work(environment, job).await,
+            Role::Coordinator => weir_engine::coordinate(environment, job).await,
+            other => anyhow::bail!("a job's program cannot be a {other}"),
+        }
+    }
+}
+
+/// A Weir job. Do not run it by hand: use `weir up --dir D --job PATH`.
+#[derive(Parser)]
+struct Arguments {
+    /// `worker` or `coordinator`, for those who read a list of processes.
+    role: String,
+    /// What the machine tells this process, as JSON.
+    #[arg(long, value_parser = |text: &str| serde_json::from_str::<Launch>(text))]
+    launch: Launch,
+}
+
+/// The whole `main` of a job's program.
+pub fn main(lay_out: impl Fn(&Pipeline) + 'static) -> ExitCode {
+    let Arguments { role, launch } = Arguments::parse();
+    let level = tracing_subscriber::EnvFilter::try_from_env("WEIR_LOG").unwrap_or_else(|_| "info".into());
+    tracing_subscriber::fmt().with_env_filter(level).with_ansi(false).with_writer(std::io::stderr).init();
+    let Err(error) = weir_runtime::real::run(Path::new("."), async |host| launch.run(host, Job::new(lay_out)).await);
+    tracing::error!("the {role} stops: {error:#}");
+    ExitCode::FAILURE
+}

@@ -1,0 +1,131 @@
+//! The ledger as a sink: tables that any PostgreSQL client can read, a whole epoch at a time.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use anyhow::ensure;
+use async_trait::async_trait;
+use futures::future::LocalBoxFuture;
+use weir_engine::{Commit, Destination, Environment, Pipeline, Sink, Transaction};
+pub use weir_ledger::{ColumnType, Row as Cells, TableSchema};
+use weir_ledger::{Epoch, EpochDescription, Generation, Offset, Progress, RowBuffer, TransactionId};
+use weir_runtime::faults;
+
+/// Keeps each commit a command of modest size.
+const TRANSACTIONS_IN_A_COMMIT: usize = 128;
+
+/// A record that is a row of a table.
+pub trait Row: 'static {
+    /// The table. If it has a key, a row replaces the one with the same key, and the last in an epoch wins.
+    fn schema() -> TableSchema;
+
+    /// Gives a value for each column, in order. For a deletion, only for those of the key.
+    fn write(&self, cells: &mut Cells<'_>);
+
+    /// Whether this removes the row with its key. The table must be declared [`TableSchema::with_deletes`].
+    fn is_deletion(&self) -> bool {
+        false
+    }
+}
+
+/// The cluster's ledger. All of a job's tables change together, when an epoch commits.
+pub struct Ledger(Rc<Tables>);
+
+impl Ledger {
+    /// Makes the ledger a sink of `pipeline`. Call it once, and take every table from the result.
+    pub fn new(pipeline: &Pipeline) -> Ledger {
+        let Environment { host, meta, store, .. } = pipeline.environment().clone();
+        let tables =
+            Rc::new(Tables { ledger: weir_ledger::Ledger::new(host, meta, store), buffers: RefCell::default() });
+        pipeline.sink("ledger", tables.clone());
+        Ledger(tables)
+    }
+
+    /// The table of `T`, which is created if it does not exist. Pass it to [`weir_engine::Stream::write_to`].
+    pub fn table<T: Row>(&self) -> Table<T> {
+        let mut buffers = self.0.buffers.borrow_mut();
+        buffers.push(RowBuffer::new(T::schema()));
+        Table { tables: self.0.clone(), index: buffers.len() - 1, rows: std::marker::PhantomData }
+    }
+}
+
+/// One table of the [`Ledger`].
+pub struct Table<T> {
+    tables: Rc<Tables>,
+    index: usize,
+    rows: std::marker::PhantomData<fn(T)>,
+}
+
+impl<T: Row> Destination<T> for Table<T> {
+    fn name(&self) -> String {
+        format!("table {}", T::schema().name)
+    }
+
+    fn write(&mut self, rows: &[T]) -> anyhow::Result<()> {
+        let buffer = &mut self.tables.buffers.borrow_mut()[self.index];
+        for row in rows {
+            let mut cells = if row.is_deletion() { buffer.delete() } else { buffer.upsert() };
+            row.write(&mut cells);
+            cells.finish()?;
+        }
+        Ok(())
+    }
+}
+
+struct Tables {
+    ledger: weir_ledger::Ledger,
+    buffers: RefCell<Vec<RowBuffer>>,
+}
+
+#[async_trait(?Send)]
+impl Sink for Tables {
+    fn pre_commit(&self, transaction: Transaction) -> LocalBoxFuture<'static, anyhow::Result<()>> {
+        let written: Vec<RowBuffer> = self.buffers.borrow_mut().iter_mut().map(RowBuffer::take).collect();
+        let ledger = self.ledger.clone();
+        Box::pin(async move { Ok(ledger.prepare(identify(&transaction), &written).await?) })
+    }
+
+    fn buffered_bytes(&self) -> u64 {
+        self.buffers.borrow().iter().map(|table| table.bytes() as u64).sum()
+    }
+
+    async fn fence(&self, generation: Generation) -> anyhow::Result<()> {
+        let schemas: Vec<_> = self.buffers.borrow().iter().map(|table| table.schema().clone()).collect();
+        let declared = futures::future::try_join_all(schemas.iter().map(|schema| self.ledger.declare(schema)));
+        futures::try_join!(self.ledger.fence(generation), declared)?;
+        Ok(())
+    }
+
+    async fn commit(&self, Commit { epoch, transactions, offsets }: Commit<'_>) -> anyhow::Result<()> {
+        let offsets = offsets.iter().flat_map(|(topic, partitions)| {
+            (partitions.iter()).map(|(&number, &next_offset)| Offset {
+                topic: topic.clone(),
+                partition: number as i32,
+                next_offset,
+            })
+        });
+        let transactions = transactions.iter().map(identify).collect();
+        let description =
+            EpochDescription { epoch, previous: Epoch(epoch.0 - 1), transactions, offsets: offsets.collect() };
+        let mut progress = Progress::Pending;
+        for some in description.transactions.chunks(TRANSACTIONS_IN_A_COMMIT) {
+            progress = self.ledger.commit(&description, some).await?;
+            faults::crash_point("sink-between-commits");
+        }
+        ensure!(progress == Progress::Visible, "the ledger lacks the epoch before it; is this another job's ledger?");
+        Ok(())
+    }
+
+    async fn abort_before(&self, generation: Generation) -> anyhow::Result<()> {
+        let mut leftovers = self.ledger.list_prepared().await;
+        leftovers.retain(|transaction| transaction.generation < generation);
+        if !leftovers.is_empty() {
+            self.ledger.abort(&leftovers).await?;
+        }
+        Ok(())
+    }
+}
+
+fn identify(&Transaction { generation, epoch, writer }: &Transaction) -> TransactionId {
+    TransactionId { generation, epoch, writer }
+}

@@ -1,0 +1,150 @@
+//! Topics as sources, read over the Kafka protocol.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use anyhow::Context as _;
+use async_trait::async_trait;
+use weir_engine::{Partitions, Pipeline, Reader, Source, Stream};
+use weir_kafka::{Batch, BatchReader, Client, Consumer, ConsumerSettings, Position, TopicPartition};
+
+/// Weir's log keeps whatever a group of such a name has not yet committed, whatever its retention says.
+const GROUP: &str = "hold:job";
+
+/// One record of a topic. It borrows from the batch that it came in, so that reading copies nothing.
+#[derive(Clone, Copy, Debug)]
+pub struct Record<'a> {
+    /// The partition that holds it.
+    pub partition: u32,
+    /// Its place there.
+    pub offset: i64,
+    /// Its producer's timestamp, in milliseconds since 1970.
+    pub timestamp_ms: i64,
+    /// The key, unless it is null.
+    pub key: Option<&'a [u8]>,
+    /// The value, unless it is null.
+    pub value: Option<&'a [u8]>,
+}
+
+/// The records of `topic`, each as `decode` reads it. The topic is created if it does not exist.
+///
+/// A record that cannot be decoded must not stop the job: return a `Result`, and see [`Stream::divert_errors`].
+pub fn read<T: 'static>(pipeline: &Pipeline, topic: &str, decode: impl Fn(Record<'_>) -> T + 'static) -> Stream<T> {
+    let environment = pipeline.environment();
+    let client = Client::new(&environment.host, environment.kafka.clone());
+    let partitions = environment.settings.partitions;
+    pipeline.source(topic, Topic { client, name: topic.to_owned(), partitions, decode: Rc::new(decode) })
+}
+
+struct Topic<Decode> {
+    client: Client,
+    name: String,
+    /// How many it gets if it is created.
+    partitions: u32,
+    decode: Rc<Decode>,
+}
+
+impl<Decode> Topic<Decode> {
+    fn locate(&self, offsets: &BTreeMap<u32, i64>) -> Vec<(TopicPartition, i64)> {
+        offsets.iter().map(|(&number, &offset)| (TopicPartition::new(&self.name, number as i32), offset)).collect()
+    }
+}
+
+#[async_trait(?Send)]
+impl<Decode: 'static> Partitions for Topic<Decode> {
+    async fn start(&self) -> anyhow::Result<BTreeMap<u32, i64>> {
+        let count = self.client.create_topic(&self.name, self.partitions as i32).await?;
+        let partitions: Vec<_> = (0..count).map(|number| TopicPartition::new(&self.name, number)).collect();
+        let offsets = (0..).zip(self.client.list_offsets(&partitions, Position::Earliest).await?).collect();
+        self.release(&offsets).await?;
+        Ok(offsets)
+    }
+
+    async fn release(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()> {
+        Ok(self.client.commit_offsets(GROUP, &self.locate(offsets)).await?)
+    }
+}
+
+impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode> {
+    type Record = T;
+    type Reader = TopicReader<Decode>;
+
+    fn open(&self, offsets: BTreeMap<u32, i64>) -> TopicReader<Decode> {
+        let settings = ConsumerSettings { max_wait: Duration::from_secs(1), max_bytes: 2 << 20, ..Default::default() };
+        TopicReader {
+            consumer: Consumer::new(&self.client, settings, self.locate(&offsets)),
+            batches: BatchReader::default(),
+            stretch: None,
+            offsets: offsets.into_iter().collect(),
+            decode: self.decode.clone(),
+        }
+    }
+}
+
+struct TopicReader<Decode> {
+    consumer: Consumer,
+    batches: BatchReader,
+    stretch: Option<Stretch>,
+    /// Each partition and its next offset, in the consumer's order.
+    offsets: Vec<(u32, i64)>,
+    decode: Rc<Decode>,
+}
+
+/// What has been fetched of one partition, and not yet yielded.
+struct Stretch {
+    index: usize,
+    batches: std::vec::IntoIter<Batch>,
+    end: i64,
+}
+
+/// Small batches are read several at a time.
+const ENOUGH_RECORDS: usize = 512;
+
+impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode> {
+    fn poll_read(&mut self, task: &mut Context<'_>, records: &mut Vec<T>) -> Poll<anyhow::Result<()>> {
+        let mut stretch = match self.stretch.take() {
+            Some(stretch) => stretch,
+            None => {
+                let fetched = ready!(pin!(self.consumer.next()).poll(task))?;
+                Stretch { index: fetched.index, batches: fetched.batches.into_iter(), end: fetched.next_offset }
+            }
+        };
+        let (partition, next_offset) = &mut self.offsets[stretch.index];
+        for batch in stretch.batches.by_ref() {
+            let unreadable =
+                || format!("cannot read the batch at offset {} of partition {partition}", batch.base_offset());
+            for record in self.batches.records(&batch, *next_offset).with_context(unreadable)? {
+                let weir_kafka::Record { offset, timestamp, key, value } = record.with_context(unreadable)?;
+                records.push((self.decode)(Record {
+                    partition: *partition,
+                    offset,
+                    timestamp_ms: timestamp,
+                    key,
+                    value,
+                }));
+            }
+            *next_offset = batch.next_offset().max(*next_offset);
+            if records.len() >= ENOUGH_RECORDS {
+                break;
+            }
+        }
+        if stretch.batches.len() == 0 {
+            *next_offset = stretch.end;
+        } else {
+            self.stretch = Some(stretch);
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn offsets(&self) -> BTreeMap<u32, i64> {
+        self.offsets.iter().copied().collect()
+    }
+
+    fn backlog(&self) -> Option<u64> {
+        let in_hand = self.stretch.as_ref().map_or(0, |stretch| stretch.end - self.offsets[stretch.index].1);
+        Some(self.consumer.backlog()? + in_hand.max(0) as u64)
+    }
+}

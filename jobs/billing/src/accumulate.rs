@@ -1,0 +1,48 @@
+//! Stage 4: adds charges to their account's bill for the month, and writes each changed bill once an epoch.
+
+use serde::{Deserialize, Serialize};
+use weir::{Current, Interrupt, Operator, Output, Setup, State};
+
+use crate::tables::BillRow;
+use crate::units::{Account, Charge, Month};
+
+pub type BillKey = (Account, Month);
+
+pub struct Accumulate {
+    bills: State<BillKey, Bill>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Bill {
+    total: Charge,
+    /// What the open epoch has added. It is zero at every barrier, so it need not be saved.
+    #[serde(skip)]
+    posted: i128,
+}
+
+impl Accumulate {
+    pub fn new(setup: &mut Setup<Self>) -> Self {
+        Accumulate { bills: setup.state("bills") }
+    }
+}
+
+impl Operator for Accumulate {
+    type Key = BillKey;
+    type Input = Charge;
+    type Output = BillRow;
+
+    fn process(&mut self, key: Current<BillKey>, charge: &Charge, _: &mut Output<Self>) -> Result<(), Interrupt> {
+        let mut bill = self.bills.get_mut(key);
+        bill.total.add(charge);
+        bill.posted += charge.amount;
+        Ok(())
+    }
+
+    fn end_epoch(&mut self, output: &mut Output<Self>) -> weir::Result<()> {
+        self.bills.for_each_changed(|key, bill| {
+            let (account, month) = *key;
+            output.emit(key, BillRow { account, month, total: bill.total, posted: std::mem::take(&mut bill.posted) });
+        });
+        Ok(())
+    }
+}
