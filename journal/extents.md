@@ -21,7 +21,7 @@ see the measurements.
   be put together from three corrupt ones. An extent that cannot be repaired sinks in the queue.
 - **Other stores time an absence by their own clocks.** By the catalog's stamps, the first store back after an hour's
   outage would give up on all the others at once.
-- **Silence and slowness are told apart.** After half a second without a reply, a client pings. A store that answers
+- **Silence and slowness are told apart.** After 250 ms without a reply, a client pings. A store that answers
   nothing fails in a second, and one that answers only pings in four. Both limits double while attempts keep failing.
 
 With 100,000 extents from 1,000 writers on 128 stores, each store had 2,309 to 2,424 copies, and the catalog's part
@@ -55,6 +55,8 @@ the CPU in a third of the appends. What is left to gain lies with the callers, i
   and starts fetching the rest. Trying once more after a millisecond gets that too, with one wake-up for a whole batch.
 
 ## What did not help
+
+These ran at load averages of 35 to 90, each at the same time as what it is compared with, but for the C loop.
 
 | tried | result |
 | --- | --- |
