@@ -57,9 +57,15 @@ async fn log(host: Host, meta: Meta, config: &Config) -> Result<()> {
     Err(error).with_context(|| format!("cannot listen on {address}: stop what uses that port, or change `ports.kafka`"))
 }
 
-async fn ledger(host: Host, meta: Meta, _config: &Config) -> Result<()> {
-    let _listener = host.listen(&own_address(&meta), 0).await?;
-    std::future::pending().await
+async fn ledger(host: Host, meta: Meta, config: &Config) -> Result<()> {
+    let address = own_address(&meta);
+    let resolved = tokio::net::lookup_host(address.to_string()).await.ok().and_then(|mut found| found.next());
+    let mut settings = weir_sql::Settings::new(resolved.with_context(|| format!("cannot resolve {address}"))?);
+    settings.retention.duration = config.settings.kept_changes;
+    let store = Store::new(host.clone(), meta.clone());
+    let Err(error) = weir_sql::serve(host, meta, store, settings).await;
+    Err(error)
+        .with_context(|| format!("cannot listen on {address}: stop what uses that port, or change `ports.ledger`"))
 }
 
 fn own_address(meta: &Meta) -> Address {

@@ -31,7 +31,9 @@ type Schemas = BTreeMap<String, SchemaRef>;
 /// Whether a statement that reads none of the ledger's tables may need the catalog.
 pub(super) fn is_mentioned(text: &str) -> bool {
     let text = text.to_lowercase();
-    ["pg_", "information_schema", "current_", "session_user"].iter().any(|word| text.contains(word))
+    ["pg_", "information_schema", "current_user", "current_schema", "current_database", "session_user"]
+        .iter()
+        .any(|word| text.contains(word))
 }
 
 /// Built when it is first needed, and again if the tables change.
@@ -78,14 +80,17 @@ async fn build(schemas: &Schemas) -> Result<SessionState> {
     Ok(state)
 }
 
-/// Replaces the library's schema with a copy in which each `NUMERIC` has its precision and scale.
+/// Replaces the library's schema with a copy in which each `NUMERIC` has its precision and scale, and there
+/// is no database `postgres`.
 async fn correct_tables(context: &SessionContext, schemas: &Schemas) -> Result<()> {
     let database = context.catalog(DATABASE).expect("the database was just registered");
     let original = database.schema("pg_catalog").expect("the schema was just registered");
+    let databases = format!("SELECT * FROM pg_catalog.pg_database WHERE datname = '{DATABASE}'");
     let corrected = MemorySchemaProvider::new();
     for name in original.table_names() {
         let table = match name.as_str() {
-            "pg_attribute" => Some(attributes(context, schemas).await?),
+            "pg_attribute" => Some(materialise(context, &attributes_query(schemas)).await?),
+            "pg_database" => Some(materialise(context, &databases).await?),
             _ => original.table(&name).await?,
         };
         table.map(|table| corrected.register_table(name, table)).transpose()?;
@@ -94,7 +99,7 @@ async fn correct_tables(context: &SessionContext, schemas: &Schemas) -> Result<(
     Ok(())
 }
 
-async fn attributes(context: &SessionContext, schemas: &Schemas) -> Result<Arc<dyn TableProvider>> {
+fn attributes_query(schemas: &Schemas) -> String {
     let mut cases = String::from("WHEN false THEN -1");
     for (table, schema) in schemas {
         for field in schema.fields().iter().filter(|field| type_modifier(field.data_type()) >= 0) {
@@ -103,11 +108,14 @@ async fn attributes(context: &SessionContext, schemas: &Schemas) -> Result<Arc<d
             cases += &format!(" WHEN c.relname = '{table}' AND a.attname = '{column}' THEN {modifier}");
         }
     }
-    let query = format!(
+    format!(
         "SELECT a.* EXCEPT (atttypmod), CAST(CASE {cases} ELSE -1 END AS INT) AS atttypmod
          FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid"
-    );
-    let batches = context.sql(&query).await?.collect().await?;
+    )
+}
+
+async fn materialise(context: &SessionContext, query: &str) -> Result<Arc<dyn TableProvider>> {
+    let batches = context.sql(query).await?.collect().await?;
     Ok(Arc::new(MemTable::try_new(batches[0].schema(), vec![batches])?))
 }
 

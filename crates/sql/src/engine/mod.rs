@@ -5,11 +5,14 @@
 
 mod arithmetic;
 mod catalog;
+mod interrupt;
 mod memory;
 mod planner;
 mod subqueries;
 mod sum;
 mod syntax;
+#[cfg(test)]
+mod tests;
 
 use std::cell::OnceCell;
 use std::sync::{Arc, LazyLock};
@@ -21,7 +24,8 @@ use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
-use self::planner::Planner;
+use self::interrupt::Interrupt;
+use self::planner::{Planner, Query};
 use crate::Settings;
 use crate::error::{Result, SqlError, SqlState};
 use crate::values::{Column, Format, Parameter, RowEncoder};
@@ -84,6 +88,7 @@ pub(crate) enum Event {
 pub(crate) struct Running {
     events: mpsc::Receiver<Result<Event>>,
     task: AbortHandle,
+    interrupt: Interrupt,
 }
 
 impl Engine {
@@ -95,14 +100,16 @@ impl Engine {
 
     pub fn run(&self, request: Request, tables: Tables) -> Running {
         let (sender, events) = mpsc::channel(PIECES_AHEAD);
-        let planner = self.planner.clone();
+        let interrupt = Interrupt::default();
+        let (planner, watched) = (self.planner.clone(), interrupt.clone());
         let task = self.threads().spawn(async move {
-            if let Err(error) = answer(&planner, request, tables, &sender).await {
+            let query = planner.start(&request, tables, &watched);
+            if let Err(error) = async { answer(query.await?, &request.formats, &sender).await }.await {
                 // The connection may have gone.
                 let _ = sender.send(Err(error)).await;
             }
         });
-        Running { events, task: task.abort_handle() }
+        Running { events, task: task.abort_handle(), interrupt }
     }
 
     pub async fn describe(&self, text: Arc<str>, declared: Vec<u32>, tables: Tables) -> Result<Description> {
@@ -130,20 +137,14 @@ impl Drop for Engine {
     }
 }
 
-async fn answer(
-    planner: &Planner,
-    request: Request,
-    tables: Tables,
-    events: &mpsc::Sender<Result<Event>>,
-) -> Result<()> {
+async fn answer(mut query: Query, formats: &[Format], events: &mpsc::Sender<Result<Event>>) -> Result<()> {
     let send = async |event| events.send(Ok(event)).await.map_err(|_| SqlState::CANCELLED.error("the client has gone"));
-    let mut query = planner.start(&request, tables).await?;
-    Format::check_count(&request.formats, query.columns.len())?;
+    Format::check_count(formats, query.columns.len())?;
     send(Event::Planned { columns: query.columns.into(), repeatable: query.repeatable }).await?;
 
     let (mut piece, mut count) = (Vec::new(), 0);
     while let Some(batch) = query.batches.next().await.transpose()? {
-        let encoder = RowEncoder::new(&batch, &request.formats)?;
+        let encoder = RowEncoder::new(&batch, formats)?;
         for row in 0..batch.num_rows() {
             encoder.put(&mut piece, row);
             count += 1;
@@ -175,6 +176,7 @@ impl Running {
 impl Drop for Running {
     fn drop(&mut self) {
         self.task.abort();
+        self.interrupt.raise();
     }
 }
 

@@ -20,6 +20,7 @@ use pgwire::api::Type;
 
 use super::arithmetic::CheckedArithmetic;
 use super::catalog::{self, SystemCatalog};
+use super::interrupt::Interrupt;
 use super::memory::SharedMemory;
 use super::sum::ExactSum;
 use super::{Description, Request, Tables, subqueries, syntax};
@@ -70,7 +71,7 @@ impl Planner {
         Ok(Description { parameters: types.iter().map(Type::oid).collect(), columns })
     }
 
-    pub async fn start(&self, request: &Request, tables: Tables) -> Result<Query> {
+    pub async fn start(&self, request: &Request, tables: Tables, interrupt: &Interrupt) -> Result<Query> {
         let mut parsed = self.parse(&request.text, tables).await?;
         let types = parsed.parameter_types(&request.types).await?;
         if types.len() != request.parameters.len() {
@@ -80,8 +81,9 @@ impl Planner {
         let plan = parsed.plan(&types, &request.parameters).await?;
         let repeatable = is_repeatable(&plan)?;
         let context = self.task_context(&parsed.state);
-        let plan = subqueries::evaluate_in_filters(plan, &parsed.state, &context).await?;
-        let batches = execute_stream(parsed.state.create_physical_plan(&plan).await?, context)?;
+        let (context, state) = (&context, &parsed.state);
+        let run = |plan| async move { execute_stream(interrupt.physical_plan(&plan, state).await?, context.clone()) };
+        let batches = run(subqueries::evaluate_in_filters(plan, run).await?).await?;
         Ok(Query { columns: parsed.columns(&batches.schema())?, repeatable, batches })
     }
 
@@ -154,7 +156,9 @@ pub(super) fn new_state(partitions: usize) -> SessionState {
         .with_default_catalog_and_schema(DATABASE, "public")
         .with_target_partitions(partitions)
         // Scans come in as many partitions as they are worth. Spreading a small one out would only wake threads.
-        .with_round_robin_repartition(false);
+        .with_round_robin_repartition(false)
+        // The scans cannot use these.
+        .set_bool("datafusion.optimizer.enable_dynamic_filter_pushdown", false);
     config.options_mut().sql_parser.parse_float_as_decimal = true;
     config.options_mut().sql_parser.map_string_types_to_utf8view = false;
     config.options_mut().execution.time_zone = Some("+00:00".into());

@@ -8,20 +8,20 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
-use datafusion::execution::{SessionState, TaskContext};
+use datafusion::execution::SendableRecordBatchStream;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
-use datafusion::physical_plan::collect;
+use datafusion::physical_plan::common::collect;
 
 /// Replaces the scalar subqueries in conditions with their values, where they stand on their own and have one.
-pub(super) async fn evaluate_in_filters(
+pub(super) async fn evaluate_in_filters<Started: Future<Output = Result<SendableRecordBatchStream>>>(
     plan: LogicalPlan,
-    state: &SessionState,
-    context: &Arc<TaskContext>,
+    run: impl Fn(LogicalPlan) -> Started,
 ) -> Result<LogicalPlan> {
     let mut values = HashMap::new();
     for subquery in candidates(&plan)? {
+        let first_two = LogicalPlanBuilder::from(subquery.clone()).limit(0, Some(2))?.build()?;
         // Whatever fails here is left in the plan, which reports the error if it ever needs the value.
-        if let Ok(Some(value)) = evaluate(&subquery, state, context).await {
+        if let Ok(Some(value)) = only_value(run(first_two)).await {
             values.insert(subquery, value);
         }
     }
@@ -64,13 +64,8 @@ fn stands_alone(subquery: &LogicalPlan) -> Result<bool> {
     Ok(outcome? != TreeNodeRecursion::Stop && subquery.schema().fields().len() == 1)
 }
 
-async fn evaluate(
-    subquery: &Arc<LogicalPlan>,
-    state: &SessionState,
-    context: &Arc<TaskContext>,
-) -> Result<Option<ScalarValue>> {
-    let first_two = LogicalPlanBuilder::from(subquery.clone()).limit(0, Some(2))?.build()?;
-    let mut batches = collect(state.create_physical_plan(&first_two).await?, context.clone()).await?;
+async fn only_value(started: impl Future<Output = Result<SendableRecordBatchStream>>) -> Result<Option<ScalarValue>> {
+    let mut batches = collect(started.await?).await?;
     batches.retain(|batch| batch.num_rows() > 0);
     match &batches[..] {
         [batch] if batch.num_rows() == 1 => ScalarValue::try_from_array(batch.column(0), 0).map(Some),

@@ -65,7 +65,12 @@ impl Connection {
             }
             Incoming::Flush(_) => self.link.wire.flush().await?,
             _ => {
-                return Err(self.link.wire.close(SqlState::PROTOCOL_VIOLATION.error("unexpected message")).await.into());
+                return Err(self
+                    .link
+                    .wire
+                    .close(SqlState::PROTOCOL_VIOLATION.error("unexpected message"))
+                    .await
+                    .into());
             }
         }
         Ok(())

@@ -1,0 +1,61 @@
+use datafusion::arrow::array::{Int64Array, RecordBatch};
+use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::catalog::MemorySchemaProvider;
+use datafusion::catalog::streaming::StreamingTable;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::streaming::PartitionStream;
+
+use super::*;
+
+/// Gives some rows, and then panics.
+#[derive(Debug)]
+struct Broken(SchemaRef);
+
+impl PartitionStream for Broken {
+    fn schema(&self) -> &SchemaRef {
+        &self.0
+    }
+
+    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
+        let batch = RecordBatch::try_new(self.0.clone(), vec![Arc::new(Int64Array::from_iter_values(0..50_000))]);
+        let end = futures::stream::poll_fn(|_| panic!("a bug in the middle of a scan"));
+        Box::pin(RecordBatchStreamAdapter::new(self.0.clone(), futures::stream::iter([Ok(batch.unwrap())]).chain(end)))
+    }
+}
+
+async fn count_rows(engine: &Engine, text: &str, partitions: usize) -> Result<usize> {
+    let schema = Arc::new(Schema::new(vec![Field::new("n", DataType::Int64, false)]));
+    let partitions = (0..partitions).map(|_| Arc::new(Broken(schema.clone())) as _).collect();
+    let tables = MemorySchemaProvider::new();
+    tables.register_table("broken".into(), Arc::new(StreamingTable::try_new(schema, partitions)?))?;
+    let mut running = engine.run(Request { text: text.into(), ..Request::default() }, Arc::new(tables));
+    let mut count = 0;
+    loop {
+        if let Event::Rows { rows, last } = running.next().await? {
+            count += rows.count;
+            if last {
+                return Ok(count);
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_panic_is_an_error_and_never_a_short_answer() {
+    let engine = Engine::new(Settings::new(([127, 0, 0, 1], 0).into()));
+    for partitions in [1, 2] {
+        for text in [
+            "SELECT * FROM broken",
+            "SELECT sum(n) FROM broken",
+            "SELECT n % 7, count(*) FROM broken GROUP BY 1",
+            "SELECT * FROM broken ORDER BY n",
+            "SELECT count(*) FROM broken a JOIN broken b USING (n)",
+            "SELECT (SELECT max(n) FROM broken)",
+        ] {
+            let outcome = count_rows(&engine, text, partitions).await;
+            assert_eq!(outcome.map_err(|error| error.state), Err(SqlState::INTERNAL), "{text}");
+        }
+    }
+    assert_eq!(count_rows(&engine, "SELECT 1", 1).await.unwrap(), 1);
+}
