@@ -46,11 +46,11 @@ fn planted_bugs_are_caught() {
         "meta-reads-unconfirmed",
     ];
     for bug in bugs {
-        let summary = Campaign { most_failures: usize::MAX, ..Campaign::new(0..300) }.run(async move |simulation| {
+        let summary = Campaign::new(0..1000).run(async move |simulation| {
             simulation.plant(bug);
             story(simulation).await;
         });
-        println!("{bug}: {} of 300 seeds fail, such as {:?}", summary.failures.len(), summary.failures.first());
+        println!("{bug}: {:?}", summary.failures.first());
         assert!(!summary.failures.is_empty(), "no seed caught {bug}");
     }
 }
