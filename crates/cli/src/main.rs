@@ -4,6 +4,7 @@ mod clients;
 mod cluster;
 mod roles;
 
+use std::env::current_exe;
 use std::io::IsTerminal;
 use std::process::ExitCode;
 
@@ -17,6 +18,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "weir", version)]
 enum Command {
+    /// Start a cluster, bill a simulated town, crash a machine, and show that every bill is right.
+    Demo(weir_bench::DemoOptions),
     /// Start a cluster on this computer, or whatever of it is down, and return when it serves.
     Up(cluster::Up),
     /// Show a cluster's processes, addresses and health.
@@ -27,6 +30,8 @@ enum Command {
     Load(clients::Load),
     /// Work out every bill again from the log, and compare what each epoch wrote to the ledger.
     Verify(clients::Verify),
+    /// Measure a new cluster under load, check every bill, and print JSON. The defaults are the standard run.
+    Bench(weir_bench::Options),
     /// Write a cluster.toml for real machines.
     Configure(cluster::Configure),
     /// Prepare a real machine's folder, once, when its cluster is founded.
@@ -48,22 +53,30 @@ fn main() -> ExitCode {
     // A full disk must not stop a process merely because it cannot complain.
     messages.with_ansi(is_terminal).log_internal_errors(false).init();
 
-    let outcome = match command {
-        Command::Up(up) => up.run(),
-        Command::Status(status) => status.run(),
-        Command::Down(down) => down.run(),
-        Command::Load(load) => load.run(),
-        Command::Verify(verify) => verify.run(),
-        Command::Configure(configure) => configure.run(),
-        Command::Format(format) => format.run(),
-        Command::Machine(machine) => machine.run(),
-        Command::Role(role) => role.run(),
-    };
-    match outcome {
+    match run(command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }
+    }
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Demo(options) => weir_bench::demo(&current_exe()?, &options),
+        Command::Up(up) => up.run(),
+        Command::Status(status) => status.run(),
+        Command::Down(down) => down.run(),
+        Command::Load(load) => load.run(),
+        Command::Verify(verify) => verify.run(),
+        Command::Bench(options) => {
+            println!("{}", serde_json::to_string_pretty(&weir_bench::bench(&current_exe()?, &options)?)?);
+            Ok(())
+        }
+        Command::Configure(configure) => configure.run(),
+        Command::Format(format) => format.run(),
+        Command::Machine(machine) => machine.run(),
+        Command::Role(role) => role.run(),
     }
 }

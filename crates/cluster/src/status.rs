@@ -8,6 +8,7 @@ use serde::{Serialize, Serializer};
 use weir_catalog::extents::{Census, Health};
 use weir_catalog::ledger::Head;
 use weir_catalog::sessions::{ListSessions, Session};
+use weir_engine::JobReport;
 use weir_meta::{VoterStatus, Voters};
 use weir_runtime::{Address, Host};
 
@@ -40,6 +41,8 @@ pub struct Status {
     pub problems: Vec<String>,
     /// The processes that exist.
     pub processes: Vec<Process>,
+    /// The job, as its coordinator sees it.
+    pub job: Option<JobReport>,
     /// The machines with a process that is not doing its work.
     #[serde(skip)]
     pub(crate) ailing: Vec<String>,
@@ -78,7 +81,7 @@ impl Status {
     pub(crate) async fn gather(host: &Host, config: &Config, known: Vec<Process>) -> Status {
         let voters = Voters::new(host, config.id, &config.addresses(Role::Meta));
         let lists = join_all(config.machines.iter().map(|machine| processes_of(host, machine, &known)));
-        let (lists, votes) = tokio::join!(lists, voters.status(PROBE_PATIENCE));
+        let (lists, votes, job) = tokio::join!(lists, voters.status(PROBE_PATIENCE), ask_coordinators(host, config));
         let may_have_quorum = votes.iter().flatten().filter(|vote| !vote.is_gated).count() > votes.len() / 2;
         let catalog = match may_have_quorum {
             true => host.timeout(QUORUM_PATIENCE, read_catalog(&voters)).await.ok().flatten(),
@@ -96,10 +99,11 @@ impl Status {
             epoch: catalog.as_ref().map(|catalog| catalog.epoch),
             problems: catalog.is_none().then(|| explain_no_quorum(&votes)).into_iter().collect(),
             processes: lists.concat(),
+            job: None,
             ailing: Vec::new(),
             unready_stores: 0,
         };
-        status.mark_leaders(config, &votes);
+        status.mark_leader(Role::Meta, leading_voter(config, &votes));
         for machine in &config.machines {
             let vote = config.voter(machine).and_then(|voter| votes[voter.slot]);
             status.examine(machine, vote, catalog.as_ref());
@@ -107,19 +111,24 @@ impl Status {
         if let Some(catalog) = &catalog {
             status.examine_stores(&catalog.stores);
         }
+        if config.workers() > 0 {
+            status.examine_job(job);
+        }
         status
     }
 
-    fn mark_leaders(&mut self, config: &Config, votes: &[Option<VoterStatus>]) {
-        // One that was deposed may not know it yet.
-        let votes = config.machines_with(Role::Meta).zip(votes).filter_map(|(machine, vote)| Some((machine, (*vote)?)));
-        let leader = votes.filter(|(_, vote)| vote.is_leader).max_by_key(|(_, vote)| vote.term);
-        for process in &mut self.processes {
-            process.leader = match process.role {
-                Role::Meta => leader.is_some_and(|(machine, _)| machine.name == process.machine),
-                _ => false,
-            };
+    fn mark_leader(&mut self, role: Role, leader: Option<&Machine>) {
+        for process in self.processes.iter_mut().filter(|process| process.role == role) {
+            process.leader = leader.is_some_and(|machine| machine.name == process.machine);
         }
+    }
+
+    fn examine_job(&mut self, job: Option<(&Machine, JobReport)>) {
+        let Some((machine, report)) = job else { return self.problems.push("No coordinator leads the job.".into()) };
+        self.mark_leader(Role::Coordinator, Some(machine));
+        self.problems.extend(report.problem.iter().map(|problem| format!("The job is not committing: {problem}")));
+        self.problems.extend(report.straggler.iter().map(|straggler| format!("A checkpoint is slow: {straggler}")));
+        self.job = Some(report);
     }
 
     fn examine(&mut self, machine: &Machine, vote: Option<VoterStatus>, catalog: Option<&Catalog>) {
@@ -164,6 +173,22 @@ impl Catalog {
                 && joined.index == u32::from(node.index)
         })
     }
+}
+
+/// One that was deposed may not know it yet, so the highest term wins.
+fn leading_voter<'a>(config: &'a Config, votes: &[Option<VoterStatus>]) -> Option<&'a Machine> {
+    let votes = config.machines_with(Role::Meta).zip(votes).filter_map(|(machine, vote)| Some((machine, (*vote)?)));
+    Some(votes.filter(|(_, vote)| vote.is_leader).max_by_key(|(_, vote)| vote.term)?.0)
+}
+
+/// Likewise, the highest generation wins.
+async fn ask_coordinators<'a>(host: &Host, config: &'a Config) -> Option<(&'a Machine, JobReport)> {
+    let ask = async |machine: &'a Machine| {
+        let address = machine.address(Role::Coordinator);
+        Some((machine, weir_engine::inspect(host, config.id.realm(), address, PROBE_PATIENCE).await?))
+    };
+    let reports = join_all(config.machines_with(Role::Coordinator).map(ask)).await;
+    reports.into_iter().flatten().max_by_key(|(_, report)| report.generation)
 }
 
 async fn read_catalog(voters: &Voters) -> Option<Catalog> {

@@ -58,10 +58,16 @@ impl LocalCluster {
     ///
     /// Dropping it stops everything and deletes the folder. During a panic it first prints the ends of the logs.
     pub fn temporary(weir: impl AsRef<Path>, layout: &Layout) -> Result<LocalCluster> {
+        let cluster = LocalCluster::create_temporary(weir, layout)?;
+        cluster.up()?;
+        Ok(cluster)
+    }
+
+    /// Like [`LocalCluster::temporary`], but starts nothing.
+    pub fn create_temporary(weir: impl AsRef<Path>, layout: &Layout) -> Result<LocalCluster> {
         let folder = tempfile::Builder::new().prefix("weir-").tempdir()?;
         let mut cluster = LocalCluster::create(weir, folder.path(), layout)?.stopping_on_drop()?;
         cluster.temporary = Some(folder);
-        cluster.up()?;
         Ok(cluster)
     }
 

@@ -1,0 +1,34 @@
+//! The benchmark and the demo: a local cluster under load, measured and checked.
+
+mod bench;
+mod demo;
+mod fault;
+mod lag;
+mod options;
+mod readers;
+mod report;
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use weir_clients::Target;
+use weir_cluster::{Layout, LocalCluster};
+
+pub use bench::bench;
+pub use demo::{DemoOptions, demo};
+pub use options::Options;
+pub use report::Report;
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A new cluster that stops with this process. Its data stays only if it is given a `dir`.
+fn start_cluster(weir: &Path, dir: Option<&Path>, layout: &Layout) -> Result<(LocalCluster, Target)> {
+    let cluster = match dir {
+        Some(dir) => LocalCluster::create(weir, dir, layout)?.stopping_on_drop()?,
+        None => LocalCluster::create_temporary(weir, layout)?,
+    };
+    cluster.up()?;
+    let target = Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE };
+    Ok((cluster, target))
+}

@@ -1,0 +1,164 @@
+//! What `weir bench` can vary. Later versions are measured against earlier ones, so options and defaults never change.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::{Args, ValueEnum, value_parser};
+use serde::Serialize;
+use weir_clients::load::{Plan, Town, Workload};
+use weir_cluster::{Layout, Settings};
+
+use crate::fault::Fault;
+
+/// Where the simulated time of every workload starts: a minute before an interval and a month end.
+const WORKLOAD_START: u32 = 1_796_083_140;
+
+/// The options of a benchmark. The defaults are the standard run.
+#[derive(Args, Clone, Debug, Serialize)]
+pub struct Options {
+    /// What to send. See workloads/README.md; `town` is the simulator of `weir load`
+    #[arg(long, default_value = "kelvane")]
+    pub(crate) workload: Shape,
+    /// How many meters. Each reports every 10 s
+    #[arg(long, default_value_t = 4_000_000, value_parser = value_parser!(u32).range(1..))]
+    pub(crate) meters: u32,
+    /// For how long they report
+    #[arg(long, default_value_t = 150, value_parser = value_parser!(u32).range(1..))]
+    pub(crate) seconds: u32,
+    /// How many of those seconds are not measured [default: a fifth, and at most 30]
+    #[arg(long)]
+    pub(crate) warmup: Option<u32>,
+    /// The workload's seed. For a result to publish, take one that you have not tuned on
+    #[arg(long, default_value_t = 1)]
+    pub(crate) seed: u64,
+    /// How many producers [default: 2, or 8 for a backlog]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
+    pub(crate) producers: Option<u16>,
+
+    /// How many machines to simulate
+    #[arg(long, default_value_t = 5, value_parser = value_parser!(u16).range(1..))]
+    pub(crate) machines: u16,
+    /// How many workers in all. With 0 only the log is measured
+    #[arg(long, default_value_t = 5)]
+    pub(crate) workers: u16,
+    /// How many partitions each topic has
+    #[arg(long, default_value_t = 16)]
+    pub(crate) partitions: u32,
+    /// The time between checkpoints
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    pub(crate) interval: Duration,
+    /// How much memory each worker may use for state
+    #[arg(long, default_value_t = 1024)]
+    pub(crate) worker_memory_mib: u64,
+
+    /// Put the whole workload into the log while the job is stopped, and measure how fast it catches up
+    #[arg(long, conflicts_with_all = ["warmup", "fault"])]
+    pub(crate) backlog: bool,
+    /// Look up this many accounts' bills a second meanwhile
+    #[arg(long, value_name = "PER_SECOND", default_value_t = 0)]
+    pub(crate) lookups: u32,
+    /// Read all of each new epoch's bills_changes meanwhile
+    #[arg(long)]
+    pub(crate) tail: bool,
+
+    /// What befalls one machine during the run
+    #[arg(long)]
+    pub(crate) fault: Option<Fault>,
+    /// Which: a name like m3, `leader` for that of the voters' leader, or `coordinator`
+    #[arg(long, value_name = "MACHINE", default_value = "coordinator", requires = "fault")]
+    pub(crate) fault_machine: String,
+    /// When, counted from the start of the load [default: halfway]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, requires = "fault")]
+    #[serde(with = "humantime_serde")]
+    pub(crate) fault_at: Option<Duration>,
+    /// After how long the machine returns [default: never]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, requires = "fault")]
+    #[serde(with = "humantime_serde")]
+    pub(crate) fault_for: Option<Duration>,
+
+    /// Keep the cluster's data and logs in this new folder
+    #[arg(long)]
+    #[serde(skip)]
+    pub(crate) dir: Option<PathBuf>,
+    /// The program that prints the workloads [default: workloads/run, here or in Weir's source]
+    #[arg(long, value_name = "PATH")]
+    #[serde(skip)]
+    pub(crate) workloads: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Shape {
+    Kelvane,
+    Skew,
+    Backfill,
+    Town,
+}
+
+impl Options {
+    pub(crate) fn check(&self) -> Result<()> {
+        ensure!(self.warmup() < self.duration(), "--warmup leaves nothing to measure: make it less than --seconds");
+        ensure!(self.fault_time() < self.duration(), "--fault-at is after the load: make it less than --seconds");
+        let needs_job = self.backlog || self.tail || self.lookups > 0;
+        ensure!(self.has_job() || !needs_job, "--backlog, --lookups and --tail need a job: give some --workers");
+        let is_machine = (1..=self.machines).any(|number| self.fault_machine == format!("m{number}"));
+        let is_role = self.fault_machine == "leader" || self.fault_machine == "coordinator" && self.has_job();
+        ensure!(
+            self.fault.is_none() || is_machine || is_role,
+            "--fault-machine must be m1 to m{}, `leader`, or with a job `coordinator`",
+            self.machines
+        );
+        Ok(())
+    }
+
+    pub(crate) fn has_job(&self) -> bool {
+        self.workers > 0
+    }
+
+    pub(crate) fn duration(&self) -> Duration {
+        Duration::from_secs(self.seconds.into())
+    }
+
+    pub(crate) fn warmup(&self) -> Duration {
+        Duration::from_secs(self.warmup.unwrap_or((self.seconds / 5).min(30)).into())
+    }
+
+    pub(crate) fn fault_time(&self) -> Duration {
+        self.fault_at.unwrap_or(self.duration() / 2)
+    }
+
+    pub(crate) fn layout(&self) -> Layout {
+        let Options { machines, workers, partitions, interval, worker_memory_mib, .. } = *self;
+        Layout {
+            machines,
+            workers,
+            settings: Settings { partitions, interval, worker_memory_mib, ..Settings::default() },
+        }
+    }
+
+    pub(crate) fn plan(&self) -> Result<Plan> {
+        let (producers, speed) = if self.backlog { (8, 0.0) } else { (2, 1.0) };
+        Ok(Plan { workload: self.workload()?, producers: self.producers.unwrap_or(producers).into(), speed })
+    }
+
+    fn workload(&self) -> Result<Workload> {
+        let Options { meters, seconds, seed, .. } = *self;
+        let name = match self.workload {
+            Shape::Kelvane => "kelvane",
+            Shape::Skew => "skew",
+            Shape::Backfill => "backfill",
+            Shape::Town => {
+                let town = Town { meters: meters.into(), seconds: seconds.into(), seed, start: WORKLOAD_START.into() };
+                return Ok(Workload::Town(town));
+            }
+        };
+        let here = Some(PathBuf::from("workloads/run")).filter(|path| path.exists());
+        let in_source = || Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/run");
+        let program = std::path::absolute(self.workloads.clone().or(here).unwrap_or_else(in_source))?;
+        ensure!(program.exists(), "cannot find workloads/run: give its path with --workloads, or use --workload town");
+        let quoted = program.to_string_lossy().replace('\'', r"'\''");
+        Ok(Workload::Program(format!("'{quoted}' {name} --meters {meters} --seconds {seconds} --seed {seed}")))
+    }
+}

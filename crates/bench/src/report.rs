@@ -1,0 +1,193 @@
+//! What a benchmark prints.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use weir_clients::load::Acknowledged;
+use weir_clients::verify::Verdict;
+use weir_cluster::{Role, Usage};
+use weir_engine::CheckpointReport;
+use weir_oracle::Topic;
+
+use crate::Options;
+use crate::bench::{Record, Sample};
+use crate::lag::{Spread, lags};
+
+/// The result of a benchmark, to be printed as JSON. Unless a field says otherwise, it is of the measured time.
+#[derive(Serialize)]
+pub struct Report {
+    options: Options,
+    measured_seconds: f64,
+    /// Records of the topic `readings`, valid or not.
+    readings: u64,
+    readings_per_second: u64,
+    roles: BTreeMap<Role, Cost>,
+    /// From when a batch's first record was due.
+    acknowledgement_seconds: Spread,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fault_machine: Option<String>,
+    #[serde(flatten)]
+    job: Option<JobFigures>,
+    /// Includes the clients' traffic, and that of all else on this computer.
+    loopback_bytes_per_reading: f64,
+    /// All of the cluster's processes together.
+    #[serde(flatten)]
+    total: Cost,
+}
+
+#[derive(Serialize)]
+struct Cost {
+    /// The highest sum of resident sizes at one time.
+    memory_mib: u64,
+    disk_read_bytes_per_reading: f64,
+    disk_written_bytes_per_reading: f64,
+    cores: f64,
+    readings_per_cpu_second: u64,
+}
+
+#[derive(Serialize)]
+struct JobFigures {
+    checkpoints: Checkpoints,
+    /// Of the whole run, and with the job's first start.
+    recoveries: Vec<Recovery>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lookups: Option<Reads>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tailed_rows: Option<Reads>,
+    verified: Verdict,
+    verify_seconds: f64,
+    /// Of the whole run.
+    commit_gap_seconds: Spread,
+    lag_seconds: Spread,
+    /// Of the whole run. A standard run counts only if this is at most 20.
+    worst_lag_seconds: f64,
+}
+
+/// The phases of [`CheckpointReport`].
+#[derive(Serialize)]
+struct Checkpoints {
+    count: usize,
+    alignment_seconds: Spread,
+    pause_seconds: Spread,
+    upload_seconds: Spread,
+    decision_seconds: Spread,
+    commit_seconds: Spread,
+    total_seconds: Spread,
+    mean_state_bytes: u64,
+}
+
+#[derive(Serialize)]
+struct Recovery {
+    cause: String,
+    seconds: Option<f64>,
+}
+
+#[derive(Serialize)]
+struct Reads {
+    count: usize,
+    seconds: Spread,
+}
+
+impl Report {
+    pub(crate) fn new(options: &Options, record: &Record, verdict: Option<Verdict>, took: Duration) -> Result<Report> {
+        let (first, last) = record.samples.first().zip(record.samples.last()).context("nothing was measured")?;
+        let is_measured = |due: &Duration| options.backlog || (options.warmup()..options.duration()).contains(due);
+        let timed = || record.batches.iter().filter_map(|(batch, at)| Some((batch, *batch.due.as_ref()?.start(), *at)));
+        let measured = || timed().filter(|(_, due, _)| is_measured(due));
+        let of_readings = measured().filter(|(batch, ..)| batch.partition.0 == Topic::Readings);
+        let scale = Scale { readings: of_readings.map(|(batch, ..)| size(batch)).sum(), time: last.at - first.at };
+
+        let job = verdict.map(|verified| {
+            anyhow::Ok(JobFigures {
+                checkpoints: Checkpoints::of(&record.checkpoints),
+                recoveries: record.recoveries.values().map(Recovery::of).collect(),
+                lookups: (options.lookups > 0).then(|| Reads::of(record.lookups.iter().map(|&time| (time, 1)))),
+                tailed_rows: options.tail.then(|| Reads::of(record.tail.iter().copied())),
+                verified,
+                verify_seconds: rounded(took.as_secs_f64()),
+                commit_gap_seconds: Spread::of(record.sightings.windows(2).map(|pair| pair[1].at - pair[0].at)),
+                lag_seconds: lags(measured().map(|(batch, ..)| batch), &record.sightings)?,
+                worst_lag_seconds: lags(timed().map(|(batch, ..)| batch), &record.sightings)?.max,
+            })
+        });
+        let of_role = |role| scale.cost(&record.samples, |sample| sample.usage.get(&role).copied().unwrap_or_default());
+        let waits = measured().map(|(batch, due, at)| (at.saturating_sub(due), size(batch)));
+        Ok(Report {
+            options: options.clone(),
+            measured_seconds: rounded(scale.time.as_secs_f64()),
+            readings: scale.readings,
+            readings_per_second: (scale.readings as f64 / scale.time.as_secs_f64()) as u64,
+            roles: last.usage.keys().map(|&role| (role, of_role(role))).collect(),
+            acknowledgement_seconds: Spread::of_weighted(waits.collect()),
+            fault_machine: record.victim.clone(),
+            job: job.transpose()?,
+            loopback_bytes_per_reading: scale.per_reading(last.loopback_bytes.saturating_sub(first.loopback_bytes)),
+            total: scale.cost(&record.samples, |sample| sample.usage.values().copied().sum()),
+        })
+    }
+}
+
+/// What costs are divided by.
+struct Scale {
+    readings: u64,
+    time: Duration,
+}
+
+impl Scale {
+    fn cost(&self, samples: &[Sample], usage: impl Fn(&Sample) -> Usage) -> Cost {
+        /// What Linux counts CPU time in. A role that used less must not seem infinitely fast.
+        const CLOCK_TICK_SECONDS: f64 = 0.01;
+        let usages: Vec<_> = samples.iter().map(usage).collect();
+        let used = usages[usages.len() - 1].since(usages[0]);
+        Cost {
+            memory_mib: usages.iter().map(|usage| usage.memory_bytes >> 20).max().unwrap_or(0),
+            disk_read_bytes_per_reading: self.per_reading(used.disk_read_bytes),
+            disk_written_bytes_per_reading: self.per_reading(used.disk_written_bytes),
+            cores: rounded(used.cpu_seconds / self.time.as_secs_f64()),
+            readings_per_cpu_second: (self.readings as f64 / used.cpu_seconds.max(CLOCK_TICK_SECONDS)) as u64,
+        }
+    }
+
+    fn per_reading(&self, bytes: u64) -> f64 {
+        rounded(bytes as f64 / self.readings as f64)
+    }
+}
+
+impl Checkpoints {
+    fn of(reports: &BTreeMap<u64, CheckpointReport>) -> Checkpoints {
+        let phase = |time: fn(&CheckpointReport) -> Duration| Spread::of(reports.values().map(time));
+        let state_bytes: u64 = reports.values().map(|report| report.state_bytes).sum();
+        Checkpoints {
+            count: reports.len(),
+            alignment_seconds: phase(|report| report.alignment),
+            pause_seconds: phase(|report| report.pause),
+            upload_seconds: phase(|report| report.upload),
+            decision_seconds: phase(|report| report.decision),
+            commit_seconds: phase(|report| report.commit),
+            total_seconds: phase(|report| report.total),
+            mean_state_bytes: state_bytes / reports.len().max(1) as u64,
+        }
+    }
+}
+
+impl Recovery {
+    fn of(report: &weir_engine::RecoveryReport) -> Recovery {
+        Recovery { cause: report.cause.clone(), seconds: report.took.map(|took| rounded(took.as_secs_f64())) }
+    }
+}
+
+impl Reads {
+    fn of(reads: impl Iterator<Item = (Duration, usize)> + Clone) -> Reads {
+        Reads { count: reads.clone().map(|(_, count)| count).sum(), seconds: Spread::of(reads.map(|(time, _)| time)) }
+    }
+}
+
+fn size(batch: &Acknowledged) -> u64 {
+    batch.offsets.end.abs_diff(batch.offsets.start)
+}
+
+fn rounded(number: f64) -> f64 {
+    (number * 1000.0).round() / 1000.0
+}

@@ -1,0 +1,120 @@
+//! The billing job on real processes, fed and judged by `weir load`, `verify`, `bench` and `demo`.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use weir_cluster::{Layout, LocalCluster, Settings};
+
+const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+
+fn weir(arguments: &str) -> Output {
+    Command::new(WEIR).args(arguments.split_whitespace()).output().unwrap()
+}
+
+fn succeed(arguments: &str) -> String {
+    let output = weir(arguments);
+    assert!(output.status.success(), "weir {arguments}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// A short benchmark, which fails if a bill is wrong.
+fn bench(options: &str) -> Value {
+    let report = succeed(&format!("bench --meters 5000 --seconds 12 --interval 1s --partitions 4 {options}"));
+    let report: Value = serde_json::from_str(&report).unwrap();
+    for figure in ["/readings_per_cpu_second", "/verified/bills", "/worst_lag_seconds", "/checkpoints/count"] {
+        assert!(report.pointer(figure).and_then(Value::as_f64) > Some(0.0), "{figure} in {report:#}");
+    }
+    report
+}
+
+fn cluster() -> LocalCluster {
+    let settings = Settings { interval: Duration::from_millis(500), partitions: 3, ..Settings::default() };
+    LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 2, settings }).unwrap()
+}
+
+#[test]
+fn verify_accepts_a_right_ledger_and_names_the_accounts_of_a_wrong_one() {
+    let cluster = cluster();
+    let dir = cluster.dir().display();
+    let workloads = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/run");
+    let workload = format!("{workloads} backfill --meters 2000 --seconds 70 --seed 1");
+    let load = format!("load --dir {dir} --speed 30 --producers 2 --workload");
+    assert!(Command::new(WEIR).args(load.split(' ')).arg(&workload).status().unwrap().success());
+    assert!(succeed(&format!("verify --dir {dir}")).starts_with("Every bill is right"));
+
+    // Against a history that the job never had, readings that it billed should have been duplicates.
+    let lines = Command::new("sh").args(["-c", &workload]).output().unwrap().stdout;
+    let lines = String::from_utf8(lines).unwrap();
+    let meters = lines.lines().filter_map(|line| line.strip_prefix("-1\tcontracts\t")?.split('\t').next());
+    std::fs::write(cluster.dir().join("meters"), meters.collect::<Vec<_>>().join("\n")).unwrap();
+    let output = weir(&format!("verify --dir {dir} --imported 1,1796082300,30 --history-meters {dir}/meters"));
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && complaint.contains("bill of account"), "{complaint}");
+}
+
+#[test]
+fn one_meter_in_several_partitions_is_billed_by_some_interleaving() {
+    let cluster = cluster();
+    let dir = cluster.dir().display();
+    let script = r#"
+        printf -- '-1\tprices\t1\t0\t{"tariff":1,"from":0,"until":900000,"price":7}\n'
+        for key in a b c d e f; do
+            printf -- '-1\tcontracts\t%s\t0\t{"meter":1,"from":0,"until":900000,"account":%d,"tariff":1}\n' $key 0x$key
+        done
+        for key in a b c d e f; do for at in $(seq 0 10 3000); do
+            printf '0\treadings\t%s\t9000000\t{"meter":1,"at":%d,"milli_wh":%d}\n' $key $at 0x$key
+        done; done"#;
+    let load = Command::new(WEIR).args(["load", "--dir", &dir.to_string(), "--workload", script]).status();
+    assert!(load.unwrap().success());
+    let verdict = succeed(&format!("verify --dir {dir}"));
+    assert!(verdict.contains("1 bills and 1510 rejects"), "{verdict}");
+}
+
+#[test]
+fn a_benchmark_measures_readers() {
+    let report = bench("--workload skew --lookups 5 --tail");
+    assert!(report["lookups"]["count"].as_u64() > Some(0) && report["tailed_rows"]["count"].as_u64() > Some(0));
+}
+
+#[test]
+fn a_benchmark_catches_up_on_a_backlog() {
+    bench("--backlog --workload town");
+}
+
+#[test]
+fn a_benchmark_rides_out_the_loss_of_the_coordinator_with_its_disk() {
+    bench("--fault wipe --fault-at 5s");
+}
+
+#[test]
+fn a_benchmark_rides_out_a_paused_leader() {
+    bench("--fault pause --fault-machine leader --fault-at 4s --fault-for 5s");
+}
+
+#[test]
+fn the_demo_ends_with_every_bill_right() {
+    let story = succeed("demo --meters 2000 --seconds 12");
+    for line in ["in the middle of checkpoint", "Commits resumed", "Every bill is right", "psql -h", "kcat -b"] {
+        assert!(story.contains(line), "{story}");
+    }
+}
+
+#[test]
+fn a_demo_that_is_killed_leaves_nothing_running() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut demo = Command::new(WEIR).args(["demo", "--dir"]).arg(folder.path()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut story = BufReader::new(demo.stdout.take().unwrap()).lines();
+    assert!(story.any(|line| line.unwrap().contains("processes are up")));
+    let cluster = LocalCluster::open(WEIR, folder.path()).unwrap().stopping_on_drop().unwrap();
+    let processes = cluster.processes();
+    assert!(!processes.is_empty());
+
+    demo.kill().and_then(|()| demo.wait()).unwrap();
+    let killed = Instant::now();
+    while processes.iter().any(|process| process.is_running()) {
+        assert!(killed.elapsed() < Duration::from_secs(60), "{}", cluster.status());
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
