@@ -11,7 +11,7 @@ use weir_clients::load::{Acknowledged, Load};
 use weir_clients::verify::verify;
 use weir_clients::{Ledger, Offsets, Target, block_on, offsets_by_epoch};
 use weir_cluster::{LocalCluster, Process, Role, Usage, UsageMeter};
-use weir_engine::{CheckpointReport, RecoveryReport};
+use weir_engine::report::{CheckpointReport, RecoveryReport};
 use weir_oracle::Oracle;
 
 use crate::fault::{Fault, victim};

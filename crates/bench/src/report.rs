@@ -8,7 +8,7 @@ use serde::Serialize;
 use weir_clients::load::Acknowledged;
 use weir_clients::verify::Verdict;
 use weir_cluster::{Role, Usage};
-use weir_engine::CheckpointReport;
+use weir_engine::report::{CheckpointReport, RecoveryReport};
 use weir_oracle::Topic;
 
 use crate::Options;
@@ -173,7 +173,7 @@ impl Checkpoints {
 }
 
 impl Recovery {
-    fn of(report: &weir_engine::RecoveryReport) -> Recovery {
+    fn of(report: &RecoveryReport) -> Recovery {
         Recovery { cause: report.cause.clone(), seconds: report.took.map(|took| rounded(took.as_secs_f64())) }
     }
 }

@@ -57,6 +57,7 @@ impl Options {
             retention: self.retention.unwrap_or(base.retention),
             kept_changes: self.kept_changes.unwrap_or(base.kept_changes),
             worker_memory_mib: self.worker_memory_mib.unwrap_or(base.worker_memory_mib),
+            ..base
         })
     }
 }

@@ -20,6 +20,26 @@ pub enum Command {
     Log(Place),
     #[command(hide = true)]
     Ledger(Place),
+    #[command(hide = true)]
+    Coordinator(Billing),
+    #[command(hide = true)]
+    Worker(Billing),
+}
+
+/// This program doubles as that of the billing job.
+#[derive(Args)]
+pub struct Billing {
+    #[arg(long)]
+    launch: String,
+}
+
+impl Billing {
+    fn run(&self) -> Result<()> {
+        let launch: weir::Launch = serde_json::from_str(&self.launch)?;
+        let job = weir::Job::new(weir_billing::billing);
+        let Err(error) = real::run(&std::env::current_dir()?, async |host| launch.run(host, job).await);
+        Err(error)
+    }
 }
 
 #[derive(Args)]
@@ -38,6 +58,7 @@ impl Command {
             Command::Store(place) => place.serve(Role::Store, store),
             Command::Log(place) => place.serve(Role::Log, log),
             Command::Ledger(place) => place.serve(Role::Ledger, ledger),
+            Command::Coordinator(billing) | Command::Worker(billing) => billing.run(),
         }
     }
 }

@@ -104,7 +104,8 @@ fn the_demo_ends_with_every_bill_right() {
 #[test]
 fn a_demo_that_is_killed_leaves_nothing_running() {
     let folder = tempfile::tempdir().unwrap();
-    let mut demo = Command::new(WEIR).args(["demo", "--dir"]).arg(folder.path()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut demo =
+        Command::new(WEIR).args(["demo", "--dir"]).arg(folder.path()).stdout(Stdio::piped()).spawn().unwrap();
     let mut story = BufReader::new(demo.stdout.take().unwrap()).lines();
     assert!(story.any(|line| line.unwrap().contains("processes are up")));
     let cluster = LocalCluster::open(WEIR, folder.path()).unwrap().stopping_on_drop().unwrap();

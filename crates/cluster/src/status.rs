@@ -8,7 +8,7 @@ use serde::{Serialize, Serializer};
 use weir_catalog::extents::{Census, Health};
 use weir_catalog::ledger::Head;
 use weir_catalog::sessions::{ListSessions, Session};
-use weir_engine::JobReport;
+use weir_engine::report::{JobReport, inspect};
 use weir_meta::{VoterStatus, Voters};
 use weir_runtime::{Address, Host};
 
@@ -185,7 +185,7 @@ fn leading_voter<'a>(config: &'a Config, votes: &[Option<VoterStatus>]) -> Optio
 async fn ask_coordinators<'a>(host: &Host, config: &'a Config) -> Option<(&'a Machine, JobReport)> {
     let ask = async |machine: &'a Machine| {
         let address = machine.address(Role::Coordinator);
-        Some((machine, weir_engine::inspect(host, config.id.realm(), address, PROBE_PATIENCE).await?))
+        Some((machine, inspect(host, config.id.realm(), address, PROBE_PATIENCE).await?))
     };
     let reports = join_all(config.machines_with(Role::Coordinator).map(ask)).await;
     reports.into_iter().flatten().max_by_key(|(_, report)| report.generation)

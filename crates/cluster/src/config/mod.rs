@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use weir_catalog::sessions::ClusterId;
+use weir_engine::QueueBound;
 use weir_meta::Identity;
 use weir_runtime::Address;
 
@@ -51,6 +52,13 @@ pub struct Settings {
     pub kept_changes: Duration,
     /// How much memory each worker may use for state.
     pub worker_memory_mib: u64,
+    /// How much of a stage's work may wait in front of it, and so in front of a barrier.
+    #[serde(with = "humantime_serde")]
+    pub queue_time: Option<Duration>,
+    /// In place of `queue_time`, a fixed limit for each channel. It is for comparisons: skew then stalls checkpoints.
+    pub queue_bytes: Option<u64>,
+    /// Up to how many workers all talk to each other directly, rather than through relays.
+    pub most_direct_workers: Option<usize>,
 }
 
 impl Default for Settings {
@@ -62,6 +70,9 @@ impl Default for Settings {
             retention: Duration::from_secs(7 * 24 * 3600),
             kept_changes: Duration::from_secs(2 * 3600),
             worker_memory_mib: 1024,
+            queue_time: None,
+            queue_bytes: None,
+            most_direct_workers: None,
         }
     }
 }
@@ -199,6 +210,20 @@ impl Config {
     pub fn voter(&self, machine: &Machine) -> Option<weir_meta::Settings> {
         let slot = self.machines_with(Role::Meta).position(|voter| voter.name == machine.name)?;
         Some(weir_meta::Settings::new(self.id, self.addresses(Role::Meta), slot))
+    }
+
+    /// What the job's processes are told.
+    pub(crate) fn job_settings(&self) -> weir_engine::Settings {
+        let Settings { interval, partitions, worker_memory_mib, queue_time, queue_bytes, .. } = self.settings;
+        weir_engine::Settings {
+            workers: self.workers() as usize,
+            interval,
+            partitions,
+            memory_budget: worker_memory_mib << 20,
+            queue_bound: queue_time.map(QueueBound::Time).or(queue_bytes.map(QueueBound::Bytes)).unwrap_or_default(),
+            most_direct_workers: self.settings.most_direct_workers,
+            ..weir_engine::Settings::default()
+        }
     }
 
     /// How many workers there are in all. With none, the cluster runs no job.
