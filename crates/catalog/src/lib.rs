@@ -5,6 +5,7 @@
 //! and reads no clock but the one that comes with each command.
 
 pub mod changes;
+pub mod counter;
 mod events;
 pub mod extents;
 pub mod job;
@@ -35,4 +36,6 @@ pub struct Catalog {
     pub ledger: ledger::Ledger,
     /// The job's generation and its latest checkpoint.
     pub job: job::Job,
+    /// How many times it has been incremented.
+    counter: u64,
 }

@@ -2,7 +2,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::sessions::SessionId;
-use crate::{Catalog, extents, job, ledger, log, sessions};
+use crate::{Catalog, counter, extents, job, ledger, log, sessions};
 
 /// A change to the catalog.
 pub trait Command: Into<AnyCommand> {
@@ -130,6 +130,9 @@ commands! {
     job::ClaimJob,
     job::BeginGeneration,
     job::CompleteCheckpoint,
+
+    // Tests.
+    counter::Increment,
 }
 
 queries! {
@@ -159,4 +162,7 @@ queries! {
     // The job.
     job::CurrentCoordinator,
     job::JobState,
+
+    // Tests.
+    counter::Count,
 }

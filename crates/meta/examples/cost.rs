@@ -7,7 +7,7 @@ mod common;
 
 use std::time::Duration;
 
-use weir_catalog::job::JobState;
+use weir_catalog::counter::Count;
 use weir_catalog::log::{CommitOffsets, Committed, PartitionId};
 use weir_catalog::sessions::Role;
 use weir_meta::Urgency::{AtOnce, CanWait};
@@ -34,7 +34,7 @@ fn main() {
             let (cpu_before, started) = (voters_cpu(), host.now());
             let writing =
                 pace(&host, commands, async || _ = sessions[0].execute_with(urgency, flush_sized_command()).await);
-            let reading = pace(&host, reads, async || _ = sessions[1].query(JobState).await);
+            let reading = pace(&host, reads, async || _ = sessions[1].query(Count).await);
             let (waits, _, ()) = futures::join!(writing, reading, host.sleep(PHASE));
             let seconds = (host.now() - started).as_secs_f64();
             let percentile = |share: usize| waits.get(waits.len() * share / 100).copied().unwrap_or_default();

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_catalog::job::{BeginGeneration, JobState};
+use weir_catalog::counter::{Count, Increment};
 use weir_meta::{Ended, Identity, Meta, SimulatedVoters, Urgency};
 use weir_runtime::Host;
 use weir_simulator::{Campaign, DiskFaults, Machine, MachineImage, NetworkFaults, Simulation, check_seeds, simulate};
@@ -130,7 +130,7 @@ impl Counter {
         self.begun.update(|begun| begun + 1);
         let _under_way = UnderWay::new(&self.under_way);
         let urgency = if before.is_multiple_of(3) { Urgency::CanWait } else { Urgency::AtOnce };
-        let value = meta.execute_with(urgency, BeginGeneration).await.generation.0;
+        let value = meta.execute_with(urgency, Increment).await;
         assert!(value > before, "a command took {value} after {before} had been seen");
         assert!(self.taken.borrow_mut().insert(value), "two commands took {value}");
         self.saw(value);
@@ -138,7 +138,7 @@ impl Counter {
 
     async fn read(&self, meta: &Meta) {
         let before = self.highest.get();
-        let value = meta.query(JobState).await.generation.0;
+        let value = meta.query(Count).await;
         assert!(value >= before, "a read gave {value} after {before} had been seen");
         self.saw(value);
     }

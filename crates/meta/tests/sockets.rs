@@ -5,7 +5,7 @@ mod common;
 use std::time::Duration;
 
 use common::RealVoters;
-use weir_catalog::job::{BeginGeneration, JobState};
+use weir_catalog::counter::{Count, Increment};
 use weir_catalog::sessions::{ListSessions, Role};
 use weir_meta::{Ended, Identity, Meta};
 use weir_runtime::{Host, real};
@@ -24,7 +24,7 @@ fn commands_apply_once_through_the_loss_of_the_leader_and_its_disk() {
         for round in 0..3 {
             let count = async {
                 for step in 1..=50 {
-                    assert_eq!(meta.execute(BeginGeneration).await.generation.0, round * 50 + step);
+                    assert_eq!(meta.execute(Increment).await, round * 50 + step);
                 }
             };
             let leader = whole(host, &meta).await;
@@ -35,7 +35,7 @@ fn commands_apply_once_through_the_loss_of_the_leader_and_its_disk() {
             futures::join!(count, wipe);
         }
         whole(host, &meta).await;
-        assert_eq!(meta.query(JobState).await.generation.0, 150);
+        assert_eq!(meta.query(Count).await, 150);
     });
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_catalog::job::{BeginGeneration, JobState};
+use weir_catalog::counter::{Count, Increment};
 use weir_catalog::sessions::{ListSessions, Role, SessionId};
 use weir_meta::{Ended, Meta, SimulatedVoters};
 use weir_simulator::{Machine, Simulation, check_seeds};
@@ -46,8 +46,8 @@ fn a_silent_session_goes_down_comes_back_and_at_last_ends() {
             simulation.within(seconds(2), "hearing of it", store.ended()).await,
             Ended::Expired(store.session())
         );
-        assert!(simulation.host().timeout(seconds(5), store.execute(BeginGeneration)).await.is_err());
-        assert_eq!(meta.query(JobState).await.generation.0, 0);
+        assert!(simulation.host().timeout(seconds(5), store.execute(Increment)).await.is_err());
+        assert_eq!(meta.query(Count).await, 0);
     });
 }
 
@@ -63,7 +63,7 @@ fn service_resumes_soon_after_losing_any_voter_and_no_live_session_goes_down() {
         let leader = voters.whole().await;
         let victim = if simulation.chance(0.7) { machines[leader].clone() } else { simulation.pick(&machines) };
         simulation.pick(&[Machine::stop as fn(&Machine), Machine::pause, Machine::cut_power, Machine::wipe])(&victim);
-        simulation.within(seconds(4), "a command", meta.execute(BeginGeneration)).await;
+        simulation.within(seconds(4), "a command", meta.execute(Increment)).await;
         simulation.sleep(seconds(5)).await;
         assert_eq!(meta.query(logs).await, before);
     });
@@ -73,14 +73,14 @@ fn service_resumes_soon_after_losing_any_voter_and_no_live_session_goes_down() {
 fn a_watch_outlives_its_leader() {
     check_seeds(0..50, async |simulation| {
         let (machines, voters, meta) = start(&simulation, 3).await;
-        let before = meta.query(JobState).await;
+        let before = meta.query(Count).await;
         let change = async {
             simulation.sleep(simulation.duration(seconds(0)..seconds(50))).await;
             machines[voters.whole().await].cut_power();
-            Meta::join(&simulation.host(), voters.tool()).await.execute(BeginGeneration).await;
+            Meta::join(&simulation.host(), voters.tool()).await.execute(Increment).await;
         };
-        let both = futures::future::join(meta.watch(JobState, &before), change);
-        assert_eq!(simulation.within(seconds(65), "the watch", both).await.0.generation.0, 1);
+        let both = futures::future::join(meta.watch(Count, &before), change);
+        assert_eq!(simulation.within(seconds(65), "the watch", both).await.0, 1);
     });
 }
 
@@ -90,7 +90,7 @@ fn a_cluster_whose_disks_all_went_back_stops_for_good_and_says_why() {
         let (machines, voters, meta) = start(&simulation, 3).await;
         let images: Vec<_> = machines.iter().map(Machine::image).collect();
         for _ in 0..50 {
-            meta.execute(BeginGeneration).await;
+            meta.execute(Increment).await;
         }
         for (machine, image) in machines.iter().zip(&images) {
             machine.restore(image);
@@ -99,7 +99,7 @@ fn a_cluster_whose_disks_all_went_back_stops_for_good_and_says_why() {
         assert!(matches!(simulation.within(seconds(20), "noticing", meta.ended()).await, Ended::Rewound(_)));
         let newcomer = Meta::join(&simulation.host(), voters.tool()).await;
         assert!(matches!(newcomer.ended().await, Ended::Rewound(_)));
-        assert!(voters.observer().query(JobState).await.is_err());
+        assert!(voters.observer().query(Count).await.is_err());
     });
 }
 
@@ -108,12 +108,12 @@ fn a_wiped_majority_forms_no_cluster() {
     check_seeds(0..30, async |simulation| {
         let count = simulation.pick(&[1, 3, 5]);
         let (mut machines, voters, meta) = start(&simulation, count).await;
-        meta.execute(BeginGeneration).await;
+        meta.execute(Increment).await;
         simulation.shuffle(&mut machines);
         let wiped = &machines[..simulation.number(count as u64 / 2 + 1..=count as u64) as usize];
         wiped.iter().for_each(Machine::wipe);
         wiped.iter().for_each(Machine::start);
-        assert!(simulation.host().timeout(seconds(60), meta.query(JobState)).await.is_err());
+        assert!(simulation.host().timeout(seconds(60), meta.query(Count)).await.is_err());
         let statuses = voters.observer().status(seconds(1)).await;
         assert_eq!(statuses.iter().flatten().filter(|status| status.is_gated).count(), wiped.len());
     });
@@ -125,6 +125,6 @@ fn a_leader_whose_disk_stalls_makes_way() {
         let (machines, voters, meta) = start(&simulation, 5).await;
         let stalled = weir_simulator::DiskFaults { delay: seconds(100_000), ..Default::default() };
         machines[voters.whole().await].set_disk_faults(stalled);
-        simulation.within(seconds(8), "a command", meta.execute(BeginGeneration)).await;
+        simulation.within(seconds(8), "a command", meta.execute(Increment)).await;
     });
 }
