@@ -27,6 +27,7 @@
 //! log, with virtual times.
 
 mod disk;
+mod events;
 mod executor;
 mod logging;
 mod machine;

@@ -1,14 +1,13 @@
 //! The state that all parts of one simulation share: the clock, the random source and the queue of events.
 
 use std::cell::{Cell, RefCell};
-use std::cmp::Ordering;
-use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
+use crate::events::{Action, EventId, Events};
 use crate::executor::Executor;
 use crate::machine::MachineState;
 use crate::network::Network;
@@ -23,8 +22,7 @@ pub(crate) struct World {
     pub(crate) time_limit: Cell<Duration>,
     pub(crate) random: RefCell<fastrand::Rng>,
     now: Cell<Duration>,
-    events: RefCell<BinaryHeap<Event>>,
-    events_made: Cell<u64>,
+    events: RefCell<Events>,
     trace: Cell<u64>,
 }
 
@@ -40,7 +38,6 @@ impl World {
             random: RefCell::new(fastrand::Rng::with_seed(seed).fork()),
             now: Cell::default(),
             events: RefCell::default(),
-            events_made: Cell::new(0),
             trace: Cell::new(0),
         }
     }
@@ -71,32 +68,20 @@ impl World {
 
     /// Runs `action` after `delay`, outside of any process.
     pub(crate) fn after(&self, delay: Duration, action: impl FnOnce() + 'static) {
-        self.schedule(self.now().saturating_add(delay), Action::Run(Box::new(action)));
+        self.events.borrow_mut().add(self.now().saturating_add(delay), Action::Run(Box::new(action)));
     }
 
     pub(crate) fn sleep(self: &Rc<World>, duration: Duration) -> Sleep {
         Sleep { world: self.clone(), due: self.now().saturating_add(duration), alarm: None }
     }
 
-    fn schedule(&self, due: Duration, action: Action) {
-        let number = self.events_made.replace(self.events_made.get() + 1);
-        self.events.borrow_mut().push(Event { due, number, action });
-    }
-
     /// Moves the clock to the next event and lets it happen. False if nothing will ever happen again.
     pub(crate) fn advance(&self) -> bool {
-        let Some(event) = self.events.borrow_mut().pop() else { return false };
-        match event.action {
-            Action::Run(action) => {
-                self.now.set(event.due);
-                action();
-            }
-            Action::Wake(alarm) => {
-                if let Some(waker) = alarm.take() {
-                    self.now.set(event.due);
-                    waker.wake();
-                }
-            }
+        let Some((due, action)) = self.events.borrow_mut().pop() else { return false };
+        self.now.set(due);
+        match action {
+            Action::Run(action) => action(),
+            Action::Wake(waker) => waker.wake(),
         }
         true
     }
@@ -131,45 +116,11 @@ fn mix(hash: u64, value: u64) -> u64 {
     (hash.rotate_left(23) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
-type Alarm = Rc<Cell<Option<Waker>>>;
-
-enum Action {
-    Run(Box<dyn FnOnce()>),
-    Wake(Alarm),
-}
-
-struct Event {
-    due: Duration,
-    number: u64,
-    action: Action,
-}
-
-impl Ord for Event {
-    /// The earliest is the greatest, since the heap hands out its greatest first.
-    fn cmp(&self, other: &Event) -> Ordering {
-        (other.due, other.number).cmp(&(self.due, self.number))
-    }
-}
-
-impl PartialOrd for Event {
-    fn partial_cmp(&self, other: &Event) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for Event {
-    fn eq(&self, other: &Event) -> bool {
-        self.number == other.number
-    }
-}
-
-impl Eq for Event {}
-
 /// Ends when the world's clock reaches `due`.
 pub(crate) struct Sleep {
     world: Rc<World>,
     due: Duration,
-    alarm: Option<Alarm>,
+    alarm: Option<EventId>,
 }
 
 impl Future for Sleep {
@@ -180,21 +131,19 @@ impl Future for Sleep {
         if world.now() >= *due {
             return Poll::Ready(());
         }
-        let alarm = alarm.get_or_insert_with(|| {
-            let alarm = Alarm::default();
-            world.schedule(*due, Action::Wake(alarm.clone()));
-            alarm
-        });
-        let waker = alarm.take().filter(|waker| waker.will_wake(context.waker()));
-        alarm.set(Some(waker.unwrap_or_else(|| context.waker().clone())));
+        let mut events = world.events.borrow_mut();
+        match alarm.and_then(|alarm| events.get_mut(alarm)) {
+            Some(Action::Wake(waker)) => waker.clone_from(context.waker()),
+            _ => *alarm = Some(events.add(*due, Action::Wake(context.waker().clone()))),
+        }
         Poll::Pending
     }
 }
 
 impl Drop for Sleep {
     fn drop(&mut self) {
-        if let Some(alarm) = &self.alarm {
-            alarm.take();
+        if let Some(alarm) = self.alarm {
+            self.world.events.borrow_mut().remove(alarm);
         }
     }
 }
