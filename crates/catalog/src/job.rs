@@ -26,6 +26,12 @@ pub struct Job {
     extents: BTreeSet<ExtentId>,
 }
 
+impl Job {
+    pub(crate) fn references(&self) -> impl Iterator<Item = ExtentId> {
+        self.extents.iter().copied()
+    }
+}
+
 /// A complete checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {

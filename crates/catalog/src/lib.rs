@@ -12,6 +12,7 @@ pub mod job;
 pub mod ledger;
 pub mod log;
 mod operations;
+pub mod references;
 pub mod sessions;
 mod token;
 

@@ -2,7 +2,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::sessions::SessionId;
-use crate::{Catalog, counter, extents, job, ledger, log, sessions};
+use crate::{Catalog, counter, extents, job, ledger, log, references, sessions};
 
 /// A change to the catalog.
 pub trait Command: Into<AnyCommand> {
@@ -146,6 +146,7 @@ queries! {
     extents::NewsFor,
     extents::DutiesSince,
     extents::CanRepair,
+    references::Miscounted,
 
     // The log.
     log::CommittedOffsets,

@@ -166,6 +166,11 @@ impl Extents {
         }
     }
 
+    pub(crate) fn references_besides_holds(&self) -> impl Iterator<Item = (ExtentId, i64)> {
+        let held: BTreeSet<ExtentId> = self.holds.iter().map(|(_, extent)| *extent).collect();
+        self.extents.iter().map(move |(id, extent)| (*id, extent.references as i64 - i64::from(held.contains(id))))
+    }
+
     /// Whether `extent` is alive.
     pub fn contains(&self, extent: ExtentId) -> bool {
         self.extents.contains_key(&extent)

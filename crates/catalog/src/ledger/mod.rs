@@ -90,6 +90,13 @@ impl Ledger {
         self.visible.back().map_or(Epoch(0), |head| head.epoch)
     }
 
+    /// Each extent, as often as the ledger has retained it.
+    pub(crate) fn references(&self) -> impl Iterator<Item = ExtentId> {
+        let prepared = self.transactions.values().flat_map(prepare::Transaction::extents);
+        let retired = self.retired.iter().map(|(_, extent)| *extent);
+        self.tables.values().flat_map(Table::references).chain(prepared).chain(retired)
+    }
+
     fn next_version(&mut self) -> Version {
         self.version.0 += 1;
         self.version

@@ -125,6 +125,10 @@ impl Table {
         Self { schema, runs: Vec::new(), merged_extents: BTreeMap::new(), epoch_extents: BTreeMap::new() }
     }
 
+    pub fn references(&self) -> impl Iterator<Item = ExtentId> {
+        self.merged_extents.values().flatten().chain(self.epoch_extents.keys()).copied()
+    }
+
     pub fn position(&self, id: RunId) -> Result<usize, usize> {
         self.runs.binary_search_by(|run| run.id.order().cmp(&id.order()))
     }

@@ -59,6 +59,10 @@ impl History {
 }
 
 impl Log {
+    pub(crate) fn references(&self) -> impl Iterator<Item = ExtentId> {
+        self.history.last_writes.keys().copied()
+    }
+
     pub(super) fn apply_retention(&mut self, extents: &mut Extents, command_index: u64) {
         self.mark_if_due(command_index);
         while let Some(mark) = self.take_expired_mark() {

@@ -1,0 +1,27 @@
+//! A recount of who needs each extent, against which the running counts can be checked.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::extents::ExtentId;
+use crate::{Catalog, Query};
+
+/// Asks for the extents whose count of references is wrong. With one too many an extent is never deleted, and
+/// with one too few it is deleted too soon. It walks the whole catalog, so it is for tests and audits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Miscounted;
+
+impl Query for Miscounted {
+    /// Each such extent, with how many more references it has than it should.
+    type Reply = BTreeMap<ExtentId, i64>;
+
+    fn answer(&self, Catalog { extents, log, ledger, job, .. }: &Catalog) -> Self::Reply {
+        let mut excess: Self::Reply = extents.references_besides_holds().collect();
+        for extent in log.references().chain(ledger.references()).chain(job.references()) {
+            *excess.entry(extent).or_default() -= 1;
+        }
+        excess.retain(|_, excess| *excess != 0);
+        excess
+    }
+}

@@ -1,0 +1,230 @@
+//! Starts every role on simulated machines, as `weir up` does on real ones.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_catalog::Query;
+use weir_catalog::extents::{Census, ListCopies};
+use weir_catalog::sessions::{ClusterId, Role};
+use weir_engine::{Environment, Job};
+use weir_meta::{Ended, Identity, Meta, Voters};
+use weir_runtime::{Address, Host};
+use weir_simulator::{Machine, Process, Simulation};
+use weir_store::Store;
+
+use crate::{Output, Shape};
+
+const COORDINATOR_PORT: u16 = 7200;
+const FIRST_WORKER_PORT: u16 = 7300;
+/// How many machines run a broker, a ledger node and a coordinator.
+const MOST_SERVERS: usize = 5;
+const STATUS_LIMIT: Duration = Duration::from_millis(200);
+
+/// The machines `m1`, `m2` and so on. Their processes are named after their roles.
+pub struct Cluster {
+    /// Its size and limits.
+    pub shape: Shape,
+    /// Its machines.
+    pub machines: Vec<Machine>,
+    simulation: Simulation,
+    id: ClusterId,
+    observer: Voters,
+    /// For each process by its full name, which of its runs last began a session.
+    joined: Rc<RefCell<BTreeMap<String, u64>>>,
+}
+
+impl Cluster {
+    /// Where voters listen.
+    pub const VOTER_PORT: u16 = 7000;
+    /// Where stores listen.
+    pub const STORE_PORT: u16 = 7100;
+    /// Where brokers listen.
+    pub const KAFKA_PORT: u16 = 9092;
+
+    pub(crate) async fn start(simulation: &Simulation, shape: Shape, output: &Rc<Output>) -> Cluster {
+        let host = simulation.host();
+        let machines: Vec<_> = (1..=shape.machines).map(|number| simulation.machine(&format!("m{number}"))).collect();
+        let id = ClusterId(u128::from(host.random()) << 64 | u128::from(host.random()));
+        let observer = Voters::new(&host, id, &addresses(&machines[..shape.voters()], Self::VOTER_PORT));
+        simulation.set_socket_buffer(shape.socket_buffer_bytes);
+        let cluster = Cluster { shape, machines, simulation: simulation.clone(), id, observer, joined: Rc::default() };
+        cluster.found().await;
+        cluster.machines.iter().for_each(|machine| cluster.run_store(machine));
+        for machine in cluster.servers() {
+            cluster.run_broker(machine);
+            cluster.run_ledger(machine, output);
+            cluster.run_job(machine, Role::Coordinator, 0, COORDINATOR_PORT);
+        }
+        for (number, machine) in cluster.machines.iter().cycle().take(cluster.shape.job.workers).enumerate() {
+            let index = (number / cluster.machines.len()) as u16;
+            cluster.run_job(machine, Role::Worker, index.into(), FIRST_WORKER_PORT + index);
+        }
+        cluster
+    }
+
+    /// Starts the voters, and waits until each has its first journal.
+    async fn found(&self) {
+        let founded = Rc::new(Cell::new(0));
+        for (slot, machine) in self.machines[..self.shape.voters()].iter().enumerate() {
+            let mut settings = weir_meta::Settings::new(self.id, self.tool().voters, slot);
+            settings.compact_after_bytes = self.shape.voter_log_bytes;
+            let (founded, is_new) = (founded.clone(), Cell::new(true));
+            machine.run("meta", async move |host| {
+                if is_new.take() {
+                    weir_meta::format(&host, &settings).await.expect("no fault strikes before the cluster exists");
+                    founded.update(|count| count + 1);
+                }
+                weir_meta::serve(&host, settings.clone()).await
+            });
+        }
+        let is_founded = || founded.get() == self.shape.voters();
+        self.simulation.until(Duration::from_secs(1), "the cluster to be founded", is_founded).await;
+    }
+
+    fn run_store(&self, machine: &Machine) {
+        let settings = self.shape.store;
+        self.run(machine, Role::Store, 0, Some(Self::STORE_PORT), async move |host, meta| {
+            let error = weir_store::serve(host, meta, settings).await;
+            assert!(!matches!(error, weir_store::ServeError::MetadataWentBackwards { .. }), "{error}");
+            error
+        });
+    }
+
+    fn run_broker(&self, machine: &Machine) {
+        let settings = weir_log::Settings { listen: machine.address(Self::KAFKA_PORT), ..self.shape.log.clone() };
+        self.run(machine, Role::Log, 0, Some(Self::KAFKA_PORT), async move |host, meta| {
+            weir_log::serve(host.clone(), meta.clone(), Store::new(host, meta), settings.clone()).await
+        });
+    }
+
+    /// The SQL server needs threads, so the readers call the ledger's own reader, from inside its process.
+    fn run_ledger(&self, machine: &Machine, output: &Rc<Output>) {
+        let (retention, period) = (self.shape.ledger_retention, self.shape.ledger_upkeep_period);
+        let (simulation, output) = (self.simulation.clone(), output.clone());
+        let curiosity = simulation.pick(&[0.02, 0.1]);
+        self.run(machine, Role::Ledger, 0, None, async move |host, meta| {
+            let store = Store::new(host.clone(), meta.clone());
+            let reader = weir_ledger::Reader::new(host.clone(), meta.clone(), store.clone());
+            let settings = weir_ledger::Settings { retention, period, ..weir_ledger::Settings::default() };
+            let maintenance = weir_ledger::maintain(host, meta.clone(), store, settings);
+            futures::join!(maintenance, output.keep_reading(&simulation, &meta, reader, curiosity))
+        });
+    }
+
+    fn run_job(&self, machine: &Machine, role: Role, index: u32, port: u16) {
+        let (brokers, settings) = (self.brokers(), self.shape.job.clone());
+        self.run(machine, role, index, Some(port), async move |host, meta| {
+            let environment = Environment::new(&host, meta, brokers.clone(), settings.clone());
+            match role {
+                Role::Coordinator => weir_engine::coordinate(environment, Job::new(weir_billing::billing)).await,
+                _ => weir_engine::work(environment, Job::new(weir_billing::billing)).await,
+            }
+        });
+    }
+
+    /// Runs a process that joins the cluster, and exits when `serve` returns or its session ends.
+    fn run<T: Debug>(
+        &self,
+        machine: &Machine,
+        role: Role,
+        index: u32,
+        port: Option<u16>,
+        serve: impl AsyncFn(Host, Meta) -> T + 'static,
+    ) {
+        let name = if role == Role::Worker { format!("{role}{index}") } else { role.to_string() };
+        let (zone, address) = (format!("z{}", self.zone_of(machine)), port.map(|port| machine.address(port)));
+        let identity = Identity { machine: machine.name().to_owned(), zone, role, index, address, ..self.tool() };
+        let (joined, own_machine, own_name) = (self.joined.clone(), machine.clone(), name.clone());
+        machine.run(&name, async move |host| {
+            let meta = Meta::join(&host, identity.clone()).await;
+            let process = own_machine.process(&own_name);
+            joined.borrow_mut().insert(process.to_string(), process.starts());
+            tokio::select! {
+                biased;
+                ended = meta.ended() => {
+                    assert!(matches!(ended, Ended::Expired(_)), "{ended}");
+                    Err(ended)
+                }
+                outcome = serve(host, meta.clone()) => Ok(outcome),
+            }
+        });
+    }
+
+    fn servers(&self) -> &[Machine] {
+        &self.machines[..self.machines.len().min(MOST_SERVERS)]
+    }
+
+    /// Where Kafka clients connect.
+    pub fn brokers(&self) -> Vec<Address> {
+        addresses(self.servers(), Self::KAFKA_PORT)
+    }
+
+    /// The identity with which the story can join.
+    pub fn tool(&self) -> Identity {
+        Identity::tool(self.id, addresses(&self.machines[..self.shape.voters()], Self::VOTER_PORT))
+    }
+
+    /// Every process of every machine.
+    pub fn processes(&self) -> impl Iterator<Item = Process> {
+        self.machines.iter().flat_map(Machine::processes)
+    }
+
+    /// Asks the catalog, for as long as it takes.
+    pub async fn query<Q: Query>(&self, query: Q) -> Q::Reply {
+        self.observer.query(query).await.unwrap_or_else(|rewound| panic!("{rewound}"))
+    }
+
+    /// The voter that leads, if one says so soon.
+    pub async fn leading_voter(&self) -> Option<Process> {
+        let statuses = self.observer.status(STATUS_LIMIT).await;
+        let slot = statuses.iter().position(|status| status.as_ref().is_some_and(|status| status.is_leader))?;
+        Some(self.machines[slot].process("meta"))
+    }
+
+    pub(crate) fn zone_of(&self, machine: &Machine) -> usize {
+        let number = self.machines.iter().position(|other| other.name() == machine.name());
+        number.expect("the machine is in the cluster") % self.shape.zones
+    }
+
+    /// Which run each process is in, if it is running.
+    pub(crate) fn runs(&self) -> Vec<Option<u64>> {
+        self.processes().map(|process| process.is_running().then(|| process.starts())).collect()
+    }
+
+    /// Whether no copy is missing and no voter is catching up, as `weir status` would say soon.
+    pub(crate) async fn is_whole(&self) -> bool {
+        // Until a store has begun a new session, the catalog still believes in its old disk.
+        let has_joined = |store: Process| self.joined.borrow().get(&store.to_string()) == Some(&store.starts());
+        let runs = self.runs();
+        if runs.contains(&None) || !self.machines.iter().all(|machine| has_joined(machine.process("store"))) {
+            return false;
+        }
+        let voters = self.observer.status(STATUS_LIMIT).await;
+        let Ok(health) = self.simulation.host().timeout(STATUS_LIMIT, self.query(Census)).await else { return false };
+        tracing::debug!("{health:?}");
+        voters.iter().all(|status| status.as_ref().is_some_and(|status| !status.is_catching_up))
+            && (health.missing_copies, health.ready_stores) == (0, self.machines.len())
+            && self.runs() == runs
+    }
+
+    /// Whether each store's folder holds no file but those that the catalog lists for it.
+    pub(crate) async fn is_tidy(&self) -> bool {
+        for machine in &self.machines {
+            let files = machine.process("store").disk().files();
+            let copies = self.query(ListCopies { machine: machine.name().to_owned() }).await;
+            let is_listed = |name: &str| copies.iter().any(|(copy, _)| weir_store::file_name(*copy) == name);
+            if let Some((orphan, _)) = files.iter().find(|(name, _)| !is_listed(name)) {
+                tracing::info!("{} has the orphan {orphan}", machine.name());
+                return false;
+            }
+        }
+        true
+    }
+}
+
+fn addresses(machines: &[Machine], port: u16) -> Vec<Address> {
+    machines.iter().map(|machine| machine.address(port)).collect()
+}

@@ -1,0 +1,260 @@
+//! Producers and consumers of the log, and the record of what they sent and saw.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_kafka::{
+    BatchReader, Client, Compression, Consumer, ConsumerSettings, Producer, ProducerSettings, Receipt, TopicPartition,
+};
+use weir_ledger::Epoch;
+use weir_oracle::{Position, Topic};
+use weir_runtime::Task;
+use weir_runtime::faults::reached;
+use weir_simulator::Simulation;
+
+use crate::workload::{Message, Workload};
+use crate::{Cluster, Output};
+
+/// The group that keeps retention from passing the consumer that checks the log.
+const GROUP: &str = "hold:checker";
+
+/// Sends a workload for as long as it lives, and panics as soon as the log breaks a promise.
+pub struct Input {
+    pub(crate) history: Rc<RefCell<History>>,
+    is_sending: Rc<Cell<bool>>,
+    _tasks: Task,
+}
+
+/// Everything that is known of the log. A record's key is its place in `sent`, which the job must not mind.
+#[derive(Default)]
+pub(crate) struct History {
+    sent: Vec<Sent>,
+    /// Which record lies at each position, by its acknowledgement or by a consumer's word.
+    log: BTreeMap<Position, usize>,
+    /// How far the consumer has read each partition.
+    consumed: BTreeMap<(Topic, i32), i64>,
+    /// The last record that the consumer saw from each producer in each partition.
+    last_seen: BTreeMap<(usize, Topic, i32), usize>,
+    unanswered: usize,
+}
+
+struct Sent {
+    message: Message,
+    producer: usize,
+    position: Option<Position>,
+    is_refused: bool,
+}
+
+impl Input {
+    /// Creates the topics, and starts producers and a consumer on the story's machine.
+    pub(crate) fn start(simulation: &Simulation, cluster: &Cluster, output: &Rc<Output>) -> Input {
+        let (history, is_sending) = (Rc::<RefCell<History>>::default(), Rc::new(Cell::new(true)));
+        let partitions = cluster.shape.job.partitions as i32;
+        let clients = Clients {
+            simulation: simulation.clone(),
+            client: Client::new(&simulation.host(), cluster.brokers()),
+            partitions,
+            workload: RefCell::new(Workload::draw(simulation, partitions)),
+            history: history.clone(),
+            output: output.clone(),
+            is_sending: is_sending.clone(),
+        };
+        Input { history, is_sending, _tasks: simulation.host().spawn(async move { clients.run().await }) }
+    }
+
+    /// Sends no new records. Those under way are still retried.
+    pub fn stop(&self) {
+        self.is_sending.set(false);
+    }
+
+    /// How many records have been sent, which is also the number of the next.
+    pub fn sent(&self) -> usize {
+        self.history.borrow().sent.len()
+    }
+
+    /// Where the records numbered `first` or later lie, as far as that is known.
+    pub(crate) fn logged_from(&self, first: usize) -> impl Iterator<Item = Position> {
+        (first..self.sent()).filter_map(|number| self.history.borrow().sent[number].position)
+    }
+
+    /// Where the last record that the consumer has read lies, in each partition.
+    pub(crate) fn last_positions(&self) -> Vec<Position> {
+        let last = |(&(topic, partition), end): (&(Topic, i32), &i64)| Position { topic, partition, offset: end - 1 };
+        self.history.borrow().consumed.iter().map(last).collect()
+    }
+
+    /// Whether every record has been answered, and the consumer has read all that were acknowledged.
+    pub fn is_settled(&self) -> bool {
+        let history = self.history.borrow();
+        history.unanswered == 0 && history.consumed.values().sum::<i64>() == history.log.len() as i64
+    }
+}
+
+impl History {
+    /// The record at `position`, if anybody has seen it there.
+    pub(crate) fn at(&self, position: Position) -> Option<&Message> {
+        Some(&self.sent[*self.log.get(&position)?].message)
+    }
+
+    /// The offset after the last record that the consumer has read, for each partition.
+    pub(crate) fn ends(&self) -> &BTreeMap<(Topic, i32), i64> {
+        &self.consumed
+    }
+
+    fn note_receipt(&mut self, receipt: Receipt<'_>) {
+        self.unanswered -= receipt.tags.len();
+        for (step, number) in (0..).zip(receipt.tags.iter().map(|tag| *tag as usize)) {
+            match &receipt.outcome {
+                Ok(first) => self.place(number, position(receipt.partition, first + step)),
+                Err(weir_kafka::Error::Unanswered { .. }) => reached("a-producer-is-left-in-doubt"),
+                Err(refusal) => {
+                    reached("a-record-is-refused");
+                    let sent = &mut self.sent[number];
+                    assert_eq!(sent.position, None, "record {number} is in the log, but was refused: {refusal}");
+                    sent.is_refused = true;
+                }
+            }
+        }
+    }
+
+    fn note_consumed(&mut self, position: Position, record: weir_kafka::Record<'_>) {
+        let number = record.key.and_then(|key| Some(usize::from_le_bytes(key.try_into().ok()?)));
+        let number =
+            number.filter(|number| *number < self.sent.len()).expect("the log holds a record that nobody sent");
+        let Sent { message, producer, .. } = &self.sent[number];
+        let is_intact = message.value.as_deref() == record.value && message.timestamp == record.timestamp;
+        assert!(is_intact, "record {number} has changed in the log");
+        let earlier = self.last_seen.insert((*producer, position.topic, position.partition), number);
+        assert!(earlier < Some(number), "record {number} follows record {earlier:?} at {position:?}");
+        let next = self.consumed.entry((position.topic, position.partition)).or_default();
+        assert_eq!(position.offset, *next, "the consumer skipped to {position:?}");
+        *next += 1;
+        self.place(number, position);
+    }
+
+    fn place(&mut self, number: usize, position: Position) {
+        let sent = &mut self.sent[number];
+        assert!(!sent.is_refused, "record {number} was refused, but is at {position:?}");
+        assert_eq!((sent.message.topic, sent.message.partition), (position.topic, position.partition));
+        assert_eq!(*sent.position.get_or_insert(position), position, "record {number} is in two places");
+        assert_eq!(*self.log.entry(position).or_insert(number), number, "two records are at {position:?}");
+    }
+}
+
+fn position(partition: &TopicPartition, offset: i64) -> Position {
+    Position { topic: partition.topic.parse().expect("a billing topic"), partition: partition.partition, offset }
+}
+
+struct Clients {
+    simulation: Simulation,
+    client: Client,
+    partitions: i32,
+    workload: RefCell<Workload>,
+    output: Rc<Output>,
+    history: Rc<RefCell<History>>,
+    is_sending: Rc<Cell<bool>>,
+}
+
+impl Clients {
+    async fn run(&self) {
+        for topic in Topic::ALL {
+            let partitions = self.client.create_topic(topic.name(), self.partitions).await;
+            assert_eq!(partitions.expect("cannot create a topic"), self.partitions);
+        }
+        self.hold(&self.all_partitions()).await;
+        let producers = (0..self.simulation.pick(&[1, 1, 2, 3])).map(|number| self.produce(number));
+        futures::join!(futures::future::join_all(producers), self.consume(), self.keep_holding());
+    }
+
+    fn all_partitions(&self) -> Vec<(TopicPartition, i64)> {
+        let history = self.history.borrow();
+        let offset = |topic, number| history.consumed.get(&(topic, number)).copied().unwrap_or(0);
+        let of_topic = |topic: Topic| {
+            (0..self.partitions).map(move |number| (TopicPartition::new(topic.name(), number), offset(topic, number)))
+        };
+        Topic::ALL.into_iter().flat_map(of_topic).collect()
+    }
+
+    async fn produce(&self, producer_number: usize) {
+        use Compression::{Gzip, Lz4, Snappy, Zstd};
+        let simulation = &self.simulation;
+        let settings = ProducerSettings {
+            linger: Duration::from_millis(simulation.pick(&[0, 50, 300])),
+            batch_bytes: simulation.pick(&[200, 2000, 256 << 10]),
+            compression: simulation.pick(&[Compression::None, Compression::None, Lz4, Lz4, Lz4, Gzip, Snappy, Zstd]),
+            ..ProducerSettings::default()
+        };
+        let (history, topics) = (self.history.clone(), Topic::ALL.map(Topic::name));
+        let on_receipt = move |receipt: Receipt<'_>| history.borrow_mut().note_receipt(receipt);
+        let producer =
+            Producer::new(&self.client, settings, &topics, on_receipt).await.expect("cannot start a producer");
+        let (longest_gap, largest_burst) = (simulation.pick(&[400, 1500, 4000]), simulation.pick(&[2, 8, 30]));
+        while self.is_sending.get() {
+            for _ in 0..simulation.number(1..=largest_burst) {
+                self.send(&producer, producer_number).await;
+            }
+            simulation.sleep(Duration::from_millis(simulation.number(1..=longest_gap))).await;
+        }
+        // The history has heard of each failure.
+        let _ = producer.flush().await;
+    }
+
+    async fn send(&self, producer: &Producer, producer_number: usize) {
+        let message = self.workload.borrow_mut().next();
+        let number = self.history.borrow().sent.len();
+        let sent = Sent { message: message.clone(), producer: producer_number, position: None, is_refused: false };
+        self.history.borrow_mut().sent.push(sent);
+        self.history.borrow_mut().unanswered += 1;
+        let topic = producer.topic(message.topic.name()).expect("the producer has all topics");
+        let (key, value) = (number.to_le_bytes(), message.value.as_deref());
+        producer.send_to(topic, message.partition, message.timestamp, Some(&key), value, number as u64).await;
+    }
+
+    /// Reads the whole log, now and then staying away so that it must read what the brokers no longer cache.
+    async fn consume(&self) {
+        let simulation = &self.simulation;
+        let bytes = simulation.pick(&[1, 1000, 1 << 20]);
+        let settings = ConsumerSettings {
+            max_wait: Duration::from_secs(4),
+            max_bytes: bytes * 4,
+            max_partition_bytes: bytes,
+            ..ConsumerSettings::default()
+        };
+        loop {
+            let stay = simulation.duration(Duration::from_secs(3)..Duration::from_secs(30));
+            let _ = simulation.host().timeout(stay, self.read_on(settings.clone())).await;
+            simulation.sleep(simulation.duration(Duration::ZERO..Duration::from_secs(8))).await;
+        }
+    }
+
+    async fn read_on(&self, settings: ConsumerSettings) {
+        let (assignment, mut reader) = (self.all_partitions(), BatchReader::default());
+        let mut consumer = Consumer::new(&self.client, settings, assignment.clone());
+        loop {
+            let fetched = consumer.next().await.expect("cannot read the log");
+            for batch in &fetched.batches {
+                for record in reader.records(batch, fetched.from_offset).expect("the log served a broken batch") {
+                    let record = record.expect("the log served a broken record");
+                    let position = position(&assignment[fetched.index].0, record.offset);
+                    self.history.borrow_mut().note_consumed(position, record);
+                }
+            }
+        }
+    }
+
+    async fn keep_holding(&self) {
+        loop {
+            self.simulation.sleep(Duration::from_secs(5)).await;
+            // Until the job has begun it holds nothing back, and retention may rightly take what it has not read.
+            if self.output.newest() > Epoch(0) {
+                self.hold(&self.all_partitions()).await;
+            }
+        }
+    }
+
+    async fn hold(&self, offsets: &[(TopicPartition, i64)]) {
+        self.client.commit_offsets(GROUP, offsets).await.expect("cannot commit offsets");
+    }
+}

@@ -1,0 +1,30 @@
+//! The whole system in the simulator, from producer to reader, judged by the oracle.
+//!
+//! Every role runs its real code. A seed of [`story`] draws a cluster's [`Shape`], a workload and a storm of
+//! faults, and then demands progress with one zone away, a right answer in every epoch, and a tidy cluster.
+//! Scripted tests take the same [`Trial`] through faults of their own.
+//!
+//! ```text
+//! cargo run --release -p weir-simulation -- run --seeds 100000    # a campaign
+//! WEIR_LOG=info cargo run --release -p weir-simulation -- replay 17
+//! cargo run --release -p weir-simulation -- planted               # each planted bug is caught
+//! ```
+
+mod cluster;
+mod input;
+mod mangle;
+mod output;
+mod planted;
+mod shape;
+mod storm;
+mod tables;
+mod trial;
+mod workload;
+
+pub use cluster::Cluster;
+pub use input::Input;
+pub use mangle::mangle;
+pub use output::Output;
+pub use planted::{PLANTED_BUGS, hunt};
+pub use shape::Shape;
+pub use trial::{Trial, story};

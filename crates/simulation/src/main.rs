@@ -1,0 +1,106 @@
+//! Long campaigns of the whole-system simulation, and replays of single seeds.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use weir_simulation::{PLANTED_BUGS, hunt, story};
+use weir_simulator::{Campaign, Counts, Simulation, Summary, try_simulate};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs all of Weir in the simulator, under faults that each seed chooses.
+#[derive(Parser)]
+enum Command {
+    /// Runs many seeds, and reports those that fail and the rare states that were reached.
+    Run {
+        /// How many.
+        #[arg(long, default_value_t = 1000)]
+        seeds: u64,
+        /// The first of them.
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        /// How many run at once. The default is one for each core.
+        #[arg(long)]
+        threads: Option<usize>,
+        /// Stops after this many have failed.
+        #[arg(long, default_value_t = 20)]
+        most_failures: usize,
+    },
+    /// Runs one seed. Set WEIR_LOG to `info` or `debug` to watch it.
+    Replay {
+        /// The seed.
+        seed: u64,
+        /// A bug to plant first.
+        #[arg(long)]
+        plant: Option<String>,
+    },
+    /// Plants bugs one at a time, and shows the first seed that catches each.
+    Planted {
+        /// The bugs. The default is all that a thousand seeds are known to catch.
+        bugs: Vec<String>,
+        /// The most seeds to try for each.
+        #[arg(long, default_value_t = 1000)]
+        seeds: u64,
+    },
+}
+
+fn main() -> ExitCode {
+    let has_passed = match Command::parse() {
+        Command::Run { seeds, from, threads, most_failures } => {
+            run(Campaign { seeds: from..from + seeds, threads: threads.unwrap_or_else(cores), most_failures })
+        }
+        Command::Replay { seed, plant } => replay(seed, plant),
+        Command::Planted { bugs, seeds } if bugs.is_empty() => show_planted(PLANTED_BUGS, seeds),
+        Command::Planted { bugs, seeds } => show_planted(&bugs, seeds),
+    };
+    if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn run(campaign: Campaign) -> bool {
+    let Summary { passed, failures, elapsed, reached, crash_points } = campaign.run(story);
+    print_counts("Crash points, by the seeds that passed them:", &crash_points);
+    print_counts("Rare states, by the seeds that reached them:", &reached);
+    failures.iter().for_each(|failure| println!("{failure}"));
+    let hours = elapsed.as_secs_f64() / 3600.0;
+    println!("{passed} seeds passed, in {hours:.1} simulated hours, and {} failed.", failures.len());
+    if let Some(failure) = failures.first() {
+        println!("Replay one with: WEIR_LOG=info cargo run --release -p weir-simulation -- replay {}", failure.seed);
+    }
+    failures.is_empty()
+}
+
+fn print_counts(title: &str, counts: &Counts) {
+    println!("{title}");
+    counts.iter().for_each(|(name, count)| println!("{count:>9}  {name}"));
+}
+
+fn replay(seed: u64, bug: Option<String>) -> bool {
+    let outcome = try_simulate(seed, async move |simulation: Simulation| {
+        bug.iter().for_each(|bug| simulation.plant(bug));
+        story(simulation).await;
+    });
+    match &outcome {
+        Ok(report) => {
+            println!("seed {seed} passed after {:.1?}, with trace {:016x}", report.elapsed, report.trace_hash)
+        }
+        Err(failure) => println!("{failure}"),
+    }
+    outcome.is_ok()
+}
+
+fn show_planted(bugs: &[impl AsRef<str>], seeds: u64) -> bool {
+    let mut caught = 0;
+    for bug in bugs.iter().map(AsRef::as_ref) {
+        let failure = hunt(bug, seeds);
+        caught += usize::from(failure.is_some());
+        let verdict = failure.map_or(format!("NOT CAUGHT by {seeds} seeds"), |failure| failure.to_string());
+        println!("{bug}\n    {:.240}", verdict.lines().next().unwrap_or_default());
+    }
+    println!("{caught} of {} planted bugs were caught.", bugs.len());
+    caught == bugs.len()
+}

@@ -1,0 +1,118 @@
+use std::time::Duration;
+
+use weir_catalog::log::LogPolicy;
+use weir_engine::QueueBound;
+use weir_ledger::Retention;
+use weir_runtime::Address;
+use weir_simulator::Simulation;
+use weir_store::AppenderOptions;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A cluster's size and limits. Most limits are drawn tiny, so that a short run meets what takes days in service.
+#[derive(Clone, Debug)]
+pub struct Shape {
+    /// How many machines there are. Each runs a store, and the first five a broker, a ledger node and a coordinator.
+    pub machines: usize,
+    /// How many zones they are dealt into.
+    pub zones: usize,
+    /// How the job is run, and on how many workers.
+    pub job: weir_engine::Settings,
+    pub(crate) ledger_retention: Retention,
+    pub(crate) ledger_upkeep_period: Duration,
+    pub(crate) voter_log_bytes: u64,
+    pub(crate) socket_buffer_bytes: usize,
+    pub(crate) store: weir_store::Settings,
+    pub(crate) log: weir_log::Settings,
+}
+
+impl Shape {
+    /// Five machines and `workers` workers, with the limits of a real cluster.
+    pub fn usual(workers: usize) -> Shape {
+        Shape {
+            machines: 5,
+            zones: 5,
+            job: weir_engine::Settings { workers, ..weir_engine::Settings::default() },
+            ledger_retention: Retention::default(),
+            ledger_upkeep_period: weir_ledger::Settings::default().period,
+            voter_log_bytes: 4 << 20,
+            socket_buffer_bytes: 256 << 10,
+            store: weir_store::Settings::new(5, 5),
+            log: weir_log::Settings::new(Address::new("", 0)),
+        }
+    }
+
+    /// A cluster that soon does all that any does: it compacts, expires, archives and deletes.
+    pub fn restless() -> Shape {
+        let mut shape = Shape::usual(5);
+        (shape.job.interval, shape.job.partitions, shape.job.memory_budget) = (SECOND / 4, 3, 4 << 10);
+        (shape.ledger_retention.epochs, shape.voter_log_bytes) = (Some(4), 16 << 10);
+        shape.log.policy.page_entries = 2;
+        shape
+    }
+
+    /// A random shape.
+    pub fn draw(simulation: &Simulation) -> Shape {
+        let sizes = [(1, 1), (3, 3), (4, 4), (5, 5), (5, 5), (5, 5), (5, 5), (5, 5), (6, 6), (7, 5)];
+        let (machines, zones) = simulation.pick(&sizes);
+        Shape::draw_for(simulation, machines, zones)
+    }
+
+    /// A cluster of a given size, with random limits.
+    pub fn draw_for(simulation: &Simulation, machines: usize, zones: usize) -> Shape {
+        let epochs = simulation.pick(&[None, None, Some(1), Some(4)]);
+        Shape {
+            machines,
+            zones,
+            job: draw_job(simulation, zones),
+            ledger_retention: Retention { epochs, ..Retention::default() },
+            ledger_upkeep_period: SECOND * simulation.pick(&[1, 3, 10]),
+            voter_log_bytes: simulation.pick(&[2 << 10, 16 << 10, 4 << 20]),
+            socket_buffer_bytes: simulation.pick(&[100, 16 << 10, 256 << 10]),
+            store: weir_store::Settings {
+                give_up_after: SECOND * simulation.pick(&[2, 15]),
+                scrub_pause: SECOND * simulation.pick(&[5, 60]),
+                ..weir_store::Settings::new(machines, zones)
+            },
+            log: draw_log(simulation),
+        }
+    }
+
+    /// How many machines run a voter.
+    pub fn voters(&self) -> usize {
+        [5, 3, 1].into_iter().find(|voters| *voters <= self.machines).expect("a cluster has a machine")
+    }
+}
+
+fn draw_job(simulation: &Simulation, zones: usize) -> weir_engine::Settings {
+    let usual = weir_engine::Settings::default();
+    // A cluster that must work with any one zone away needs a worker in a second.
+    let fewest_workers = if zones >= 5 { 2 } else { 1 };
+    weir_engine::Settings {
+        workers: simulation.pick(&[fewest_workers, 2, 3, 3, 4, 5, 7]),
+        interval: Duration::from_millis(simulation.pick(&[300, 1000, 1000, 2000, 2000, 3000, 3000, 10_000])),
+        partitions: simulation.pick(&[1, 2, 3, 8]),
+        memory_budget: simulation.pick(&[4 << 10, 64 << 10, usual.memory_budget]),
+        queue_bound: simulation.pick(&[QueueBound::Bytes(1), QueueBound::Bytes(200), usual.queue_bound]),
+        most_direct_workers: simulation.pick(&[None, Some(1)]),
+        batch_records: simulation.pick(&[1, 3, usual.batch_records]),
+    }
+}
+
+fn draw_log(simulation: &Simulation) -> weir_log::Settings {
+    let usual = weir_log::Settings::new(Address::new("", 0));
+    let mut policy = LogPolicy { page_entries: simulation.pick(&[2, 8, 128]), ..usual.policy };
+    if simulation.chance(0.3) {
+        policy.retention.age_ms = 10_000;
+    }
+    weir_log::Settings {
+        policy,
+        flush_bytes: simulation.pick(&[500, usual.flush_bytes]),
+        tail_bytes: simulation.pick(&[0, 5000, usual.tail_bytes]),
+        extents: AppenderOptions {
+            roll_bytes: simulation.pick(&[1, 20_000, usual.extents.roll_bytes]),
+            roll_age: simulation.pick(&[SECOND * 3, usual.extents.roll_age]),
+        },
+        ..usual
+    }
+}

@@ -1,0 +1,98 @@
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_catalog::ledger::ListPrepared;
+use weir_catalog::references::Miscounted;
+use weir_ledger::Reader;
+use weir_meta::Meta;
+use weir_simulator::Simulation;
+use weir_store::Store;
+
+use crate::storm::Storm;
+use crate::{Cluster, Input, Output, Shape};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// Within this, commits must resume once enough is alive.
+const PROMISED_RECOVERY: Duration = Duration::from_secs(60);
+/// Nothing is promised about how soon the cluster is tidy, but it must come to be.
+const EVENTUALLY: Duration = Duration::from_secs(300);
+
+/// One seed: a storm, then progress with one zone away, and then the verdict.
+pub async fn story(simulation: Simulation) {
+    let trial = Trial::start(&simulation, Shape::draw(&simulation)).await;
+    let storm = Storm::draw(&simulation, &trial.cluster);
+    storm.rage(SECOND * simulation.pick(&[5, 10, 10, 15, 15, 20, 30, 100])).await;
+    if trial.cluster.shape.zones >= 5 {
+        storm.take_zone_away();
+    }
+    trial.expect_progress().await;
+    storm.calm();
+    trial.finish().await;
+}
+
+/// A cluster under load, with all that its clients have sent and seen.
+pub struct Trial {
+    simulation: Simulation,
+    /// The system.
+    pub cluster: Rc<Cluster>,
+    /// Its producers and consumers.
+    pub input: Input,
+    /// Its readers.
+    pub output: Rc<Output>,
+}
+
+impl Trial {
+    /// Founds a cluster and starts its clients, without waiting for it to serve.
+    pub async fn start(simulation: &Simulation, shape: Shape) -> Trial {
+        tracing::info!("{shape:?}");
+        let output = Rc::new(Output::default());
+        let cluster = Rc::new(Cluster::start(simulation, shape, &output).await);
+        Trial { simulation: simulation.clone(), input: Input::start(simulation, &cluster, &output), cluster, output }
+    }
+
+    /// Demands that a record sent from now on is in an epoch that a reader sees within a minute.
+    pub async fn expect_progress(&self) {
+        tracing::info!("progress is due");
+        let (first, start) = (self.input.sent(), self.simulation.elapsed());
+        let is_logged = || self.input.logged_from(first).next().is_some();
+        self.simulation.until(PROMISED_RECOVERY, "the log to take a new record", is_logged).await;
+        let left = PROMISED_RECOVERY.saturating_sub(self.simulation.elapsed() - start);
+        let is_billed = || self.input.logged_from(first).any(|position| self.output.covers(position));
+        self.simulation.until(left, "an epoch that covers a new record", is_billed).await;
+        tracing::info!("progress was made");
+    }
+
+    /// Stops the producers, and checks every record, every epoch, and what is left behind. No fault may be in force.
+    pub async fn finish(self) {
+        let Trial { simulation, cluster, input, output } = &self;
+        input.stop();
+        simulation.until(EVENTUALLY, "every record to be acknowledged and read back", || input.is_settled()).await;
+        let is_billed = || input.last_positions().into_iter().all(|position| output.covers(position));
+        simulation.until(EVENTUALLY, "an epoch that covers the whole log", is_billed).await;
+        self.eventually("every copy and voter to be whole", async || cluster.is_whole().await).await;
+
+        let host = simulation.host();
+        let judge = async {
+            let meta = Meta::join(&host, cluster.tool()).await;
+            let reader = Reader::new(host.clone(), meta.clone(), Store::new(host.clone(), meta));
+            output.judge(&reader, &input.history).await.expect("cannot read the ledger");
+        };
+        simulation.within(EVENTUALLY, "the ledger to be read", judge).await;
+
+        // The job goes on, so the epoch under way has transactions of its own now and then.
+        let is_clear = async || cluster.query(ListPrepared).await.is_empty();
+        self.eventually("no transaction to be left pre-committed", is_clear).await;
+        self.eventually("the stores to hold just what the catalog lists", async || cluster.is_tidy().await).await;
+        let miscounted = cluster.query(Miscounted).await;
+        assert!(miscounted.is_empty(), "these extents have more references than users: {miscounted:?}");
+    }
+
+    async fn eventually(&self, what: &str, condition: impl AsyncFn() -> bool) {
+        let watch = async {
+            while !condition().await {
+                self.simulation.sleep(self.simulation.duration(Duration::ZERO..SECOND)).await;
+            }
+        };
+        self.simulation.within(EVENTUALLY, what, watch).await;
+    }
+}

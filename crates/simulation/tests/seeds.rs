@@ -1,0 +1,30 @@
+//! Whole-system seeds: they pass, they replay, and they notice bugs.
+
+use weir_simulation::{PLANTED_BUGS, hunt, story};
+use weir_simulator::{check_seeds, simulate};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SEEDS: u64 = 1000;
+
+#[test]
+fn a_thousand_seeds_pass() {
+    check_seeds(0..SEEDS, story);
+}
+
+#[test]
+fn a_seed_replays_exactly_in_another_process() {
+    for seed in 0..20 {
+        let mut replay = std::process::Command::new(env!("CARGO_BIN_EXE_weir-simulation"));
+        let printed = String::from_utf8(replay.args(["replay", &seed.to_string()]).output().unwrap().stdout).unwrap();
+        let trace = format!("{:016x}", simulate(seed, story).trace_hash);
+        assert!(printed.contains(&trace), "seed {seed} has the trace {trace} here, but there: {printed}");
+    }
+}
+
+#[test]
+fn each_planted_bug_is_caught() {
+    let missed: Vec<_> = PLANTED_BUGS.iter().filter(|bug| hunt(bug, SEEDS).is_none()).collect();
+    assert!(missed.is_empty(), "{SEEDS} seeds did not catch {missed:?}");
+}
