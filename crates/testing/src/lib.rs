@@ -1,0 +1,238 @@
+//! Tests a job without starting any process.
+//!
+//! The job runs on the real engine, log and ledger, inside the simulator: on one thread, in virtual time, with
+//! no sockets and no files. A test takes milliseconds, always goes the same way, and may crash machines.
+//!
+//! ```
+//! # use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
+//! # struct Length(i64);
+//! # impl Row for Length {
+//! #     fn schema() -> TableSchema {
+//! #         TableSchema::new("lengths").column("bytes", ColumnType::BigInt)
+//! #     }
+//! #     fn write(&self, cells: &mut Cells) {
+//! #         cells.integer(self.0);
+//! #     }
+//! # }
+//! fn lengths(pipeline: &weir::Pipeline) {
+//!     weir::log::read(pipeline, "lines", |record| Length(record.value.map_or(0, |value| value.len() as i64)))
+//!         .write_to(Ledger::new(pipeline).table());
+//! }
+//!
+//! weir_testing::run(lengths, async |cluster| {
+//!     cluster.send("lines", "a key", "hello").await;
+//!     cluster.crash_a_machine();
+//!     assert_eq!(cluster.rows("lengths").await, ["5"]);
+//! });
+//! ```
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir::{Epoch, Job, Launch, Pipeline, Settings};
+use weir_catalog::job::CurrentCoordinator;
+use weir_catalog::sessions::Role;
+use weir_engine::report::{JobReport, inspect};
+use weir_kafka::{Client, Producer, ProducerSettings, Receipt};
+use weir_ledger::{ColumnType, Reader, Scan, Snapshot, Value};
+use weir_log::SimulatedBrokers;
+use weir_simulator::{Machine, Simulation};
+use weir_store::SimulatedCluster;
+
+const MACHINES: usize = 5;
+const COORDINATOR_PORT: u16 = 7100;
+const FIRST_WORKER_PORT: u16 = 7200;
+const PATIENCE: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(100);
+
+/// Runs `test` against a new cluster of five machines with one worker each, which runs the job `lay_out`.
+pub fn run(lay_out: impl Fn(&Pipeline) + 'static, test: impl AsyncFnOnce(&TestCluster) + 'static) {
+    let settings =
+        Settings { workers: MACHINES, interval: Duration::from_secs(1), partitions: 4, ..Settings::default() };
+    run_with(settings, lay_out, test);
+}
+
+/// Like [`run`], with other settings.
+pub fn run_with(
+    settings: Settings,
+    lay_out: impl Fn(&Pipeline) + 'static,
+    test: impl AsyncFnOnce(&TestCluster) + 'static,
+) {
+    weir_simulator::simulate(0, async move |simulation| {
+        test(&TestCluster::start(simulation, settings, Job::new(lay_out)).await).await;
+    });
+}
+
+/// A simulated cluster that runs a job.
+pub struct TestCluster {
+    simulation: Simulation,
+    base: SimulatedCluster,
+    job: Job,
+    settings: Settings,
+    brokers: SimulatedBrokers,
+    client: Client,
+    reader: Reader,
+    timestamp_ms: Cell<i64>,
+    /// For each topic and partition, the offset after the last record that was sent.
+    sent: Rc<RefCell<BTreeMap<(String, i64), i64>>>,
+    crashes: Cell<usize>,
+}
+
+impl TestCluster {
+    async fn start(simulation: Simulation, settings: Settings, job: Job) -> TestCluster {
+        let base = SimulatedCluster::start(&simulation, MACHINES).await;
+        let brokers = SimulatedBrokers::start(&simulation, &base.voters, &base.machines, |_| {});
+        let cluster = TestCluster {
+            client: Client::new(&simulation.host(), brokers.addresses()),
+            reader: Reader::new(simulation.host(), base.meta.clone(), base.store.clone()),
+            job,
+            settings: settings.clone(),
+            timestamp_ms: Cell::new(0),
+            sent: Rc::default(),
+            crashes: Cell::new(0),
+            simulation,
+            base,
+            brokers,
+        };
+        for machine in cluster.machines() {
+            cluster.launch(machine, Role::Coordinator, 0, COORDINATOR_PORT);
+        }
+        for (index, machine) in cluster.machines().iter().cycle().take(settings.workers).enumerate() {
+            cluster.launch(machine, Role::Worker, index as u32, FIRST_WORKER_PORT + index as u16);
+        }
+        cluster
+    }
+
+    /// Sets the timestamp of the records that are sent from now on.
+    pub fn set_timestamp_ms(&self, timestamp_ms: i64) {
+        self.timestamp_ms.set(timestamp_ms);
+    }
+
+    /// Appends one record to `topic`, and returns when the log has acknowledged it.
+    pub async fn send(&self, topic: &str, key: &str, value: impl AsRef<[u8]>) {
+        self.send_all(topic, [(key, value)]).await;
+    }
+
+    /// Like [`TestCluster::send`] for each pair of key and value, in order.
+    pub async fn send_all(&self, topic: &str, records: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>) {
+        let partitions = self.settings.partitions as i32;
+        self.client.create_topic(topic, partitions).await.expect("the topic can be created");
+        let sent = self.sent.clone();
+        let note = move |Receipt { partition, tags, outcome }: Receipt<'_>| {
+            let end = outcome.expect("the log takes the record") + tags.len() as i64;
+            sent.borrow_mut().insert((partition.topic.clone(), partition.partition.into()), end);
+        };
+        let producer = Producer::new(&self.client, ProducerSettings::default(), &[topic], note).await;
+        let producer = producer.expect("the topic exists");
+        let topic = producer.topic(topic).expect("the producer was made for it");
+        for (key, value) in records {
+            producer.send(topic, self.timestamp_ms.get(), Some(key.as_ref()), Some(value.as_ref()), 0).await;
+        }
+        producer.flush().await.expect("the log takes the records");
+    }
+
+    /// Waits for an epoch that covers all that was sent, and gives its number.
+    ///
+    /// # Panics
+    /// If there is none within a simulated minute. The message says what holds the job up.
+    pub async fn commit(&self) -> Epoch {
+        self.covering_snapshot().await.epoch()
+    }
+
+    /// Waits like [`TestCluster::commit`], and gives the table's rows in order of their values.
+    ///
+    /// Each row is its values with spaces between them, as `psql` would show them, without the column `epoch`.
+    pub async fn rows(&self, table: &str) -> Vec<String> {
+        let snapshot = self.covering_snapshot().await;
+        let relation = snapshot.relation(table).expect("the table exists");
+        let columns: Vec<usize> = (0..relation.columns.len()).filter(|&it| it != relation.epoch_column).collect();
+        let rows = snapshot.rows(&Scan::of(table)).await.expect("the table can be read");
+        let show = |row: &Vec<Value>| columns.iter().map(|&it| show(&row[it], relation.columns[it].kind)).collect();
+        let mut rows: Vec<String> = rows.iter().map(show).map(|cells: Vec<String>| cells.join(" ")).collect();
+        rows.sort();
+        rows
+    }
+
+    /// The newest visible epoch, without waiting for another.
+    pub async fn epoch(&self) -> Epoch {
+        self.reader.snapshot().await.epoch()
+    }
+
+    /// Cuts one machine's power, and restores it five seconds later. Each call takes the next machine.
+    pub fn crash_a_machine(&self) {
+        let machine = self.machines()[self.crashes.replace(self.crashes.get() + 1) % MACHINES].clone();
+        machine.cut_power();
+        let outage = self.simulation.host().sleep(Duration::from_secs(5));
+        self.simulation.host().spawn(async move { (outage.await, machine.start()) }).detach();
+    }
+
+    /// What the coordinator says of the job, if one leads.
+    pub async fn report(&self) -> Option<JobReport> {
+        let address = self.base.query(CurrentCoordinator).await?.address?;
+        inspect(&self.simulation.host(), self.base.meta.realm(), address, Duration::from_secs(1)).await
+    }
+
+    /// The simulator, for sleeping and for faults of any kind.
+    pub fn simulation(&self) -> &Simulation {
+        &self.simulation
+    }
+
+    /// The machines. Their processes are named by role and index, such as `worker-3`.
+    pub fn machines(&self) -> &[Machine] {
+        &self.base.machines
+    }
+
+    fn launch(&self, machine: &Machine, role: Role, index: u32, port: u16) {
+        let (job, settings) = (self.job.clone(), self.settings.clone());
+        let identity = self.base.voters.identity(machine, role, index, Some(port));
+        let launch = Launch { identity, kafka: self.brokers.addresses(), settings };
+        machine.run(&format!("{role}-{index}"), async move |host| launch.clone().run(host, job.clone()).await);
+    }
+
+    async fn covering_snapshot(&self) -> Snapshot {
+        let covering = async {
+            loop {
+                let snapshot = self.reader.snapshot().await;
+                if snapshot.epoch() > Epoch(0) && self.covers_all(&snapshot).await {
+                    return snapshot;
+                }
+                self.simulation.sleep(POLL).await;
+            }
+        };
+        match self.simulation.host().timeout(PATIENCE, covering).await {
+            Ok(snapshot) => snapshot,
+            Err(_) => panic!("no epoch covers the input: {:?}", self.report().await.and_then(|report| report.problem)),
+        }
+    }
+
+    async fn covers_all(&self, snapshot: &Snapshot) -> bool {
+        let columns = &snapshot.relation("epoch_offsets").expect("it is built in").columns;
+        let place = |name| columns.iter().position(|column| column.name == name).expect("it has this column");
+        let projection = Some(["topic", "log_partition", "next_offset"].map(place).to_vec());
+        let rows = snapshot.rows(&Scan { projection, ..Scan::of("epoch_offsets") }).await.expect("it can be read");
+        self.sent.borrow().iter().all(|((topic, partition), end)| {
+            rows.iter().any(|row| {
+                matches!(&row[..], [Value::String(name), Value::Integer(number), Value::Integer(next)]
+                    if name == topic.as_bytes() && number == partition && next >= end)
+            })
+        })
+    }
+}
+
+fn show(value: &Value, kind: ColumnType) -> String {
+    match (value, kind) {
+        (Value::Null, _) => "NULL".to_owned(),
+        (Value::Numeric(units), ColumnType::Numeric { scale: scale @ 1.. }) => {
+            let digits = format!("{:0width$}", units.unsigned_abs(), width = usize::from(scale) + 1);
+            let (whole, fraction) = digits.split_at(digits.len() - usize::from(scale));
+            format!("{}{whole}.{fraction}", if *units < 0 { "-" } else { "" })
+        }
+        (Value::Numeric(number), _) => number.to_string(),
+        (Value::Integer(number), _) => number.to_string(),
+        (Value::Double(number), _) => number.to_string(),
+        (Value::Boolean(truth), _) => truth.to_string(),
+        (Value::String(bytes), _) => String::from_utf8_lossy(bytes).into_owned(),
+    }
+}

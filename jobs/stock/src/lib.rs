@@ -1,0 +1,118 @@
+//! What a chain of shops has in stock.
+//!
+//! The topic `movements` has deliveries and sales, such as `{"item": "fuse", "change": -2}`. The table `stock`
+//! lists every item of which there are any. A movement that would take an item below zero, or that cannot be
+//! read, goes to `refusals` instead. Unlike in billing, the order of an item's records decides the result.
+
+use serde::{Deserialize, Serialize};
+use weir::ledger::ColumnType::{BigInt, Text};
+use weir::ledger::{Cells, Ledger, Row, TableSchema};
+use weir::log::Record;
+use weir::{Current, Emitter, Interrupt, Operator, Output, Pipeline, State};
+
+/// The longest name of an item, in bytes.
+const LONGEST_ITEM: usize = 200;
+
+/// Lays out the job.
+pub fn stock(pipeline: &Pipeline) {
+    let (ledger, refusals) = (Ledger::new(pipeline), pipeline.side_output());
+    weir::log::read(pipeline, "movements", decode)
+        .divert_errors(&refusals)
+        .key_by(|pair| pair)
+        .process("shelves", |setup| Shelves { counts: setup.state("counts"), refusals: setup.emitter(&refusals) })
+        .into_stream()
+        .map(|(item, count)| Stock { item, count })
+        .write_to(ledger.table());
+    refusals.into_stream().write_to(ledger.table());
+}
+
+#[derive(Serialize, Deserialize)]
+struct Movement {
+    change: i32,
+    partition: u32,
+    offset: i64,
+}
+
+fn decode(Record { value, partition, offset, .. }: Record<'_>) -> Result<(String, Movement), Refusal> {
+    #[derive(Deserialize)]
+    struct Fields {
+        item: String,
+        change: i32,
+    }
+    match value.and_then(weir::json::object) {
+        Some(Fields { item, change }) if item.len() <= LONGEST_ITEM => {
+            Ok((item, Movement { change, partition, offset }))
+        }
+        _ => Err(Refusal { partition, offset, reason: "unreadable" }),
+    }
+}
+
+struct Shelves {
+    counts: State<String, i64>,
+    refusals: Emitter<Refusal>,
+}
+
+impl Operator for Shelves {
+    type Key = String;
+    type Input = Movement;
+    type Output = i64;
+
+    fn process(
+        &mut self,
+        item: Current<String>,
+        movement: &Movement,
+        output: &mut Output<Self>,
+    ) -> Result<(), Interrupt> {
+        let Movement { change, partition, offset } = *movement;
+        let count = self.counts.get(item).map_or(0, |count| *count) + i64::from(change);
+        if count < 0 {
+            self.refusals.emit(Refusal { partition, offset, reason: "not in stock" });
+            return Ok(());
+        }
+        if count == 0 {
+            self.counts.remove(item);
+        } else {
+            *self.counts.get_mut(item) = count;
+        }
+        output.emit(item, count);
+        Ok(())
+    }
+}
+
+struct Stock {
+    item: String,
+    count: i64,
+}
+
+impl Row for Stock {
+    fn schema() -> TableSchema {
+        TableSchema::new("stock").key("item", Text).column("count", BigInt).with_deletes()
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        cells.text(&self.item);
+        if !self.is_deletion() {
+            cells.integer(self.count);
+        }
+    }
+
+    fn is_deletion(&self) -> bool {
+        self.count == 0
+    }
+}
+
+struct Refusal {
+    partition: u32,
+    offset: i64,
+    reason: &'static str,
+}
+
+impl Row for Refusal {
+    fn schema() -> TableSchema {
+        TableSchema::new("refusals").column("log_partition", BigInt).column("log_offset", BigInt).column("reason", Text)
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        cells.integer(self.partition.into()).integer(self.offset).text(self.reason);
+    }
+}
