@@ -30,10 +30,17 @@ type Schemas = BTreeMap<String, SchemaRef>;
 
 /// Whether a statement that reads none of the ledger's tables may need the catalog.
 pub(super) fn is_mentioned(text: &str) -> bool {
+    const WORDS: &str =
+        "pg_ information_schema current_user current_schema current_database current_catalog session_user";
     let text = text.to_lowercase();
-    ["pg_", "information_schema", "current_user", "current_schema", "current_database", "session_user"]
-        .iter()
-        .any(|word| text.contains(word))
+    WORDS.split(' ').any(|word| text.contains(word))
+}
+
+/// Rewrites two things that pgjdbc sends and the library does not know.
+fn simplify(text: &str) -> String {
+    let mut parts = text.split("OPERATOR(pg_catalog.");
+    let start = parts.next().unwrap_or_default().to_owned();
+    parts.fold(start, |text, part| text + &part.replacen(')', " ", 1)).replace("current_catalog", "current_database()")
 }
 
 /// Built when it is first needed, and again if the tables change.
@@ -43,7 +50,7 @@ pub(super) struct SystemCatalog(Mutex<Option<(Schemas, SessionState)>>);
 impl SystemCatalog {
     pub async fn parse(&self, text: &str, tables: &Tables) -> Result<(Statement, SessionState)> {
         static PARSER: LazyLock<PostgresCompatibilityParser> = LazyLock::new(PostgresCompatibilityParser::new);
-        let statement = syntax::only(PARSER.parse(text)?)?;
+        let statement = syntax::only(PARSER.parse(&simplify(text))?)?;
         let schemas = schemas(tables).await?;
         let mut built = self.0.lock().await;
         let state = match &*built {

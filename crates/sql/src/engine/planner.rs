@@ -95,7 +95,7 @@ impl Planner {
             true => self.system.parse(text, &tables).await?,
             false => (plain?, with_tables(self.template.clone(), tables)?),
         };
-        syntax::check_reads_only(&statement)?;
+        syntax::check(&statement)?;
         state.mark_start_execution();
         Ok(Parsed { names: syntax::name_columns(&mut statement), statement, state })
     }
@@ -129,6 +129,7 @@ impl Parsed {
     async fn plan(&mut self, types: &[Type], parameters: &[Parameter]) -> Result<LogicalPlan> {
         let constants = parameters.iter().zip(types).map(|(parameter, kind)| parameter.to_constant(kind));
         let mut statement = self.statement.clone();
+        syntax::correct_casts(&mut statement);
         syntax::bind(&mut statement, &constants.collect::<Result<Vec<_>>>()?)?;
         let plan = self.state.statement_to_plan(DataFusionStatement::Statement(statement.into())).await?;
         // A second line of defence, behind the check on the syntax.

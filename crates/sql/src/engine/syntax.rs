@@ -4,19 +4,24 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Select, SelectItem,
-    SetExpr, Statement, Value, Visit, Visitor, visit_expressions, visit_expressions_mut, visit_relations,
+    self, BinaryOperator, DataType, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
+    ObjectName, Select, SelectItem, SetExpr, Statement, Value, Visit, Visitor, visit_expressions,
+    visit_expressions_mut, visit_relations,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
 use crate::error::{Result, SqlError, SqlState};
+use crate::values::exact_number;
 
 /// The protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
 
 /// Each use of a parameter copies it.
 const MAX_BOUND_BYTES: usize = 4 << 20;
+
+/// Planning cannot be cancelled, and takes time that grows with the cube of an expression's depth.
+const MAX_DEPTH: usize = 100;
 
 /// Padding allocates outside the query's memory account.
 const MAX_PADDED_LENGTH: u32 = 1000;
@@ -31,14 +36,16 @@ pub(super) fn only(statements: Vec<Statement>) -> Result<Statement> {
     Ok(statement)
 }
 
-/// Refuses all but plain queries, at any depth.
-pub(super) fn check_reads_only(statement: &Statement) -> Result<()> {
-    statement.visit(&mut ReadsOnly).break_value().map_or(Ok(()), Err)
+/// Refuses what writes, at any depth, and what could take more than a query's share of the node.
+pub(super) fn check(statement: &Statement) -> Result<()> {
+    statement.visit(&mut Checker { depth: 0 }).break_value().map_or(Ok(()), Err)
 }
 
-struct ReadsOnly;
+struct Checker {
+    depth: usize,
+}
 
-impl Visitor for ReadsOnly {
+impl Visitor for Checker {
     type Break = SqlError;
 
     fn pre_visit_statement(&mut self, statement: &Statement) -> ControlFlow<SqlError> {
@@ -65,7 +72,11 @@ impl Visitor for ReadsOnly {
     }
 
     fn pre_visit_expr(&mut self, expression: &Expr) -> ControlFlow<SqlError> {
+        self.depth += nesting(expression);
         match expression {
+            _ if self.depth > MAX_DEPTH => ControlFlow::Break(
+                SqlState::TOO_COMPLEX.error(format!("an expression may be {MAX_DEPTH} operators deep")),
+            ),
             Expr::Function(function) if pads_without_bound(function) => {
                 let message = format!("the length to pad to must be a number up to {MAX_PADDED_LENGTH}");
                 ControlFlow::Break(SqlState::LIMIT_EXCEEDED.error(message))
@@ -73,6 +84,16 @@ impl Visitor for ReadsOnly {
             _ => ControlFlow::Continue(()),
         }
     }
+
+    fn post_visit_expr(&mut self, expression: &Expr) -> ControlFlow<SqlError> {
+        self.depth -= nesting(expression);
+        ControlFlow::Continue(())
+    }
+}
+
+/// Long chains of conditions are common, and cheaper to plan.
+fn nesting(expression: &Expr) -> usize {
+    usize::from(!matches!(expression, Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. }))
 }
 
 pub(super) fn read_only() -> SqlError {
@@ -145,6 +166,35 @@ pub(super) fn bind(statement: &mut Statement, constants: &[Expr]) -> Result<()> 
         ControlFlow::Continue(())
     });
     outcome.break_value().map_or(Ok(()), Err)
+}
+
+/// Gives two casts the meaning that they have in PostgreSQL.
+///
+/// DataFusion would round `::numeric` to ten places, and take the text of a `'\x…'::bytea` for its bytes.
+pub(super) fn correct_casts(statement: &mut Statement) {
+    let number = |text: &str| Expr::value(Value::Number(text.into(), false));
+    let _ = visit_expressions_mut(statement, |expression| {
+        let Expr::Cast { expr: operand, data_type, .. } = expression else { return ControlFlow::<()>::Continue(()) };
+        let text = match &**operand {
+            Expr::Value(ast::ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => Some(text.as_str()),
+            _ => None,
+        };
+        match (&*data_type, text) {
+            (DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None), _) => {
+                // A sum has as many places as the longer of its terms.
+                *expression = text.and_then(exact_number).unwrap_or_else(|| Expr::BinaryOp {
+                    left: operand.clone(),
+                    op: BinaryOperator::Plus,
+                    right: number("0.0000000000").into(),
+                });
+            }
+            (DataType::Bytea, Some(text)) if let Some(digits) = text.strip_prefix("\\x") => {
+                *expression = Expr::value(Value::HexStringLiteral(digits.into()));
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    });
 }
 
 /// The names that PostgreSQL would give the result's columns, unless there is a `*` among them.

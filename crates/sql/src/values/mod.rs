@@ -9,7 +9,7 @@ mod rows;
 use datafusion::arrow::datatypes::DataType;
 use pgwire::api::Type;
 
-pub(crate) use self::parameters::{Parameter, array_type};
+pub(crate) use self::parameters::{Parameter, array_type, exact_number};
 pub(crate) use self::rows::RowEncoder;
 use crate::error::{Result, SqlState};
 

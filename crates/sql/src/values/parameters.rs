@@ -69,20 +69,35 @@ fn constant(kind: &Type, format: Format, value: Option<&[u8]>) -> Result<Expr> {
     };
     let text = text.ok_or_else(|| invalid(kind, format))?;
     Ok(match *kind {
-        Type::NUMERIC => {
-            let is_numeric = |character: char| character.is_ascii_digit() || "+-.eE".contains(character);
-            if !text.chars().all(is_numeric) || text.parse::<f64>().is_err() {
-                return Err(invalid(kind, format));
-            }
-            // Without a point it would be planned as an integer, and the column would not be as described.
-            Expr::value(Value::Number(if text.contains(['.', 'e', 'E']) { text } else { text + "." }, false))
-        }
+        Type::NUMERIC => exact_number(&text).ok_or_else(|| invalid(kind, format))?,
+        Type::INTERVAL => cast(Value::SingleQuotedString(spell_out_clock(&text)), data_type),
         Type::BYTEA => {
             let digits = text.strip_prefix("\\x").ok_or_else(|| invalid(kind, format))?;
             Expr::value(Value::HexStringLiteral(digits.into()))
         }
         _ => cast(Value::SingleQuotedString(text), data_type),
     })
+}
+
+/// A `NUMERIC` constant with just the digits of `text`, if that is a number.
+pub(crate) fn exact_number(text: &str) -> Option<Expr> {
+    let is_numeric = |character: char| character.is_ascii_digit() || "+-.eE".contains(character);
+    // Without a point it would be planned as an integer.
+    let point = if text.contains(['.', 'e', 'E']) { "" } else { "." };
+    (text.chars().all(is_numeric) && text.parse::<f64>().is_ok())
+        .then(|| Expr::value(Value::Number(format!("{text}{point}"), false)))
+}
+
+/// Arrow reads `1 day 2 hours 3 minutes 4 seconds`, but not `1 day 2:03:04`.
+fn spell_out_clock(interval: &str) -> String {
+    let words = interval.split(' ').map(|word| match word.split(':').collect::<Vec<_>>()[..] {
+        [hours, minutes, seconds] => {
+            let sign = if hours.starts_with('-') { "-" } else { "" };
+            format!("{hours} hours {sign}{minutes} minutes {sign}{seconds} seconds")
+        }
+        _ => word.to_owned(),
+    });
+    words.collect::<Vec<_>>().join(" ")
 }
 
 fn cast(value: Value, data_type: DataType) -> Expr {

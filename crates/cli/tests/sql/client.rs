@@ -1,0 +1,146 @@
+//! A PostgreSQL client that hides nothing, and can send anything.
+
+use std::io::{BufReader, Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+pub struct Client {
+    socket: BufReader<TcpStream>,
+    /// The body of a request to cancel this client's query.
+    key: Vec<u8>,
+    /// `I`, `T` or `E`, as of the last answer.
+    pub status: char,
+}
+
+/// What the server said up to its next `ReadyForQuery`.
+#[derive(Debug, Default)]
+pub struct Answer {
+    /// The type of each message.
+    pub messages: String,
+    /// Cells are separated by `|`, and a null is `NULL`.
+    pub rows: Vec<String>,
+    pub error: Option<(String, String)>,
+    pub closed: bool,
+}
+
+impl Answer {
+    pub fn state(&self) -> &str {
+        self.error.as_ref().map_or("no error", |(state, _)| state)
+    }
+}
+
+impl Client {
+    pub fn connect(address: &str) -> Client {
+        let (client, answer) = Client::start(address, "user\0weir\0database\0weir\0");
+        assert_eq!(answer.error, None);
+        client
+    }
+
+    pub fn start(address: &str, parameters: &str) -> (Client, Answer) {
+        let mut client = Client::open(address);
+        client.send_raw(&with_length(&[&[0, 3, 0, 0], parameters.as_bytes(), &[0]].concat()));
+        let answer = client.answer();
+        (client, answer)
+    }
+
+    pub fn open(address: &str) -> Client {
+        let socket = TcpStream::connect(address).unwrap();
+        socket.set_nodelay(true).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+        Client { socket: BufReader::with_capacity(1 << 16, socket), key: Vec::new(), status: '?' }
+    }
+
+    /// The rows of a statement that must succeed.
+    #[track_caller]
+    pub fn rows(&mut self, sql: &str) -> Vec<String> {
+        let answer = self.query(sql);
+        assert!(answer.error.is_none() && !answer.closed, "{sql}: {:?}", answer.error);
+        answer.rows
+    }
+
+    #[track_caller]
+    pub fn row(&mut self, sql: &str) -> String {
+        let [row] = self.rows(sql).try_into().unwrap();
+        row
+    }
+
+    /// Checks that `sql` fails with `state`, and that the connection goes on.
+    #[track_caller]
+    pub fn fails(&mut self, sql: &str, state: &str) {
+        let answer = self.query(sql);
+        assert!(answer.state() == state && !answer.closed, "{sql:.200}: expected {state}, got {:?}", answer.error);
+    }
+
+    pub fn query(&mut self, sql: &str) -> Answer {
+        self.send('Q', format!("{sql}\0").as_bytes());
+        self.answer()
+    }
+
+    pub fn send(&mut self, kind: char, body: &[u8]) {
+        self.send_raw(&[&[kind as u8], &with_length(body)[..]].concat());
+    }
+
+    pub fn send_raw(&mut self, bytes: &[u8]) {
+        self.socket.get_mut().write_all(bytes).unwrap();
+    }
+
+    /// Returns once the server has handled the request.
+    pub fn canceller(&self) -> impl Fn() + use<> {
+        let address = self.socket.get_ref().peer_addr().unwrap().to_string();
+        let request = with_length(&[&80_877_102u32.to_be_bytes(), &self.key[..]].concat());
+        move || {
+            let mut other = Client::open(&address);
+            other.send_raw(&request);
+            assert!(other.answer().closed);
+        }
+    }
+
+    pub fn answer(&mut self) -> Answer {
+        let mut answer = Answer::default();
+        while let Some((kind, body)) = self.receive() {
+            answer.messages.push(kind);
+            match kind {
+                'D' => answer.rows.push(cells(&body[2..])),
+                'E' => answer.error = Some((field(&body, b'C'), field(&body, b'M'))),
+                'K' => self.key = body,
+                'Z' => {
+                    self.status = body[0].into();
+                    return answer;
+                }
+                _ => {}
+            }
+        }
+        Answer { closed: true, ..answer }
+    }
+
+    fn receive(&mut self) -> Option<(char, Vec<u8>)> {
+        let mut header = [0; 5];
+        if let Err(error) = self.socket.read_exact(&mut header) {
+            assert_ne!(error.kind(), std::io::ErrorKind::WouldBlock, "the server neither answers nor hangs up");
+            return None;
+        }
+        let mut body = vec![0; u32::from_be_bytes(header[1..].try_into().unwrap()) as usize - 4];
+        self.socket.read_exact(&mut body).unwrap();
+        Some((header[0].into(), body))
+    }
+}
+
+fn with_length(body: &[u8]) -> Vec<u8> {
+    [&(body.len() as u32 + 4).to_be_bytes(), body].concat()
+}
+
+fn cells(mut body: &[u8]) -> String {
+    let mut cells = Vec::new();
+    while let Some(length) = body.split_off(..4) {
+        cells.push(match usize::try_from(i32::from_be_bytes(length.try_into().unwrap())) {
+            Ok(length) => std::str::from_utf8(body.split_off(..length).unwrap()).unwrap(),
+            Err(_) => "NULL",
+        });
+    }
+    cells.join("|")
+}
+
+fn field(body: &[u8], code: u8) -> String {
+    let field = body.split(|byte| *byte == 0).find(|field| field.first() == Some(&code)).unwrap();
+    String::from_utf8_lossy(&field[1..]).into_owned()
+}

@@ -1,0 +1,107 @@
+//! Which epoch a statement sees.
+
+use std::time::Duration;
+
+use weir_cluster::Role;
+
+use super::audit::assert_same_rows;
+use super::client::Client;
+use super::fixture::Fixture;
+
+const NEWEST: &str = "SELECT max(epoch) FROM epochs";
+
+#[test]
+fn a_transaction_holds_the_epoch_of_its_first_query() {
+    let mut fixture = Fixture::small();
+    let (mut client, mut other) = (fixture.client(), fixture.client());
+    client.rows("BEGIN");
+    fixture.commit();
+    assert_eq!((client.row(NEWEST), client.status), ("3".into(), 'T'));
+    // Enough epochs for compaction to be due.
+    for epoch in 4..14 {
+        fixture.commit();
+        assert_eq!(other.row(NEWEST), epoch.to_string());
+        assert_eq!(client.row(NEWEST), "3");
+        assert_eq!(client.row("SELECT max(epoch) FROM bills"), "3");
+    }
+    client.rows("SAVEPOINT here");
+    client.fails("SET weir.epoch = 2", "25001");
+    client.fails(NEWEST, "25P02");
+    assert_eq!(client.status, 'E');
+    assert_eq!(client.row(&format!("ROLLBACK TO here; {NEWEST}")), "3");
+    assert_eq!((client.row(&format!("COMMIT; {NEWEST}")), client.status), ("13".into(), 'I'));
+}
+
+#[test]
+fn any_kept_epoch_can_be_read() {
+    let mut fixture = Fixture::small();
+    fixture.commit();
+    let mut client = fixture.client();
+    for epoch in [2, 1, 3] {
+        client.rows(&format!("SET weir.epoch = {epoch}"));
+        assert_eq!(client.row(NEWEST), epoch.to_string());
+        let expected = fixture.current(epoch).into_iter().map(|row| format!("{}|{}", row.id, row.epoch));
+        assert_same_rows("bills", client.rows("SELECT account, epoch FROM bills"), expected.collect());
+    }
+    client.fails(&format!("SET weir.epoch = 4; {NEWEST}"), "22023");
+    client.fails("SET weir.epoch = -1", "22023");
+    client.fails("SET weir.epok = 1", "42704");
+    client.fails("SET LOCAL weir.epoch = 1", "25P01");
+    assert_eq!(client.rows(&format!("RESET weir.epoch; SHOW weir.epoch; {NEWEST}")), ["newest", "3"]);
+    assert_eq!(client.rows(&format!("BEGIN; SET LOCAL weir.epoch = 1; {NEWEST}; COMMIT; {NEWEST}")), ["1", "3"]);
+    assert_eq!(client.rows(&format!("BEGIN; SET weir.epoch TO '2'; {NEWEST}; ROLLBACK; {NEWEST}")), ["2", "3"]);
+    let (mut pinned, _) = Client::start(&fixture.address(1), "user\0weir\0options\0-c weir.epoch=2\0");
+    assert_eq!(pinned.row(NEWEST), "2");
+}
+
+#[test]
+fn an_expired_epoch_is_an_error_but_not_for_who_holds_it() {
+    let mut fixture = Fixture::start(3, 100, Duration::from_secs(1));
+    fixture.commit();
+    let (mut client, mut holder) = (fixture.client(), fixture.client());
+    let changes = "SELECT count(*) FROM bills_changes WHERE epoch = 1";
+    assert_eq!(client.row(changes), "100");
+    holder.rows("BEGIN; SELECT 1");
+    for _ in 0..2 {
+        std::thread::sleep(Duration::from_millis(1100));
+        fixture.commit();
+    }
+    client.fails(changes, "72000");
+    client.fails("SELECT * FROM bills_changes WHERE epoch > 0", "72000");
+    client.fails("SELECT * FROM bills_changes WHERE epoch IN (1, 3)", "72000");
+    client.fails("SELECT * FROM bills_changes WHERE epoch = (SELECT min(epoch) FROM epochs)", "72000");
+    client.fails("SET weir.epoch = 1; SELECT count(*) FROM bills", "72000");
+    assert_eq!(holder.row(changes), "100");
+}
+
+#[test]
+fn a_node_that_cannot_be_sure_gives_no_old_answer() {
+    let mut fixture = Fixture::small();
+    let mut client = fixture.client();
+    assert_eq!(client.row(NEWEST), "2");
+
+    let node = fixture.cluster.process("m1", Role::Ledger).unwrap();
+    node.pause();
+    fixture.commit();
+    client.send('Q', format!("{NEWEST}\0").as_bytes());
+    node.resume();
+    let answer = client.answer();
+    assert!(answer.rows == ["3"] || answer.state() == "57P03", "{answer:?}");
+
+    ["m2", "m3"].iter().for_each(|machine| fixture.cluster.pause(machine).unwrap());
+    client.fails(NEWEST, "57P03");
+    client.fails("BEGIN; SELECT 1", "57P03");
+    ["m2", "m3"].iter().for_each(|machine| fixture.cluster.resume(machine).unwrap());
+    fixture.commit();
+    fixture.cluster.wait_until_whole(Duration::from_secs(60)).unwrap();
+    assert_eq!(client.row(&format!("ROLLBACK; {NEWEST}")), "4");
+}
+
+#[test]
+fn answers_that_vary_are_not_remembered() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    for sql in ["SELECT now()", "SELECT (SELECT max(random()) FROM epochs)"] {
+        assert_ne!(client.row(sql), client.row(sql));
+    }
+}

@@ -1,0 +1,102 @@
+//! Answers are right to the last digit, or they are errors.
+
+use std::time::Duration;
+
+use super::audit::{SNAPSHOT, assert_same_rows, cases};
+use super::client::Client;
+use super::fixture::{Change, Fixture};
+
+#[test]
+fn every_node_answers_the_auditor() {
+    // Enough rows for scans to be split among threads.
+    let mut fixture = Fixture::start(3, 400_000, Duration::from_secs(3600));
+    assert_eq!(fixture.client().row(SNAPSHOT), "NULL|NULL|NULL|NULL|NULL|NULL|NULL|NULL|0|NULL|NULL");
+    (0..3).for_each(|_| fixture.commit());
+    let mut clients = [0, 1, 2].map(|node| Client::connect(&fixture.address(node)));
+    for (sql, expected) in cases(&fixture) {
+        clients.iter_mut().for_each(|client| assert_same_rows(&sql, client.rows(&sql), expected.clone()));
+    }
+    let times = clients.map(|mut client| client.row("SELECT committed_at FROM epochs WHERE epoch = 2"));
+    assert!(times[0].ends_with("+00") && times.iter().all(|time| *time == times[0]), "{times:?}");
+}
+
+#[test]
+fn arithmetic_never_wraps() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    let sum_of_ids: i128 = fixture.current(2).iter().map(|row| i128::from(row.id)).sum();
+    for sql in [
+        "SELECT sum(account) FROM bills",
+        "SELECT sum(DISTINCT account) FROM bills_changes",
+        "SELECT min(total) FROM (SELECT sum(account) OVER () AS total FROM bills)",
+        "SELECT sum(total) FROM (SELECT sum(account) AS total FROM bills GROUP BY readings)",
+    ] {
+        assert_eq!(client.row(sql), sum_of_ids.to_string(), "{sql}");
+    }
+    assert_eq!(client.row("SELECT sum(DISTINCT epoch), count(DISTINCT account) FROM bills"), "3|1000");
+    assert_eq!(client.row("SELECT 0.1 + 0.2, sum(whole) FILTER (WHERE flag IS NULL) FROM kinds"), "0.3|NULL");
+    assert_eq!(
+        client.row(
+            "SELECT exact::numeric, '1.000000000001'::numeric, 1::numeric / 4 FROM kinds WHERE blob = '\\x00ff'::bytea"
+        ),
+        "-99999999999999999999999999.999999999999|1.000000000001|0.25000000000000"
+    );
+    for sql in [
+        "SELECT 9223372036854775807 + 1",
+        "SELECT account * 2 FROM bills",
+        "SELECT count(*) FROM bills WHERE account + account > 0",
+        "SELECT (SELECT max(whole - 1) FROM kinds)",
+        "SELECT -whole FROM kinds",
+        "SELECT exact * 2 FROM kinds",
+        "SELECT sum(exact) FROM kinds_changes",
+        "SELECT sum(exact) FROM kinds_changes GROUP BY name",
+    ] {
+        client.fails(sql, "22003");
+    }
+    client.fails("SELECT readings / 0 FROM bills", "22012");
+}
+
+#[test]
+fn skipping_by_key_and_epoch_loses_no_row() {
+    let mut fixture = Fixture::small();
+    fixture.commit();
+    let mut client = fixture.client();
+    let [one, two] = [1, 2].map(|key| Change::of(1, key).unwrap().id);
+    let conditions = [
+        format!("account = {one}"),
+        format!("{one} = account AND epoch < 3"),
+        format!("account IN ({one}, {two}, {one}, 5, 6, 7)"),
+        format!("account IN ({one}, NULL) OR account = {two}"),
+        format!("account NOT IN ({one}, {two}, 5, 6, 7)"),
+        format!("account = {one} OR epoch = 2"),
+        format!("account = '{two}' AND month = 202701"),
+        "epoch IN (1, 3, 7, 8, 9)".into(),
+        "epoch BETWEEN 2 AND 3 AND 3 > epoch".into(),
+        "epoch <> 2 AND epoch > -5".into(),
+        "epoch <= 1 OR epoch >= 3".into(),
+        "epoch > 1.5".into(),
+        "epoch = (SELECT max(epoch) FROM epochs)".into(),
+    ];
+    for table in ["bills", "bills_changes"] {
+        for condition in &conditions {
+            // No scan sees through the CASE.
+            let slow = format!("SELECT * FROM {table} WHERE CASE WHEN {condition} THEN readings ELSE 0 END + 1 > 1");
+            let (sql, expected) = (format!("SELECT * FROM {table} WHERE {condition}"), client.rows(&slow));
+            assert!(!expected.is_empty() || condition.contains("epoch < 3"), "{slow}");
+            assert_same_rows(&sql, client.rows(&sql), expected);
+        }
+    }
+    assert_eq!(client.row("SELECT whole FROM kinds WHERE name = 'fülle'"), i64::MIN.to_string());
+    assert_eq!(client.row("SELECT count(*) FROM bills_changes WHERE epoch < 0"), "0");
+}
+
+#[test]
+fn subqueries_over_the_ledger_are_not_approximated() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    let counts =
+        "SELECT (SELECT count(*) FROM bills_changes b WHERE b.epoch = e.epoch) AS pg_n FROM epochs e ORDER BY 1";
+    assert_eq!(client.rows(counts), ["667", "1000"]);
+    client.fails("SELECT (SELECT epoch FROM epochs)", "21000");
+    client.fails("SELECT * FROM bills WHERE epoch = (SELECT epoch FROM epochs)", "21000");
+}

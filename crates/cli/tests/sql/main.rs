@@ -1,0 +1,11 @@
+//! SQL over the ledger, on real clusters, with real clients.
+
+#![allow(clippy::disallowed_methods, reason = "these tests run real processes on the real clock")]
+
+mod audit;
+mod bad_input;
+mod client;
+mod drivers;
+mod epochs;
+mod exactness;
+mod fixture;
