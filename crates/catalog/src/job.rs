@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
-use crate::extents::{self, ExtentId, Span};
+use crate::extents::{self, ExtentId, Extents, Span};
 use crate::sessions::{Session, SessionId};
 use crate::{Catalog, Command, Context, Query};
 
@@ -45,7 +45,7 @@ pub struct Checkpoint {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Generation(pub u64);
 
-/// The number of a checkpoint, and of the output that it commits. Epoch 0 is the empty start.
+/// The number of a checkpoint, and of the output that it commits. Epoch 0 is the start: empty, or imported.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch(pub u64);
 
@@ -80,6 +80,11 @@ pub enum Refusal {
     /// The checkpoint is not the one after the latest.
     #[error("{0} does not follow the latest checkpoint")]
     OutOfTurn(Epoch),
+    /// An import came too late.
+    #[error(
+        "the job already has state, and nothing was imported. Only a new cluster that awaits an import can take one"
+    )]
+    Begun,
     /// The checkpoint names bytes that are not safely stored.
     #[error("the checkpoint cannot be completed: {0}")]
     Extent(#[from] extents::Refusal),
@@ -135,7 +140,7 @@ impl Command for CompleteCheckpoint {
     type Reply = Result<(), Refusal>;
 
     fn apply(self, Catalog { job, extents, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
-        let CompleteCheckpoint { generation, checkpoint, extents: mut needed } = self;
+        let CompleteCheckpoint { generation, checkpoint, extents: needed } = self;
         if generation != job.generation && !planted("decision-skips-fence") {
             reached("stale-decision-is-refused");
             return Err(Refusal::Fenced(generation));
@@ -143,6 +148,42 @@ impl Command for CompleteCheckpoint {
         if checkpoint.epoch != job.latest.map_or(Epoch(0), |latest| latest.epoch).next() {
             return Err(Refusal::OutOfTurn(checkpoint.epoch));
         }
+        job.adopt(checkpoint, needed, extents)
+    }
+}
+
+/// Gives a job that has not begun the state to start from, as the checkpoint of epoch 0.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ImportCheckpoint {
+    /// Where its state is listed.
+    pub manifest: Span,
+    /// Where its state lies.
+    pub extents: BTreeSet<ExtentId>,
+}
+
+impl Command for ImportCheckpoint {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, Catalog { job, extents, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+        if job.has_begun() {
+            return Err(Refusal::Begun);
+        }
+        job.adopt(Checkpoint { epoch: Epoch(0), manifest: self.manifest }, self.extents, extents)
+    }
+}
+
+impl Job {
+    fn has_begun(&self) -> bool {
+        self.generation > Generation(0) || self.latest.is_some()
+    }
+
+    /// Makes `checkpoint` the latest, and moves the references to the extents that it needs.
+    fn adopt(
+        &mut self,
+        checkpoint: Checkpoint,
+        mut needed: BTreeSet<ExtentId>,
+        extents: &mut Extents,
+    ) -> Result<(), Refusal> {
         extents.check(checkpoint.manifest)?;
         if let Some(&gone) = needed.iter().find(|&&extent| !extents.contains(extent)) {
             reached("decision-names-deleted-extent");
@@ -152,10 +193,22 @@ impl Command for CompleteCheckpoint {
             needed.clear();
         }
         needed.insert(checkpoint.manifest.extent);
-        needed.difference(&job.extents).for_each(|&extent| extents.retain(extent));
-        job.extents.difference(&needed).for_each(|&extent| extents.release(extent));
-        (job.latest, job.extents) = (Some(checkpoint), needed);
+        needed.difference(&self.extents).for_each(|&extent| extents.retain(extent));
+        self.extents.difference(&needed).for_each(|&extent| extents.release(extent));
+        (self.latest, self.extents) = (Some(checkpoint), needed);
         Ok(())
+    }
+}
+
+/// Asks whether the job has been imported or claimed, after which it is too late to import.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HasBegun;
+
+impl Query for HasBegun {
+    type Reply = bool;
+
+    fn answer(&self, catalog: &Catalog) -> bool {
+        catalog.job.has_begun()
     }
 }
 

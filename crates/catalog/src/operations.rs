@@ -130,6 +130,7 @@ commands! {
     job::ClaimJob,
     job::BeginGeneration,
     job::CompleteCheckpoint,
+    job::ImportCheckpoint,
 
     // Tests.
     counter::Increment,
@@ -163,6 +164,7 @@ queries! {
     // The job.
     job::CurrentCoordinator,
     job::JobState,
+    job::HasBegun,
 
     // Tests.
     counter::Count,

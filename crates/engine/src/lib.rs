@@ -9,6 +9,7 @@ mod checkpoint;
 mod coordinator;
 mod dataflow;
 mod exchange;
+pub mod import;
 mod link;
 mod pipeline;
 mod protocol;

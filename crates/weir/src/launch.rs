@@ -1,7 +1,8 @@
 //! How a job's program becomes a worker or a coordinator.
 
 use std::convert::Infallible;
-use std::path::Path;
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -10,6 +11,8 @@ use weir_catalog::sessions::Role;
 use weir_engine::{Environment, Job, Pipeline, Settings};
 use weir_meta::{Identity, Meta};
 use weir_runtime::{Address, Host};
+
+use crate::import::{self, Import};
 
 /// What a machine tells a job's program when it starts it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,19 +41,53 @@ impl Launch {
 /// A Weir job. Do not run it by hand: use `weir up --dir D --job PATH`.
 #[derive(Parser)]
 struct Arguments {
-    /// `worker` or `coordinator`, for those who read a list of processes.
+    /// `worker` or `coordinator`, for those who read a list of processes, or else `import`.
     role: String,
     /// What the machine tells this process, as JSON.
     #[arg(long, value_parser = |text: &str| serde_json::from_str::<Launch>(text))]
     launch: Launch,
+    /// How many threads import.
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+    /// What to import.
+    files: Vec<PathBuf>,
 }
 
 /// The whole `main` of a job's program.
 pub fn main(lay_out: impl Fn(&Pipeline) + 'static) -> ExitCode {
-    let Arguments { role, launch } = Arguments::parse();
+    let arguments = start();
+    if arguments.role == "import" {
+        eprintln!("error: this job cannot import: its program must call `weir::main_with_import`");
+        return ExitCode::FAILURE;
+    }
+    serve(arguments, Job::new(lay_out))
+}
+
+/// The whole `main` of a job that can also [start from files](crate::import), which `fill` reads.
+pub fn main_with_import(
+    lay_out: impl Fn(&Pipeline) + Clone + Sync + 'static,
+    fill: impl AsyncFn(&Import, &[PathBuf]) -> anyhow::Result<()> + Sync,
+) -> ExitCode {
+    let arguments = start();
+    if arguments.role != "import" {
+        return serve(arguments, Job::new(lay_out));
+    }
+    let Arguments { launch, threads, files, .. } = arguments;
+    let Err(error) = import::run(&launch, threads, lay_out, async |import| fill(import, &files).await) else {
+        return ExitCode::SUCCESS;
+    };
+    eprintln!("error: {error:#}");
+    ExitCode::FAILURE
+}
+
+fn start() -> Arguments {
     let level = tracing_subscriber::EnvFilter::try_from_env("WEIR_LOG").unwrap_or_else(|_| "info".into());
     tracing_subscriber::fmt().with_env_filter(level).with_ansi(false).with_writer(std::io::stderr).init();
-    let Err(error) = weir_runtime::real::run(Path::new("."), async |host| launch.run(host, Job::new(lay_out)).await);
+    Arguments::parse()
+}
+
+fn serve(Arguments { role, launch, .. }: Arguments, job: Job) -> ExitCode {
+    let Err(error) = weir_runtime::real::run(Path::new("."), async |host| launch.run(host, job).await);
     tracing::error!("the {role} stops: {error:#}");
     ExitCode::FAILURE
 }

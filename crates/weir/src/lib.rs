@@ -54,13 +54,14 @@
 //! Run it with `weir up --dir D --job PATH`. Write to the topic with any Kafka client, and read the table with
 //! any PostgreSQL client.
 
+pub mod import;
 pub mod json;
 mod launch;
 pub mod ledger;
 pub mod log;
 
 pub use anyhow::{Error, Result};
-pub use launch::{Launch, main};
+pub use launch::{Launch, main, main_with_import};
 pub use weir_catalog::job::{Epoch, Generation};
 pub use weir_catalog::{Key, Token, Tokenizer};
 pub use weir_engine::{

@@ -20,16 +20,16 @@ pub struct Aggregate {
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Open {
-    interval: Interval,
-    tally: Tally,
+pub struct Open {
+    pub interval: Interval,
+    pub tally: Tally,
     /// An interval that only an import has filled gets no row.
     has_logged_reading: bool,
 }
 
 /// Which of an interval's 90 readings were seen, and their sum.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Tally {
+pub struct Tally {
     #[serde(with = "postcard::fixint::le")]
     seen_first: u64,
     #[serde(with = "postcard::fixint::le")]
@@ -107,7 +107,17 @@ impl Operator for Aggregate {
     }
 }
 
+impl Open {
+    pub fn imported(interval: Interval, tally: Tally) -> Open {
+        Open { interval, tally, has_logged_reading: false }
+    }
+}
+
 impl Tally {
+    pub fn new(seen: u128, milli_wh: i64) -> Tally {
+        Tally { seen_first: seen as u64, seen_last: (seen >> 64) as u32, milli_wh }
+    }
+
     fn add(&mut self, reading: Reading) -> Result<(), Reason> {
         let (seen, bit) = (self.seen(), 1 << (reading.at % Interval::SECONDS / 10));
         if seen & bit != 0 {

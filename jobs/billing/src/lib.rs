@@ -2,6 +2,7 @@
 
 mod accumulate;
 mod aggregate;
+pub mod history;
 mod periods;
 mod tables;
 mod tariff_join;

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use tokio::sync::mpsc;
-use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation};
+use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation, HasBegun};
 use weir_runtime::{Moment, Task, rpc};
 
 use self::commit::Committer;
@@ -54,6 +54,10 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
 
 async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leading: &Leading) -> Infallible {
     let Environment { host, meta, settings, .. } = environment;
+    if settings.awaits_import && !meta.query(HasBegun).await {
+        tracing::info!("the job waits for its state to be imported");
+        meta.watch(HasBegun, &false).await;
+    }
     loop {
         let mut current = meta.query(CurrentCoordinator).await;
         while current.as_ref().is_some_and(|session| session.id != meta.session()) {

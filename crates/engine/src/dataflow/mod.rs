@@ -20,7 +20,7 @@ pub(crate) use self::edge::{Edge, Shuffle};
 pub(crate) use self::input::{Input, SourceInput};
 pub(crate) use self::keyed::{Fetch, KeyedNode, Prefetch, Resident};
 pub(crate) use self::pipe::{Flush, Pipe};
-pub(crate) use self::saved::{Cold, Durable, Hot, Saved, Snapshot};
+pub(crate) use self::saved::{Cold, Hot, Saved, Snapshot, save};
 use crate::pipeline::{Partitions, Sink};
 use crate::protocol::Stage;
 

@@ -1,5 +1,6 @@
 //! Each kind of state, as a checkpoint sees it.
 
+use std::any::Any;
 use std::cell::RefCell;
 use std::rc::Rc;
 
@@ -11,12 +12,14 @@ use serde::de::DeserializeOwned;
 use weir_catalog::extents::Span;
 use weir_catalog::{Key, TokenRange};
 use weir_state::{Archive, ArchiveManifest, ArchiveOptions, Holds, Table, TableManifest};
+use weir_store::Appender;
 
 use super::Context;
+use crate::checkpoint::StatePart;
 
 /// One named piece of state.
 #[async_trait(?Send)]
-pub(crate) trait Saved {
+pub(crate) trait Saved: Any {
     /// Loads this worker's keys from what the checkpoint's workers described. `memory` is an archive's budget.
     async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> anyhow::Result<()>;
 
@@ -43,6 +46,27 @@ pub(crate) struct Durable {
     pub description: Bytes,
     pub spans: Vec<Span>,
     pub holds: Holds,
+}
+
+/// Makes `snapshots` and their `bytes` durable. Keep the holds until a checkpoint references the parts.
+pub(crate) async fn save(
+    appender: &Appender,
+    bytes: Vec<Bytes>,
+    snapshots: Vec<(String, Snapshot)>,
+) -> (Vec<StatePart>, Holds) {
+    let (mut span, mut all_holds) = (None, Holds::default());
+    if !bytes.is_empty() {
+        let written = appender.write_parts(&bytes).await;
+        drop(bytes);
+        (span, all_holds) = (Some(written.span), Holds::of(written));
+    }
+    let mut parts = Vec::new();
+    for (name, snapshot) in snapshots {
+        let Durable { tokens, description, spans, holds } = snapshot(span).await;
+        all_holds.add(&holds);
+        parts.push(StatePart { name, tokens, description, extents: spans.iter().map(|span| span.extent).collect() });
+    }
+    (parts, all_holds)
 }
 
 pub(crate) struct Hot<K, V> {
@@ -73,7 +97,7 @@ impl<K: Key, V> Hot<K, V> {
 }
 
 #[async_trait(?Send)]
-impl<K: Key, V: Serialize + DeserializeOwned> Saved for Hot<K, V> {
+impl<K: Key, V: Serialize + DeserializeOwned + 'static> Saved for Hot<K, V> {
     async fn restore(&self, descriptions: Vec<Bytes>, _memory: usize) -> anyhow::Result<()> {
         let manifests: Vec<TableManifest> = decode_all(&descriptions)?;
         self.table.replace(Table::restore(&self.context.storage, self.tokens, &manifests).await?);
@@ -99,7 +123,7 @@ pub(crate) struct Cold<K, V> {
     pub context: Rc<Context>,
     /// Slots that were asked for while they were not in memory.
     pub misses: RefCell<Vec<(K, u64)>>,
-    options: ArchiveOptions,
+    pub options: ArchiveOptions,
 }
 
 impl<K: Key, V: Serialize + DeserializeOwned> Cold<K, V> {
@@ -108,14 +132,18 @@ impl<K: Key, V: Serialize + DeserializeOwned> Cold<K, V> {
         let archive = RefCell::new(Archive::open(&context.storage, context.tokens(), options, []));
         Cold { archive, context: context.clone(), misses: RefCell::default(), options }
     }
+
+    /// Starts again from what `manifests` describe.
+    pub fn reopen<'a>(&self, options: ArchiveOptions, manifests: impl IntoIterator<Item = &'a ArchiveManifest>) {
+        self.archive.replace(Archive::open(&self.context.storage, self.context.tokens(), options, manifests));
+    }
 }
 
 #[async_trait(?Send)]
 impl<K: Key, V: Serialize + DeserializeOwned + 'static> Saved for Cold<K, V> {
     async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> anyhow::Result<()> {
         let manifests: Vec<ArchiveManifest> = decode_all(&descriptions)?;
-        let options = ArchiveOptions { memory_bytes: memory, ..self.options };
-        self.archive.replace(Archive::open(&self.context.storage, self.context.tokens(), options, &manifests));
+        self.reopen(ArchiveOptions { memory_bytes: memory, ..self.options }, &manifests);
         Ok(())
     }
 

@@ -15,7 +15,7 @@ use weir_store::{Appender, AppenderOptions};
 
 use super::Reporter;
 use crate::checkpoint::{Offsets, StatePart, Transaction, WorkerSnapshot};
-use crate::dataflow::{Context, Dataflow, Durable, Saved, Snapshot};
+use crate::dataflow::{Context, Dataflow, Saved, Snapshot, save};
 use crate::protocol::{Deployment, Failure, Progress, SnapshotCost};
 
 /// An extent lives as long as its newest snapshot, so small ones keep few dead snapshots on disk.
@@ -134,24 +134,8 @@ impl Uploader {
     }
 
     async fn save(&self, bytes: Vec<Bytes>, states: Vec<(String, Snapshot)>) -> Vec<StatePart> {
-        let mut span = None;
-        if !bytes.is_empty() {
-            let written = self.appender.write_parts(&bytes).await;
-            drop(bytes);
-            span = Some(written.span);
-            self.holds.borrow_mut().add(&Holds::of(written));
-        }
-        let mut parts = Vec::new();
-        for (name, snapshot) in states {
-            let Durable { tokens, description, spans, holds } = snapshot(span).await;
-            self.holds.borrow_mut().add(&holds);
-            parts.push(StatePart {
-                name,
-                tokens,
-                description,
-                extents: spans.iter().map(|span| span.extent).collect(),
-            });
-        }
+        let (parts, holds) = save(&self.appender, bytes, states).await;
+        self.holds.borrow_mut().add(&holds);
         parts
     }
 }

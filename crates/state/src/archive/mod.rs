@@ -92,6 +92,8 @@ pub struct ArchiveUsage {
     pub stored_bytes: u64,
     /// The number of runs.
     pub runs: usize,
+    /// Whether any are being merged.
+    pub is_compacting: bool,
     /// The slots that had to be fetched.
     pub fetched_slots: u64,
     /// What was read to fetch them.

@@ -146,6 +146,7 @@ impl Tree {
             memory_bytes: buffered + self.directory_bytes() + self.cache.borrow().memory_bytes(),
             stored_bytes: self.runs.borrow().iter().map(|run| run.saved.bytes).sum(),
             runs: self.runs.borrow().len(),
+            is_compacting: self.runs.borrow().iter().any(|run| run.is_being_merged.get()),
             ..self.counters.get()
         }
     }

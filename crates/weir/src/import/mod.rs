@@ -1,0 +1,139 @@
+//! Starting a job from state that was built outside it.
+//!
+//! Give [`main_with_import`](crate::main_with_import) a function that fills the job's state from files, and start
+//! the job with `weir up --dir D --job PATH --import FILE…`. The function runs on several threads at once, each time
+//! for one share of the keys:
+//!
+//! ```no_run
+//! # fn word_count(_: &weir::Pipeline) {}
+//! use weir::import::Import;
+//!
+//! async fn old_counts(import: &Import, files: &[std::path::PathBuf]) -> weir::Result<()> {
+//!     let mut counts = import.state::<String, i64>("count/counts")?;
+//!     weir::import::read_lines(import, files, |line| {
+//!         let (word, count) = line.split_once(' ').ok_or(weir::Error::msg("write a word and its count"))?;
+//!         if import.owns(&word.to_owned()) {
+//!             counts.insert(word.to_owned(), count.parse()?);
+//!         }
+//!         Ok(())
+//!     })
+//!     .await
+//! }
+//!
+//! fn main() -> std::process::ExitCode {
+//!     weir::main_with_import(word_count, old_counts)
+//! }
+//! ```
+//!
+//! The job starts only once all of it has succeeded. An import that fails or is interrupted can be run again.
+
+mod lines;
+mod progress;
+
+use std::num::NonZero;
+use std::panic::AssertUnwindSafe;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::FutureExt;
+use tokio::sync::{mpsc, oneshot};
+use weir_engine::import::{BuiltShare, build_share, check_not_begun, publish};
+pub use weir_engine::import::{Import, ImportedArchive, ImportedState};
+use weir_engine::{Environment, Job, Pipeline};
+use weir_meta::Meta;
+use weir_runtime::{Host, real};
+
+pub use self::lines::read_lines;
+use self::progress::Progress;
+use crate::Launch;
+
+/// More would mostly wait for the stores.
+const MOST_THREADS_BY_DEFAULT: usize = 8;
+const JOINING_PATIENCE: Duration = Duration::from_secs(30);
+const LEAVING_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Builds the first state of the job that `lay_out` describes with `fill`, and lets the job start from it.
+///
+/// `launch` has the identity of a tool. This blocks, and shows its progress on standard error.
+pub fn run(
+    launch: &Launch,
+    threads: Option<NonZero<usize>>,
+    lay_out: impl Fn(&Pipeline) + Clone + Sync + 'static,
+    fill: impl AsyncFn(&Import) -> Result<()> + Sync,
+) -> Result<()> {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let shares = threads.map_or(cores.min(MOST_THREADS_BY_DEFAULT), NonZero::get);
+    anyhow::ensure!(shares <= 1024, "an import can use at most 1,024 threads");
+    let (progress, (results, mut built)) = (Progress::new(shares), mpsc::channel(shares));
+    let builder = &Builder { launch, shares, progress: &progress, lay_out, fill };
+    std::thread::scope(|scope| {
+        in_session(launch, async |environment| {
+            check_not_begun(environment).await?;
+            // Dropping the senders tells the threads to let go of what they wrote, or to stop writing it.
+            let (_endings, ended): (Vec<_>, Vec<_>) = (0..shares).map(|_| oneshot::channel()).unzip();
+            for (share, ended) in ended.into_iter().enumerate() {
+                let results = results.clone();
+                scope.spawn(move || builder.build_and_hold(share, &results, ended));
+            }
+            let all = progress.show_during(&environment.host, gather(&mut built, shares)).await;
+            Ok(publish(environment, all.context("nothing was imported, and the job has not started")?).await?)
+        })
+    })
+}
+
+/// What all of an import's threads have in common.
+struct Builder<'a, LayOut, Fill> {
+    launch: &'a Launch,
+    shares: usize,
+    progress: &'a Progress,
+    lay_out: LayOut,
+    fill: Fill,
+}
+
+impl<LayOut: Fn(&Pipeline) + Clone + 'static, Fill: AsyncFn(&Import) -> Result<()>> Builder<'_, LayOut, Fill> {
+    fn build_and_hold(&self, share: usize, results: &mpsc::Sender<Result<BuiltShare>>, ended: oneshot::Receiver<()>) {
+        // After the first failure, nobody listens.
+        let send = |result| _ = results.try_send(result);
+        let build = async |environment: &Environment| {
+            let (job, progress) = (Job::new(self.lay_out.clone()), self.progress.reporter(share));
+            let (built, _holds) = build_share(environment, &job, (share, self.shares), progress, &self.fill).await?;
+            send(Ok(built));
+            std::future::pending().await
+        };
+        let outcome = in_session(self.launch, async |environment| {
+            tokio::select! {
+                biased;
+                _ = ended => Ok(()),
+                failure = build(environment) => failure,
+            }
+        });
+        outcome.unwrap_or_else(|error| send(Err(error)));
+    }
+}
+
+async fn gather(built: &mut mpsc::Receiver<Result<BuiltShare>>, shares: usize) -> Result<Vec<BuiltShare>> {
+    let mut all = Vec::new();
+    while all.len() < shares {
+        all.push(built.recv().await.context("the import's threads have stopped")??);
+    }
+    Ok(all)
+}
+
+/// Runs `work` on this thread, in a session of its own. Leaving it frees whatever was written and not published.
+fn in_session(launch: &Launch, work: impl AsyncFnOnce(&Environment) -> Result<()>) -> Result<()> {
+    real::run(Path::new("."), async |host: Host| {
+        let joining = host.timeout(JOINING_PATIENCE, Meta::join(&host, launch.identity.clone()));
+        let meta = joining.await.context("cannot reach the cluster: see `weir status`")?;
+        let environment = Environment::new(&host, meta.clone(), launch.kafka.clone(), launch.settings.clone());
+        let outcome = tokio::select! {
+            biased;
+            outcome = AssertUnwindSafe(work(&environment)).catch_unwind() => {
+                outcome.unwrap_or_else(|_| Err(anyhow::anyhow!("the import panicked")))
+            }
+            ended = meta.ended() => Err(ended).context("the import lost touch with the cluster: run it again"),
+        };
+        let _ = host.timeout(LEAVING_PATIENCE, meta.leave()).await;
+        outcome
+    })
+}
