@@ -7,7 +7,7 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use weir_clients::load::{Acknowledged, Load};
+use weir_clients::load::{Acknowledged, Load, Workload};
 use weir_clients::verify::verify;
 use weir_clients::{Ledger, Offsets, Target, block_on, offsets_by_epoch};
 use weir_cluster::{LocalCluster, Process, Role, Usage, UsageMeter};
@@ -29,6 +29,7 @@ pub fn bench(weir: &Path, options: &Options) -> Result<Report> {
     let plan = options.plan()?;
     let (cluster, target) = crate::start_cluster(weir, options.dir.as_deref(), &options.layout())?;
     let outcome = (|| {
+        let oracle = import(&cluster, options, &plan.workload)?;
         eprintln!("Sending the set-up to the cluster in {}.", cluster.dir().display());
         let receipts = Arc::new(Mutex::new(Vec::new()));
         let shared = receipts.clone();
@@ -43,11 +44,21 @@ pub fn bench(weir: &Path, options: &Options) -> Result<Report> {
         let started = Instant::now();
         let verdict = options.has_job().then(|| {
             eprintln!("Verifying every epoch.");
-            verify(&target, Oracle::default(), |_, _| {})?.passed()
+            verify(&target, oracle, |_, _| {})?.passed()
         });
         Report::new(options, &record, verdict.transpose()?, started.elapsed())
     })();
     outcome.inspect_err(|_| eprint!("{}", cluster.log_tails(5)))
+}
+
+/// Imports the run's history, if it has one, and gives the oracle that knows of it.
+fn import(cluster: &LocalCluster, options: &Options, workload: &Workload) -> Result<Oracle> {
+    let Some(history) = options.history() else { return Ok(Oracle::default()) };
+    let meters = block_on(async |_| workload.set_up_meters().await)?;
+    eprintln!("Importing the history {history} of {} meters.", meters.len());
+    crate::import_history(cluster.config(), history, &meters, None)?;
+    cluster.up()?;
+    Ok(Oracle::with_history(history, meters))
 }
 
 /// All that was observed in a run. Times count from `start`.

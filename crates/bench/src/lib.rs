@@ -3,6 +3,7 @@
 mod bench;
 mod demo;
 mod fault;
+mod history;
 mod lag;
 mod options;
 mod readers;
@@ -17,6 +18,7 @@ use weir_cluster::{Layout, LocalCluster};
 
 pub use bench::bench;
 pub use demo::{DemoOptions, demo};
+pub use history::import_history;
 pub use options::Options;
 pub use report::Report;
 

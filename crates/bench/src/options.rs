@@ -8,6 +8,7 @@ use clap::{Args, ValueEnum, value_parser};
 use serde::Serialize;
 use weir_clients::load::{Plan, Town, Workload};
 use weir_cluster::{Layout, Settings};
+use weir_oracle::History;
 
 use crate::fault::Fault;
 
@@ -35,6 +36,9 @@ pub struct Options {
     /// How many producers [default: 2, or 8 for a backlog]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub(crate) producers: Option<u16>,
+    /// Start from this many days of made-up history. On disk, three copies take 5 kB for each meter and day
+    #[arg(long, value_name = "DAYS", default_value_t = 0)]
+    pub(crate) history_days: u32,
 
     /// How many machines to simulate
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u16).range(1..))]
@@ -101,8 +105,11 @@ impl Options {
     pub(crate) fn check(&self) -> Result<()> {
         ensure!(self.warmup() < self.duration(), "--warmup leaves nothing to measure: make it less than --seconds");
         ensure!(self.fault_time() < self.duration(), "--fault-at is after the load: make it less than --seconds");
-        let needs_job = self.backlog || self.tail || self.lookups > 0;
-        ensure!(self.has_job() || !needs_job, "--backlog, --lookups and --tail need a job: give some --workers");
+        let needs_job = self.backlog || self.tail || self.lookups > 0 || self.history_days > 0;
+        ensure!(
+            self.has_job() || !needs_job,
+            "--backlog, --history-days, --lookups and --tail need a job: give some --workers"
+        );
         let is_machine = (1..=self.machines).any(|number| self.fault_machine == format!("m{number}"));
         let is_role = self.fault_machine == "leader" || self.fault_machine == "coordinator" && self.has_job();
         ensure!(
@@ -111,6 +118,15 @@ impl Options {
             self.machines
         );
         Ok(())
+    }
+
+    /// It ends where the workload's first interval starts.
+    pub(crate) fn history(&self) -> Option<History> {
+        (self.history_days > 0).then_some(History {
+            seed: self.seed,
+            end: WORKLOAD_START / 900 * 900,
+            days: self.history_days,
+        })
     }
 
     pub(crate) fn has_job(&self) -> bool {
@@ -134,7 +150,13 @@ impl Options {
         Layout {
             machines,
             workers,
-            settings: Settings { partitions, interval, worker_memory_mib, ..Settings::default() },
+            settings: Settings {
+                partitions,
+                interval,
+                worker_memory_mib,
+                awaits_import: self.history().is_some(),
+                ..Settings::default()
+            },
         }
     }
 

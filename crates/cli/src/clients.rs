@@ -127,10 +127,10 @@ impl Verify {
 pub fn read_meters(file: &Path) -> Result<Vec<i64>> {
     let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
     let parse = |word: &str| word.parse().ok().filter(|&meter| meter >= 0);
-    let meters = text
-        .split_whitespace()
-        .map(|word| parse(word).with_context(|| format!("{} has `{word}`, which is not a meter's id", file.display())));
-    meters.collect()
+    let words =
+        (1..).zip(text.lines()).flat_map(|(number, line)| line.split_whitespace().map(move |word| (number, word)));
+    let complaint = |number, word| format!("{}, line {number}: `{word}` is not a meter's id", file.display());
+    words.map(|(number, word)| parse(word).with_context(|| complaint(number, word))).collect()
 }
 
 /// Rewrites the terminal's last line.

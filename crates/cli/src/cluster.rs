@@ -9,6 +9,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use weir_cluster::{Config, Layout, LocalCluster, Role, Settings, machine};
 
+use crate::import::Origin;
+
 #[derive(Args)]
 pub struct Up {
     /// The cluster's folder. If it holds no cluster, one is made.
@@ -19,6 +21,11 @@ pub struct Up {
     machines: Option<u16>,
     #[command(flatten)]
     options: Options,
+    /// Start a new cluster's job from these files. For billing they are CSV: see docs/import.md
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "history")]
+    import: Vec<PathBuf>,
+    #[command(flatten)]
+    origin: Origin,
 }
 
 /// What a new cluster may choose.
@@ -45,6 +52,9 @@ struct Options {
     /// How much memory each worker may use for state [default: 1024]
     #[arg(long)]
     worker_memory_mib: Option<u64>,
+    /// Do not start the job until `weir import` has given it its first state
+    #[arg(long)]
+    awaits_import: bool,
 }
 
 impl Options {
@@ -57,18 +67,29 @@ impl Options {
             retention: self.retention.unwrap_or(base.retention),
             kept_changes: self.kept_changes.unwrap_or(base.kept_changes),
             worker_memory_mib: self.worker_memory_mib.unwrap_or(base.worker_memory_mib),
+            awaits_import: self.awaits_import || base.awaits_import,
             ..base
         })
     }
 }
 
 impl Up {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
         if let Some(job) = &self.options.job {
             ensure!(job.is_file(), "--job {} is not a program: build the job, and give its path", job.display());
         }
+        let input = self.origin.input(&self.import, self.options.job.as_deref())?;
+        self.options.awaits_import |= input.is_some();
         let cluster = if LocalCluster::exists(&self.dir) { self.reopen()? } else { self.create()? };
-        let status = cluster.up()?;
+        let mut status = cluster.up()?;
+        match input {
+            Some(input) if status.awaits_import => {
+                input.import_into(cluster.config())?;
+                status = cluster.up()?;
+            }
+            Some(_) => println!("The job has its state already, so nothing was imported."),
+            None => {}
+        }
         let (broker, ledger) = (&status.kafka[0], &status.ledger[0]);
         println!("The cluster in {} is up.", self.dir.display());
         println!("  log      kcat -b {broker} -L");

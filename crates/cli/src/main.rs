@@ -2,6 +2,7 @@
 
 mod clients;
 mod cluster;
+mod import;
 mod roles;
 
 use std::env::current_exe;
@@ -22,6 +23,8 @@ enum Command {
     Demo(weir_bench::DemoOptions),
     /// Start a cluster on this computer, or whatever of it is down, and return when it serves.
     Up(cluster::Up),
+    /// Give the job of a cluster that was made with --awaits-import its first state, and so start it.
+    Import(import::Import),
     /// Show a cluster's processes, addresses and health.
     Status(cluster::Status),
     /// Stop a cluster on this computer, and keep its data.
@@ -66,6 +69,7 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Demo(options) => weir_bench::demo(&current_exe()?, &options),
         Command::Up(up) => up.run(),
+        Command::Import(import) => import.run(),
         Command::Status(status) => status.run(),
         Command::Down(down) => down.run(),
         Command::Load(load) => load.run(),

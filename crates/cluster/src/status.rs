@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Serialize, Serializer};
 use weir_catalog::extents::{Census, Health};
+use weir_catalog::job::HasBegun;
 use weir_catalog::ledger::Head;
 use weir_catalog::sessions::{ListSessions, Session};
 use weir_engine::report::{JobReport, inspect};
@@ -37,6 +38,8 @@ pub struct Status {
     pub catching_up: usize,
     /// The newest epoch that readers see, or 0 before the first. Unknown without a quorum.
     pub epoch: Option<u64>,
+    /// Whether the job has not started, because it waits for `weir import`.
+    pub awaits_import: bool,
     /// All that is amiss, in words.
     pub problems: Vec<String>,
     /// The processes that exist.
@@ -55,6 +58,7 @@ struct Catalog {
     sessions: Vec<Session>,
     stores: Health,
     epoch: u64,
+    has_job_begun: bool,
 }
 
 impl Status {
@@ -97,6 +101,7 @@ impl Status {
             missing_copies: catalog.as_ref().map(|catalog| catalog.stores.missing_copies),
             catching_up: votes.iter().filter(|vote| vote.is_none_or(|vote| vote.is_catching_up)).count(),
             epoch: catalog.as_ref().map(|catalog| catalog.epoch),
+            awaits_import: config.settings.awaits_import && catalog.as_ref().is_some_and(|it| !it.has_job_begun),
             problems: catalog.is_none().then(|| explain_no_quorum(&votes)).into_iter().collect(),
             processes: lists.concat(),
             job: None,
@@ -111,7 +116,11 @@ impl Status {
         if let Some(catalog) = &catalog {
             status.examine_stores(&catalog.stores);
         }
-        if config.workers() > 0 {
+        if status.awaits_import {
+            status
+                .problems
+                .push("The job waits for its first state: run `weir import`, unless that is running.".into());
+        } else if config.workers() > 0 {
             status.examine_job(job);
         }
         status
@@ -192,9 +201,13 @@ async fn ask_coordinators<'a>(host: &Host, config: &'a Config) -> Option<(&'a Ma
 }
 
 async fn read_catalog(voters: &Voters) -> Option<Catalog> {
-    let (sessions, stores, epoch) =
-        tokio::join!(voters.query(ListSessions::default()), voters.query(Census), voters.query(Head));
-    Some(Catalog { sessions: sessions.ok()?, stores: stores.ok()?, epoch: epoch.ok()?.0 })
+    let (sessions, stores, epoch, begun) = tokio::join!(
+        voters.query(ListSessions::default()),
+        voters.query(Census),
+        voters.query(Head),
+        voters.query(HasBegun)
+    );
+    Some(Catalog { sessions: sessions.ok()?, stores: stores.ok()?, epoch: epoch.ok()?.0, has_job_begun: begun.ok()? })
 }
 
 async fn processes_of(host: &Host, machine: &Machine, known: &[Process]) -> Vec<Process> {

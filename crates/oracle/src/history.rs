@@ -22,6 +22,14 @@ impl History {
         (self.days > 0 && self.end > 0).then(|| i64::from(self.end) - INTERVAL_SECONDS)
     }
 
+    /// The start, the readings seen and their sum, of each of a meter's intervals, oldest first.
+    pub fn intervals(self, meter: i64) -> impl Iterator<Item = (u32, u128, i64)> {
+        let first = (i64::from(self.end) - i64::from(self.days) * DAY_SECONDS).max(0) as u32;
+        (first..self.end)
+            .step_by(INTERVAL_SECONDS as usize)
+            .filter_map(move |start| self.interval(meter, start.into()).map(|(seen, milli_wh)| (start, seen, milli_wh)))
+    }
+
     /// Which readings of an interval were seen, a bit for each, and their sum.
     pub(crate) fn interval(&self, meter: i64, start: i64) -> Option<(u128, i64)> {
         let end = i64::from(self.end);

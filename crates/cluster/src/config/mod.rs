@@ -59,6 +59,8 @@ pub struct Settings {
     pub queue_bytes: Option<u64>,
     /// Up to how many workers all talk to each other directly, rather than through relays.
     pub most_direct_workers: Option<usize>,
+    /// Whether the job waits for `weir import`, rather than starting with no state.
+    pub awaits_import: bool,
 }
 
 impl Default for Settings {
@@ -73,6 +75,7 @@ impl Default for Settings {
             queue_time: None,
             queue_bytes: None,
             most_direct_workers: None,
+            awaits_import: false,
         }
     }
 }
@@ -212,6 +215,12 @@ impl Config {
         Some(weir_meta::Settings::new(self.id, self.addresses(Role::Meta), slot))
     }
 
+    /// What an import is told.
+    pub fn import_launch(&self) -> weir::Launch {
+        let identity = Identity::tool(self.id, self.addresses(Role::Meta));
+        weir::Launch { identity, kafka: self.addresses(Role::Log), settings: self.job_settings() }
+    }
+
     /// What the job's processes are told.
     pub(crate) fn job_settings(&self) -> weir_engine::Settings {
         let Settings { interval, partitions, worker_memory_mib, queue_time, queue_bytes, .. } = self.settings;
@@ -222,6 +231,7 @@ impl Config {
             memory_budget: worker_memory_mib << 20,
             queue_bound: queue_time.map(QueueBound::Time).or(queue_bytes.map(QueueBound::Bytes)).unwrap_or_default(),
             most_direct_workers: self.settings.most_direct_workers,
+            awaits_import: self.settings.awaits_import,
             ..weir_engine::Settings::default()
         }
     }

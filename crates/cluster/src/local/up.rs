@@ -17,13 +17,17 @@ const BILLING_TOPICS: [&str; 3] = ["readings", "contracts", "prices"];
 
 impl LocalCluster {
     /// Starts every machine that is down, and waits until they serve and, if there is a job, an epoch is visible.
+    ///
+    /// A job that awaits an import is not waited for.
     pub fn up(&self) -> Result<Status> {
         let started = self.start_missing()?;
         self.wait_for_machines(&started, |status| status.unready_stores == 0)?;
         if self.config.settings.job.is_none() {
             self.create_topics()?;
         }
-        self.wait_for_machines(&started, |status| self.config.workers() == 0 || status.epoch > Some(0))
+        self.wait_for_machines(&started, |status| {
+            self.config.workers() == 0 || status.awaits_import || status.epoch > Some(0)
+        })
     }
 
     /// Starts one machine, which must be down, and does not wait for it to serve.

@@ -1,0 +1,121 @@
+//! Starting the billing job from history, on real processes.
+
+use std::fmt::Write;
+use std::process::{Command, Output, Stdio};
+use std::time::Duration;
+
+use weir_cluster::{Layout, LocalCluster, Settings};
+use weir_oracle::History;
+
+const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+const WORKLOAD: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/run backfill --meters 300 --seconds 300 --seed 1");
+const HISTORY: &str = "7,1796082300,20";
+
+#[test]
+fn files_with_a_malformed_row_start_nothing_and_mended_ones_are_billed_from() {
+    let cluster = waiting_cluster();
+    let dir = cluster.dir().display();
+    let (older, newer) = history_files(&cluster);
+    std::fs::write(cluster.dir().join("older.csv"), &older).unwrap();
+    let (last_row, end) = (newer.lines().last().unwrap(), newer.lines().count() + 1);
+    for (row, complaint) in [
+        ("5,901,1,0\n", "`start` is not a multiple of 900"),
+        ("5,900,40000000000000000000000,0\n", "`seen` has more than 90 bits"),
+        ("-5,900,1,0\n", "`meter` is not"),
+        ("5,900,1\n", "a row has four columns"),
+        ("5,900,1,12", "it has no line ending"),
+        (&format!("{last_row}\n"), "its meter has had this `start`"),
+    ] {
+        std::fs::write(cluster.dir().join("newer.csv"), format!("{newer}{row}")).unwrap();
+        let error = fail(&format!("import --dir {dir} {dir}/older.csv {dir}/newer.csv"));
+        assert!(error.contains(&format!("newer.csv, line {end}: {complaint}")), "{error}");
+        let status = cluster.status();
+        assert!(status.awaits_import && status.epoch == Some(0), "{status}");
+    }
+
+    std::fs::write(cluster.dir().join("newer.csv"), newer).unwrap();
+    succeed(&format!("up --dir {dir} --import {dir}/older.csv {dir}/newer.csv --import-threads 3"));
+    let error = fail(&format!("import --dir {dir} {dir}/older.csv"));
+    assert!(error.contains("the job already has state"), "{error}");
+    load_and_verify(&cluster);
+}
+
+#[test]
+fn an_import_that_is_interrupted_can_be_run_again() {
+    let cluster = waiting_cluster();
+    let dir = cluster.dir().display();
+    let up = format!("up --dir {dir} --history {HISTORY} --history-meters {dir}/meters");
+    for place in ["archive-after-write", "import-before-publishing"] {
+        let mut doomed = Command::new(WEIR);
+        doomed.args(up.split_whitespace()).env("WEIR_CRASH_AT", place).stderr(Stdio::null());
+        assert!(!doomed.status().unwrap().success());
+        assert!(cluster.status().awaits_import);
+    }
+    assert!(succeed(&up).contains("Imported in"));
+    assert!(succeed(&up).contains("nothing was imported"));
+    load_and_verify(&cluster);
+}
+
+#[test]
+fn a_benchmark_with_history_and_little_memory_rides_out_a_destroyed_machine() {
+    succeed(
+        "bench --workload backfill --meters 5000 --seconds 12 --interval 1s --partitions 4 --history-days 5 \
+         --worker-memory-mib 16 --fault wipe --fault-at 5s",
+    );
+}
+
+/// A cluster whose folder lists the workload's meters.
+fn waiting_cluster() -> LocalCluster {
+    let settings =
+        Settings { interval: Duration::from_millis(500), partitions: 3, awaits_import: true, ..Settings::default() };
+    let cluster = LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 2, settings }).unwrap();
+    let workload = weir_clients::load::Workload::Program(WORKLOAD.to_owned());
+    let meters = weir_clients::block_on(async |_| workload.set_up_meters().await).unwrap();
+    std::fs::write(cluster.dir().join("meters"), meters.iter().map(|meter| format!("{meter}\n")).collect::<String>())
+        .unwrap();
+    cluster
+}
+
+/// The made-up history as two files: one by meter with a header, and then the last day by time.
+fn history_files(cluster: &LocalCluster) -> (String, String) {
+    let history: History = HISTORY.parse().unwrap();
+    let meters = std::fs::read_to_string(cluster.dir().join("meters")).unwrap();
+    let of_meter = |meter: i64| history.intervals(meter).map(move |interval| (meter, interval));
+    let rows = meters.lines().flat_map(|meter| of_meter(meter.parse().unwrap()));
+    let (older, mut newer): (Vec<_>, Vec<_>) = rows.partition(|(_, (start, ..))| *start < history.end - 86_400);
+    newer.sort_by_key(|(_, (start, ..))| *start);
+    let csv = |header: &str, rows: Vec<(i64, (u32, u128, i64))>| {
+        rows.into_iter().fold(header.to_owned(), |mut text, (meter, (start, seen, milli_wh))| {
+            writeln!(text, "{meter},{start},{seen:x},{milli_wh}").unwrap();
+            text
+        })
+    };
+    (csv("meter,start,seen,milli_wh\r\n", older), csv("", newer))
+}
+
+fn load_and_verify(cluster: &LocalCluster) {
+    let dir = cluster.dir().display();
+    let load = format!("load --dir {dir} --speed 100 --workload");
+    assert!(Command::new(WEIR).args(load.split(' ')).arg(WORKLOAD).status().unwrap().success());
+    let verdict = succeed(&format!("verify --dir {dir} --imported {HISTORY} --history-meters {dir}/meters"));
+    assert!(verdict.starts_with("Every bill is right"), "{verdict}");
+    // So the history made a difference.
+    fail(&format!("verify --dir {dir}"));
+}
+
+fn weir(arguments: &str) -> Output {
+    Command::new(WEIR).args(arguments.split_whitespace()).output().unwrap()
+}
+
+fn succeed(arguments: &str) -> String {
+    let output = weir(arguments);
+    assert!(output.status.success(), "weir {arguments}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn fail(arguments: &str) -> String {
+    let output = weir(arguments);
+    assert!(!output.status.success(), "weir {arguments} succeeded");
+    String::from_utf8(output.stderr).unwrap()
+}
