@@ -1,6 +1,6 @@
 //! Finds loopback ports for a new local cluster, and keeps other clusters off them while it is down.
 //!
-//! The ports lie below those that Linux hands to outgoing connections. Each block of them is claimed by a symbolic
+//! The ports lie outside those that Linux hands to outgoing connections. Each block of them is claimed by a symbolic
 //! link to the cluster's folder, so a claim lapses when the folder is deleted.
 
 use std::fs::{self, File};
@@ -11,8 +11,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 
 const BLOCK_PORTS: u32 = 64;
-/// Ports 10,240 to 32,767.
-const BLOCKS: Range<u32> = 160..512;
+/// Ports from 10,240 up. Other servers favour lower ones.
+const BLOCKS: Range<u32> = 160..1024;
+const OUTGOING_PORTS: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
 /// Claims `count` consecutive ports for the cluster in `dir`, and returns the first.
 pub(super) fn claim(dir: &Path, count: u32) -> Result<u16> {
@@ -24,11 +25,12 @@ pub(super) fn claim(dir: &Path, count: u32) -> Result<u16> {
     let link = |block: u32| claims.join((block * BLOCK_PORTS).to_string());
     let is_unclaimed = |block| !link(block).canonicalize().is_ok_and(|owner| owner != dir);
     // A random start makes it rare that clients of a deleted cluster reach a new one.
-    let start = rand::random_range(BLOCKS);
-    let blocks = (start..BLOCKS.end)
-        .chain(BLOCKS.start..start)
+    let usable = usable_blocks(&fs::read_to_string(OUTGOING_PORTS).unwrap_or_default());
+    let start = rand::random_range(usable.clone());
+    let blocks = (start..usable.end)
+        .chain(usable.start..start)
         .map(|first| first..first + count.div_ceil(BLOCK_PORTS))
-        .find(|run| run.end <= BLOCKS.end && run.clone().all(|block| is_unclaimed(block) && is_unused(block)))
+        .find(|run| run.end <= usable.end && run.clone().all(|block| is_unclaimed(block) && is_unused(block)))
         .with_context(|| {
             format!("there are no {count} free ports in a row: delete some clusters, or use fewer workers")
         })?;
@@ -45,4 +47,25 @@ pub(super) fn claim(dir: &Path, count: u32) -> Result<u16> {
 fn is_unused(block: u32) -> bool {
     let mut ports = block * BLOCK_PORTS..(block + 1) * BLOCK_PORTS;
     ports.all(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port as u16)).is_ok())
+}
+
+/// The longer stretch of blocks on either side of the `outgoing` ports, any of which a connection could take
+/// while its owner restarts. If those leave next to nothing, it has to take that risk.
+fn usable_blocks(outgoing: &str) -> Range<u32> {
+    let mut bounds = outgoing.split_whitespace().filter_map(|port| port.parse::<u32>().ok());
+    let (lowest, highest) = bounds.next().zip(bounds.next()).unwrap_or((32_768, 60_999));
+    let sides = [BLOCKS.start..lowest / BLOCK_PORTS, BLOCKS.start.max(highest / BLOCK_PORTS + 1)..BLOCKS.end];
+    sides.into_iter().max_by_key(ExactSizeIterator::len).filter(|side| side.len() >= 32).unwrap_or(BLOCKS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ports_avoid_those_of_outgoing_connections_wherever_the_system_puts_them() {
+        assert_eq!(usable_blocks("32768\t60999\n"), 160..512);
+        assert_eq!(usable_blocks("16384\t32767\n"), 512..1024);
+        assert_eq!(usable_blocks("1024\t65535\n"), BLOCKS);
+    }
 }
