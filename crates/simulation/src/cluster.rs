@@ -126,7 +126,7 @@ impl Cluster {
     }
 
     /// Runs a process that joins the cluster, and exits when `serve` returns or its session ends.
-    fn run<T: Debug>(
+    pub(crate) fn run<T: Debug>(
         &self,
         machine: &Machine,
         role: Role,

@@ -23,6 +23,7 @@ const GROUP: &str = "hold:checker";
 /// Sends a workload for as long as it lives, and panics as soon as the log breaks a promise.
 pub struct Input {
     pub(crate) history: Rc<RefCell<History>>,
+    pub(crate) meters: Vec<i64>,
     is_sending: Rc<Cell<bool>>,
     _tasks: Task,
 }
@@ -61,7 +62,8 @@ impl Input {
             output: output.clone(),
             is_sending: is_sending.clone(),
         };
-        Input { history, is_sending, _tasks: simulation.host().spawn(async move { clients.run().await }) }
+        let meters = clients.workload.borrow().meters();
+        Input { history, meters, is_sending, _tasks: simulation.host().spawn(async move { clients.run().await }) }
     }
 
     /// Sends no new records. Those under way are still retried.

@@ -11,6 +11,7 @@
 //! ```
 
 mod cluster;
+mod import;
 mod input;
 mod mangle;
 mod output;
@@ -27,4 +28,4 @@ pub use mangle::mangle;
 pub use output::Output;
 pub use planted::{PLANTED_BUGS, hunt};
 pub use shape::Shape;
-pub use trial::{Trial, story};
+pub use trial::{Trial, story, story_with_import};

@@ -1,6 +1,6 @@
 //! Readers of the ledger, the record of what they saw, and the verdict on it.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::time::Duration;
@@ -17,6 +17,8 @@ use crate::tables::{EpochEntry, read_changes, read_epochs, read_tables, select};
 /// All that any reader has seen of the ledger. It panics as soon as two of them disagree.
 #[derive(Default)]
 pub struct Output {
+    /// The history that the job started from, and its meters.
+    pub(crate) imported: OnceCell<(weir_oracle::History, Vec<i64>)>,
     /// The latest epoch that a finished call has shown.
     newest: Cell<Epoch>,
     /// The rows of `epochs`, with `None` for a number that was skipped.
@@ -133,7 +135,8 @@ impl Output {
 
     fn check_through(&self, last: u64, history: &History) {
         let (epochs, changes, tables) = (self.epochs.borrow(), self.changes.borrow(), self.tables.borrow());
-        let (mut oracle, mut before, mut rejects) = (Oracle::default(), &EpochEntry::default(), Vec::new());
+        let imported = self.imported.get().map(|(history, meters)| Oracle::with_history(*history, meters.clone()));
+        let (mut oracle, mut before, mut rejects) = (imported.unwrap_or_default(), &EpochEntry::default(), Vec::new());
         for (&epoch, entry) in epochs.range(..=last) {
             let Some(entry) = entry else {
                 assert!(changes.get(&epoch).is_none_or(|rows| *rows == Rows::default()), "skipped {epoch} has rows");

@@ -19,7 +19,19 @@ const EVENTUALLY: Duration = Duration::from_secs(300);
 
 /// One seed: a storm, then progress with one zone away, and then the verdict.
 pub async fn story(simulation: Simulation) {
-    let trial = Trial::start(&simulation, Shape::draw(&simulation)).await;
+    let shape = Shape::draw(&simulation);
+    story_of(simulation, shape).await;
+}
+
+/// As [`story`], for a job whose history is imported during the storm.
+pub async fn story_with_import(simulation: Simulation) {
+    let mut shape = Shape::draw(&simulation);
+    shape.job.awaits_import = true;
+    story_of(simulation, shape).await;
+}
+
+async fn story_of(simulation: Simulation, shape: Shape) {
+    let trial = Trial::start(&simulation, shape).await;
     let storm = Storm::draw(&simulation, &trial.cluster);
     storm.rage(SECOND * simulation.pick(&[5, 10, 10, 15, 15, 20, 30, 100])).await;
     if trial.cluster.shape.zones >= 5 {
@@ -47,7 +59,11 @@ impl Trial {
         tracing::info!("{shape:?}");
         let output = Rc::new(Output::default());
         let cluster = Rc::new(Cluster::start(simulation, shape, &output).await);
-        Trial { simulation: simulation.clone(), input: Input::start(simulation, &cluster, &output), cluster, output }
+        let input = Input::start(simulation, &cluster, &output);
+        if cluster.shape.job.awaits_import {
+            output.imported.get_or_init(|| crate::import::start(simulation, &cluster, &input.meters));
+        }
+        Trial { simulation: simulation.clone(), input, cluster, output }
     }
 
     /// Demands that a record sent from now on is in an epoch that a reader sees within a minute.

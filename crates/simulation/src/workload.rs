@@ -6,7 +6,7 @@ use weir_simulator::Simulation;
 const INTERVAL: i64 = 900;
 const DAY: i64 = 86_400;
 /// Half an hour before February 2027, so that bills fall in two months.
-const START: i64 = 1_801_440_000 - 2 * INTERVAL;
+pub(crate) const START: i64 = 1_801_440_000 - 2 * INTERVAL;
 
 /// One record that a producer sends.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,6 +54,10 @@ impl Workload {
             straying: simulation.pick(&[0.0, 0.0, 0.0, 0.1]),
             made: 0,
         }
+    }
+
+    pub(crate) fn meters(&self) -> Vec<i64> {
+        self.meters.iter().map(|(id, _)| *id).collect()
     }
 
     /// The next record. Contracts and prices come mostly at first, but some only after their readings.

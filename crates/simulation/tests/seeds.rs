@@ -1,6 +1,6 @@
 //! Whole-system seeds: they pass, they replay, and they notice bugs.
 
-use weir_simulation::{PLANTED_BUGS, hunt, story};
+use weir_simulation::{PLANTED_BUGS, hunt, story, story_with_import};
 use weir_simulator::{check_seeds, simulate};
 
 #[global_allocator]
@@ -11,6 +11,13 @@ const SEEDS: u64 = 1000;
 #[test]
 fn a_thousand_seeds_pass() {
     check_seeds(0..SEEDS, story);
+}
+
+#[test]
+fn seeds_that_import_history_pass() {
+    let summary = check_seeds(0..SEEDS / 2, story_with_import);
+    let is_one_replay = summary.passed == 1;
+    assert!(is_one_replay || summary.reached.contains_key("import-is-refused"));
 }
 
 #[test]
