@@ -1,0 +1,144 @@
+//! Ways to be slow that cost no CPU.
+
+use std::io;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use async_trait::async_trait;
+use futures::future::LocalBoxFuture;
+use tokio::sync::mpsc;
+use weir::{Commit, Generation, Sink, Transaction};
+use weir_runtime::{Address, Connection, Disk, Frame, FrameSender, Host, Listener, Moment, Platform, Task};
+
+/// What the slow link and the slow pre-commit add.
+const DELAY: Duration = Duration::from_secs(1);
+/// Records sent before this are handled at the usual speed, so that queues have grown when the trouble comes.
+const ONSET_MS: u64 = 5000;
+const SHORTEST_SLEEP: Duration = Duration::from_millis(4);
+const FRAMES_ON_THE_LINK: usize = 4096;
+
+/// Holds the thread for some time a record, as real work would.
+pub struct Effort {
+    usual: Duration,
+    after_onset: Duration,
+    owed: Duration,
+    slept: Duration,
+}
+
+impl Effort {
+    pub fn new(usual: Duration, after_onset: Duration) -> Effort {
+        Effort { usual, after_onset, owed: Duration::ZERO, slept: Duration::ZERO }
+    }
+
+    /// Oversleeping is made up for, so that a busy computer does not change an operator's speed.
+    pub fn spend(&mut self, sent_ms: u64) {
+        self.owed += if sent_ms < ONSET_MS { self.usual } else { self.after_onset };
+        if self.owed >= self.slept + SHORTEST_SLEEP {
+            let began = Instant::now();
+            std::thread::sleep(self.owed - self.slept);
+            self.slept += began.elapsed();
+        }
+    }
+}
+
+/// A sink that keeps nothing, and takes its time over it.
+pub struct SlowPreCommit(pub Host);
+
+#[async_trait(?Send)]
+impl Sink for SlowPreCommit {
+    fn pre_commit(&self, _: Transaction) -> LocalBoxFuture<'static, Result<()>> {
+        Box::pin(futures::FutureExt::map(self.0.sleep(DELAY), Ok))
+    }
+
+    fn buffered_bytes(&self) -> u64 {
+        0
+    }
+
+    async fn fence(&self, _: Generation) -> Result<()> {
+        Ok(())
+    }
+
+    async fn commit(&self, _: Commit<'_>) -> Result<()> {
+        Ok(())
+    }
+
+    async fn abort_before(&self, _: Generation) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// Like `host`, but what it sends on connections that it makes to `far_end` is delayed.
+pub fn with_slow_link(host: Host, far_end: Address) -> Host {
+    Host::new(Rc::new(SlowLink { host, far_end }))
+}
+
+struct SlowLink {
+    host: Host,
+    far_end: Address,
+}
+
+#[async_trait(?Send)]
+impl Platform for SlowLink {
+    async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
+        let connection = self.host.connect(address, largest_frame).await?;
+        if *address != self.far_end {
+            return Ok(connection);
+        }
+        let Connection { mut sender, receiver } = connection;
+        let (host, (line, mut travelling)) = (self.host.clone(), mpsc::channel(FRAMES_ON_THE_LINK));
+        let carrying = self.host.spawn(async move {
+            while let Some((arrival, frames)) = travelling.recv().await {
+                host.sleep_until(arrival).await;
+                sender.send(frames).await?;
+            }
+            Ok(())
+        });
+        Ok(Connection { sender: Box::new(Delayed { host: self.host.clone(), line, _carrying: carrying }), receiver })
+    }
+
+    fn now(&self) -> Moment {
+        self.host.now()
+    }
+
+    fn wall_clock_ms(&self) -> i64 {
+        self.host.wall_clock_ms()
+    }
+
+    fn random(&self) -> u64 {
+        self.host.random()
+    }
+
+    fn sleep_until(&self, deadline: Moment) -> LocalBoxFuture<'static, ()> {
+        self.host.sleep_until(deadline)
+    }
+
+    fn yield_now(&self) -> LocalBoxFuture<'static, ()> {
+        self.host.yield_now()
+    }
+
+    fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
+        self.host.spawn(future).detach();
+    }
+
+    async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
+        self.host.listen(address, largest_frame).await
+    }
+
+    fn disk(&self) -> Rc<dyn Disk> {
+        self.host.disk()
+    }
+}
+
+struct Delayed {
+    host: Host,
+    line: mpsc::Sender<(Moment, Vec<Frame>)>,
+    _carrying: Task<io::Result<()>>,
+}
+
+#[async_trait(?Send)]
+impl FrameSender for Delayed {
+    async fn send(&mut self, frames: Vec<Frame>) -> io::Result<()> {
+        self.line.send((self.host.now() + DELAY, frames)).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+}
