@@ -119,14 +119,15 @@ pub(crate) struct Activity {
     pub is_uploading: bool,
     /// A peer whose barrier has not come.
     pub awaited: Option<WorkerIndex>,
-    /// The channel with the most records in front of its barrier.
+    /// The channel with the most records in front of its barrier, if the worker is busy rather than held up.
     pub queue: Option<Queue>,
 }
 
 /// Records that wait for an operator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Queue {
-    pub stage: Stage,
+    /// For how long the worker has been at work since the barrier was injected.
+    pub busy: Duration,
     pub from: WorkerIndex,
     pub operator: String,
     pub bytes: u64,

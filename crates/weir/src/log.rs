@@ -78,6 +78,7 @@ impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode>
             consumer: Consumer::new(&self.client, settings, self.locate(&offsets)),
             batches: BatchReader::default(),
             stretch: None,
+            latest_read: (0, Vec::new()),
             offsets: offsets.into_iter().collect(),
             decode: self.decode.clone(),
         }
@@ -88,6 +89,8 @@ struct TopicReader<Decode> {
     consumer: Consumer,
     batches: BatchReader,
     stretch: Option<Stretch>,
+    /// The place in `offsets` of the partition that was read last, and the offset of each record that it gave.
+    latest_read: (usize, Vec<i64>),
     /// Each partition and its next offset, in the consumer's order.
     offsets: Vec<(u32, i64)>,
     decode: Rc<Decode>,
@@ -112,12 +115,15 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
                 Stretch { index: fetched.index, batches: fetched.batches.into_iter(), end: fetched.next_offset }
             }
         };
+        self.latest_read.0 = stretch.index;
+        self.latest_read.1.clear();
         let (partition, next_offset) = &mut self.offsets[stretch.index];
         for batch in stretch.batches.by_ref() {
             let unreadable =
                 || format!("cannot read the batch at offset {} of partition {partition}", batch.base_offset());
             for record in self.batches.records(&batch, *next_offset).with_context(unreadable)? {
                 let weir_kafka::Record { offset, timestamp, key, value } = record.with_context(unreadable)?;
+                self.latest_read.1.push(offset);
                 records.push((self.decode)(Record {
                     partition: *partition,
                     offset,
@@ -139,8 +145,10 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
         Poll::Ready(Ok(()))
     }
 
-    fn offsets(&self) -> BTreeMap<u32, i64> {
-        self.offsets.iter().copied().collect()
+    fn offsets(&self, unused: usize) -> BTreeMap<u32, i64> {
+        let (index, read) = &self.latest_read;
+        let first_unused = read.get(read.len() - unused).map(|&offset| (self.offsets[*index].0, offset));
+        self.offsets.iter().copied().chain(first_unused).collect()
     }
 
     fn backlog(&self) -> Option<u64> {

@@ -26,7 +26,8 @@ pub async fn check(ledger: &mut Ledger, traffic: Traffic, last: u64) -> Result<V
         let sql = format!("SELECT log_partition, next_offset FROM epoch_offsets WHERE epoch = {epoch}");
         let mut expected = prefix.extend(&ledger.query(&sql, |row| Ok((row.get(0)?, row.get(1)?))).await?);
 
-        let sql = format!("SELECT account, records, amount, sent_ms, oldest_ms FROM accounts_changes WHERE epoch = {epoch}");
+        let sql =
+            format!("SELECT account, records, amount, sent_ms, oldest_ms FROM accounts_changes WHERE epoch = {epoch}");
         let (mut added, mut wrong_rows) = (Total::default(), 0);
         for (account, total) in ledger.query(&sql, read_row).await? {
             wrong_rows += usize::from(expected.remove(&account) != Some(total));
@@ -57,7 +58,8 @@ impl Prefix {
         for &(partition, end) in ends {
             for offset in self.offsets.insert(partition, end).unwrap_or(0)..end {
                 let usage = self.traffic.record(partition, offset);
-                let before = || Total { oldest_ms: None, ..self.totals.get(&usage.account).copied().unwrap_or_default() };
+                let before =
+                    || Total { oldest_ms: None, ..self.totals.get(&usage.account).copied().unwrap_or_default() };
                 changed.entry(usage.account).or_insert_with(before).add(&Total::of(&usage));
             }
         }

@@ -110,7 +110,12 @@ impl Operator for Meters {
     type Input = (u64, Total, Ballast);
     type Output = (u64, Total);
 
-    fn process(&mut self, meter: Current<u64>, input: &Self::Input, output: &mut Output<Self>) -> Result<(), Interrupt> {
+    fn process(
+        &mut self,
+        meter: Current<u64>,
+        input: &Self::Input,
+        output: &mut Output<Self>,
+    ) -> Result<(), Interrupt> {
         let &(account, total, _) = input;
         self.effort.spend(total.sent_ms);
         *self.counts.get_mut(meter) += 1;
@@ -129,7 +134,12 @@ impl Operator for Accounts {
     type Input = (Total, Ballast);
     type Output = Total;
 
-    fn process(&mut self, key: Current<u64>, (more, _): &Self::Input, output: &mut Output<Self>) -> Result<(), Interrupt> {
+    fn process(
+        &mut self,
+        key: Current<u64>,
+        (more, _): &Self::Input,
+        output: &mut Output<Self>,
+    ) -> Result<(), Interrupt> {
         self.effort.spend(more.oldest_ms.unwrap_or(0));
         let mut total = self.totals.get_mut(key);
         total.add(more);

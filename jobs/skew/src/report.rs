@@ -15,7 +15,8 @@ pub fn row(options: &Options, run: &Run) -> String {
     let visible_at = |checkpoint: &CheckpointReport| (checkpoint.committed_at_ms - run.began_ms) as f64 / 1e3;
     let checkpoints = &run.job.checkpoints;
     let all: Vec<_> = checkpoints.iter().map(|it| (it, &run.epochs[it.epoch.0 as usize - 1])).collect();
-    let (settling, settled) = all.split_at(all.partition_point(|(it, _)| visible_at(it) < options.settle.as_secs_f64()));
+    let (settling, settled) =
+        all.split_at(all.partition_point(|(it, _)| visible_at(it) < options.settle.as_secs_f64()));
     if options.verbose {
         all.iter().for_each(|(checkpoint, _)| eprintln!("{:?} with {:?}: {checkpoint:.2?}", run.case, run.design));
     }
@@ -29,7 +30,8 @@ pub fn row(options: &Options, run: &Run) -> String {
     let p99 = unfinished.map_or(format!("{p99:.2}"), |waited| format!("over {waited:.1}"));
     let while_settling = settling.iter().map(|(it, _)| it.total.as_secs_f64()).fold(0.0, f64::max);
 
-    let sum = |figure: &dyn Fn(f64, &Checked) -> f64| settled.iter().map(|(it, epoch)| figure(visible_at(it), epoch)).sum();
+    let sum =
+        |figure: &dyn Fn(f64, &Checked) -> f64| settled.iter().map(|(it, epoch)| figure(visible_at(it), epoch)).sum();
     let records: f64 = sum(&|_, epoch| epoch.added.records as f64);
     let mean_lag = sum(&|at, epoch| at * epoch.added.records as f64 - epoch.added.sent_ms as f64 / 1e3) / records;
     let lags = settled.iter().filter_map(|(it, epoch)| Some(visible_at(it) - epoch.added.oldest_ms? as f64 / 1e3));

@@ -75,12 +75,14 @@ fn start(options: &Options, case: Case, design: Design) -> Result<LocalCluster> 
     };
     let cluster = LocalCluster::create_temporary(weir, &Layout { machines: 3, workers: options.workers, settings })?;
 
-    let first_worker = |machine: usize| cluster.config().machines[machine].address(Node { role: Role::Worker, index: 0 });
+    let first_worker =
+        |machine: usize| cluster.config().machines[machine].address(Node { role: Role::Worker, index: 0 });
     let plan = Plan { case, design, work: options.work, victim: first_worker(0), far_end: first_worker(1) };
     let plan = serde_json::to_string(&plan)?;
     cluster.machines().try_for_each(|machine| cluster.start_with(machine, &[(PLAN_VARIABLE, &plan)]))?;
     let has_all_workers = |job: &JobReport| job.committed.0 > 0 && job.workers.len() == usize::from(options.workers);
-    cluster.wait_until("running the job", PATIENCE, |status: &Status| status.job.as_ref().is_some_and(has_all_workers))?;
+    cluster
+        .wait_until("running the job", PATIENCE, |status: &Status| status.job.as_ref().is_some_and(has_all_workers))?;
     Ok(cluster)
 }
 

@@ -147,15 +147,15 @@ impl Run {
         self.members.iter().zip(&self.activities).map(report).collect()
     }
 
-    /// Who holds up a slow checkpoint. Queues fill backwards from the slow task, so that is the one with the
-    /// most queued. Where nothing is queued, it is whoever is at the earliest stage.
+    /// Who holds up a slow checkpoint. That is the busiest worker with records in front of a barrier, or failing
+    /// that, whoever is at the earliest stage.
     pub fn straggler(&self, now: Moment) -> Option<Straggler> {
         let Step::Collecting(collection) = &self.step else { return None };
         let waited = Some(now - collection.injected_at).filter(|waited| *waited >= SLOW)?;
         let unfinished = (0..self.members.len()).map(WorkerIndex).filter(|it| !collection.snapshots.contains_key(it));
         let worker = unfinished.max_by_key(|worker| {
             let activity = &self.activities[worker.0];
-            let queue = activity.queue.as_ref().map(|queue| (queue.stage, queue.bytes));
+            let queue = activity.queue.as_ref().map(|queue| queue.busy);
             (queue, std::cmp::Reverse((activity.is_uploading, activity.aligning)))
         })?;
         let cause = match self.activities[worker.0].clone() {

@@ -22,6 +22,8 @@ pub(crate) struct Shuffle<K, V> {
     outgoing: RefCell<Vec<Vec<u8>>>,
     /// No buffer in `outgoing` is longer.
     longest: Cell<usize>,
+    /// How large parcels have lately been let grow.
+    parcel_bytes: Cell<usize>,
     arrived: Rc<Pipe<(K, V)>>,
     samples: RefCell<VecDeque<K>>,
     until_sample: Cell<usize>,
@@ -38,8 +40,8 @@ pub(crate) trait Edge {
     /// Takes the records for each worker that has `least_bytes` or more waiting.
     fn take_parcels(&self, least_bytes: usize, take: &mut dyn FnMut(WorkerIndex, Vec<u8>));
 
-    /// Decodes one batch from the start of `records`, hands it on, and says how many bytes that was.
-    fn feed(&self, records: &[u8]) -> postcard::Result<usize>;
+    /// Decodes and hands on at most `helping` of `records`, and says how many records and bytes that was.
+    fn feed(&self, records: &[u8], helping: usize) -> postcard::Result<(usize, usize)>;
 
     /// The key that has lately arrived most, and its share.
     fn hottest_key(&self) -> Option<(String, f32)>;
@@ -53,6 +55,7 @@ impl<K: Key, V: Serialize> Shuffle<K, V> {
             operator: RefCell::new("an exchange".into()),
             outgoing: RefCell::new(vec![Vec::new(); context.workers]),
             longest: Cell::new(0),
+            parcel_bytes: Cell::new(0),
             arrived,
             samples: RefCell::default(),
             until_sample: Cell::new(0),
@@ -83,6 +86,11 @@ impl<K: Key, V: Serialize> Shuffle<K, V> {
         }
     }
 
+    /// About how many records may be sent at once without giving any receiver more than its window.
+    pub fn room(&self) -> usize {
+        self.parcel_bytes.get().saturating_mul(2 * self.context.workers) / size_of::<(K, V)>().max(1)
+    }
+
     #[inline]
     fn encode(&self, record: &(K, V), buffer: &mut Vec<u8>) {
         weir_state::encode(record, buffer);
@@ -106,6 +114,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Edge for Shuffle<K, V> {
     }
 
     fn take_parcels(&self, least_bytes: usize, take: &mut dyn FnMut(WorkerIndex, Vec<u8>)) {
+        self.parcel_bytes.set(least_bytes);
         let least_bytes = least_bytes.max(1);
         if self.longest.get() < least_bytes {
             return;
@@ -119,7 +128,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Edge for Shuffle<K, V> {
         self.longest.set(outgoing.iter().map(Vec::len).max().unwrap_or(0));
     }
 
-    fn feed(&self, records: &[u8]) -> postcard::Result<usize> {
+    fn feed(&self, records: &[u8], helping: usize) -> postcard::Result<(usize, usize)> {
         let (mut rest, mut failure, mut until_sample) = (records, None, self.until_sample.get());
         let decoded = std::iter::from_fn(|| {
             if rest.is_empty() {
@@ -133,9 +142,10 @@ impl<K: Key, V: Serialize + DeserializeOwned> Edge for Shuffle<K, V> {
             });
             Some(record)
         });
-        self.arrived.extend(decoded.take(self.context.batch_records()));
+        let mut count = 0;
+        self.arrived.extend(decoded.take(helping).inspect(|_| count += 1));
         self.until_sample.set(until_sample);
-        failure.map_or(Ok(records.len() - rest.len()), Err)
+        failure.map_or(Ok((count, records.len() - rest.len())), Err)
     }
 
     fn hottest_key(&self) -> Option<(String, f32)> {

@@ -9,17 +9,10 @@ use crate::pipeline::{Reader, Source};
 pub(crate) trait Input {
     fn open(&mut self, offsets: BTreeMap<u32, i64>);
 
-    /// Hands on one batch, and says how many records that was. Reads more only if `may_read`.
-    fn poll_feed(
-        &mut self,
-        task: &mut Context<'_>,
-        batch_records: usize,
-        may_read: bool,
-    ) -> Poll<anyhow::Result<usize>>;
+    /// Hands on at most `helping` records, and says how many.
+    fn poll_feed(&mut self, task: &mut Context<'_>, helping: usize) -> Poll<anyhow::Result<usize>>;
 
-    /// Whether all that the offsets cover has been handed on.
-    fn is_settled(&self) -> bool;
-
+    /// The offsets that cover just what has been handed on.
     fn offsets(&self) -> BTreeMap<u32, i64>;
 
     fn backlog(&self) -> Option<u64>;
@@ -44,33 +37,24 @@ impl<S: Source> Input for SourceInput<S> {
         self.reader = (!offsets.is_empty()).then(|| self.source.open(offsets));
     }
 
-    fn poll_feed(
-        &mut self,
-        task: &mut Context<'_>,
-        batch_records: usize,
-        may_read: bool,
-    ) -> Poll<anyhow::Result<usize>> {
+    fn poll_feed(&mut self, task: &mut Context<'_>, helping: usize) -> Poll<anyhow::Result<usize>> {
         if self.unfed.is_empty() {
-            let Some(reader) = self.reader.as_mut().filter(|_| may_read) else { return Poll::Pending };
+            let Some(reader) = self.reader.as_mut() else { return Poll::Pending };
             let mut records = Vec::from(std::mem::take(&mut self.unfed));
             let outcome = reader.poll_read(task, &mut records);
             self.unfed = records.into();
             std::task::ready!(outcome)?;
         }
-        let count = self.unfed.len().min(batch_records);
+        let count = self.unfed.len().min(helping);
         self.output.extend(self.unfed.drain(..count));
         Poll::Ready(Ok(count))
     }
 
-    fn is_settled(&self) -> bool {
-        self.unfed.is_empty()
-    }
-
     fn offsets(&self) -> BTreeMap<u32, i64> {
-        self.reader.as_ref().map(Reader::offsets).unwrap_or_default()
+        self.reader.as_ref().map(|reader| reader.offsets(self.unfed.len())).unwrap_or_default()
     }
 
     fn backlog(&self) -> Option<u64> {
-        self.reader.as_ref().map_or(Some(0), Reader::backlog)
+        Some(self.reader.as_ref().map_or(Some(0), Reader::backlog)? + self.unfed.len() as u64)
     }
 }

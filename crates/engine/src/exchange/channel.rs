@@ -19,12 +19,23 @@ pub(super) struct Outgoing {
     /// Parcels may leave while `sent_bytes` is below this.
     allowed_bytes: u64,
     window: u64,
+    /// Whether it has waited for credit since it last said so.
+    pub has_waited: bool,
 }
 
 impl Outgoing {
     pub fn new(peer: WorkerIndex, window: u64) -> Outgoing {
         let queue = VecDeque::new();
-        Outgoing { peer, queue, queued_bytes: 0, queued_barriers: 0, sent_bytes: 0, allowed_bytes: window, window }
+        Outgoing {
+            peer,
+            queue,
+            queued_bytes: 0,
+            queued_barriers: 0,
+            sent_bytes: 0,
+            allowed_bytes: window,
+            window,
+            has_waited: false,
+        }
     }
 
     pub fn push_parcel(&mut self, parcel: Parcel) {
@@ -38,6 +49,7 @@ impl Outgoing {
     }
 
     pub fn handle_credit(&mut self, credit: Credit) {
+        self.has_waited |= self.is_out_of_credit() && self.queued_bytes >= self.shipment_bytes();
         self.allowed_bytes = self.allowed_bytes.max(credit.allowed_bytes);
         self.window = credit.window.max(1);
     }
@@ -96,12 +108,22 @@ pub(super) struct Incoming {
     allowed_bytes: u64,
     /// The window that the sender last heard of.
     announced_window: u64,
+    /// How many even shares of the lane's window it has beyond its own.
+    pub borrowed_shares: u64,
 }
 
 impl Incoming {
     pub fn new(peer: WorkerIndex, window: u64) -> Incoming {
         let queue = VecDeque::new();
-        Incoming { peer, queue, received_bytes: 0, drained_bytes: 0, allowed_bytes: window, announced_window: window }
+        Incoming {
+            peer,
+            queue,
+            received_bytes: 0,
+            drained_bytes: 0,
+            allowed_bytes: window,
+            announced_window: window,
+            borrowed_shares: 0,
+        }
     }
 
     /// Queues `item`, unless it shows that the sender and this end disagree on what was sent.
@@ -161,15 +183,20 @@ impl Incoming {
     }
 
     /// Whether the sender is short enough of credit to be worth a message.
-    pub fn is_credit_due(&self, window: u64) -> bool {
-        self.allowed_bytes.saturating_sub(self.drained_bytes) <= window / 2
+    pub fn is_credit_due(&self, share: u64) -> bool {
+        self.allowed_bytes.saturating_sub(self.drained_bytes) <= self.window(share) / 2
     }
 
     /// Credit to send, if there is anything new to say.
-    pub fn grant(&mut self, lane: Lane, window: u64) -> Option<Credit> {
+    pub fn grant(&mut self, lane: Lane, share: u64) -> Option<Credit> {
+        let window = self.window(share);
         let allowed_bytes = self.allowed_bytes.max(self.drained_bytes + window);
         let is_news = (allowed_bytes, window) != (self.allowed_bytes, self.announced_window);
         (self.allowed_bytes, self.announced_window) = (allowed_bytes, window);
         is_news.then_some(Credit { lane, allowed_bytes, window })
+    }
+
+    fn window(&self, share: u64) -> u64 {
+        share * (1 + self.borrowed_shares)
     }
 }

@@ -84,6 +84,8 @@ pub(crate) struct Credit {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Shipment {
     credits: Vec<Credit>,
+    /// The lanes on which the sender has had to wait for credit.
+    waited: Vec<Lane>,
     items: Vec<(Lane, Item)>,
 }
 
@@ -145,6 +147,9 @@ impl Exchange {
         for credit in shipment.credits {
             self.lanes.get_mut(&credit.lane).and_then(|lane| lane.to(peer)).ok_or(UNKNOWN)?.handle_credit(credit);
             self.stirred.insert(peer);
+        }
+        for lane in shipment.waited {
+            self.lanes.get_mut(&lane).and_then(|channels| channels.lend(peer)).ok_or(UNKNOWN)?;
         }
         for (lane, item) in shipment.items {
             if let Item::Parcel(parcel) = &item
@@ -217,7 +222,11 @@ impl Exchange {
     /// Lets the next epoch in, once the snapshot of `epoch` has been taken.
     pub fn lift_barriers(&mut self, now: Moment, epoch: Epoch) {
         for channels in self.lanes.values_mut() {
-            channels.incoming.iter_mut().for_each(|channel| channel.lift_barrier(epoch));
+            for channel in &mut channels.incoming {
+                channel.lift_barrier(epoch);
+                // Whoever still needs it will borrow it again.
+                channel.borrowed_shares = channel.borrowed_shares * 3 / 4;
+            }
             channels.observe(now, 0);
         }
     }
@@ -233,6 +242,7 @@ impl Exchange {
                 let window = channels.window.channel_bytes();
                 shipment.credits.extend(channels.from(peer).and_then(|channel| channel.grant(lane, window)));
                 if let Some(channel) = channels.to(peer) {
+                    shipment.waited.extend(std::mem::take(&mut channel.has_waited).then_some(lane));
                     shipment.items.extend(std::iter::from_fn(|| channel.pop()).map(|item| (lane, item)));
                 }
             }
@@ -243,26 +253,28 @@ impl Exchange {
 
     /// The peers that owe credit, or the barrier that `aligning` names.
     pub fn awaited_peers(&self, aligning: Option<Stage>) -> BTreeSet<WorkerIndex> {
-        let mut peers = BTreeSet::new();
-        for (lane, channels) in &self.lanes {
-            peers.extend(channels.outgoing.iter().filter(|channel| channel.is_out_of_credit()).map(|it| it.peer));
-            if aligning == Some(lane.stage) {
-                let is_silent = |channel: &&Incoming| channel.barrier().is_none() && channel.front().is_none();
-                peers.extend(channels.incoming.iter().filter(is_silent).map(|channel| channel.peer));
-            }
-        }
-        peers
+        let outgoing = self.lanes.values().flat_map(|channels| &channels.outgoing);
+        let owing_credit = outgoing.filter(|channel| channel.is_out_of_credit()).map(|channel| channel.peer);
+        owing_credit.chain(aligning.into_iter().flat_map(|stage| self.silent_peers(stage))).collect()
     }
 
-    /// The channel with the most work waiting in front of its barrier, in the latest stage that has any.
-    pub fn fullest_channel(&self) -> Option<(Stage, WorkerIndex, EdgeId, u64)> {
-        self.lanes.iter().rev().find_map(|(lane, channels)| {
-            let waiting = channels.incoming.iter().filter_map(|channel| {
-                let parcel = channel.front().filter(|parcel| parcel.addressee == self.here)?;
-                Some((lane.stage, channel.peer, parcel.edge, channel.queued_bytes()))
-            });
-            waiting.max_by_key(|&(.., bytes)| bytes)
-        })
+    /// The peers from which `stage` has neither records nor a barrier.
+    pub fn silent_peers(&self, stage: Stage) -> impl Iterator<Item = WorkerIndex> {
+        let is_silent = |channel: &&Incoming| channel.barrier().is_none() && channel.front().is_none();
+        self.incoming(stage).filter(is_silent).map(|channel| channel.peer)
+    }
+
+    /// The sender, the edge and the bytes of the fullest channel that has work for `stage` ahead of its barrier.
+    pub fn fullest_channel(&self, stage: Stage) -> Option<(WorkerIndex, EdgeId, u64)> {
+        let waiting = self.incoming(stage).filter_map(|channel| {
+            let parcel = channel.front().filter(|parcel| parcel.addressee == self.here)?;
+            Some((channel.peer, parcel.edge, channel.queued_bytes()))
+        });
+        waiting.max_by_key(|&(.., bytes)| bytes)
+    }
+
+    fn incoming(&self, stage: Stage) -> impl Iterator<Item = &Incoming> {
+        Lane::both(stage).into_iter().filter_map(|lane| self.lanes.get(&lane)).flat_map(|channels| &channels.incoming)
     }
 
     fn drain(&mut self, now: Moment, lane: Lane, channel: usize, bytes: usize) {
@@ -306,6 +318,17 @@ impl Channels {
         let window = self.window.channel_bytes();
         self.to(peer).is_some_and(|channel| channel.is_due())
             || self.from(peer).is_some_and(|channel| channel.is_credit_due(window))
+    }
+
+    /// Answers a sender that has waited for credit. An even share is too little for a long link, or for the one
+    /// busy channel among many, so the lane lends its whole window once over, for as long as it is not backed up.
+    fn lend(&mut self, peer: WorkerIndex) -> Option<()> {
+        let is_underused = self.window.is_underused(self.incoming.iter().map(Incoming::queued_bytes).sum());
+        let lent: u64 = self.incoming.iter().map(|channel| channel.borrowed_shares).sum();
+        let spare = self.incoming.len() as u64 - lent;
+        let borrowed = &mut self.from(peer)?.borrowed_shares;
+        *borrowed = if is_underused { *borrowed + spare.min(*borrowed + 1) } else { *borrowed / 2 };
+        Some(())
     }
 
     fn is_at_barrier(&self, epoch: Epoch) -> bool {

@@ -35,7 +35,7 @@ impl Default for QueueBound {
 
 const FIRST_LANE_BYTES: u64 = 64 << 10;
 const MOST_LANE_BYTES: u64 = 4 << 20;
-const LEAST_CHANNEL_BYTES: u64 = 256;
+const FIRST_CHANNEL_BYTES: u64 = 256;
 
 impl Window {
     pub fn new(bound: QueueBound, channels: usize) -> Window {
@@ -52,16 +52,22 @@ impl Window {
     /// The window that every channel starts with, before its receiver has said anything.
     pub fn first_channel_bytes(bound: QueueBound) -> u64 {
         match bound {
-            QueueBound::Time(_) => 4 * LEAST_CHANNEL_BYTES,
+            QueueBound::Time(_) => FIRST_CHANNEL_BYTES,
             QueueBound::Bytes(bytes) => bytes.max(1),
         }
     }
 
+    /// An even share. It has no floor, which would grow with the channels: a byte of credit lets a record through.
     pub fn channel_bytes(&self) -> u64 {
         match self.bound {
-            QueueBound::Time(_) => (self.bytes / self.channels).max(LEAST_CHANNEL_BYTES),
+            QueueBound::Time(_) => (self.bytes / self.channels).max(1),
             QueueBound::Bytes(bytes) => bytes.max(1),
         }
+    }
+
+    /// Whether the lane has so little queued that a sender which waits for credit waits for the network.
+    pub fn is_underused(&self, queued_bytes: u64) -> bool {
+        matches!(self.bound, QueueBound::Time(_)) && queued_bytes < self.bytes / 4
     }
 
     /// Notes that `drained_bytes` more are done, and whether work is waiting from `now` on.

@@ -35,8 +35,9 @@ pub trait Reader<T>: 'static {
     /// Adds the next records, a few thousand at most, in the order of each partition. It must never skip any.
     fn poll_read(&mut self, task: &mut Context<'_>, records: &mut Vec<T>) -> Poll<anyhow::Result<()>>;
 
-    /// For each partition, the first offset that has not been yielded.
-    fn offsets(&self) -> BTreeMap<u32, i64>;
+    /// For each partition, the first offset that has not been yielded, leaving out the last `unused` records of
+    /// the latest read. Those fall after the barrier, so that it need not wait for them.
+    fn offsets(&self, unused: usize) -> BTreeMap<u32, i64>;
 
     /// How many records are known to be waiting. `None` until it has heard.
     fn backlog(&self) -> Option<u64>;

@@ -143,7 +143,9 @@ struct Combining<K, V> {
 impl<K: Key, V: Data> Node for Combining<K, V> {
     fn end_epoch(&self) -> anyhow::Result<()> {
         if !faults::planted("combiner-keeps-sums-past-barrier") {
-            self.shuffle.route(self.combiner.borrow_mut().drain());
+            let mut combiner = self.combiner.borrow_mut();
+            self.shuffle.route(combiner.drain());
+            combiner.resize(self.shuffle.room());
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! It decides nothing. It waits to be called, obeys the newest generation that it has heard of, and says
 //! when it is done or cannot go on. A rollback happens in place: the process stays, and its state is dropped.
 
+mod pace;
 mod peers;
 mod share;
 mod snapshot;

@@ -16,6 +16,7 @@ use weir_catalog::job::{Epoch, Generation};
 use weir_runtime::Moment;
 
 use super::Reporter;
+use super::pace::Pace;
 use super::peers::{Peers, Switchboard};
 use super::snapshot::{Snapshots, restore};
 use crate::dataflow::{Context, Dataflow};
@@ -34,6 +35,8 @@ pub(super) struct Share {
     dataflow: RefCell<Dataflow>,
     exchange: Rc<RefCell<Exchange>>,
     snapshots: Snapshots,
+    /// By stage.
+    paces: Vec<RefCell<Pace>>,
     /// The epoch that is open, or is closing.
     epoch: Cell<Epoch>,
     closing: Cell<Option<Closing>>,
@@ -62,6 +65,7 @@ impl Share {
         let exchange = Exchange::new(index, routes, dataflow.last_stage(), environment.settings.queue_bound);
         Ok(Rc::new(Share {
             snapshots: Snapshots::new(&context, reporter.clone()),
+            paces: vec![RefCell::new(Pace::new(context.batch_records())); usize::from(dataflow.last_stage().0) + 1],
             context,
             reporter,
             dataflow: RefCell::new(dataflow),
@@ -81,6 +85,7 @@ impl Share {
     pub fn inject(&self, epoch: Epoch) {
         assert!(epoch == self.epoch.get() && self.closing.get().is_none(), "the barrier of {epoch} is out of turn");
         self.closing.set(Some(Closing { since: self.now(), stage: Stage::SOURCES }));
+        self.paces.iter().for_each(|pace| pace.borrow_mut().busy = Duration::ZERO);
         self.context.waker.wake();
     }
 
@@ -128,15 +133,14 @@ impl Share {
         }
     }
 
-    /// Gives every stage one batch, if it has one and has room. Says whether anything was done.
+    /// Gives every stage one helping, if it has one and has room. Says whether anything was done.
     fn round(&self, task: &mut task::Context<'_>, peers: &Peers) -> bool {
         let dataflow = &mut *self.dataflow.borrow_mut();
         let mut has_worked = self.resume_waiting_records(dataflow);
         self.exchange.borrow_mut().relay(self.now());
-        for stage in (1..=dataflow.last_stage().0).rev().map(Stage) {
-            has_worked |= self.admits(dataflow, stage) && self.deliver(dataflow, stage);
+        for stage in (0..=dataflow.last_stage().0).rev().map(Stage) {
+            has_worked |= self.serve(dataflow, stage, task);
         }
-        has_worked |= self.admits(dataflow, Stage::SOURCES) && self.read_sources(dataflow, task);
         has_worked |= self.close_stage(dataflow);
         self.pack_parcels(dataflow, None);
         while let Some((peer, shipment)) = self.exchange.borrow_mut().poll_shipment() {
@@ -147,10 +151,24 @@ impl Share {
         has_worked
     }
 
-    /// Backpressure. Whatever is not admitted waits in a sender, and in the end in the log.
+    /// Backpressure. Whatever is not served waits in a sender, and in the end in the log.
+    fn serve(&self, dataflow: &mut Dataflow, stage: Stage, task: &mut task::Context<'_>) -> bool {
+        let mut pace = self.paces[usize::from(stage.0)].borrow_mut();
+        let has_room = self.exchange.borrow().has_room_after(stage);
+        let helping = pace.next_helping(has_room);
+        if !has_room || !self.admits(dataflow, stage) {
+            return false;
+        }
+        let began = self.now();
+        let served = match stage {
+            Stage::SOURCES => self.read_sources(dataflow, task, helping),
+            stage => self.deliver(dataflow, stage, helping),
+        };
+        served.inspect(|&records| pace.served(records, self.now() - began)).is_some()
+    }
+
     fn admits(&self, dataflow: &Dataflow, stage: Stage) -> bool {
         (!self.is_crowded.get() || self.closing.get().is_some())
-            && self.exchange.borrow().has_room_after(stage)
             && !dataflow.nodes.iter().any(|placed| placed.stage >= stage && placed.node.is_full())
     }
 
@@ -163,44 +181,45 @@ impl Share {
         has_worked
     }
 
-    fn deliver(&self, dataflow: &Dataflow, stage: Stage) -> bool {
-        let Some(delivery) = self.exchange.borrow_mut().next_delivery(stage) else { return false };
+    fn deliver(&self, dataflow: &Dataflow, stage: Stage, helping: usize) -> Option<usize> {
+        let delivery = self.exchange.borrow_mut().next_delivery(stage)?;
         let edge = dataflow.edges.get(delivery.edge.0).filter(|edge| edge.stage() == stage);
-        match edge.and_then(|edge| edge.feed(&delivery.records).ok()) {
-            Some(bytes) => {
+        match edge.and_then(|edge| edge.feed(&delivery.records, helping).ok()) {
+            Some((records, bytes)) => {
                 dataflow.flush();
                 self.exchange.borrow_mut().drained(self.now(), &delivery, bytes);
+                Some(records)
             }
             None => {
                 let problem = "a peer sent records that do not decode; all machines must run the same build of the job";
                 self.context.fail(Failure::Other(problem.to_owned()));
+                Some(0)
             }
         }
-        true
     }
 
-    fn read_sources(&self, dataflow: &mut Dataflow, task: &mut task::Context<'_>) -> bool {
-        let (may_read, mut has_worked) = (self.closing.get().is_none(), false);
+    fn read_sources(&self, dataflow: &mut Dataflow, task: &mut task::Context<'_>, helping: usize) -> Option<usize> {
+        if self.closing.get().is_some() {
+            return None;
+        }
+        let mut served = None;
         for (name, input) in &mut dataflow.inputs {
             self.context.run_as(name, || {
-                if let Poll::Ready(count) = input.poll_feed(task, self.context.batch_records(), may_read)? {
+                if let Poll::Ready(count) = input.poll_feed(task, helping)? {
                     self.records_read.set(self.records_read.get() + count as u64);
-                    has_worked = true;
+                    *served.get_or_insert(0) += count;
                 }
                 Ok(())
             });
         }
         dataflow.flush();
-        has_worked
+        served
     }
 
     /// Ends the epoch in the next stage, if all of the epoch has reached it.
     fn close_stage(&self, dataflow: &Dataflow) -> bool {
         let (Some(Closing { since, stage }), epoch) = (self.closing.get(), self.epoch.get()) else { return false };
-        let has_all_input = match stage {
-            Stage::SOURCES => dataflow.inputs.iter().all(|(_, input)| input.is_settled()),
-            stage => self.exchange.borrow().is_aligned(stage, epoch),
-        };
+        let has_all_input = stage == Stage::SOURCES || self.exchange.borrow().is_aligned(stage, epoch);
         has_all_input && self.end_nodes(dataflow, stage) && {
             if stage < dataflow.last_stage() {
                 self.pack_parcels(dataflow, Some(stage.next()));
@@ -263,20 +282,28 @@ impl Share {
 
     pub fn activity(&self) -> Activity {
         let (dataflow, exchange) = (self.dataflow.borrow(), self.exchange.borrow());
-        let queue = self.closing.get().and_then(|_| {
-            let (stage, from, edge, bytes) = exchange.fullest_channel()?;
-            let edge = dataflow.edges.get(edge.0)?;
-            let operator = edge.operator().borrow().to_string();
-            Some(Queue { stage, from, operator, bytes, hottest_key: edge.hottest_key() })
-        });
+        let queue = self.closing.get().and_then(|closing| self.queue_at_fault(&dataflow, self.now() - closing.since));
         Activity {
             records_read: self.records_read.get(),
             backlog: backlog(&dataflow),
             aligning: self.aligning(),
             is_uploading: self.snapshots.is_uploading(),
-            awaited: exchange.awaited_peers(self.aligning()).pop_first(),
+            awaited: self.aligning().and_then(|stage| exchange.silent_peers(stage).next()),
             queue,
         }
+    }
+
+    /// Queues fill backwards from a slow task, so a full one proves nothing. The slow task is the one that works
+    /// while the others wait for it.
+    fn queue_at_fault(&self, dataflow: &Dataflow, closing_for: Duration) -> Option<Queue> {
+        let exchange = self.exchange.borrow();
+        let stages = (1..).map(Stage).zip(self.paces[1..].iter().map(|pace| pace.borrow().busy));
+        let busy: Duration = stages.clone().map(|(_, busy)| busy).sum();
+        let queues = stages.filter_map(|(stage, busy)| Some((busy, exchange.fullest_channel(stage)?)));
+        let (_, (from, edge, bytes)) = queues.max_by_key(|&(busy, _)| busy).filter(|_| busy >= closing_for / 4)?;
+        let edge = dataflow.edges.get(edge.0)?;
+        let operator = edge.operator().borrow().to_string();
+        Some(Queue { busy, from, operator, bytes, hottest_key: edge.hottest_key() })
     }
 
     fn aligning(&self) -> Option<Stage> {
