@@ -1,6 +1,7 @@
 //! Long campaigns of the whole-system simulation, and replays of single seeds.
 
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use clap::Parser;
 use weir_simulation::{PLANTED_BUGS, hunt, story};
@@ -62,10 +63,16 @@ fn cores() -> usize {
 }
 
 fn run(campaign: Campaign) -> bool {
-    let Summary { passed, failures, elapsed, reached, crash_points } = campaign.run(story);
+    let told = AtomicUsize::new(0);
+    let tell = |Summary { passed, failures, .. }: &Summary| {
+        failures[told.swap(failures.len(), Ordering::Relaxed)..].iter().for_each(|failure| println!("{failure}"));
+        if passed.is_multiple_of(1000) {
+            eprintln!("{passed} seeds so far");
+        }
+    };
+    let Summary { passed, failures, elapsed, reached, crash_points } = campaign.run_watched(story, tell);
     print_counts("Crash points, by the seeds that passed them:", &crash_points);
     print_counts("Rare states, by the seeds that reached them:", &reached);
-    failures.iter().for_each(|failure| println!("{failure}"));
     let hours = elapsed.as_secs_f64() / 3600.0;
     println!("{passed} seeds passed, in {hours:.1} simulated hours, and {} failed.", failures.len());
     if let Some(failure) = failures.first() {

@@ -141,6 +141,15 @@ impl Campaign {
 
     /// Runs it, and returns failures instead of panicking.
     pub fn run(&self, story: impl AsyncFn(Simulation) + Clone + Sync + 'static) -> Summary {
+        self.run_watched(story, |_| {})
+    }
+
+    /// Like [`Campaign::run`], and shows `watch` the summary so far after each seed. Its failures are not yet sorted.
+    pub fn run_watched(
+        &self,
+        story: impl AsyncFn(Simulation) + Clone + Sync + 'static,
+        watch: impl Fn(&Summary) + Sync,
+    ) -> Summary {
         let (seeds, summary) = (Mutex::new(self.seeds.clone()), Mutex::new(Summary::default()));
         let next_seed = || {
             let has_failed = summary.lock().unwrap().failures.len() >= self.most_failures;
@@ -149,7 +158,9 @@ impl Campaign {
         let work = || {
             while let Some(seed) = next_seed() {
                 let outcome = try_simulate(seed, story.clone());
-                summary.lock().unwrap().add(outcome);
+                let mut summary = summary.lock().unwrap();
+                summary.add(outcome);
+                watch(&summary);
             }
         };
         std::thread::scope(|scope| {
