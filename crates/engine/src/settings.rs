@@ -25,6 +25,8 @@ pub struct Settings {
     pub most_direct_workers: Option<usize>,
     /// How many records move through the operators at a time.
     pub batch_records: usize,
+    /// How many transactions a sink commits at a time, which keeps each commit a command of modest size.
+    pub batch_transactions: usize,
     /// Whether the job waits for an [import](crate::import), rather than starting with no state.
     pub awaits_import: bool,
 }
@@ -39,6 +41,7 @@ impl Default for Settings {
             queue_bound: QueueBound::default(),
             most_direct_workers: None,
             batch_records: 512,
+            batch_transactions: 128,
             awaits_import: false,
         }
     }

@@ -104,7 +104,7 @@ impl Cluster {
     fn run_ledger(&self, machine: &Machine, output: &Rc<Output>) {
         let (retention, period) = (self.shape.ledger_retention, self.shape.ledger_upkeep_period);
         let (simulation, output) = (self.simulation.clone(), output.clone());
-        let curiosity = simulation.pick(&[0.02, 0.1]);
+        let curiosity = self.shape.curiosity;
         self.run(machine, Role::Ledger, 0, None, async move |host, meta| {
             let store = Store::new(host.clone(), meta.clone());
             let reader = weir_ledger::Reader::new(host.clone(), meta.clone(), store.clone());

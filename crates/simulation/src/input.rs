@@ -194,7 +194,8 @@ impl Clients {
             Producer::new(&self.client, settings, &topics, on_receipt).await.expect("cannot start a producer");
         let (longest_gap, largest_burst) = (simulation.pick(&[400, 1500, 4000]), simulation.pick(&[2, 8, 30]));
         while self.is_sending.get() {
-            for _ in 0..simulation.number(1..=largest_burst) {
+            let burst = self.workload.borrow().burst(largest_burst);
+            for _ in 0..burst {
                 self.send(&producer, producer_number).await;
             }
             simulation.sleep(Duration::from_millis(simulation.number(1..=longest_gap))).await;

@@ -129,22 +129,31 @@ impl Output {
         self.note_epochs(&snapshot, Epoch(1)).await?;
         self.note_changes(&snapshot, snapshot.oldest_kept()).await?;
         self.note_tables(&snapshot).await?;
-        self.check_through(snapshot.epoch().0, &history.borrow());
+        let (history, last) = (history.borrow(), snapshot.epoch().0);
+        assert!(self.check(&history) >= last, "some epochs could not be checked");
+        let offsets = &self.epochs.borrow()[&last].clone().expect("the head is listed").offsets;
+        let is_covered = |(partition, end)| offsets.get(partition) == Some(end);
+        assert!(history.ends().iter().all(is_covered), "the last epoch does not end where the log does");
         Ok(())
     }
 
-    fn check_through(&self, last: u64, history: &History) {
+    /// Checks the epochs in order, for as long as their rejects have been seen, and returns the last that it checked.
+    pub(crate) fn check(&self, history: &History) -> u64 {
         let (epochs, changes, tables) = (self.epochs.borrow(), self.changes.borrow(), self.tables.borrow());
         let imported = self.imported.get().map(|(history, meters)| Oracle::with_history(*history, meters.clone()));
         let (mut oracle, mut before, mut rejects) = (imported.unwrap_or_default(), &EpochEntry::default(), Vec::new());
-        for (&epoch, entry) in epochs.range(..=last) {
+        let mut checked = 0;
+        for (&epoch, entry) in epochs.iter() {
             let Some(entry) = entry else {
                 assert!(changes.get(&epoch).is_none_or(|rows| *rows == Rows::default()), "skipped {epoch} has rows");
                 continue;
             };
+            let Some(seen) = tables.range(epoch..).next_back().map(|(_, rows)| rows).or(changes.get(&epoch)) else {
+                break;
+            };
             assert!(entry.committed_at >= before.committed_at, "epoch {epoch} committed before the one before it");
             let log = slice(history, epoch, before, entry);
-            let claimed = select(&tables[&last], |written_by| written_by == epoch).rejects;
+            let claimed = select(seen, |written_by| written_by == epoch).rejects;
             if let Some(written) = changes.get(&epoch) {
                 let differences = oracle.check_epoch(epoch, log, written.clone());
                 assert!(differences.is_empty(), "epoch {epoch} wrote wrong rows: {differences}");
@@ -163,10 +172,9 @@ impl Output {
                 let differences = oracle.check_tables(tables.clone());
                 assert!(differences.is_empty(), "the tables are wrong as of epoch {epoch}: {differences}");
             }
-            before = entry;
+            (before, checked) = (entry, epoch);
         }
-        let is_covered = |(partition, end)| before.offsets.get(partition) == Some(end);
-        assert!(history.ends().iter().all(is_covered), "the last epoch does not end where the log does");
+        checked
     }
 }
 

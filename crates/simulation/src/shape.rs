@@ -18,6 +18,8 @@ pub struct Shape {
     pub zones: usize,
     /// How the job is run, and on how many workers.
     pub job: weir_engine::Settings,
+    /// How often a reader goes on from the list of epochs to the tables.
+    pub curiosity: f64,
     pub(crate) ledger_retention: Retention,
     pub(crate) ledger_upkeep_period: Duration,
     pub(crate) voter_log_bytes: u64,
@@ -33,6 +35,7 @@ impl Shape {
             machines: 5,
             zones: 5,
             job: weir_engine::Settings { workers, ..weir_engine::Settings::default() },
+            curiosity: 0.05,
             ledger_retention: Retention::default(),
             ledger_upkeep_period: weir_ledger::Settings::default().period,
             voter_log_bytes: 4 << 20,
@@ -47,7 +50,7 @@ impl Shape {
         let mut shape = Shape::usual(5);
         (shape.job.interval, shape.job.partitions, shape.job.memory_budget) = (SECOND / 4, 3, 4 << 10);
         (shape.ledger_retention.epochs, shape.voter_log_bytes) = (Some(4), 16 << 10);
-        shape.log.policy.page_entries = 2;
+        (shape.job.batch_transactions, shape.log.policy.page_entries) = (2, 2);
         shape
     }
 
@@ -65,6 +68,7 @@ impl Shape {
             machines,
             zones,
             job: draw_job(simulation, zones),
+            curiosity: simulation.pick(&[0.02, 0.05, 0.2]),
             ledger_retention: Retention { epochs, ..Retention::default() },
             ledger_upkeep_period: SECOND * simulation.pick(&[1, 3, 10]),
             voter_log_bytes: simulation.pick(&[2 << 10, 16 << 10, 4 << 20]),
@@ -97,6 +101,7 @@ fn draw_job(simulation: &Simulation, zones: usize) -> weir_engine::Settings {
         queue_bound: simulation.pick(&[QueueBound::Bytes(1), QueueBound::Bytes(200), usual.queue_bound]),
         most_direct_workers: simulation.pick(&[None, Some(1)]),
         batch_records: simulation.pick(&[1, 3, usual.batch_records]),
+        batch_transactions: simulation.pick(&[1, 2, usual.batch_transactions]),
     }
 }
 
@@ -108,6 +113,7 @@ fn draw_log(simulation: &Simulation) -> weir_log::Settings {
     }
     weir_log::Settings {
         policy,
+        max_record_bytes: simulation.pick(&[8000, usual.max_record_bytes]),
         flush_bytes: simulation.pick(&[500, usual.flush_bytes]),
         tail_bytes: simulation.pick(&[0, 5000, usual.tail_bytes]),
         extents: AppenderOptions {

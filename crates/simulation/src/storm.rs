@@ -122,16 +122,24 @@ impl Storm {
             Disks::Whole => simulation.number(0..=self.cluster.shape.zones as u64 - 1) as usize,
             Disks::Lost { zone } | Disks::Corrupted { zone } => zone,
         };
-        let way = simulation.number(0..=5);
+        let way = simulation.number(0..=10);
         for machine in self.cluster.machines.iter().filter(|machine| self.cluster.zone_of(machine) == zone) {
             let others = || self.cluster.machines.iter().cloned().chain([simulation.machine("story")]);
+            let sicken = |faults| {
+                tracing::info!("the disks of {} sicken: {faults:?}", machine.name());
+                machine.set_disk_faults(faults);
+            };
             match way {
-                0 => machine.cut_power(),
-                1 => machine.wipe(),
-                2 => machine.pause(),
-                3 => simulation.isolate(machine),
-                4 => others().for_each(|other| simulation.cut_one_way(machine, &other)),
-                _ => others().for_each(|other| simulation.cut_one_way(&other, machine)),
+                0 | 1 => machine.cut_power(),
+                2 => machine.wipe(),
+                3 => machine.pause(),
+                4 => simulation.isolate(machine),
+                5 => simulation.partition(std::slice::from_ref(machine)),
+                6 => others().for_each(|other| simulation.cut_one_way(machine, &other)),
+                7 => others().for_each(|other| simulation.cut_one_way(&other, machine)),
+                8 => sicken(DiskFaults { capacity: Some(0), ..DiskFaults::default() }),
+                9 => sicken(DiskFaults { errors: 1.0, ..DiskFaults::default() }),
+                _ => sicken(DiskFaults { delay: SECOND * 100, ..DiskFaults::default() }),
             }
         }
     }

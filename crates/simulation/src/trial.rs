@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use weir_catalog::ledger::ListPrepared;
 use weir_catalog::references::Miscounted;
-use weir_ledger::Reader;
+use weir_ledger::{Epoch, Reader};
 use weir_meta::Meta;
 use weir_simulator::Simulation;
 use weir_store::Store;
@@ -101,6 +101,11 @@ impl Trial {
         self.eventually("the stores to hold just what the catalog lists", async || cluster.is_tidy().await).await;
         let miscounted = cluster.query(Miscounted).await;
         assert!(miscounted.is_empty(), "these extents have more references than users: {miscounted:?}");
+    }
+
+    /// Checks what readers have seen so far, in a cluster that may have stopped for good. Returns the last epoch checked.
+    pub fn check_seen(&self) -> Epoch {
+        Epoch(self.output.check(&self.input.history.borrow()))
     }
 
     async fn eventually(&self, what: &str, condition: impl AsyncFn() -> bool) {

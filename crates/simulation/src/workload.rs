@@ -39,14 +39,15 @@ pub(crate) struct Workload {
 impl Workload {
     pub(crate) fn draw(simulation: &Simulation, partitions: i32) -> Workload {
         let largest_id = simulation.pick(&[1000, i64::MAX as u64]);
+        let is_large = simulation.chance(0.02);
         let ids = |counts: &[usize]| -> Vec<i64> {
             (0..simulation.pick(counts)).map(|_| simulation.number(0..=largest_id) as i64).collect()
         };
         Workload {
             simulation: simulation.clone(),
             partitions: partitions as u64,
-            meters: ids(&[1, 3, 10, 40]).into_iter().map(|id| (id, START)).collect(),
-            accounts: ids(&[1, 3, 20]),
+            meters: ids(if is_large { &[2000] } else { &[1, 3, 10, 40] }).into_iter().map(|id| (id, START)).collect(),
+            accounts: ids(if is_large { &[1000] } else { &[1, 3, 20] }),
             tariffs: ids(&[1, 2, 4]),
             stride: simulation.pick(&[10, 300, 2000, 3 * DAY as u64]),
             heat: simulation.pick(&[0.0, 0.0, 0.8]),
@@ -58,6 +59,12 @@ impl Workload {
 
     pub(crate) fn meters(&self) -> Vec<i64> {
         self.meters.iter().map(|(id, _)| *id).collect()
+    }
+
+    /// How many records to send at once.
+    pub(crate) fn burst(&self, usually_at_most: u64) -> u64 {
+        let is_flood = self.simulation.chance(if self.made == 0 { 0.5 } else { 0.02 });
+        self.simulation.number(1..=if is_flood { 2 * self.meters.len() as u64 } else { usually_at_most })
     }
 
     /// The next record. Contracts and prices come mostly at first, but some only after their readings.

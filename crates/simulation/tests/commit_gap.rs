@@ -14,7 +14,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const MINUTE: Duration = Duration::from_secs(60);
 const DAY_MS: i64 = 86_400_000;
 
-/// How many transactions the ledger's sink commits at a time.
+/// How many transactions the ledger's sink usually commits at a time.
 const BATCH: usize = 128;
 /// Each worker has one transaction in an epoch. With one more than fills the batches, the last goes alone.
 const WORKERS: usize = 2 * BATCH + 1;

@@ -11,9 +11,6 @@ pub use weir_ledger::{ColumnType, Row as Cells, TableSchema};
 use weir_ledger::{Epoch, EpochDescription, Generation, Offset, Progress, RowBuffer, TransactionId};
 use weir_runtime::faults;
 
-/// Keeps each commit a command of modest size.
-const TRANSACTIONS_IN_A_COMMIT: usize = 128;
-
 /// A record that is a row of a table.
 pub trait Row: 'static {
     /// The table. If it has a key, a row replaces the one with the same key, and the last in an epoch wins.
@@ -34,9 +31,12 @@ pub struct Ledger(Rc<Tables>);
 impl Ledger {
     /// Makes the ledger a sink of `pipeline`. Call it once, and take every table from the result.
     pub fn new(pipeline: &Pipeline) -> Ledger {
-        let Environment { host, meta, store, .. } = pipeline.environment().clone();
-        let tables =
-            Rc::new(Tables { ledger: weir_ledger::Ledger::new(host, meta, store), buffers: RefCell::default() });
+        let Environment { host, meta, store, settings, .. } = pipeline.environment().clone();
+        let tables = Rc::new(Tables {
+            ledger: weir_ledger::Ledger::new(host, meta, store),
+            buffers: RefCell::default(),
+            batch_transactions: settings.batch_transactions.max(1),
+        });
         pipeline.sink("ledger", tables.clone());
         Ledger(tables)
     }
@@ -75,6 +75,7 @@ impl<T: Row> Destination<T> for Table<T> {
 struct Tables {
     ledger: weir_ledger::Ledger,
     buffers: RefCell<Vec<RowBuffer>>,
+    batch_transactions: usize,
 }
 
 #[async_trait(?Send)]
@@ -108,7 +109,7 @@ impl Sink for Tables {
         let description =
             EpochDescription { epoch, previous: Epoch(epoch.0 - 1), transactions, offsets: offsets.collect() };
         let mut progress = Progress::Pending;
-        for some in description.transactions.chunks(TRANSACTIONS_IN_A_COMMIT) {
+        for some in description.transactions.chunks(self.batch_transactions) {
             progress = self.ledger.commit(&description, some).await?;
             faults::crash_point("sink-between-commits");
         }
