@@ -1,0 +1,67 @@
+use std::time::Duration;
+
+/// Far below any heartbeat's timeout, and far above what a full batch takes through quick operators.
+const LONGEST_HELPING: Duration = Duration::from_millis(20);
+
+/// How many records one stage is given at a time.
+///
+/// A helping cannot be interrupted. A large one would let a slow operator hold the thread until the worker is
+/// taken for dead, and would put far more in front of a barrier than a slow receiver has given credit for.
+#[derive(Clone, Debug)]
+pub(super) struct Pace {
+    records: usize,
+    most_records: usize,
+    /// The size and duration of a helping whose effect on the queues has not been seen yet.
+    last: Option<(usize, Duration)>,
+    /// The time spent on helpings since this was last set to zero.
+    pub busy: Duration,
+}
+
+impl Pace {
+    /// Starts at one record, since nothing is known of the operators' speed.
+    pub fn new(most_records: usize) -> Pace {
+        Pace { records: 1, most_records, last: None, busy: Duration::ZERO }
+    }
+
+    /// The size of the next helping, given whether the last has left room for another.
+    pub fn next_helping(&mut self, has_room: bool) -> usize {
+        if let Some((served, took)) = self.last.take() {
+            let for_room = if has_room { self.records.max(2 * served) } else { self.records.min(served) / 2 };
+            let for_time = served as f64 * LONGEST_HELPING.div_duration_f64(took);
+            self.records = for_room.min(for_time as usize).clamp(1, self.most_records);
+        }
+        self.records
+    }
+
+    pub fn served(&mut self, records: usize, took: Duration) {
+        self.busy += took;
+        if records > 0 {
+            self.last = Some((records, took));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn settle(pace: &mut Pace, each: Duration, room: usize) -> usize {
+        let mut helping = pace.next_helping(true);
+        for _ in 0..20 {
+            pace.served(helping, each * helping as u32);
+            helping = pace.next_helping(helping < room);
+        }
+        helping
+    }
+
+    #[test]
+    fn helpings_follow_the_speed_of_the_operators_and_the_room_behind_them() {
+        let mut pace = Pace::new(512);
+        assert_eq!(pace.next_helping(true), 1);
+        assert_eq!(settle(&mut pace, Duration::ZERO, usize::MAX), 512);
+        assert_eq!(settle(&mut pace, Duration::from_millis(2), usize::MAX), 10);
+        assert_eq!(settle(&mut pace, Duration::from_secs(1), usize::MAX), 1);
+        assert_eq!(settle(&mut pace, Duration::from_micros(1), usize::MAX), 512);
+        assert!(settle(&mut pace, Duration::from_micros(1), 30) <= 32);
+    }
+}
