@@ -23,6 +23,7 @@ const GROUP: &str = "hold:checker";
 /// Sends a workload for as long as it lives, and panics as soon as the log breaks a promise.
 pub struct Input {
     pub(crate) history: Rc<RefCell<History>>,
+    pub(crate) meters: Vec<i64>,
     is_sending: Rc<Cell<bool>>,
     _tasks: Task,
 }
@@ -61,7 +62,8 @@ impl Input {
             output: output.clone(),
             is_sending: is_sending.clone(),
         };
-        Input { history, is_sending, _tasks: simulation.host().spawn(async move { clients.run().await }) }
+        let meters = clients.workload.borrow().meters();
+        Input { history, meters, is_sending, _tasks: simulation.host().spawn(async move { clients.run().await }) }
     }
 
     /// Sends no new records. Those under way are still retried.
@@ -192,7 +194,8 @@ impl Clients {
             Producer::new(&self.client, settings, &topics, on_receipt).await.expect("cannot start a producer");
         let (longest_gap, largest_burst) = (simulation.pick(&[400, 1500, 4000]), simulation.pick(&[2, 8, 30]));
         while self.is_sending.get() {
-            for _ in 0..simulation.number(1..=largest_burst) {
+            let burst = self.workload.borrow().burst(largest_burst);
+            for _ in 0..burst {
                 self.send(&producer, producer_number).await;
             }
             simulation.sleep(Duration::from_millis(simulation.number(1..=longest_gap))).await;
