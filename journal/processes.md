@@ -58,3 +58,18 @@ Five machines without a job (25 processes), on a 32-core virtual machine whose l
 | `weir status --json` | 59 ms |
 | idle CPU over 40 s, of one core: 5 voters, 5 brokers, 5 stores | 2.1%, 0.4%, 0.2% |
 | the same, of 5 supervisors | under one clock tick |
+
+## The allocator keeps its defaults
+
+A profile of the ledger's own benchmark showed a quarter of its CPU in zeroing huge pages, which suggested that machines
+should start their children with mimalloc's huge pages off. On the whole job it did not pay. The three settings ran side
+by side, twice, as `weir bench --meters 1500000 --seconds 40 --warmup 10`, at a load average of 110 to 150:
+
+| environment | cores in all | of those, workers | memory, MiB |
+| --- | --- | --- | --- |
+| none | 0.556, 0.566 | 0.244, 0.248 | 2,342, 2,313 |
+| `MIMALLOC_ALLOW_THP=0` | 0.627, 0.568 | 0.282, 0.260 | 1,879, 1,859 |
+| that and `MIMALLOC_PURGE_DELAY=30000` | 0.607, 0.570 | 0.287, 0.258 | 2,031, 2,093 |
+
+Huge pages cost a fifth of the memory, and workers were cheaper with them both times. The differences in CPU are near the
+noise of so busy a machine. Children inherit their machine's environment, so whoever is short of memory can set it.

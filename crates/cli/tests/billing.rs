@@ -1,6 +1,7 @@
 //! The billing job on real processes, fed and judged by `weir load`, `verify`, `bench` and `demo`.
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,7 @@ use serde_json::Value;
 use weir_cluster::{Layout, LocalCluster, Settings};
 
 const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+const PROJECT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 fn weir(arguments: &str) -> Output {
     Command::new(WEIR).args(arguments.split_whitespace()).output().unwrap()
@@ -29,17 +31,16 @@ fn bench(options: &str) -> Value {
     report
 }
 
-fn cluster() -> LocalCluster {
-    let settings = Settings { interval: Duration::from_millis(500), partitions: 3, ..Settings::default() };
+fn cluster(settings: Settings) -> LocalCluster {
+    let settings = Settings { interval: Duration::from_millis(500), partitions: 3, ..settings };
     LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 2, settings }).unwrap()
 }
 
 #[test]
 fn verify_accepts_a_right_ledger_and_names_the_accounts_of_a_wrong_one() {
-    let cluster = cluster();
+    let cluster = cluster(Settings::default());
     let dir = cluster.dir().display();
-    let workloads = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/run");
-    let workload = format!("{workloads} backfill --meters 2000 --seconds 70 --seed 1");
+    let workload = format!("{PROJECT}/workloads/run backfill --meters 2000 --seconds 70 --seed 1");
     let load = format!("load --dir {dir} --speed 30 --producers 2 --workload");
     assert!(Command::new(WEIR).args(load.split(' ')).arg(&workload).status().unwrap().success());
     assert!(succeed(&format!("verify --dir {dir}")).starts_with("Every bill is right"));
@@ -56,7 +57,7 @@ fn verify_accepts_a_right_ledger_and_names_the_accounts_of_a_wrong_one() {
 
 #[test]
 fn one_meter_in_several_partitions_is_billed_by_some_interleaving() {
-    let cluster = cluster();
+    let cluster = cluster(Settings::default());
     let dir = cluster.dir().display();
     let script = r#"
         printf -- '-1\tprices\t1\t0\t{"tariff":1,"from":0,"until":900000,"price":7}\n'
@@ -70,6 +71,39 @@ fn one_meter_in_several_partitions_is_billed_by_some_interleaving() {
     assert!(load.unwrap().success());
     let verdict = succeed(&format!("verify --dir {dir}"));
     assert!(verdict.contains("1 bills and 1510 rejects"), "{verdict}");
+}
+
+#[test]
+fn verify_says_when_changes_have_expired() {
+    let cluster = cluster(Settings { kept_changes: Duration::from_secs(1), ..Settings::default() });
+    let dir = cluster.dir().display();
+    succeed(&format!("load --dir {dir} --meters 1000 --seconds 60 --speed 15"));
+    let verdict = succeed(&format!("verify --dir {dir}"));
+    assert!(verdict.contains("had expired"), "{verdict}");
+}
+
+#[test]
+fn a_job_may_be_a_program_of_its_own() {
+    let folder = tempfile::tempdir().unwrap();
+    let job = folder.path().join("job");
+    std::fs::write(&job, format!("#!/bin/sh\necho \"my own $1\"\nexec '{WEIR}' \"$@\"\n")).unwrap();
+    std::fs::set_permissions(&job, std::fs::Permissions::from_mode(0o755)).unwrap();
+    let logs = cluster(Settings { job: Some(job), ..Settings::default() }).log_tails(100);
+    assert!(
+        logs.contains("m1 coordinator: my own coordinator") && logs.contains("m2 worker-0: my own worker"),
+        "{logs}"
+    );
+}
+
+#[test]
+fn the_auditor_finds_every_promise_kept() {
+    let cluster = cluster(Settings::default());
+    let ledger: Vec<_> = cluster.ledger().iter().map(ToString::to_string).collect();
+    let mut audit = Command::new(format!("{PROJECT}/audit/audit"));
+    audit.args(["run", "--kafka", &cluster.kafka()[0].to_string(), "--ledger", &ledger.join(",")]);
+    audit.args(["--workload", &format!("{PROJECT}/workloads/run kelvane --meters 5000 --seconds 20 --seed 1")]);
+    let output = audit.arg("--history").arg(cluster.dir().join("history")).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
 }
 
 #[test]
