@@ -1,6 +1,6 @@
 # The main job, the target, and the number that matters most
 
-Written before anything was measured on Weir. Every figure here is a requirement, or was measured on the peer.
+No figure here was measured on Weir. Each is a requirement, or comes from the design, or was measured on the peer.
 
 ## The main job
 
