@@ -133,7 +133,9 @@ impl Engine {
 impl Drop for Engine {
     fn drop(&mut self) {
         // Merely dropping the threads would wait for them, which the Host's thread may not do.
-        self.threads.take().map(Runtime::shutdown_background);
+        if let Some(threads) = self.threads.take() {
+            threads.shutdown_background();
+        }
     }
 }
 
