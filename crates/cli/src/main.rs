@@ -35,6 +35,8 @@ enum Command {
     Verify(clients::Verify),
     /// Measure a new cluster under load, check every bill, and print JSON. The defaults are the standard run.
     Bench(weir_bench::Options),
+    /// Strike a new cluster under load with faults, record what its clients see, and judge each promise.
+    Chaos(weir_chaos::Options),
     /// Write a cluster.toml for real machines.
     Configure(cluster::Configure),
     /// Prepare a real machine's folder, once, when its cluster is founded.
@@ -78,6 +80,7 @@ fn run(command: Command) -> anyhow::Result<()> {
             println!("{}", serde_json::to_string_pretty(&weir_bench::bench(&current_exe()?, &options)?)?);
             Ok(())
         }
+        Command::Chaos(options) => weir_chaos::run(&current_exe()?, &options),
         Command::Configure(configure) => configure.run(),
         Command::Format(format) => format.run(),
         Command::Machine(machine) => machine.run(),

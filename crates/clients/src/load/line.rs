@@ -7,16 +7,21 @@ use weir_oracle::Topic;
 
 /// One record, and when to send it.
 #[derive(Debug, PartialEq)]
-pub(crate) struct Line<'a> {
+pub struct Line<'a> {
     /// Nothing for set-up.
     pub send_ms: Option<u64>,
+    /// Where it goes.
     pub topic: Topic,
+    /// Its key, unless that is null.
     pub key: Option<Cow<'a, [u8]>>,
+    /// Its Kafka timestamp.
     pub timestamp_ms: i64,
+    /// Its value, unless that is null.
     pub value: Option<Cow<'a, [u8]>>,
 }
 
 impl Line<'_> {
+    /// Reads a line that has no line break at its end.
     pub fn parse(line: &[u8]) -> Result<Line<'_>> {
         let parse = || {
             let mut fields = line.splitn(5, |&byte| byte == b'\t');

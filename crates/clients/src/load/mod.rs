@@ -19,6 +19,7 @@ use weir_kafka::{Client, Producer, ProducerSettings, Receipt};
 use weir_oracle::Topic;
 use weir_runtime::Host;
 
+pub use line::Line;
 pub use town::Town;
 use workload::Lines;
 pub use workload::Workload;

@@ -47,7 +47,7 @@ impl Town {
     }
 
     /// The lines of one of `shards` shards, a few at a time.
-    pub(crate) fn lines(self, shard: u64, shards: u64) -> impl Iterator<Item = String> {
+    pub fn lines(self, shard: u64, shards: u64) -> impl Iterator<Item = String> {
         let set_up_steps = self.meters.div_ceil(SET_UP_METERS_PER_STEP);
         (0..set_up_steps + self.seconds * 1000).map(move |step| {
             let send_ms = step.checked_sub(set_up_steps);

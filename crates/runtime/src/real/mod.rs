@@ -4,6 +4,7 @@
 
 mod disk;
 mod file;
+pub mod injected;
 mod network;
 
 use std::io;
@@ -30,10 +31,15 @@ pub fn run<T>(folder: &Path, main: impl AsyncFnOnce(Host) -> T) -> T {
         .build()
         .expect("the operating system has no room for an event loop");
     allow_many_files();
-    if let Some(observer) = Environment::read() {
+    let control = injected::Control::from_environment();
+    if let Some(observer) = Environment::read(control.clone()) {
         faults::observe(Some(Rc::new(observer)));
     }
-    let host = Host::new(Rc::new(OperatingSystem { started: Instant::now(), folder: folder.to_owned() }));
+    let sound = Rc::new(OperatingSystem { started: Instant::now(), folder: folder.to_owned() });
+    let host = match control {
+        None => Host::new(sound),
+        Some(control) => Host::new(Rc::new(injected::Afflicted { sound, control })),
+    };
     let value = tokio::task::LocalSet::new().block_on(&runtime, main(host));
     runtime.shutdown_background();
     value
@@ -102,14 +108,16 @@ impl Platform for OperatingSystem {
 struct Environment {
     planted: String,
     crash_at: String,
+    control: Option<Rc<injected::Control>>,
 }
 
 impl Environment {
-    fn read() -> Option<Environment> {
+    fn read(control: Option<Rc<injected::Control>>) -> Option<Environment> {
         let variable = |name| std::env::var(name).unwrap_or_default();
         let planted = if cfg!(feature = "planted-bugs") { variable("WEIR_PLANTED") } else { String::new() };
         let crash_at = variable("WEIR_CRASH_AT");
-        (!planted.is_empty() || !crash_at.is_empty()).then_some(Environment { planted, crash_at })
+        let has_faults = !planted.is_empty() || !crash_at.is_empty() || control.is_some();
+        has_faults.then_some(Environment { planted, crash_at, control })
     }
 }
 
@@ -124,6 +132,9 @@ impl faults::Observer for Environment {
         if self.crash_at.split(',').any(|point| point == name) {
             tracing::warn!("crashing at {name}, as WEIR_CRASH_AT asks");
             std::process::exit(137);
+        }
+        if let Some(control) = &self.control {
+            control.crash_point(name);
         }
     }
 }
