@@ -62,7 +62,7 @@ It knows that an entry is a key and a slot.
 - **Only a merge that includes the oldest run drops expired slots.** Any other could drop a patch and uncover the value
   under it; the model test catches that bug when it is planted. To make such merges happen, everything is merged whenever
   the newer runs come to a third of the oldest. So history stays up to about a third beyond its retention (an estimate).
-  Over 105 simulated days the bytes, runs and extents stay bounded.
+  Over 105 days of slots the bytes, runs and extents stay bounded.
 - **Slots are sorted highest first**, so that a merge meets a key's newest slot before those that it expires.
 - The research proposed one file a day with a layer of patches. One size-tiered tree does the same without knowing what a
   day is, and so serves any job. It rewrites more: old history is copied by every full merge.
@@ -71,5 +71,5 @@ It knows that an entry is a key and a slot.
 
 - A test of bytes an entry failed at first. With its 64 kB parts, the padding after each part's index adds several percent.
   The default part is 512 kB, and the test now uses that.
-- We expected most of a patch's time to go to decoding its block. In the profile, the binary search of the index costs
-  about as much, since it misses the cache and a fetched slot is searched for three times. It has not been tuned.
+- Our estimate of a lookup counted its filters and the scan of its block, and forgot the binary search of the index. In the
+  profile that costs as much as the scan, since it misses the cache and a fetched slot is searched for three times. It has not been tuned.

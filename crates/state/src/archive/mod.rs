@@ -175,7 +175,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Archive<K, V> {
 
     /// Takes a snapshot as of this call, in constant time. The future ends once the snapshot is durable.
     ///
-    /// The archive writes the puts by itself, and may be used meanwhile. The future never ends if it is dropped.
+    /// The archive writes the puts by itself, and may be used meanwhile. If the archive is dropped, the future never ends.
     pub fn snapshot(&mut self) -> impl Future<Output = ArchiveSnapshot> + use<K, V> {
         flush::snapshot(&self.tree)
     }
