@@ -1,1 +1,190 @@
+use weir_runtime::Address;
 
+use super::*;
+use crate::Query;
+use crate::changes::{Change, Outcome, Registration};
+use crate::extents::{self, AllocateExtent, DropHold, ExtentId, JoinAsStore, Span, StoreReady};
+use crate::sessions::SessionId;
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// A catalog with one store, one broker and one topic. No bytes exist: spans are made up.
+struct Fixture {
+    catalog: Catalog,
+    context: Context,
+    next_byte: (ExtentId, u64),
+    pages: Vec<Page>,
+}
+
+impl Fixture {
+    fn new(partitions: u32) -> Fixture {
+        let context = Context { session: SessionId::default(), index: 0, now_ms: 0 };
+        let mut fixture =
+            Fixture { catalog: Catalog::default(), context, next_byte: (ExtentId(0), 0), pages: Vec::new() };
+        fixture.context.session = fixture.join("m1", Role::Store);
+        fixture.apply(JoinAsStore { layout: extents::Layout { machines: 1, zones: 1 } });
+        fixture.apply(StoreReady { is_full: false });
+        fixture.context.session = fixture.join("m1", Role::Log);
+        fixture.apply(CreateTopic { name: "topic".into(), partitions, is_trial: false }).unwrap();
+        fixture.roll();
+        fixture
+    }
+
+    fn change(&mut self, change: Change) -> Outcome {
+        self.context.index += 1;
+        self.catalog.apply(self.context.index, self.context.now_ms, change)
+    }
+
+    fn join(&mut self, machine: &str, role: Role) -> SessionId {
+        let (node, address) = (NodeId { machine: machine.into(), role, index: 0 }, Some(Address::new(machine, 1)));
+        match self.change(Change::Register(Registration {
+            node,
+            zone: machine.into(),
+            address,
+            nonce: 0,
+            replaces: None,
+        })) {
+            Outcome::Registered(session) => session,
+            outcome => panic!("{outcome:?}"),
+        }
+    }
+
+    fn apply<C: Command>(&mut self, command: C) -> C::Reply {
+        self.context.index += 1;
+        command.apply(&mut self.catalog, &self.context)
+    }
+
+    fn pass(&mut self, duration_ms: i64) {
+        for _ in 0..duration_ms / LONGEST_TICK_MS {
+            self.context.now_ms += LONGEST_TICK_MS;
+            self.change(Change::Tick);
+        }
+    }
+
+    fn roll(&mut self) {
+        self.apply(DropHold(vec![self.next_byte.0]));
+        self.next_byte = (self.apply(AllocateExtent { avoid: Vec::new() }).unwrap().extent, 0);
+    }
+
+    /// Flushes as a broker does, with the pages that the last flush asked for.
+    fn append(&mut self, batches: Vec<StagedBatch>) -> Vec<Fate> {
+        let stage = |Page { partition, entries }: &Page| {
+            let (Entry { level, base_offset, .. }, next_offset) = (entries[0], entries[entries.len() - 1].next_offset);
+            StagedPage { partition: *partition, bytes: 100, level, base_offset, next_offset }
+        };
+        let pages: Vec<_> = self.pages.iter().map(stage).collect();
+        let chunk = Span {
+            extent: self.next_byte.0,
+            offset: self.next_byte.1,
+            length: 100 * (batches.len() + pages.len()) as u64,
+        };
+        self.next_byte.1 = chunk.end() + 1;
+        let Appended { fates, pages } = self.apply(Append { chunk, batches, pages }).unwrap();
+        self.pages = pages;
+        fates
+    }
+
+    fn send(&mut self, producer: ProducerId, epoch: i16, first: u32, records: u32) -> Fate {
+        self.append(vec![StagedBatch { records, sequence: Some(Sequence { producer, epoch, first }), ..batch(0) }])[0]
+    }
+
+    fn hold(&mut self, offset: i64) {
+        let offsets = vec![(PartitionId(0), Committed { offset, note: String::new() })];
+        self.apply(CommitOffsets { group: "hold:job".into(), offsets }).unwrap();
+    }
+
+    fn bounds(&self) -> Bounds {
+        Survey.answer(&self.catalog).1[0]
+    }
+
+    fn size(&self) -> usize {
+        postcard::to_stdvec(&self.catalog).unwrap().len()
+    }
+}
+
+fn batch(partition: u32) -> StagedBatch {
+    StagedBatch { partition: PartitionId(partition), bytes: 100, records: 10, max_timestamp: 0, sequence: None }
+}
+
+#[test]
+fn a_producers_batches_are_taken_once_and_in_order() {
+    let mut log = Fixture::new(1);
+    let producer = log.apply(NewProducer).unwrap();
+    assert_eq!(log.send(producer, 0, 10, 10), Fate::OutOfOrder, "the first batch may only be late");
+    assert_eq!(log.send(producer, 0, 0, 10), Fate::Appended(0));
+    assert_eq!(log.send(producer, 0, 0, 10), Fate::Repeated(0));
+    assert_eq!(log.send(producer, 0, 0, 11), Fate::OutOfOrder);
+    assert_eq!(log.send(producer, 1, 10, 10), Fate::OutOfOrder, "a new epoch counts from 0");
+    assert_eq!(log.send(producer, 1, 0, 10), Fate::Appended(10));
+    assert_eq!(log.send(producer, 0, 10, 10), Fate::StaleEpoch);
+    assert_eq!(log.send(producer, 1, 10, i32::MAX as u32 - 4), Fate::Appended(20));
+    assert_eq!(log.send(producer, 1, 5, 1), Fate::Appended(i64::from(i32::MAX) + 16), "sequence numbers wrap");
+}
+
+#[test]
+fn a_producer_is_forgotten_after_an_idle_day_but_not_when_a_clock_leaps() {
+    let mut log = Fixture::new(1);
+    let producer = log.apply(NewProducer).unwrap();
+    assert_eq!(log.send(producer, 0, 0, 10), Fate::Appended(0));
+    log.context.now_ms += 1000 * HOUR_MS;
+    log.pass(HOUR_MS);
+    assert_eq!(log.send(producer, 0, 0, 10), Fate::Repeated(0));
+    assert_eq!(log.bounds().start, 0);
+
+    log.pass(25 * HOUR_MS);
+    assert_eq!(log.send(producer, 0, 10, 10), Fate::UnknownProducer);
+    assert_eq!(log.send(producer, 1, 0, 10), Fate::Appended(10));
+}
+
+#[test]
+fn a_failure_spreads_one_brokers_partitions_and_moves_no_others() {
+    let mut log = Fixture::new(100);
+    ["m2", "m3", "m4", "m5"].into_iter().for_each(|machine| _ = log.join(machine, Role::Log));
+    let leaders = |log: &Fixture| Vec::from_iter(log.catalog.log.layout.leaders().iter().map(|id| id.unwrap().0));
+    let runs = |log: &Fixture| Vec::from_iter(leaders(log).chunk_by(|a, b| a == b).map(|run| (run[0], run.len())));
+    let at_home = [(1, 20), (2, 20), (3, 20), (4, 20), (5, 20)];
+    assert_eq!(runs(&log), at_home);
+
+    log.change(Change::MarkDown(log.context.session));
+    assert_eq!(runs(&log), [&[(2, 5), (3, 5), (4, 5), (5, 5)], &at_home[1..]].concat());
+    assert_eq!(log.append(vec![batch(0)]), [Fate::NotLeader]);
+    log.change(Change::MarkUp(log.context.session));
+    assert_eq!(runs(&log), at_home);
+    assert_eq!(log.append(vec![batch(0), batch(20)]), [Fate::Appended(0), Fate::NotLeader]);
+}
+
+#[test]
+fn retention_by_size_keeps_the_newest_bytes() {
+    let mut log = Fixture::new(1);
+    log.apply(LogPolicy { retention: Retention { bytes: 1_000, ..Retention::default() }, ..LogPolicy::default() });
+    for _ in 0..50 {
+        log.append(vec![batch(0)]);
+        log.pass(LONGEST_TICK_MS);
+    }
+    assert_eq!(log.bounds(), Bounds { start: 400, end: 500 });
+}
+
+/// Flushes are ten seconds apart rather than a tenth of one, and the index of a real week would be one level deeper.
+#[test]
+fn the_catalog_levels_off_over_weeks_of_1024_partitions() {
+    let (mut log, mut largest) = (Fixture::new(1024), [0; 3]);
+    for hour in 0..3 * 7 * 24 {
+        let producer = log.apply(NewProducer).unwrap();
+        for flush in 0..360 {
+            let sequence = Some(Sequence { producer, epoch: 0, first: 0 }).filter(|_| flush == 0);
+            log.append((0..1024).map(|partition| StagedBatch { sequence, ..batch(partition) }).collect());
+            log.pass(if flush % 6 == 5 { LONGEST_TICK_MS } else { 0 });
+        }
+        log.roll();
+        log.hold(log.bounds().end);
+        largest[hour / (7 * 24)] = largest[hour / (7 * 24)].max(log.size());
+    }
+    println!("the catalog's largest encoded size in each week: {largest:?}");
+    assert!(largest[2] < largest[1] + largest[1] / 10 && largest[2] < 10 << 20, "{largest:?}");
+    let Bounds { start, end } = log.bounds();
+    assert!((7 * 24..7 * 24 + 2).contains(&((end - start) / 3600)), "a week is kept");
+
+    log.hold(end - 1);
+    log.pass(8 * 24 * HOUR_MS);
+    assert!((start + 1..end).contains(&log.bounds().start), "retention stops at the hold");
+}

@@ -1,0 +1,90 @@
+//! The Java client and kcat, with their default settings.
+
+use std::io::Write;
+use std::process::{Command, Output, Stdio};
+
+use weir_cluster::LocalCluster;
+
+use crate::start_cluster;
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+const CODECS: [&str; 5] = ["none", "gzip", "snappy", "lz4", "zstd"];
+
+#[test]
+fn java_produces_and_consumes() {
+    let cluster = start_cluster();
+    // The auditor's jar holds the Java client and its codecs.
+    let jar = succeeded(run(Command::new(format!("{ROOT}/audit/audit")).arg("jar"), ""));
+    let program = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/log/JavaClient.java");
+    let mut java = Command::new("timeout");
+    java.args(["300", "java", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-cp", jar.trim(), program]);
+    succeeded(run(java.arg(bootstrap(&cluster)), ""));
+
+    // Java frames snappy and lz4 in ways of its own, which other clients must be able to read.
+    assert_eq!(succeeded(kcat(&cluster, "-C -t codecs -e -q -f %o\\n", "")).lines().count(), 50_000);
+}
+
+#[test]
+fn kcat_produces_and_consumes() {
+    let cluster = start_cluster();
+    let mut sent = Vec::new();
+    for (codec, idempotence) in CODECS.into_iter().flat_map(|codec| [(codec, false), (codec, true)]) {
+        let lines: Vec<_> = (0..5_000).map(|n| format!("{}:{codec} {idempotence} {n}\n", n % 100)).collect();
+        let arguments = format!("-P -t readings -K: -H a=b -z {codec} -X enable.idempotence={idempotence} -d msg");
+        let output = kcat(&cluster, &arguments, &lines.concat());
+        // librdkafka quietly leaves batches uncompressed unless the broker lists certain versions.
+        let used = format!(", {})", if codec == "none" { "uncompressed" } else { codec });
+        assert!(String::from_utf8_lossy(&output.stderr).contains(&used), "kcat did not use {codec}");
+        succeeded(output);
+        sent.extend(lines);
+    }
+    // A stable sort by key keeps each key's records in order.
+    let by_key = |text: String| {
+        let mut lines: Vec<_> = text.lines().map(str::to_owned).collect();
+        lines.sort_by_key(|line| line.split(':').next().unwrap().to_owned());
+        lines
+    };
+    let expected = by_key(sent.concat());
+    assert!(by_key(succeeded(kcat(&cluster, "-C -t readings -e -q -K:", ""))) == expected);
+
+    let as_group = "-G group -X auto.offset.reset=earliest -e -q -K: readings";
+    assert!(by_key(succeeded(kcat(&cluster, as_group, ""))) == expected);
+    assert_eq!(succeeded(kcat(&cluster, as_group, "")), "", "the group starts from its committed offsets");
+}
+
+#[test]
+fn kcat_is_told_what_is_wrong() {
+    let cluster = start_cluster();
+    let complaint = |arguments, input| String::from_utf8(kcat(&cluster, arguments, input).stderr).unwrap();
+    let huge = "x".repeat(2 << 20);
+    assert!(complaint("-P -t readings -X message.max.bytes=9999999", &huge).contains("Broker: Message size too large"));
+    assert!(complaint("-C -t absent -e", "").contains("Unknown topic"));
+    assert_eq!(succeeded(kcat(&cluster, "-C -t readings -e -q", "")), "");
+}
+
+fn kcat(cluster: &LocalCluster, arguments: &str, input: &str) -> Output {
+    run(Command::new("timeout").args(["120", "kcat", "-b", &bootstrap(cluster)]).args(arguments.split(' ')), input)
+}
+
+fn bootstrap(cluster: &LocalCluster) -> String {
+    cluster.kafka().iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
+}
+
+fn run(command: &mut Command, input: &str) -> Output {
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut stdin = child.stdin.take().unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(move || stdin.write_all(input.as_bytes()));
+        child.wait_with_output().unwrap()
+    })
+}
+
+fn succeeded(output: Output) -> String {
+    let complaints = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.success(),
+        "{} (scripts/install-test-tools installs the clients)\n{complaints}",
+        output.status
+    );
+    String::from_utf8(output.stdout).unwrap()
+}
