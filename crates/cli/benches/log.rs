@@ -82,7 +82,7 @@ fn write(cluster: &LocalCluster, options: &Options) -> Result<u64> {
     thread::sleep(start + length - Instant::now());
     let (after, until) = (meter.sample(cluster), Instant::now());
     running.finish()?;
-    readers.into_iter().for_each(|reader| drop(reader.join().expect("a consumer failed")));
+    readers.into_iter().for_each(|reader| _ = reader.join().expect("a consumer failed"));
 
     let receipts = receipts.lock().expect("no producer panicked");
     let count = |batch: &Acknowledged| (batch.offsets.end - batch.offsets.start) as u64;

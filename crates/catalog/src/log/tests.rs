@@ -63,7 +63,7 @@ impl Fixture {
 
     fn roll(&mut self) {
         self.apply(DropHold(vec![self.next_byte.0]));
-        self.next_byte = (self.apply(AllocateExtent { avoid: Vec::new() }).unwrap().extent, 0);
+        self.next_byte = (self.apply(AllocateExtent::default()).unwrap().extent, 0);
     }
 
     /// Flushes as a broker does, with the pages that the last flush asked for.
