@@ -1,6 +1,6 @@
 //! Makes staged batches durable and gives them offsets, one flush at a time, which keeps them in order.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use weir_catalog::log::{Append, Appended, Bounds, Fate, Page, StagedBatch, StagedPage};
@@ -19,14 +19,23 @@ pub(crate) async fn run(broker: Rc<Broker>) {
     let (mut pages, mut urgency) = (Vec::new(), Urgency::AtOnce);
     loop {
         staging.wait_for_any().await;
-        let started = host.now();
-        staging.flushing_since.set(Some(started));
+        let next_flush = host.now() + until_next_beat(host.wall_clock_ms(), settings.flush_interval);
+        staging.flushing_since.set(Some(host.now()));
         pages = flush(&broker, &appender, staging.take(), &pages, urgency).await;
         staging.flushing_since.set(None);
         // A flush costs about the same whatever its size, so gather for as long as nobody is held up.
-        let woken = host.timeout(started + settings.flush_interval - host.now(), staging.wait_for_urgency()).await;
+        let woken = host.timeout(next_flush - host.now(), staging.wait_for_urgency()).await;
         urgency = if woken.is_ok() { Urgency::AtOnce } else { Urgency::CanWait };
     }
+}
+
+/// Brokers flush at the same multiples of the wall clock. Then one wake-up of a store, one round of the voters and one
+/// sync of a file system's journal serve several. Clocks that disagree cost only that saving.
+fn until_next_beat(wall_clock_ms: i64, interval: Duration) -> Duration {
+    let interval_ms = interval.as_millis().max(1) as i64;
+    // A timer that fired a little early must not make the same beat count twice.
+    let slack_ms = interval_ms / 16;
+    Duration::from_millis((interval_ms + slack_ms - (wall_clock_ms + slack_ms).rem_euclid(interval_ms)) as u64)
 }
 
 /// One flush's bytes, and what they are.

@@ -69,7 +69,7 @@ impl Settings {
             policy: LogPolicy::default(),
             max_record_bytes: 1 << 20,
             max_batch_bytes: 32 << 20,
-            flush_interval: Duration::from_millis(100),
+            flush_interval: Duration::from_millis(125),
             flush_bytes: 4 << 20,
             tail_bytes: 16 << 20,
             extents: AppenderOptions { roll_bytes: 256 << 20, roll_age: Duration::from_secs(3600) },

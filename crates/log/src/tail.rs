@@ -11,9 +11,15 @@ pub(crate) struct Tail {
     capacity_bytes: usize,
     bytes: usize,
     /// In order of offset. There is a gap wherever another broker led for a while.
-    partitions: BTreeMap<PartitionId, VecDeque<Batch>>,
+    partitions: BTreeMap<PartitionId, VecDeque<Kept>>,
     /// The partition of each batch, oldest first.
     ages: VecDeque<PartitionId>,
+}
+
+struct Kept {
+    /// Also in the batch's header, but a search through those would miss the processor's cache at every step.
+    next_offset: i64,
+    batch: Batch,
 }
 
 impl Tail {
@@ -23,26 +29,25 @@ impl Tail {
 
     pub fn push(&mut self, partition: PartitionId, batch: Batch) {
         let batches = self.partitions.entry(partition).or_default();
-        let end = batches.back().map_or(0, Batch::next_offset);
+        let end = batches.back().map_or(0, |kept| kept.next_offset);
         assert!(batch.base_offset() >= end, "{partition:?} was given offset {} twice", batch.base_offset());
         self.bytes += cost(&batch);
-        batches.push_back(batch);
+        batches.push_back(Kept { next_offset: batch.next_offset(), batch });
         self.ages.push_back(partition);
 
         while self.bytes > self.capacity_bytes {
             let oldest = self.ages.pop_front().and_then(|partition| self.partitions.get_mut(&partition)?.pop_front());
-            self.bytes -= cost(&oldest.expect("the bytes belong to some batch"));
+            self.bytes -= cost(&oldest.expect("the bytes belong to some batch").batch);
         }
     }
 
     /// The batches from the one that holds `offset` up to the first gap. There are none if it is not here.
     pub fn read(&self, partition: PartitionId, mut offset: i64) -> impl Iterator<Item = &Batch> {
-        let batches = self.partitions.get(&partition);
-        let later = batches.map(|all| all.range(all.partition_point(|batch| batch.next_offset() <= offset)..));
-        later
-            .into_iter()
-            .flatten()
-            .take_while(move |batch| batch.base_offset() <= std::mem::replace(&mut offset, batch.next_offset()))
+        let batches =
+            self.partitions.get(&partition).filter(|all| all.back().is_some_and(|last| last.next_offset > offset));
+        let later = batches.map(|all| all.range(all.partition_point(|kept| kept.next_offset <= offset)..));
+        let follows = move |kept: &&Kept| kept.batch.base_offset() <= std::mem::replace(&mut offset, kept.next_offset);
+        later.into_iter().flatten().take_while(follows).map(|kept| &kept.batch)
     }
 }
 

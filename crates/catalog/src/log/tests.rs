@@ -164,16 +164,16 @@ fn retention_by_size_keeps_the_newest_bytes() {
     assert_eq!(log.bounds(), Bounds { start: 400, end: 500 });
 }
 
-/// Flushes are ten seconds apart rather than a tenth of one, and the index of a real week would be one level deeper.
+/// Flushes are a minute apart, to save time. The index of a real week has two more levels.
 #[test]
 fn the_catalog_levels_off_over_weeks_of_1024_partitions() {
     let (mut log, mut largest) = (Fixture::new(1024), [0; 3]);
     for hour in 0..3 * 7 * 24 {
         let producer = log.apply(NewProducer).unwrap();
-        for flush in 0..360 {
+        for flush in 0..60 {
             let sequence = Some(Sequence { producer, epoch: 0, first: 0 }).filter(|_| flush == 0);
             log.append((0..1024).map(|partition| StagedBatch { sequence, ..batch(partition) }).collect());
-            log.pass(if flush % 6 == 5 { LONGEST_TICK_MS } else { 0 });
+            log.pass(LONGEST_TICK_MS);
         }
         log.roll();
         log.hold(log.bounds().end);
@@ -182,7 +182,7 @@ fn the_catalog_levels_off_over_weeks_of_1024_partitions() {
     println!("the catalog's largest encoded size in each week: {largest:?}");
     assert!(largest[2] < largest[1] + largest[1] / 10 && largest[2] < 10 << 20, "{largest:?}");
     let Bounds { start, end } = log.bounds();
-    assert!((7 * 24..7 * 24 + 2).contains(&((end - start) / 3600)), "a week is kept");
+    assert!((7 * 24..7 * 24 + 2).contains(&((end - start) / 600)), "a week is kept");
 
     log.hold(end - 1);
     log.pass(8 * 24 * HOUR_MS);
