@@ -1,14 +1,18 @@
 //! Keeps each partition with a task that talks to its leader. Consumers and producers share this.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::sync::Notify;
-use weir_runtime::Address;
+use weir_runtime::{Address, Moment};
 
 use crate::client::RETRY_PAUSE;
 use crate::{Client, Error, TopicPartition};
+
+/// For how long after a failure the leaders are looked up again and again. The cluster may notice a silent broker later
+/// than its client did, and the client should not sit out a second timeout there.
+const WATCHFULNESS: Duration = Duration::from_secs(4);
 
 /// The traffic with one broker, for some partitions, which are named by their index in a list.
 pub(crate) trait Lanes {
@@ -31,6 +35,7 @@ pub(crate) async fn route(client: &Client, partitions: &[TopicPartition], lanes:
     };
     let mut lookup = Some(look_up(Default::default()));
     let mut running: BTreeMap<Address, Lane> = BTreeMap::new();
+    let mut watchful_until = Moment::default();
     let mut endings = FuturesUnordered::new();
     loop {
         tokio::select! {
@@ -43,6 +48,7 @@ pub(crate) async fn route(client: &Client, partitions: &[TopicPartition], lanes:
                     Err(error) => {
                         tracing::debug!(%broker, %error, "leaving a broker");
                         client.suspect(&broker);
+                        watchful_until = client.host.now() + WATCHFULNESS;
                         RETRY_PAUSE / 2
                     }
                 };
@@ -57,7 +63,7 @@ pub(crate) async fn route(client: &Client, partitions: &[TopicPartition], lanes:
                     endings.push(async move { (broker.clone(), lanes.serve(&broker, led, &stop).await) });
                 }
                 let served: usize = running.values().map(|lane| lane.partitions.len()).sum();
-                lookup = (served < partitions.len()).then(|| look_up(RETRY_PAUSE));
+                lookup = (served < partitions.len() || client.host.now() < watchful_until).then(|| look_up(RETRY_PAUSE));
             }
         }
     }
