@@ -36,9 +36,9 @@ same scan on their console port.
 
 **Ports are claimed, not just probed.** A port that is free now may belong to a cluster that a test has just killed, and
 a port in the ephemeral range may be taken by any outgoing connection during a restart. Local clusters take blocks of 64
-ports from 10,240 to 32,767, and claim each with a symbolic link to their folder under `/tmp/weir-ports-UID`. Deleting the
-folder ends the claim. The limits: there are 352 blocks, claims do not bind other users or other programs, and they may not
-survive a reboot.
+ports from 10,240 up, outside that range, and claim each with a symbolic link to their folder under `/tmp/weir-ports-UID`.
+Deleting the folder ends the claim. The first version wrongly took the range to start at 32,768 everywhere; now it is read
+from the kernel. The limits: claims do not bind other users or other programs, and they may not survive a reboot.
 
 **There is no graceful stop.** `weir down` sends `SIGKILL`. Everything must survive that anyway, and a second, gentler
 path would be the one that everyday use tests.
