@@ -20,12 +20,18 @@ pub struct Shape {
     pub job: weir_engine::Settings,
     /// How often a reader goes on from the list of epochs to the tables.
     pub curiosity: f64,
-    pub(crate) ledger_retention: Retention,
-    pub(crate) ledger_upkeep_period: Duration,
-    pub(crate) voter_log_bytes: u64,
-    pub(crate) socket_buffer_bytes: usize,
-    pub(crate) store: weir_store::Settings,
-    pub(crate) log: weir_log::Settings,
+    /// How long the ledger keeps changes.
+    pub ledger_retention: Retention,
+    /// How often a ledger node looks for files to merge.
+    pub ledger_upkeep_period: Duration,
+    /// How much log a voter piles up before it takes a snapshot.
+    pub voter_log_bytes: u64,
+    /// How much a connection holds unread.
+    pub socket_buffer_bytes: usize,
+    /// The stores' settings.
+    pub store: weir_store::Settings,
+    /// The brokers' settings, but for their addresses.
+    pub log: weir_log::Settings,
 }
 
 impl Shape {
