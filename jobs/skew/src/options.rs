@@ -57,7 +57,13 @@ pub struct Options {
     pub verbose: bool,
     /// The `weir` program, if it is not beside this one.
     #[arg(long)]
-    pub weir: Option<PathBuf>,
+    weir: Option<PathBuf>,
+}
+
+impl Options {
+    pub fn weir(&self) -> PathBuf {
+        self.weir.clone().unwrap_or_else(|| std::env::current_exe().unwrap_or_default().with_file_name("weir"))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]

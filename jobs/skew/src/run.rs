@@ -1,5 +1,6 @@
 //! One design in one case, on a cluster of its own.
 
+use std::process::Command;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
@@ -44,7 +45,7 @@ pub fn run(options: &Options, case: Case, design: Design) -> Result<Run> {
     let workers = [options.settle, (options.settle + duration) / 2, duration].map(|moment| {
         while let Some(left) = moment.checked_sub(began.elapsed()) {
             std::thread::sleep(left.min(STATUS_PERIOD));
-            for problem in if options.verbose { cluster.status().problems } else { Vec::new() } {
+            for problem in if options.verbose { complaints(options, &cluster) } else { Vec::new() } {
                 eprintln!("{case:?} with {design:?}, at {:.0?}: {problem}", began.elapsed());
             }
         }
@@ -59,8 +60,7 @@ pub fn run(options: &Options, case: Case, design: Design) -> Result<Run> {
 }
 
 fn start(options: &Options, case: Case, design: Design) -> Result<LocalCluster> {
-    let program = std::env::current_exe()?;
-    let weir = options.weir.clone().unwrap_or_else(|| program.with_file_name("weir"));
+    let (program, weir) = (std::env::current_exe()?, options.weir());
     ensure!(weir.exists(), "{} is missing: build it with `cargo build --release`", weir.display());
     ensure!(options.workers >= 2, "the benchmark needs two workers or more");
     let is_timed = matches!(design, Design::Timed | Design::Combined);
@@ -84,6 +84,13 @@ fn start(options: &Options, case: Case, design: Design) -> Result<LocalCluster> 
     cluster
         .wait_until("running the job", PATIENCE, |status: &Status| status.job.as_ref().is_some_and(has_all_workers))?;
     Ok(cluster)
+}
+
+/// What `weir status` says is amiss.
+fn complaints(options: &Options, cluster: &LocalCluster) -> Vec<String> {
+    let output = Command::new(options.weir()).args(["status", "--dir"]).arg(cluster.dir()).output();
+    let said = String::from_utf8_lossy(&output.expect("it has started the cluster").stdout).into_owned();
+    said.lines().skip_while(|line| !line.starts_with("The cluster is")).skip(1).map(String::from).collect()
 }
 
 impl Run {

@@ -2,6 +2,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
+use weir_runtime::faults;
+
 use super::Pipe;
 use crate::pipeline::{Reader, Source};
 
@@ -51,6 +53,9 @@ impl<S: Source> Input for SourceInput<S> {
     }
 
     fn offsets(&self) -> BTreeMap<u32, i64> {
+        if !self.unfed.is_empty() {
+            faults::reached("barrier-falls-inside-a-read");
+        }
         self.reader.as_ref().map(|reader| reader.offsets(self.unfed.len())).unwrap_or_default()
     }
 

@@ -32,6 +32,16 @@ impl Job {
         self.exchanges[from].send(STAGE, Parcel { edge: EdgeId(0), addressee: WorkerIndex(to), records });
     }
 
+    /// Sends worker 0 all that there is room for, and says how many records that was.
+    fn fill(&mut self, from: usize, epoch: Epoch) -> usize {
+        let mut sent = 0;
+        while self.exchanges[from].has_room_after(Stage(0)) {
+            self.send(from, 0, epoch, 0);
+            sent += 1;
+        }
+        sent
+    }
+
     fn take(&mut self, worker: usize) -> Option<(usize, Epoch, u64)> {
         use bytes::Buf;
         let delivery = self.exchanges[worker].next_delivery(STAGE)?;
@@ -105,11 +115,7 @@ fn barrier_delay_behind_a_slow_receiver(bound: QueueBound) -> Duration {
         (0..300).for_each(|_| _ = job.take(0));
     };
     for _ in 0..100 {
-        for sender in 1..65 {
-            while job.exchanges[sender].has_room_after(Stage(0)) {
-                job.send(sender, 0, Epoch(1), 0);
-            }
-        }
+        (1..65).for_each(|sender| _ = job.fill(sender, Epoch(1)));
         work(&mut job);
     }
     let injected = job.now;
@@ -145,4 +151,85 @@ fn a_barrier_exposes_a_lost_parcel() {
     job.exchanges[0].send_barrier(STAGE, Epoch(1));
     let (_, barrier) = job.exchanges[0].poll_shipment().unwrap();
     assert!(job.exchanges[1].handle_shipment(job.now, WorkerIndex(0), barrier).is_err());
+}
+
+#[test]
+fn a_barrier_exposes_a_repeated_parcel() {
+    let mut job = Job::new(2, None, QueueBound::Bytes(2 * RECORD_BYTES as u64));
+    job.send(0, 1, Epoch(1), 0);
+    let (_, parcel) = job.exchanges[0].poll_shipment().unwrap();
+    job.exchanges[0].send_barrier(STAGE, Epoch(1));
+    let (_, barrier) = job.exchanges[0].poll_shipment().unwrap();
+    let mut shipments = [parcel.clone(), parcel, barrier].into_iter();
+    assert!(shipments.try_for_each(|it| job.exchanges[1].handle_shipment(job.now, WorkerIndex(0), it)).is_err());
+}
+
+#[test]
+fn records_that_share_a_message_with_a_barrier_wait_behind_it() {
+    let mut job = Job::new(2, None, QueueBound::default());
+    job.send(0, 1, Epoch(1), 0);
+    job.exchanges[0].send_barrier(STAGE, Epoch(1));
+    job.send(0, 1, Epoch(2), 1);
+    let (_, shipment) = job.exchanges[0].poll_shipment().unwrap();
+    assert_eq!(shipment.items.len(), 3);
+    job.exchanges[1].handle_shipment(job.now, WorkerIndex(0), shipment).unwrap();
+    assert_eq!([job.take(1), job.take(1)], [Some((0, Epoch(1), 0)), None]);
+
+    job.exchanges[1].send_barrier(STAGE, Epoch(1));
+    job.carry(|| true);
+    job.exchanges[1].lift_barriers(job.now, Epoch(1));
+    assert_eq!(job.take(1), Some((0, Epoch(2), 1)));
+}
+
+#[test]
+fn the_last_of_64_senders_still_gets_credit_and_the_others_cannot_fill_memory_meanwhile() {
+    for bound in [QueueBound::Bytes(1), QueueBound::default()] {
+        let mut job = Job::new(65, Some(65), bound);
+        (0..64).for_each(|worker| job.exchanges[worker].send_barrier(STAGE, Epoch(1)));
+        (0..1000).for_each(|number| job.send(64, 0, Epoch(1), number));
+        job.exchanges[64].send_barrier(STAGE, Epoch(1));
+        let mut run_ahead = 0;
+        for number in 0..1000 {
+            run_ahead += (1..64).map(|sender| job.fill(sender, Epoch(2))).sum::<usize>();
+            (0..2).for_each(|_| job.carry(|| true));
+            assert!(!job.exchanges[0].is_aligned(STAGE, Epoch(1)));
+            assert_eq!(job.take(0), Some((64, Epoch(1), number)));
+        }
+        job.exchanges[0].relay(job.now);
+        assert!(job.exchanges[0].is_aligned(STAGE, Epoch(1)));
+        assert!(run_ahead < 63 * 200, "{run_ahead} records of the next epoch are queued");
+    }
+}
+
+#[test]
+fn a_blocked_stage_does_not_hold_up_another_on_the_same_connection() {
+    let exchange = |here| Exchange::new(WorkerIndex(here), Routes::new(2, None), Stage(2), QueueBound::Bytes(1));
+    let mut job = Job { exchanges: vec![exchange(0), exchange(1)], ..Job::new(2, None, QueueBound::default()) };
+    (0..10).for_each(|number| job.send(0, 1, Epoch(1), number));
+    for _ in 0..100 {
+        let parcel = Parcel { edge: EdgeId(1), addressee: WorkerIndex(1), records: Bytes::from_static(b"record") };
+        job.exchanges[0].send(Stage(2), parcel);
+        (0..2).for_each(|_| job.carry(|| true));
+        let delivery = job.exchanges[1].next_delivery(Stage(2)).unwrap();
+        job.exchanges[1].drained(job.now, &delivery, delivery.records.len());
+    }
+}
+
+#[test]
+fn one_busy_channel_among_64_can_keep_its_receiver_at_work_across_a_long_link() {
+    const RECORDS_A_STEP: usize = 100;
+    let mut job = Job::new(65, Some(65), QueueBound::default());
+    let mut taken = 0;
+    for _ in 0..1000 {
+        job.fill(1, Epoch(1));
+        job.carry(|| true);
+        // A message takes 20 ms each way, in which the receiver can do a step's records.
+        let step_ends = job.now + Duration::from_millis(20);
+        for _ in 0..RECORDS_A_STEP {
+            job.now += Duration::from_millis(20) / RECORDS_A_STEP as u32;
+            taken += job.take(0).iter().count();
+        }
+        job.now = step_ends;
+    }
+    assert!(taken > 900 * RECORDS_A_STEP, "it got {taken} records");
 }
