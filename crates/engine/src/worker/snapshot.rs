@@ -42,6 +42,7 @@ pub(super) async fn restore(
 pub(super) struct Snapshots {
     uploader: Rc<Uploader>,
     uploading: RefCell<Option<Task>>,
+    in_flight: Cell<Option<tokio::sync::oneshot::Sender<Bytes>>>,
 }
 
 struct Uploader {
@@ -67,7 +68,7 @@ impl Snapshots {
         let appender = context.environment.store.appender(EXTENTS);
         let (is_busy, holds) = Default::default();
         let uploader = Uploader { context: context.clone(), reporter, appender, is_busy, holds };
-        Snapshots { uploader: Rc::new(uploader), uploading: RefCell::new(None) }
+        Snapshots { uploader: Rc::new(uploader), uploading: RefCell::new(None), in_flight: Cell::new(None) }
     }
 
     /// Fixes the offsets, the state and the output of `epoch`, and starts to make them durable.
@@ -77,11 +78,25 @@ impl Snapshots {
         let host = uploader.context.environment.host.clone();
         let began = host.now();
         let taken = uploader.fix(dataflow, epoch);
-        let (fixed, state_bytes) = (host.now(), taken.bytes.iter().map(|part| part.len() as u64).sum());
+        let (fixed, state_bytes) = (host.now(), taken.bytes.iter().map(|part| part.len() as u64).sum::<u64>());
+        let (sender, in_flight) = tokio::sync::oneshot::channel();
+        self.in_flight.set(Some(sender));
 
         let task = self.uploader.context.environment.host.spawn(async move {
-            match uploader.make_durable(taken).await {
-                Ok(snapshot) => {
+            let saving_in_flight = async {
+                let bytes = match uploader.context.environment.settings.is_unaligned {
+                    true => in_flight.await.unwrap_or_default(),
+                    false => Bytes::new(),
+                };
+                if !bytes.is_empty() {
+                    let written = uploader.appender.write(bytes.clone()).await;
+                    uploader.holds.borrow_mut().add(&Holds::of(written));
+                }
+                Ok(bytes.len() as u64)
+            };
+            match futures::try_join!(uploader.make_durable(taken), saving_in_flight) {
+                Ok((snapshot, in_flight_bytes)) => {
+                    let state_bytes = in_flight_bytes + state_bytes;
                     let cost =
                         SnapshotCost { alignment, pause: fixed - began, upload: host.now() - fixed, state_bytes };
                     uploader.is_busy.set(false);
@@ -91,6 +106,11 @@ impl Snapshots {
             }
         });
         self.uploading.replace(Some(task));
+    }
+
+    /// Adds the records that an unaligned barrier overtook.
+    pub fn add_in_flight(&self, records: Bytes) {
+        let _ = self.in_flight.take().expect("a snapshot waits for them").send(records);
     }
 
     pub fn is_uploading(&self) -> bool {
