@@ -13,6 +13,8 @@ pub(super) struct Pace {
     most_records: usize,
     /// The size and duration of a helping whose effect on the queues has not been seen yet.
     last: Option<(usize, Duration)>,
+    /// For how much longer it gives way to later stages, if they have work.
+    giving_way: Duration,
     /// The time spent on helpings since this was last set to zero.
     pub busy: Duration,
 }
@@ -20,7 +22,7 @@ pub(super) struct Pace {
 impl Pace {
     /// Starts at one record, since nothing is known of the operators' speed.
     pub fn new(most_records: usize) -> Pace {
-        Pace { records: 1, most_records, last: None, busy: Duration::ZERO }
+        Pace { records: 1, most_records, last: None, giving_way: Duration::ZERO, busy: Duration::ZERO }
     }
 
     /// The size of the next helping, given whether the last has left room for another.
@@ -33,7 +35,17 @@ impl Pace {
         self.records
     }
 
+    /// Whether it may be served, now that later stages have worked for `later_work`, if at all.
+    ///
+    /// They get as long as its last helping took. With one helping each in turn, a stage whose helpings are long
+    /// would starve those after it, and a slow sender would be a slow receiver too.
+    pub fn has_turn(&mut self, later_work: Option<Duration>) -> bool {
+        self.giving_way = later_work.map_or(Duration::ZERO, |took| self.giving_way.saturating_sub(took));
+        self.giving_way.is_zero()
+    }
+
     pub fn served(&mut self, records: usize, took: Duration) {
+        self.giving_way = took;
         self.busy += took;
         if records > 0 {
             self.last = Some((records, took));
@@ -52,6 +64,15 @@ mod tests {
             helping = pace.next_helping(helping < room);
         }
         helping
+    }
+
+    #[test]
+    fn a_stage_gives_way_for_as_long_as_it_took_but_only_to_work() {
+        let (mut pace, millisecond) = (Pace::new(512), Duration::from_millis(1));
+        pace.served(1, 3 * millisecond);
+        assert_eq!([(); 3].map(|()| pace.has_turn(Some(millisecond))), [false, false, true]);
+        pace.served(1, 3 * millisecond);
+        assert!(pace.has_turn(None));
     }
 
     #[test]

@@ -141,8 +141,12 @@ impl Share {
         }
         let mut has_worked = self.resume_waiting_records(dataflow);
         self.exchange.borrow_mut().relay(self.now());
+        let mut later_work = None;
         for stage in (0..=dataflow.last_stage().0).rev().map(Stage) {
-            has_worked |= self.serve(dataflow, stage, task);
+            if let Some(took) = self.serve(dataflow, stage, later_work, task) {
+                *later_work.get_or_insert_default() += took;
+                has_worked = true;
+            }
         }
         has_worked |= self.close_stage(dataflow);
         self.pack_parcels(dataflow, None);
@@ -175,20 +179,28 @@ impl Share {
         !exchange.is_overtaken()
     }
 
-    /// Backpressure. Whatever is not served waits in a sender, and in the end in the log.
-    fn serve(&self, dataflow: &mut Dataflow, stage: Stage, task: &mut task::Context<'_>) -> bool {
+    /// Says how long the stage worked, if it did. What is not served waits in a sender, and in the end in the log.
+    fn serve(
+        &self,
+        dataflow: &mut Dataflow,
+        stage: Stage,
+        later_work: Option<Duration>,
+        task: &mut task::Context<'_>,
+    ) -> Option<Duration> {
         let mut pace = self.paces[usize::from(stage.0)].borrow_mut();
         let has_room = self.exchange.borrow().has_room_after(stage);
         let helping = pace.next_helping(has_room);
-        if !has_room || !self.admits(dataflow, stage) {
-            return false;
+        if !pace.has_turn(later_work) || !has_room || !self.admits(dataflow, stage) {
+            return None;
         }
         let began = self.now();
         let served = match stage {
             Stage::SOURCES => self.read_sources(dataflow, task, helping),
             stage => self.deliver(dataflow, stage, helping),
-        };
-        served.inspect(|&records| pace.served(records, self.now() - began)).is_some()
+        }?;
+        let took = self.now() - began;
+        pace.served(served, took);
+        Some(took)
     }
 
     fn admits(&self, dataflow: &Dataflow, stage: Stage) -> bool {
