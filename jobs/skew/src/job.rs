@@ -25,6 +25,7 @@ pub struct Plan {
     pub case: Case,
     pub design: Design,
     pub work: Duration,
+    pub slow_work: Duration,
     /// The worker that is slow, if only one is.
     pub victim: Address,
     /// The other end of the victim's slow link.
@@ -47,7 +48,7 @@ pub fn main(launch: &str) -> Result<()> {
 }
 
 fn lay_out(pipeline: &Pipeline, plan: &Plan, is_victim: bool) {
-    let effort = |usual, is_slow| Effort::new(usual, if is_slow { 10 * plan.work } else { usual });
+    let effort = |usual, is_slow| Effort::new(usual, if is_slow { plan.slow_work } else { usual });
     let operator_effort = || effort(plan.work, is_victim && plan.case == Case::SlowReceiver);
     let mut reading = effort(Duration::ZERO, is_victim && plan.case == Case::SlowSender);
     let mut writing = effort(Duration::ZERO, plan.case == Case::SlowSink);

@@ -28,6 +28,9 @@ pub struct Options {
     /// How long each of the two operators takes over a record.
     #[arg(long, default_value = "200us", value_parser = parse_duration)]
     pub work: Duration,
+    /// How long whatever is slow takes over a record, if not ten times `--work`.
+    #[arg(long, value_parser = parse_duration)]
+    pub slow_work: Option<Duration>,
     /// In the case `skew`, the percentage of records that one meter sends. They cannot be combined.
     #[arg(long, default_value_t = 5)]
     pub hot_percent: u64,

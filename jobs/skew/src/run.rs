@@ -77,7 +77,8 @@ fn start(options: &Options, case: Case, design: Design) -> Result<LocalCluster> 
 
     let first_worker =
         |machine: usize| cluster.config().machines[machine].address(Node { role: Role::Worker, index: 0 });
-    let plan = Plan { case, design, work: options.work, victim: first_worker(0), far_end: first_worker(1) };
+    let (work, slow_work) = (options.work, options.slow_work.unwrap_or(10 * options.work));
+    let plan = Plan { case, design, work, slow_work, victim: first_worker(0), far_end: first_worker(1) };
     let plan = serde_json::to_string(&plan)?;
     cluster.machines().try_for_each(|machine| cluster.start_with(machine, &[(PLAN_VARIABLE, &plan)]))?;
     let has_all_workers = |job: &JobReport| job.committed.0 > 0 && job.workers.len() == usize::from(options.workers);

@@ -37,8 +37,8 @@ pub(crate) trait Edge {
     /// The operator that it leads to.
     fn operator(&self) -> &RefCell<Rc<str>>;
 
-    /// Takes the records for each worker that has `least_bytes` or more waiting.
-    fn take_parcels(&self, least_bytes: usize, take: &mut dyn FnMut(WorkerIndex, Vec<u8>));
+    /// Takes the records for each worker that has `parcel_bytes` or more waiting, or all if it `is_emptied`.
+    fn take_parcels(&self, parcel_bytes: usize, is_emptied: bool, take: &mut dyn FnMut(WorkerIndex, Vec<u8>));
 
     /// Decodes and hands on at most `helping` of `records`, and says how many records and bytes that was.
     fn feed(&self, records: &[u8], helping: usize) -> postcard::Result<(usize, usize)>;
@@ -113,9 +113,9 @@ impl<K: Key, V: Serialize + DeserializeOwned> Edge for Shuffle<K, V> {
         &self.operator
     }
 
-    fn take_parcels(&self, least_bytes: usize, take: &mut dyn FnMut(WorkerIndex, Vec<u8>)) {
-        self.parcel_bytes.set(least_bytes);
-        let least_bytes = least_bytes.max(1);
+    fn take_parcels(&self, parcel_bytes: usize, is_emptied: bool, take: &mut dyn FnMut(WorkerIndex, Vec<u8>)) {
+        self.parcel_bytes.set(parcel_bytes);
+        let least_bytes = if is_emptied { 1 } else { parcel_bytes.max(1) };
         if self.longest.get() < least_bytes {
             return;
         }

@@ -21,6 +21,11 @@ pub(super) struct Outgoing {
     window: u64,
     /// Whether it has waited for credit since it last said so.
     pub has_waited: bool,
+    /// Whether what is queued goes without waiting for more.
+    is_flushing: bool,
+    bytes_before_epoch: u64,
+    /// Whether the last epoch was several windows' worth, and so kept the receiver busy for some time.
+    pub was_heavy: bool,
 }
 
 impl Outgoing {
@@ -35,6 +40,9 @@ impl Outgoing {
             allowed_bytes: window,
             window,
             has_waited: false,
+            is_flushing: false,
+            bytes_before_epoch: 0,
+            was_heavy: false,
         }
     }
 
@@ -45,7 +53,13 @@ impl Outgoing {
 
     pub fn push_barrier(&mut self, epoch: Epoch) {
         self.queued_barriers += 1;
-        self.queue.push_back(Item::Barrier { epoch, after_bytes: self.sent_bytes + self.queued_bytes });
+        let after_bytes = self.sent_bytes + self.queued_bytes;
+        self.queue.push_back(Item::Barrier { epoch, after_bytes });
+        self.was_heavy = after_bytes - std::mem::replace(&mut self.bytes_before_epoch, after_bytes) > 2 * self.window;
+    }
+
+    pub fn flush(&mut self) {
+        self.is_flushing = !self.queue.is_empty();
     }
 
     pub fn handle_credit(&mut self, credit: Credit) {
@@ -67,9 +81,9 @@ impl Outgoing {
         (self.window / 2).clamp(1, LARGEST_SHIPMENT)
     }
 
-    /// Output is invisible until a commit, so there is no flush timer: only size or a barrier sends.
+    /// Output is invisible until a commit, so as a rule only size or a barrier sends.
     pub fn is_due(&self) -> bool {
-        (self.queued_barriers > 0 || self.queued_bytes >= self.shipment_bytes()) && self.may_send()
+        (self.is_flushing || self.queued_barriers > 0 || self.queued_bytes >= self.shipment_bytes()) && self.may_send()
     }
 
     /// Whether it waits for its receiver.
@@ -82,6 +96,7 @@ impl Outgoing {
             return None;
         }
         let item = self.queue.pop_front()?;
+        self.is_flushing &= !self.queue.is_empty();
         match &item {
             Item::Parcel(parcel) => {
                 self.queued_bytes -= parcel.size();

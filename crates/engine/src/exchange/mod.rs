@@ -144,6 +144,24 @@ impl Exchange {
         channels.map(Outgoing::shipment_bytes).min().map_or(usize::MAX, |bytes| bytes as usize / self.routes.rows())
     }
 
+    /// Whether records for `stage` must not be left to gather until the barrier.
+    ///
+    /// A quick stage has a large window, which says nothing of the time that a slow stage after it will need.
+    pub fn needs_flushing(&self, stage: Stage) -> bool {
+        self.lanes.iter().any(|(lane, channels)| {
+            channels.window.is_fixed()
+                || lane.stage > stage && channels.outgoing.iter().any(|channel| channel.was_heavy)
+        })
+    }
+
+    /// Sends what is queued for `stage`, as credit allows, however little it is.
+    pub fn flush(&mut self, stage: Stage) {
+        for lane in Lane::both(stage) {
+            self.lane(lane).outgoing.iter_mut().for_each(Outgoing::flush);
+        }
+        self.stirred.extend(self.routes.peers(self.here));
+    }
+
     /// Takes in a message from `peer`. An error means that the two disagree, and the generation must end.
     pub fn handle_shipment(&mut self, now: Moment, peer: WorkerIndex, shipment: Shipment) -> Result<(), &'static str> {
         const UNKNOWN: &str = "used a channel that does not exist";

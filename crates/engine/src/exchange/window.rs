@@ -65,9 +65,13 @@ impl Window {
         }
     }
 
+    pub fn is_fixed(&self) -> bool {
+        matches!(self.bound, QueueBound::Bytes(_))
+    }
+
     /// Whether the lane has so little queued that a sender which waits for credit waits for the network.
     pub fn is_underused(&self, queued_bytes: u64) -> bool {
-        matches!(self.bound, QueueBound::Time(_)) && queued_bytes < self.bytes / 4
+        !self.is_fixed() && queued_bytes < self.bytes / 4
     }
 
     /// Notes that `drained_bytes` more are done, and whether work is waiting from `now` on.

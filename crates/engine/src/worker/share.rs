@@ -28,6 +28,7 @@ use crate::{Environment, Job};
 /// The loop lets sockets and heartbeats have their turn after this long, or this many rounds.
 const TIME_SLICE: Duration = Duration::from_millis(1);
 const ROUNDS_IN_A_SLICE: usize = 32;
+const FLUSH_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) struct Share {
     context: Rc<Context>,
@@ -108,7 +109,22 @@ impl Share {
         tokio::select! {
             biased;
             failure = peers.watch(|| self.exchange.borrow().awaited_peers(self.aligning())) => Err(failure),
+            never = self.keep_flushing() => Ok(never),
             outcome = self.pump(&peers) => outcome,
+        }
+    }
+
+    async fn keep_flushing(&self) -> Infallible {
+        loop {
+            self.context.environment.host.sleep(FLUSH_PERIOD).await;
+            let dataflow = self.dataflow.borrow();
+            for stage in (1..=dataflow.last_stage().0).map(Stage) {
+                if self.exchange.borrow().needs_flushing(stage) {
+                    self.pack_parcels(&dataflow, Some(stage));
+                    self.exchange.borrow_mut().flush(stage);
+                    self.context.waker.wake();
+                }
+            }
         }
     }
 
@@ -296,8 +312,7 @@ impl Share {
         let mut exchange = self.exchange.borrow_mut();
         for (number, edge) in dataflow.edges.iter().enumerate() {
             let stage = edge.stage();
-            let least_bytes = if emptied == Some(stage) { 1 } else { exchange.parcel_bytes(stage) };
-            edge.take_parcels(least_bytes, &mut |addressee, records| {
+            edge.take_parcels(exchange.parcel_bytes(stage), emptied == Some(stage), &mut |addressee, records| {
                 exchange.send(stage, Parcel { edge: EdgeId(number), addressee, records: records.into() });
             });
         }
