@@ -2,8 +2,8 @@
 //!
 //!     cargo bench -p weir-cli --bench ledger [-- --help]
 //!
-//! It starts a cluster of five machines on this computer. Queries run through SQL during the first and the last
-//! tenth of the epochs, beside the writes. Costs are taken between the two, so that they include no query.
+//! It starts a cluster of five machines on this computer. Queries run through SQL, beside the writes, during some
+//! epochs after the first tenth and again at the end. Costs are taken between the two, so that they include no query.
 
 #![allow(clippy::disallowed_methods, reason = "a benchmark reads the real clock")]
 
@@ -13,7 +13,7 @@ mod writers;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Parser;
 use queries::Prober;
 use weir_catalog::extents::Census;
@@ -39,12 +39,19 @@ struct Options {
     /// Writers, each a thread with a session and connections of its own.
     #[arg(long, default_value_t = 120)]
     writers: usize,
-    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u64).range(20..))]
+    /// Epochs in all.
+    #[arg(long, default_value_t = 200)]
     epochs: u64,
     /// Epochs whose changes are kept.
     #[arg(long, default_value_t = 10)]
     keep: u32,
-    /// The time between epochs.
+    /// How many epochs are queried, early and again late.
+    #[arg(long, default_value_t = 10)]
+    queried_epochs: u64,
+    /// The time between those epochs.
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    queried_interval: Duration,
+    /// The time between the other epochs.
     #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
     interval: Duration,
     /// Cargo passes this.
@@ -89,24 +96,25 @@ impl<'a> Run<'a> {
     }
 
     async fn measure(mut self) -> Result<()> {
-        let tenth = self.options.epochs / 10;
-        let warm_up = tenth.max(self.options.one_in as u64);
-        self.write_until(warm_up).await?;
-        self.probe_until(warm_up + tenth).await?;
+        let Options { epochs, queried_epochs, one_in, interval, .. } = *self.options;
+        let warm_up = (epochs / 10).max(one_in as u64);
+        ensure!(queried_epochs > 0 && warm_up + 2 * queried_epochs < epochs, "run more epochs, or query fewer");
+        self.write_until(warm_up, interval).await?;
+        self.probe_until(warm_up + queried_epochs).await?;
 
         let mut meter = UsageMeter::default();
         let before = meter.sample(self.cluster);
-        let totals = self.write_until(self.options.epochs - tenth).await?;
+        let totals = self.write_until(epochs - queried_epochs, interval).await?;
         let after = meter.sample(self.cluster);
 
-        self.probe_until(self.options.epochs).await?;
+        self.probe_until(epochs).await?;
         report_costs(totals, after.into_iter().map(|(role, usage)| (role, usage.since(before[&role]))).collect());
         queries::check_table(&self.cluster.ledger()[0], self.options.keys).await
     }
 
     async fn probe_until(&mut self, last: u64) -> Result<()> {
         let (first, prober) = (self.epoch + 1, Prober::start(self.cluster.ledger(), self.options.keys));
-        let totals = self.write_until(last).await?;
+        let totals = self.write_until(last, self.options.queried_interval).await?;
         println!(
             "epochs {first} to {last}: at most {} MB stored, counting one copy",
             totals.most_stored_bytes / 1_000_000
@@ -117,14 +125,14 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    async fn write_until(&mut self, last: u64) -> Result<Totals> {
+    async fn write_until(&mut self, last: u64, interval: Duration) -> Result<Totals> {
         // A ledger process sets its own retention when it starts, and the first may still be starting.
         let retention = Retention { epochs: Some(self.options.keep), ..Retention::default() };
         self.meta.execute(SetRetention(retention)).await;
         let mut totals = Totals::default();
         while self.epoch < last {
             self.host.sleep_until(self.next_due).await;
-            self.next_due = self.host.now() + self.options.interval;
+            self.next_due = self.host.now() + interval;
             let (started, previous) = (Instant::now(), Epoch(self.epoch));
             self.epoch += 1;
             let mut transactions = Vec::new();
