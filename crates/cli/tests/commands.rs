@@ -166,5 +166,7 @@ fn the_console_shrugs_off_garbage() {
 fn clusters_keep_their_ports_while_they_are_down() {
     let clusters: Vec<_> = (0..40).map(|_| LocalCluster::create_temporary(WEIR, &without_job(1)).unwrap()).collect();
     let ports: BTreeSet<_> = clusters.iter().map(|cluster| cluster.kafka()[0].port).collect();
-    assert!(ports.len() == clusters.len() && ports.iter().all(|&port| port < 32_768));
+    let outgoing = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap();
+    let outgoing: Vec<u16> = outgoing.split_whitespace().map(|port| port.parse().unwrap()).collect();
+    assert!(ports.len() == clusters.len() && ports.range(outgoing[0]..=outgoing[1]).next().is_none());
 }
