@@ -111,9 +111,9 @@ fn record(weir: &Path, options: &Options, dir: &Path) -> Result<()> {
     let mut nemesis = Nemesis::start(&cluster, &target, &recorder)?;
     let clients = Clients::start(&target, &recorder, options.meters, seed);
     let mut rounds = schedule::draw(seed, options.machines.into(), &options.only);
-    let mut outcome = nemesis.await_commits();
+    let mut outcome = nemesis.await_commits(&clients);
     while outcome.is_ok() && nemesis.faults() < options.faults {
-        outcome = nemesis.play(&rounds.next().expect("a schedule has no end"));
+        outcome = nemesis.play(&rounds.next().expect("a schedule has no end"), &clients);
     }
     let outcome =
         outcome.and(clients.finish(&target, &recorder)).and_then(|()| aftermath::examine(&cluster, &target, &recorder));

@@ -4,6 +4,8 @@ mod consumer;
 mod producer;
 mod reader;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Result, anyhow};
@@ -13,7 +15,7 @@ use weir_runtime::Host;
 
 pub(crate) use consumer::copy_log;
 
-use crate::history::Recorder;
+use crate::history::{Micros, Recorder};
 
 const PRODUCERS: u64 = 2;
 
@@ -21,6 +23,8 @@ const PRODUCERS: u64 = 2;
 pub(crate) struct Clients {
     producers: Crew,
     watchers: Crew,
+    /// For each producer, the time before which all that it sent has met its fate.
+    settled: Vec<Arc<AtomicU64>>,
 }
 
 /// Threads that stop together.
@@ -42,14 +46,20 @@ impl Clients {
     pub fn start(target: &Target, recorder: &Recorder, meters: u64, seed: u64) -> Clients {
         let (mut producers, mut watchers) = (Crew::default(), Crew::default());
         let town = weir_clients::load::Town::starting_now(meters, producer::CHAPTER_SECONDS, seed);
-        for shard in 0..PRODUCERS {
-            producers.hire(target, recorder, async move |post| producer::produce(post, town, shard, PRODUCERS).await);
+        let settled: Vec<Arc<AtomicU64>> = (0..PRODUCERS).map(|_| Arc::default()).collect();
+        for (shard, settled) in (0..).zip(settled.clone()) {
+            producers.hire(target, recorder, async move |post| producer::produce(post, town, shard, settled).await);
         }
         watchers.hire(target, recorder, consumer::tail);
         for node in 0..target.ledger.len() {
             watchers.hire(target, recorder, async move |post| reader::read(post, node).await);
         }
-        Clients { producers, watchers }
+        Clients { producers, watchers, settled }
+    }
+
+    /// The time before which every record that was sent has met its fate.
+    pub fn settled_until(&self) -> Micros {
+        self.settled.iter().map(|time| time.load(Ordering::Relaxed)).min().unwrap_or_default()
     }
 
     /// Stops the load, and waits until a reader has had the time to see all of it committed.

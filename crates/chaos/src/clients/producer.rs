@@ -3,6 +3,8 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -10,7 +12,7 @@ use weir_clients::load::{Line, Town};
 use weir_kafka::{Client, Error, Producer, ProducerSettings, Receipt, partition_for_key};
 use weir_oracle::Topic;
 
-use super::Post;
+use super::{PRODUCERS, Post};
 use crate::history::{Digest, Event, Fate, Micros, Partition, Recorder, Sent, digest, partition};
 
 /// The town starts over this often, half an hour later by its own clock. So even a short run closes intervals, and
@@ -20,8 +22,9 @@ const CHAPTER_STRIDE_SECONDS: u64 = 1800;
 /// Waking for every millisecond's records would cost more than sending them.
 const TICK_MS: u64 = 20;
 
-pub(super) async fn produce(post: &Post, town: Town, shard: u64, shards: u64) -> Result<()> {
-    let outbox = Rc::new(Outbox { recorder: post.recorder.clone(), producer: shard, pending: RefCell::default() });
+pub(super) async fn produce(post: &Post, town: Town, shard: u64, settled: Arc<AtomicU64>) -> Result<()> {
+    let outbox =
+        Rc::new(Outbox { recorder: post.recorder.clone(), producer: shard, pending: RefCell::default(), settled });
     let client = Client::new(&post.host, post.target.kafka.clone());
     let (topics, settler) = (Topic::ALL.map(Topic::name), outbox.clone());
     let starting = Producer::new(&client, ProducerSettings::default(), &topics, move |receipt| settler.settle(receipt));
@@ -32,7 +35,7 @@ pub(super) async fn produce(post: &Post, town: Town, shard: u64, shards: u64) ->
         for chapter in 0.. {
             // Two sets of meters take turns, so that each falls silent and comes back.
             let (seed, start) = (town.seed.wrapping_add(chapter % 2), town.start + chapter * CHAPTER_STRIDE_SECONDS);
-            for page in (Town { seed, start, ..town }).lines(shard, shards) {
+            for page in (Town { seed, start, ..town }).lines(shard, PRODUCERS) {
                 for line in page.lines() {
                     let line = Line::parse(line.as_bytes())?;
                     let due_ms = chapter * CHAPTER_SECONDS * 1000 + line.send_ms.unwrap_or(0) / TICK_MS * TICK_MS;
@@ -58,6 +61,7 @@ struct Outbox {
     recorder: Recorder,
     producer: u64,
     pending: RefCell<BTreeMap<u64, Pending>>,
+    settled: Arc<AtomicU64>,
 }
 
 struct Pending {
@@ -97,6 +101,8 @@ impl Outbox {
     fn note(&self, sequences: &[u64], fate: Fate) {
         let take = |sequence| self.pending.borrow_mut().remove(sequence).expect("a record has one fate");
         let batch: Vec<_> = sequences.iter().map(take).collect();
+        let oldest = self.pending.borrow().values().next().map(|record| record.sent_at);
+        self.settled.store(oldest.unwrap_or_else(|| self.recorder.now()), Ordering::Relaxed);
         self.recorder.add(Event::Sent(Sent {
             producer: self.producer,
             sequence: sequences[0],

@@ -12,8 +12,10 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use weir_clients::{Target, block_on};
 use weir_cluster::{Backup, LocalCluster, Process, Role};
+use weir_runtime::Host;
 use weir_runtime::real::injected::{self, Faults};
 
+use crate::clients::Clients;
 use crate::history::{Event, Recorder};
 use crate::schedule::Step;
 use crate::{Kind, PATIENCE};
@@ -65,11 +67,11 @@ impl<'a> Nemesis<'a> {
         self.faults
     }
 
-    pub fn play(&mut self, round: &[Step]) -> Result<()> {
-        round.iter().try_for_each(|step| self.take(step))
+    pub fn play(&mut self, round: &[Step], clients: &Clients) -> Result<()> {
+        round.iter().try_for_each(|step| self.take(step, clients))
     }
 
-    fn take(&mut self, step: &Step) -> Result<()> {
+    fn take(&mut self, step: &Step, clients: &Clients) -> Result<()> {
         match step {
             Step::Strike(fault) => self.strike(fault),
             Step::Wait(time) => {
@@ -80,7 +82,7 @@ impl<'a> Nemesis<'a> {
                 self.backup = Some(self.cluster.back_up(&self.machines[*machine].name)?);
                 Ok(())
             }
-            Step::AwaitCommits if self.harmed().len() <= 1 => self.await_commits(),
+            Step::AwaitCommits if self.harmed().len() <= 1 => self.await_commits(clients),
             Step::AwaitCommits => Ok(()),
             Step::CureAllButOne => {
                 let by_age = self.machines.iter().enumerate().filter_map(|(index, it)| Some((it.harmed_since?, index)));
@@ -91,10 +93,16 @@ impl<'a> Nemesis<'a> {
         }
     }
 
-    /// Waits for an epoch that covers all that the log has acknowledged.
-    pub fn await_commits(&self) -> Result<()> {
+    /// Waits for an epoch that covers every record that has been sent.
+    pub fn await_commits(&self, clients: &Clients) -> Result<()> {
         let began = self.recorder.now();
-        let drained = block_on(async |host| host.timeout(PATIENCE, self.target.drain(&host)).await?);
+        let drain = async |host: &Host| {
+            while clients.settled_until() < began {
+                host.sleep(Duration::from_millis(20)).await;
+            }
+            self.target.drain(host).await
+        };
+        let drained = block_on(async |host| host.timeout(PATIENCE, drain(&host)).await?);
         let epoch = drained.with_context(|| format!("commits did not resume within {PATIENCE:?}"))?;
         self.tell(&format!("    epoch {epoch} caught up after {:.1} s", (self.recorder.now() - began) as f64 / 1e6));
         Ok(())
