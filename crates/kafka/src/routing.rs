@@ -65,6 +65,8 @@ pub(crate) async fn route(client: &Client, partitions: &[TopicPartition], lanes:
                 let served: usize = running.values().map(|lane| lane.partitions.len()).sum();
                 lookup = (served < partitions.len() || client.host.now() < watchful_until).then(|| look_up(RETRY_PAUSE));
             }
+            // There are no partitions.
+            else => std::future::pending().await,
         }
     }
 }

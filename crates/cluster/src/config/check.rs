@@ -60,6 +60,8 @@ impl Settings {
         ensure!(self.interval >= SHORTEST_INTERVAL, "`interval` is too short: make it {SHORTEST_INTERVAL:?} or more");
         ensure!((1..=MOST_PARTITIONS).contains(&self.partitions), "`partitions` must be from 1 to {MOST_PARTITIONS}");
         ensure!(!self.retention.is_zero(), "`retention` would keep no record: give a time, like \"7days\"");
+        ensure!(self.retention_mib != Some(0), "`retention_mib` would keep no record: give a size, or leave it out");
+        ensure!((1..=16_384).contains(&self.max_record_kib), "`max_record_kib` must be from 1 to 16384");
         ensure!(
             (LEAST_WORKER_MEMORY_MIB..=MOST_WORKER_MEMORY_MIB).contains(&self.worker_memory_mib),
             "`worker_memory_mib` must be from {LEAST_WORKER_MEMORY_MIB} to {MOST_WORKER_MEMORY_MIB}"

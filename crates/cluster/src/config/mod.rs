@@ -47,6 +47,10 @@ pub struct Settings {
     /// How long the log keeps a record after appending it.
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
+    /// How much the log keeps at most, counting one copy, unless a job still needs more. Without it, time alone decides.
+    pub retention_mib: Option<u64>,
+    /// The largest record that the log takes.
+    pub max_record_kib: u32,
     /// How long the ledger's `_changes` tables keep what an epoch wrote.
     #[serde(with = "humantime_serde")]
     pub kept_changes: Duration,
@@ -70,6 +74,8 @@ impl Default for Settings {
             interval: Duration::from_secs(10),
             partitions: 16,
             retention: Duration::from_secs(7 * 24 * 3600),
+            retention_mib: None,
+            max_record_kib: 1024,
             kept_changes: Duration::from_secs(2 * 3600),
             worker_memory_mib: 1024,
             queue_time: None,

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use weir_kafka::{ConsumerSettings, Error, Position};
+use weir_kafka::{Consumer, ConsumerSettings, Error, Position};
 use weir_log::{Retention, Settings};
 use weir_simulator::{Simulation, check_seeds, try_simulate};
 
@@ -60,6 +60,16 @@ fn a_client_that_waits_for_each_answer_is_not_held_to_the_flush_interval() {
     check_seeds(0..4, async |simulation| {
         let world = World::start(&simulation, 1, |settings| settings.flush_interval = seconds(1)).await;
         simulation.within(seconds(20), "writing one at a time", write_numbers(&world, 0..100)).await;
+    });
+}
+
+#[test]
+fn a_consumer_without_partitions_waits() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let mut consumer = Consumer::new(&world.client, ConsumerSettings::default(), Vec::new());
+        assert!(simulation.host().timeout(seconds(5), consumer.next()).await.is_err());
+        assert!(consumer.is_caught_up());
     });
 }
 
