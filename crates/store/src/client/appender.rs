@@ -5,7 +5,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, oneshot};
 use weir_catalog::extents::{AllocateExtent, BLOCK_BYTES, ConfirmSpan, ExtentId, Span, TooFewStores};
@@ -14,7 +13,7 @@ use weir_runtime::faults::{crash_point, planted, reached};
 use weir_runtime::{Backoff, Task};
 
 use super::directory::Copies;
-use super::peer::{Failure, Patience, TICK};
+use super::peer::{Failure, Patience, TICK, call_all};
 use super::{Hold, Store};
 use crate::blocks;
 use crate::protocol::{Append, Request};
@@ -209,12 +208,13 @@ impl OpenExtent {
         let sources = &self.copies.sources;
         let sends = blocks::pieces(self.blocks..end).map(|piece| {
             let stored = blocks::encode(extent, piece.start, piece.end - piece.start, &mut data);
-            try_join_all(sources.iter().map(|source| {
+            let calls = sources.iter().map(|source| {
                 let (session, copy) = (source.session, source.copy);
                 let append = Append { session, extent, copy, first_block: piece.start, sync: piece.end == end };
                 let request = Request::Append { append, signature: append.signature(cluster) };
-                source.peer.call(request, vec![stored.clone()], patience)
-            }))
+                (&source.peer, request, vec![stored.clone()])
+            });
+            call_all(calls.collect(), patience)
         });
         stream::iter(sends).buffered(WINDOW).try_for_each(async |_| Ok(())).await?;
         self.blocks = end;

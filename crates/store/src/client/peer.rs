@@ -5,6 +5,8 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::sync::Semaphore;
 use weir_runtime::faults::reached;
 use weir_runtime::rpc::{Client, Realm};
@@ -86,6 +88,11 @@ impl Peer {
         now < self.disliked_until.get()
     }
 
+    /// For how much longer. Of stores that have all failed, the one that did so longest ago is the best bet.
+    pub(super) fn dislike(&self, now: Moment) -> Duration {
+        self.disliked_until.get() - now
+    }
+
     /// Whether it has failed this process, and answered no probe since.
     pub(super) fn is_suspect(&self) -> bool {
         self.is_suspect.get()
@@ -100,6 +107,8 @@ impl Peer {
     ) -> Result<(Reply, Bytes), Failure> {
         let client = self.client.borrow().clone();
         let started = self.host.now();
+        // Patience is for a store that had to be used although it is slow. Any other is better left at once.
+        let patience = if self.is_disliked(started) { patience } else { Patience::LEAST };
         let outcome = tokio::select! {
             biased;
             outcome = client.call(&request, payload, STALLED * patience.0) => outcome.ok(),
@@ -151,11 +160,38 @@ impl Peer {
         self.client.replace(Rc::new(Client::new(&self.host, self.realm, address)));
     }
 
+    fn leave_behind(self: &Rc<Self>) -> Failure {
+        reached("store-left-behind");
+        self.suspect();
+        Failure::Slow(self.client.borrow().address().clone())
+    }
+
     fn suspect(self: &Rc<Self>) {
         self.disliked_until.set(self.host.now() + DISLIKED_FOR);
         if !self.is_suspect.replace(true) {
             self.host.spawn(probe(self.host.clone(), Rc::downgrade(self))).detach();
         }
+    }
+}
+
+/// Makes all `calls` at once. When two stores have shown how long that takes, the last gets no patience.
+pub(super) async fn call_all(calls: Vec<(&Rc<Peer>, Request, Vec<Bytes>)>, patience: Patience) -> Result<(), Failure> {
+    let mut waiting: Vec<&Rc<Peer>> = calls.iter().map(|(peer, ..)| *peer).collect();
+    let Some(host) = waiting.first().map(|peer| &peer.host) else { return Ok(()) };
+    let (started, count) = (host.now(), calls.len());
+    let call =
+        |(peer, request, payload)| async move { Peer::call(peer, request, payload, patience).await.map(|_| peer) };
+    let mut replies: FuturesUnordered<_> = calls.into_iter().map(call).collect();
+    loop {
+        let reply = match waiting[..] {
+            [last] if count > 2 => {
+                let limit = STALLED + (host.now() - started) * 2;
+                host.timeout(limit, replies.next()).await.map_err(|_| last.leave_behind())?
+            }
+            _ => replies.next().await,
+        };
+        let Some(done) = reply.transpose()? else { return Ok(()) };
+        waiting.retain(|peer| !Rc::ptr_eq(peer, done));
     }
 }
 

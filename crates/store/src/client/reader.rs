@@ -176,7 +176,7 @@ impl Piece {
 
     fn next_source(&self, now: Moment) -> Option<&Source> {
         let untried = self.copies.sources.iter().filter(|source| !self.tried.contains(&source.copy));
-        untried.min_by_key(|source| (source.peer.is_suspect(), source.peer.is_disliked(now)))
+        untried.min_by_key(|source| (source.peer.is_suspect(), source.peer.dislike(now)))
     }
 }
 
