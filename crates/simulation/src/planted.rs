@@ -5,7 +5,35 @@ use weir_simulator::{Campaign, Failure, Simulation};
 use crate::story;
 
 /// The [planted](weir_runtime::faults::planted) bugs that the first thousand seeds of [`story`] catch.
-pub const PLANTED_BUGS: &[&str] = &[];
+///
+/// Other planted bugs need orders of events that are rarer, and are caught by scripts in their own crates.
+pub const PLANTED_BUGS: &[&str] = &[
+    "voter-skips-catch-up",
+    "voter-counts-old-incarnation",
+    "meta-skips-sync",
+    "store-skips-sync",
+    "store-skips-name-sync",
+    "store-skips-inventory",
+    "reader-skips-checksum",
+    "catalog-trusts-restarted-store",
+    "log-acknowledges-early",
+    "log-skips-deduplication",
+    "log-allows-sequence-gap",
+    "log-ignores-holds",
+    "source-offset-off-by-one",
+    "worker-reads-past-barrier",
+    "combiner-keeps-sums-past-barrier",
+    "snapshot-leaves-parked-records-behind",
+    "archive-put-skips-pins",
+    "checkpoint-references-no-state",
+    "manifest-leaves-out-a-transaction",
+    "coordinator-commits-before-deciding",
+    "recovery-aborts-decided-transactions",
+    "ledger-skips-fence",
+    "ledger-shows-partial-epoch",
+    "ledger-serves-cached-head",
+    "ledger-ignores-pins",
+];
 
 /// The first of `seeds` seeds that fails with `bug` planted.
 pub fn hunt(bug: &str, seeds: u64) -> Option<Failure> {

@@ -22,7 +22,7 @@ const SILENT_TICKS: u32 = 4;
 const STALLED: Duration = Duration::from_secs(4);
 /// The seconds between probes of a suspect. After the last it is forgiven, and the catalog's word on it stands.
 const PROBE_PAUSES: [u64; 8] = [1, 1, 2, 4, 8, 15, 15, 15];
-/// How long others are preferred to a store that failed. Its answering a probe says nothing of its disk.
+/// How long others are preferred to a store that failed. One probe says little of its disk.
 const DISLIKED_FOR: Duration = Duration::from_secs(60);
 /// How many reads may be under way at one store. Each has a reply of up to a mebibyte.
 const MOST_READS: usize = 32;
@@ -35,7 +35,8 @@ impl Patience {
     pub(super) const LEAST: Patience = Patience(1);
 
     pub(super) fn more(self) -> Patience {
-        Patience((self.0 * 2).min(16))
+        // The longest wait must leave time to commit within a minute of a fault.
+        Patience((self.0 * 2).min(8))
     }
 
     pub(super) fn less(self) -> Patience {
@@ -174,7 +175,8 @@ impl Peer {
     }
 }
 
-/// Makes all `calls` at once. When two stores have shown how long that takes, the last gets no patience.
+/// Makes all `calls` at once. When the others have shown how long that takes, the last store gets no patience,
+/// unless it is one of only two and is known to be slow: then there was no better.
 pub(super) async fn call_all(calls: Vec<(&Rc<Peer>, Request, Vec<Bytes>)>, patience: Patience) -> Result<(), Failure> {
     let mut waiting: Vec<&Rc<Peer>> = calls.iter().map(|(peer, ..)| *peer).collect();
     let Some(host) = waiting.first().map(|peer| &peer.host) else { return Ok(()) };
@@ -184,8 +186,8 @@ pub(super) async fn call_all(calls: Vec<(&Rc<Peer>, Request, Vec<Bytes>)>, patie
     let mut replies: FuturesUnordered<_> = calls.into_iter().map(call).collect();
     loop {
         let reply = match waiting[..] {
-            [last] if count > 2 => {
-                let limit = STALLED + (host.now() - started) * 2;
+            [last] if count > 2 || count == 2 && !last.is_suspect() => {
+                let limit = STALLED + (host.now() - started) / 4;
                 host.timeout(limit, replies.next()).await.map_err(|_| last.leave_behind())?
             }
             _ => replies.next().await,
@@ -200,7 +202,7 @@ async fn probe(host: Host, peer: Weak<Peer>) {
     for seconds in PROBE_PAUSES {
         host.sleep(Duration::from_secs(seconds)).await;
         let Some(client) = peer.upgrade().map(|peer| peer.client.borrow().clone()) else { return };
-        if client.call(&Request::Ping, Vec::new(), STALLED).await.is_ok() {
+        if let Ok((Reply::Done, _)) = client.call(&Request::Probe, Vec::new(), STALLED).await {
             break;
         }
     }
