@@ -85,7 +85,8 @@ impl Window {
 
         if drained_bytes > 0 && (self.backlogged_for >= target || self.drained_bytes >= self.bytes) {
             let in_target_time = self.drained_bytes as f64 * target.div_duration_f64(self.backlogged_for);
-            self.bytes = (in_target_time as u64).clamp(1, (2 * self.bytes).min(MOST_LANE_BYTES));
+            // One hiccup must not shut the window, or the senders would all stumble over it.
+            self.bytes = (in_target_time as u64).clamp(self.bytes.div_ceil(2), (2 * self.bytes).min(MOST_LANE_BYTES));
             (self.backlogged_for, self.drained_bytes) = (Duration::ZERO, 0);
         }
     }
