@@ -3,7 +3,7 @@
 use weir_engine::report::CheckpointReport;
 
 use crate::check::Checked;
-use crate::options::Options;
+use crate::options::{Case, Options};
 use crate::run::Run;
 
 pub const HEADING: &str = "\
@@ -40,6 +40,10 @@ pub fn row(options: &Options, run: &Run) -> String {
     let lags = settled.iter().filter_map(|(it, epoch)| Some(visible_at(it) - epoch.added.oldest_ms? as f64 / 1e3));
     let end_of = |part: &[(&CheckpointReport, &Checked)]| part.last().map_or(0.0, |(it, _)| visible_at(it).max(0.0));
     let throughput = records / (end_of(settled) - end_of(settling));
+    let throughput = match run.case == Case::Even && run.ceiling < options.rate as f64 {
+        true => format!("{throughput:.0} ({:.1}% of the ceiling)", 100.0 * throughput / run.ceiling),
+        false => format!("{throughput:.0}"),
+    };
     let sent = (end_of(&all) * options.rate as f64) as u64;
     let left = sent.saturating_sub(all.last().map_or(0, |(_, epoch)| epoch.covered));
 
@@ -48,7 +52,7 @@ pub fn row(options: &Options, run: &Run) -> String {
     let snapshot = all.iter().map(|(it, _)| it.state_bytes).max().unwrap_or(0) as f64 / 1e6;
     let wrong_rows: usize = run.epochs.iter().map(|epoch| epoch.wrong_rows).sum();
     format!(
-        "| {:?} | {:?} | {} | {median:.2} | {p99} | {while_settling:.1} | {throughput:.0} | {mean_lag:.1} | {:.1} \
+        "| {:?} | {:?} | {} | {median:.2} | {p99} | {while_settling:.1} | {throughput} | {mean_lag:.1} | {:.1} \
          | {left} | {memory} | {cores:.2} | {snapshot:.1} | {wrong_rows} |",
         run.case,
         run.design,

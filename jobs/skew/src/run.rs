@@ -21,6 +21,8 @@ pub struct Run {
     pub case: Case,
     pub design: Design,
     pub began_ms: i64,
+    /// The rate of even traffic at which the busiest worker would do nothing but run its operators.
+    pub ceiling: f64,
     /// The coordinator's report at the end.
     pub job: JobReport,
     /// From the first epoch on.
@@ -56,7 +58,9 @@ pub fn run(options: &Options, case: Case, design: Design) -> Result<Run> {
 
     let target = Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE };
     let epochs = block_on(async |_| check(&mut Ledger::new(&target, 0), traffic, job.committed.0).await)?;
-    Ok(Run { case, design, began_ms, job, epochs, workers })
+    let busiest_share = traffic.busiest_share(&weir::Tokenizer::new(cluster.config().id.0));
+    let ceiling = 1.0 / (busiest_share * options.work.as_secs_f64());
+    Ok(Run { case, design, began_ms, ceiling, job, epochs, workers })
 }
 
 fn start(options: &Options, case: Case, design: Design) -> Result<LocalCluster> {

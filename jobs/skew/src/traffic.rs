@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use weir::{Key, Tokenizer};
 use weir_kafka::{Client, Producer, ProducerSettings, Receipt};
 use weir_runtime::{Address, Host};
 
@@ -41,6 +42,15 @@ impl Traffic {
             amount: draw(4, 1 << 24),
             sent_ms: number * 1000 / self.rate,
         }
+    }
+
+    /// The most operator calls that any worker gets, for each record of even traffic. Keys never spread quite evenly.
+    pub fn busiest_share(&self, tokenizer: &Tokenizer) -> f64 {
+        let mut shares = vec![0.0; self.partitions as usize];
+        for keys in [METERS, ACCOUNTS] {
+            (0..keys).for_each(|key| shares[key.token(tokenizer).share(self.partitions as usize)] += 1.0 / keys as f64);
+        }
+        shares.into_iter().fold(0.0, f64::max)
     }
 
     /// Appends to the log at a steady rate, however the job is doing.

@@ -29,7 +29,7 @@ pub enum QueueBound {
 
 impl Default for QueueBound {
     fn default() -> QueueBound {
-        QueueBound::Time(Duration::from_millis(250))
+        QueueBound::Time(Duration::from_millis(400))
     }
 }
 
