@@ -1,9 +1,11 @@
 use std::cell::Cell;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
 use serde::de::DeserializeOwned;
-use tokio::sync::Notify;
+use tokio::sync::{Mutex, Notify};
 use weir_catalog::Query;
 use weir_catalog::changes::{Outcome, Rewound};
 use weir_catalog::sessions::{ClusterId, SessionId};
@@ -13,15 +15,22 @@ use weir_runtime::{Address, Backoff, Host};
 use crate::VoterStatus;
 use crate::protocol::{Ask, Caller, LONGEST_WATCH, MetaService, Reply, Request, encode};
 
+/// After a request has waited this long, the other voters are asked whether one of them has taken over.
+const SUSPICION: Duration = Duration::from_millis(400);
+const SEARCH_PAUSE: Duration = Duration::from_millis(100);
+const SEARCH_LIMIT: Duration = Duration::from_secs(2);
+
 /// Reaches a cluster's voters without a session, and so without changing anything.
 pub struct Voters {
     host: Host,
     clients: Vec<Client<MetaService>>,
     /// The slot to try next.
     guess: Cell<usize>,
-    /// The slot that last answered as the leader.
+    /// The slot that last answered as the leader, or said that it was.
     leader: Cell<usize>,
     leader_moved: Notify,
+    /// Held by the one request that searches on behalf of all.
+    searching: Mutex<()>,
     seen: Cell<u64>,
 }
 
@@ -35,6 +44,7 @@ impl Voters {
             guess: Cell::new(0),
             leader: Cell::new(0),
             leader_moved: Notify::new(),
+            searching: Mutex::new(()),
             seen: Cell::new(0),
         }
     }
@@ -60,6 +70,15 @@ impl Voters {
 
     /// Asks until a leader answers.
     pub(crate) async fn ask(&self, session: Option<SessionId>, ask: Ask, payload: Bytes) -> Outcome {
+        tokio::select! {
+            biased;
+            outcome = self.ask_in_turn(session, ask, payload) => outcome,
+            // A watch is slow by design. It follows when its session's beats find a new leader.
+            never = self.keep_searching(), if !matches!(ask, Ask::Watch { .. }) => match never {},
+        }
+    }
+
+    async fn ask_in_turn(&self, session: Option<SessionId>, ask: Ask, payload: Bytes) -> Outcome {
         let mut pauses = Backoff::new(Duration::from_millis(2), Duration::from_millis(200));
         // A leader with a slow disk must be given time, or retries would only add to its work.
         let mut patience = Backoff::new(Duration::from_secs(1), Duration::from_secs(3));
@@ -75,7 +94,8 @@ impl Voters {
             };
             let hint = match reply {
                 Some((Reply::Outcome(index, outcome), _)) => {
-                    self.note_leader(slot, index);
+                    self.seen.set(self.seen.get().max(index));
+                    self.note_leader(slot);
                     return outcome;
                 }
                 Some((Reply::Retry(hint), _)) => hint.filter(|&hint| hint < self.clients.len()),
@@ -87,12 +107,37 @@ impl Voters {
             if self.host.now() - started >= limit {
                 limit = patience.next_pause();
             }
-            self.host.sleep(pauses.next_pause()).await;
+            let _ = self.host.timeout(pauses.next_pause(), self.leader_moved.notified()).await;
         }
     }
 
-    fn note_leader(&self, slot: usize, index: u64) {
-        self.seen.set(self.seen.get().max(index));
+    /// Asks all the other voters at once, so that silent ones cost no time. A new leader counts on this: it gives
+    /// sessions only a second to find it.
+    async fn keep_searching(&self) -> Infallible {
+        loop {
+            self.host.sleep(SUSPICION).await;
+            let _turn = self.searching.lock().await;
+            let former = self.leader.get();
+            let others = (0..self.clients.len()).filter(|&slot| slot != former);
+            let mut claims: FuturesUnordered<_> = others.map(|slot| self.until_leading(slot)).collect();
+            tokio::select! {
+                biased;
+                () = self.leader_found_elsewhere(former) => {}
+                Some(slot) = claims.next() => self.note_leader(slot),
+            }
+        }
+    }
+
+    async fn until_leading(&self, slot: usize) -> usize {
+        loop {
+            match self.clients[slot].call(&Request::Status, Vec::new(), SEARCH_LIMIT).await {
+                Ok((Reply::Status(status), _)) if status.is_leader => return slot,
+                _ => self.host.sleep(SEARCH_PAUSE).await,
+            }
+        }
+    }
+
+    fn note_leader(&self, slot: usize) {
         self.guess.set(slot);
         if self.leader.replace(slot) != slot {
             self.leader_moved.notify_waiters();

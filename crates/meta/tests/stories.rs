@@ -70,6 +70,32 @@ fn service_resumes_soon_after_losing_any_voter_and_no_live_session_goes_down() {
 }
 
 #[test]
+fn a_session_lost_with_the_leader_soon_goes_down_and_no_other_ever_does() {
+    check_seeds(0..200, async |simulation| {
+        let (machines, voters, meta) = start(&simulation, 5).await;
+        let leader = voters.whole().await;
+        let join = async |machine: &Machine| {
+            Meta::join(&machine.client("log").host(), voters.identity(machine, Role::Log, 0, None)).await
+        };
+        let (lost, live) = (join(&machines[leader]).await, join(&simulation.machine("elsewhere")).await);
+        simulation.sleep(simulation.duration(seconds(1)..seconds(3))).await;
+        // The voter that clients would try next is silent too.
+        machines[(leader + 1) % 5].pause();
+        simulation.sleep(seconds(1)).await;
+        simulation.pick(&[Machine::pause as fn(&Machine), Machine::cut_power, Machine::wipe])(&machines[leader]);
+
+        let host = simulation.host();
+        let (blamed, _) =
+            futures::join!(host.timeout(seconds(10), until_session(&live, live.session(), Some(false))), async {
+                meta.query(Count).await;
+                let going_down = until_session(&meta, lost.session(), Some(false));
+                simulation.within(Duration::from_millis(1300), "going down after the election", going_down).await
+            });
+        assert!(blamed.is_err(), "a live session was marked down");
+    });
+}
+
+#[test]
 fn a_watch_outlives_its_leader() {
     check_seeds(0..50, async |simulation| {
         let (machines, voters, meta) = start(&simulation, 3).await;

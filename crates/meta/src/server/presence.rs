@@ -12,8 +12,9 @@ use crate::protocol::beat_interval;
 const MISSED_BEATS: u64 = 3;
 /// A session whose connection has closed is down unless it is heard from within this.
 const RECONNECT_TICKS: u64 = 7;
-/// What sessions are given on top, to find a new leader.
-const TAKEOVER_TICKS: u64 = 15;
+/// How long a new leader takes every session to have been silent. An election lasts longer than this, and the
+/// sessions search all through it. Those that died with the old leader hold up the log until they are marked down.
+const ELECTION_TICKS: u64 = 5;
 const END_TICKS: u64 = 600;
 /// A verdict that has not reached the catalog by now is proposed again.
 const REPEAT_TICKS: u64 = 10;
@@ -38,8 +39,8 @@ struct Signs {
 
 impl Presence {
     pub fn taking_over(sessions: &Sessions) -> Presence {
-        let signs = sessions.iter().map(|session| (session.id, Signs { heard_at: TAKEOVER_TICKS, ..Signs::default() }));
-        Presence { now: 0, signs: signs.collect() }
+        let signs = sessions.iter().map(|session| (session.id, Signs::default()));
+        Presence { now: ELECTION_TICKS, signs: signs.collect() }
     }
 
     pub fn heard(&mut self, session: SessionId, connection: ConnectionId) {
