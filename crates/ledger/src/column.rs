@@ -178,6 +178,14 @@ impl Column {
             strings => rows.iter().for_each(|&row| strings.push(from.values.strings().get(row as usize))));
     }
 
+    /// Gives back memory beyond twice what the rows take.
+    pub(crate) fn shrink(&mut self) {
+        for_any_type!(&mut self.values, vector => vector.shrink_to(2 * vector.len()), strings => {
+            strings.offsets.shrink_to(2 * strings.offsets.len());
+            strings.data.shrink_to(2 * strings.data.len());
+        });
+    }
+
     /// Appends rows picked from several columns of the same type.
     pub(crate) fn gather(&mut self, sources: &[&Column], picks: impl Iterator<Item = Pick> + Clone) {
         if sources.iter().any(|source| !source.nulls.is_empty()) {

@@ -3,7 +3,7 @@
 //! It is our own because a library's table does not let a caller load a key's bucket ahead of time, and with
 //! millions of keys the cache misses are nearly the whole cost.
 
-use std::hint::black_box;
+use crate::prefetch::prefetch;
 
 /// Open addressing with linear probing. A bucket is 32 bits of hash and then the entry's place plus one, or zero.
 pub struct Index {
@@ -60,10 +60,10 @@ impl Index {
         }
     }
 
-    /// Brings the buckets of `hashes` into the cache. No branch waits for a load, so the misses overlap.
+    /// Starts to bring the bucket of `hash` into the cache.
     #[inline]
-    pub fn warm(&self, hashes: &[Hash32]) {
-        black_box(hashes.iter().fold(0, |sum, &hash| sum ^ self.buckets[self.home(hash)]));
+    pub fn prefetch(&self, hash: Hash32) {
+        prefetch(&self.buckets[self.home(hash)]);
     }
 
     /// Adds an entry that is not in the index yet.

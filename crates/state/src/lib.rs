@@ -13,13 +13,14 @@ mod archive;
 mod encoding;
 mod index;
 mod memory;
+mod prefetch;
 mod storage;
 mod table;
 
 pub use archive::{
     Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup,
 };
-pub use encoding::encode;
+pub use encoding::{EncodingError, decode, encode};
 pub use memory::{MemoryFiles, Traffic};
 pub use storage::{FileWriter, Files, Holds, StateError, Storage};
 pub use table::{Entry, Table, TableManifest, TableSnapshot};

@@ -93,7 +93,7 @@ pub enum StateError {
         /// The type that this build expects.
         type_name: &'static str,
         /// What the decoder said.
-        cause: postcard::Error,
+        cause: crate::EncodingError,
     },
 }
 

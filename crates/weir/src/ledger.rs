@@ -34,7 +34,7 @@ impl Ledger {
         let Environment { host, meta, store, settings, .. } = pipeline.environment().clone();
         let tables = Rc::new(Tables {
             ledger: weir_ledger::Ledger::new(host, meta, store),
-            buffers: RefCell::default(),
+            buffers: RefCell::default(), spares: Rc::default(),
             batch_transactions: settings.batch_transactions.max(1),
         });
         pipeline.sink("ledger", tables.clone());
@@ -75,15 +75,27 @@ impl<T: Row> Destination<T> for Table<T> {
 struct Tables {
     ledger: weir_ledger::Ledger,
     buffers: RefCell<Vec<RowBuffer>>,
+    /// The last epoch's buffers, emptied. Growing new ones costs more than filling them does.
+    spares: Rc<RefCell<Vec<RowBuffer>>>,
     batch_transactions: usize,
 }
 
 #[async_trait(?Send)]
 impl Sink for Tables {
     fn pre_commit(&self, transaction: Transaction) -> LocalBoxFuture<'static, anyhow::Result<()>> {
-        let written: Vec<RowBuffer> = self.buffers.borrow_mut().iter_mut().map(RowBuffer::take).collect();
-        let ledger = self.ledger.clone();
-        Box::pin(async move { Ok(ledger.prepare(identify(&transaction), &written).await?) })
+        let mut written = self.spares.take();
+        let mut buffers = self.buffers.borrow_mut();
+        if written.is_empty() {
+            written.extend(buffers.iter().map(|buffer| RowBuffer::new(buffer.schema().clone())));
+        }
+        std::mem::swap(&mut *buffers, &mut written);
+        let (ledger, spares) = (self.ledger.clone(), self.spares.clone());
+        Box::pin(async move {
+            ledger.prepare(identify(&transaction), &written).await?;
+            written.iter_mut().for_each(RowBuffer::recycle);
+            spares.replace(written);
+            Ok(())
+        })
     }
 
     fn buffered_bytes(&self) -> u64 {

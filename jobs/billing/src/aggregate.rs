@@ -30,9 +30,7 @@ pub struct Open {
 /// Which of an interval's 90 readings were seen, and their sum.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Tally {
-    #[serde(with = "postcard::fixint::le")]
     seen_first: u64,
-    #[serde(with = "postcard::fixint::le")]
     seen_last: u32,
     milli_wh: i64,
 }

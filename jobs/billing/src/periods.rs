@@ -1,5 +1,7 @@
 //! What holds for stretches of time that must not overlap: a meter's contracts, or a tariff's prices.
 
+use std::cell::Cell;
+
 use serde::{Deserialize, Serialize};
 
 use crate::units::Interval;
@@ -17,13 +19,18 @@ pub struct Period<T> {
 pub struct Periods<T> {
     earlier: Vec<Period<T>>,
     last: Option<Period<T>>,
+    /// Where the last look-up ended, which is where the next is likely to.
+    #[serde(skip)]
+    hint: Cell<u32>,
 }
 
 impl<T: Copy> Periods<T> {
     /// The terms that hold in `interval`.
     #[inline]
     pub fn at(&self, interval: Interval) -> Option<T> {
-        self.last_beginning_by(interval).filter(|period| interval < period.until).map(|period| period.terms)
+        let covers = |period: &&Period<T>| period.from <= interval && interval < period.until;
+        let likely = self.earlier.get(self.hint.get() as usize).or(self.last.as_ref());
+        likely.filter(covers).or_else(|| self.last_beginning_by(interval).filter(covers)).map(|period| period.terms)
     }
 
     /// Adds `period`, unless it overlaps another. Says whether it did.
@@ -40,9 +47,12 @@ impl<T: Copy> Periods<T> {
         true
     }
 
-    #[inline]
     fn last_beginning_by(&self, interval: Interval) -> Option<&Period<T>> {
-        let earlier = || self.earlier[..self.earlier.partition_point(|period| period.from <= interval)].last();
-        self.last.as_ref().filter(|last| last.from <= interval).or_else(earlier)
+        let place = match self.last {
+            Some(last) if last.from <= interval => self.earlier.len(),
+            _ => self.earlier.partition_point(|period| period.from <= interval).checked_sub(1)?,
+        };
+        self.hint.set(place as u32);
+        self.earlier.get(place).or(self.last.as_ref())
     }
 }

@@ -6,9 +6,8 @@ use weir::{Key, Token, Tokenizer};
 
 macro_rules! ids {
     ($($name:ident),*) => {$(
-        // Ids are scattered over 63 bits, so a fixed width is both shorter and faster than a variable one.
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-        pub struct $name(#[serde(with = "postcard::fixint::le")] pub i64);
+        pub struct $name(pub i64);
 
         impl Key for $name {
             #[inline]

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::Key;
+use weir_state::StateError;
 
 use super::{Context, Pipe};
 use crate::protocol::{Stage, WorkerIndex};
@@ -41,7 +42,7 @@ pub(crate) trait Edge {
     fn take_parcels(&self, parcel_bytes: usize, is_emptied: bool, take: &mut dyn FnMut(WorkerIndex, Vec<u8>));
 
     /// Decodes and hands on at most `helping` of `records`, and says how many records and bytes that was.
-    fn feed(&self, records: &[u8], helping: usize) -> postcard::Result<(usize, usize)>;
+    fn feed(&self, records: &[u8], helping: usize) -> Result<(usize, usize), StateError>;
 
     /// The key that has lately arrived most, and its share.
     fn hottest_key(&self) -> Option<(String, f32)>;
@@ -128,14 +129,13 @@ impl<K: Key, V: Serialize + DeserializeOwned> Edge for Shuffle<K, V> {
         self.longest.set(outgoing.iter().map(Vec::len).max().unwrap_or(0));
     }
 
-    fn feed(&self, records: &[u8], helping: usize) -> postcard::Result<(usize, usize)> {
+    fn feed(&self, records: &[u8], helping: usize) -> Result<(usize, usize), StateError> {
         let (mut rest, mut failure, mut until_sample) = (records, None, self.until_sample.get());
         let decoded = std::iter::from_fn(|| {
             if rest.is_empty() {
                 return None;
             }
-            let record: (K, V);
-            (record, rest) = postcard::take_from_bytes(rest).map_err(|error| failure = Some(error)).ok()?;
+            let record: (K, V) = weir_state::decode(&mut rest).map_err(|error| failure = Some(error)).ok()?;
             until_sample = until_sample.checked_sub(1).unwrap_or_else(|| {
                 self.sample(&record.0);
                 SAMPLE_STRIDE

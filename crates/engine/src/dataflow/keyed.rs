@@ -17,12 +17,15 @@ use crate::pipeline::{Current, Interrupt, Operator, Output};
 const BATCHES_WORTH_A_FETCH: usize = 2;
 /// With this many set aside, the stage takes no more. A barrier has to wait for them all.
 const MOST_BATCHES_PARKED: usize = 16;
+/// How far apart the steps of prefetching are. Working through this many records outlasts a cache miss.
+const PREFETCH_STRIDE: usize = 12;
 const FILTER_SLOTS: usize = 1 << 15;
 
 /// Keeps fetched state in memory.
 pub(crate) type Resident = Rc<dyn Any>;
-/// Loads the hot state of a batch's keys into the processor's cache.
-pub(crate) type Prefetch<O> = Box<dyn Fn(&[(<O as Operator>::Key, <O as Operator>::Input)])>;
+type Records<O> = [(<O as Operator>::Key, <O as Operator>::Input)];
+/// Starts to load hot state into the processor's cache: for records that come soon, and for those after them.
+pub(crate) type Prefetch<O> = Box<dyn Fn(&Records<O>, &Records<O>)>;
 /// Starts to read what an archive has lately been asked for in vain.
 pub(crate) type Fetch = Box<dyn Fn() -> LocalBoxFuture<'static, Resident>>;
 
@@ -67,8 +70,26 @@ impl<O: Operator> KeyedNode<O> {
     }
 
     pub fn consume(&mut self, batch: &mut Vec<(O::Key, O::Input)>) -> anyhow::Result<()> {
-        self.prefetches.iter().for_each(|prefetch| prefetch(batch));
-        for (key, input) in batch.drain(..) {
+        self.prefetch(&[], batch);
+        self.prefetch(batch, batch.get(PREFETCH_STRIDE..).unwrap_or_default());
+        let mut records = batch.drain(..);
+        while records.len() > 0 {
+            let ahead = |strides| records.as_slice().get(strides * PREFETCH_STRIDE..).unwrap_or_default();
+            self.prefetch(ahead(1), ahead(2));
+            self.consume_some(records.by_ref().take(PREFETCH_STRIDE))?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn prefetch(&self, soon: &Records<O>, later: &Records<O>) {
+        let (soon, later) = (&soon[..soon.len().min(PREFETCH_STRIDE)], &later[..later.len().min(PREFETCH_STRIDE)]);
+        self.prefetches.iter().for_each(|prefetch| prefetch(soon, later));
+    }
+
+    #[inline]
+    fn consume_some(&mut self, records: impl Iterator<Item = (O::Key, O::Input)>) -> anyhow::Result<()> {
+        for (key, input) in records {
             if self.parked.records > 0
                 && self.parked.filter[self.filter_slot(&key)] > 0
                 && let Some(waiting) = self.parked.keys.get_mut(&key)

@@ -112,10 +112,11 @@ impl<O: Operator> Setup<O> {
         let state = Rc::new(Hot::keyed(self.pipeline.context()));
         self.pipeline.add_state(&format!("{}/{name}", self.operator), state.clone());
         let prefetched = state.clone();
-        self.prefetches.push(Box::new(move |batch| {
+        self.prefetches.push(Box::new(move |soon, later| {
             let table = prefetched.table.borrow();
             if table.len() >= WORTH_PREFETCHING {
-                table.prefetch(batch.iter().map(|(key, _)| key));
+                later.iter().for_each(|(key, _)| table.prefetch_place(key));
+                soon.iter().for_each(|(key, _)| table.prefetch_entry(key));
             }
         }));
         State(state)

@@ -74,6 +74,12 @@ impl RowBuffer {
         self.truncate(0);
     }
 
+    /// Forgets the rows, and keeps about as much memory as they took, so that one large epoch is not paid for ever.
+    pub fn recycle(&mut self) {
+        self.columns.iter_mut().for_each(Column::shrink);
+        self.clear();
+    }
+
     /// Moves the rows into a new buffer.
     #[must_use]
     pub fn take(&mut self) -> Self {

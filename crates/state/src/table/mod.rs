@@ -9,7 +9,6 @@ mod chain;
 mod restore;
 mod snapshot;
 
-use std::hint::black_box;
 use std::ops::{Deref, DerefMut};
 
 use bytes::Bytes;
@@ -20,6 +19,7 @@ use self::chain::{Chain, Label};
 pub use self::snapshot::{TableManifest, TableSnapshot};
 use crate::Storage;
 use crate::index::{Hash32, Index};
+use crate::prefetch::prefetch;
 
 /// A map from the keys in one range of tokens to their values, all in memory.
 ///
@@ -122,19 +122,26 @@ impl<K: Key, V> Table<K, V> {
         Some(value)
     }
 
-    /// Loads the entries of `keys` into the processor's cache, with the misses overlapped.
-    ///
-    /// Call it for a few hundred keys just before accessing them. It changes nothing.
-    pub fn prefetch<'a>(&self, keys: impl IntoIterator<Item = &'a K>) {
-        let mut keys = keys.into_iter();
-        let mut hashes = [Hash32::default(); WARM_BATCH];
-        loop {
-            let count = hashes.iter_mut().zip(&mut keys).map(|(hash, key)| *hash = self.hash(key)).count();
-            self.warm(&hashes[..count]);
-            if count < WARM_BATCH {
-                return;
-            }
+    /// Starts to load what finding `key` needs. Finding takes two cache misses, one after the other, and this is
+    /// for the first. Some dozens of keys later, call [`Table::prefetch_entry`]; as many later again, use the key.
+    #[inline]
+    pub fn prefetch_place(&self, key: &K) {
+        self.index.prefetch(self.hash(key));
+    }
+
+    /// Starts to load the entry of `key`. See [`Table::prefetch_place`].
+    #[inline]
+    pub fn prefetch_entry(&self, key: &K) {
+        if let Some(place) = self.index.find(self.hash(key), |_| true) {
+            prefetch(&self.entries[place]);
         }
+    }
+
+    /// Both steps of prefetching, for up to a few hundred keys that are about to be used.
+    pub fn prefetch<'a>(&self, keys: impl IntoIterator<Item = &'a K, IntoIter: Clone>) {
+        let keys = keys.into_iter();
+        keys.clone().for_each(|key| self.prefetch_place(key));
+        keys.for_each(|key| self.prefetch_entry(key));
     }
 
     /// Every entry, in no useful order.
@@ -189,15 +196,6 @@ impl<K: Key, V> Table<K, V> {
         Entry { value: &mut self.entries[place].1, changed: &mut self.changed, place }
     }
 
-    fn warm(&self, hashes: &[Hash32]) {
-        self.index.warm(hashes);
-        let mut places = [0; WARM_BATCH];
-        for (place, &hash) in places.iter_mut().zip(hashes) {
-            *place = self.index.find(hash, |_| true).unwrap_or(0);
-        }
-        warm_entries(&self.entries, &places[..hashes.len()]);
-    }
-
     fn add(&mut self, hash: Hash32, key: K, value: V) -> usize {
         assert!(self.range.contains(key.token(&self.tokenizer)), "key {key:?} belongs to another worker");
         let place = self.push(hash, key, value, Label::UNSAVED);
@@ -231,17 +229,14 @@ impl<K: Key, V> Table<K, V> {
     }
 }
 
-/// Loads entries into the processor's cache. No branch waits for a load, so the misses overlap.
+/// Starts to load entries into the processor's cache.
 #[inline]
-fn warm_entries<K: Key, V>(entries: &[(K, V)], places: &[usize]) {
-    let (Some(last), [first_place, .., last_place]) = (entries.len().checked_sub(1), places) else { return };
+fn warm_entries<K, V>(entries: &[(K, V)], places: &[usize]) {
+    let [first_place, .., last_place] = places else { return };
     // The processor sees neighbours coming by itself.
-    if last_place.wrapping_sub(*first_place) < 2 * places.len() {
-        return;
+    if last_place.wrapping_sub(*first_place) >= 2 * places.len() {
+        places.iter().for_each(|&place| prefetch(&entries[place]));
     }
-    // Comparing is how safe code loads a key. The next key too, since an entry may straddle two cache lines.
-    let same_as_next = |&&place: &&usize| entries[place].0 == entries[last.min(place + 1)].0;
-    black_box(places.iter().filter(same_as_next).count());
 }
 
 /// A value in a [`Table`]. Reading it is free; only a mutable access puts it in the next snapshot.

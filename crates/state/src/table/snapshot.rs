@@ -1,7 +1,7 @@
 //! Writing a delta, and describing a chain of them.
 //!
 //! A delta is a few *sections* by token, so that a new owner reads little that is not its own. A section is its
-//! tombstones and then its entries, each in postcard's encoding.
+//! tombstones and then its entries, each as [`encode`] writes it.
 
 use std::cell::OnceCell;
 use std::ops::Range;

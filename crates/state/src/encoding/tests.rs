@@ -1,0 +1,65 @@
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+
+use serde::{Deserialize, Serialize};
+
+use super::*;
+
+/// The value comes back, whatever follows it, and no shorter run of its bytes passes for it.
+fn check<T: Serialize + DeserializeOwned + PartialEq + Debug>(value: T) -> usize {
+    let mut bytes = Vec::new();
+    encode(&value, &mut bytes);
+    for following in [&[][..], &[0; 20], &[0xff; 20]] {
+        let joined = [&bytes, following].concat();
+        let mut rest = &joined[..];
+        assert_eq!(decode::<T>(&mut rest).unwrap(), value);
+        assert_eq!(rest, following);
+    }
+    (0..bytes.len()).for_each(|cut| assert!(decode::<T>(&mut &bytes[..cut]).is_err(), "{value:?} cut to {cut}"));
+    bytes.len()
+}
+
+#[test]
+fn integers_come_back_on_both_sides_of_every_power_of_two() {
+    for power in (0..128).map(|bits| 1u128 << bits) {
+        for value in [power - 1, power, power + 1, power.wrapping_neg(), !power] {
+            check((value, value as u64, value as u32, value as u16, value as u8));
+            check((value as i128, value as i64, value as i32, value as i16, value as i8));
+        }
+    }
+    assert_eq!([0, 127, 128, (1 << 56) - 1, 1 << 56, u64::MAX].map(check), [1, 1, 2, 8, 9, 9]);
+}
+
+#[test]
+fn every_shape_of_serde_comes_back() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Shape {
+        Unit,
+        Newtype(String),
+        Tuple(f32, f64),
+        Struct { letter: char, inner: Option<Box<Shape>> },
+    }
+    let nested = Shape::Struct { letter: 'é', inner: Some(Box::new(Shape::Struct { letter: 'x', inner: None })) };
+    let shapes = vec![Shape::Unit, Shape::Newtype("weir".into()), Shape::Tuple(0.5, -1e300), nested];
+    check((shapes, BTreeMap::from([(1u8, true), (2, false)]), (), bytes::Bytes::from("abc")));
+}
+
+#[test]
+fn a_value_that_does_not_fit_its_type_is_an_error() {
+    let mut bytes = Vec::new();
+    encode(&(1u64 << 32), &mut bytes);
+    assert!(decode::<u32>(&mut &bytes[..]).is_err());
+    assert!(decode::<Vec<u64>>(&mut &bytes[..]).is_err());
+    assert!(decode::<bool>(&mut &[2][..]).is_err());
+}
+
+#[test]
+#[should_panic(expected = "skip_serializing_if")]
+fn a_field_that_is_sometimes_left_out_is_refused_rather_than_misread() {
+    #[derive(Serialize)]
+    struct Sparse {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        first: Option<u8>,
+    }
+    encode(&Sparse { first: None }, &mut Vec::new());
+}

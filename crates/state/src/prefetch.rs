@@ -1,0 +1,22 @@
+/// Asks the processor to bring `value` into its cache, and does not wait for it.
+#[inline(always)]
+pub(crate) fn prefetch<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    line(start);
+    // It may straddle two cache lines.
+    if size_of::<T>() > align_of::<T>() {
+        line(start.wrapping_add(size_of::<T>().min(64) - 1));
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+#[expect(unsafe_code, reason = "stable Rust has no safe prefetch")]
+fn line(address: *const u8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: every x86-64 processor has this instruction, and it is only a hint, whatever the address.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn line(_address: *const u8) {}

@@ -1,0 +1,204 @@
+//! A quick reader for the JSON that most records are: one flat object of integers and plain strings.
+//!
+//! It takes fields in any order and with any spacing, and declines all else: nesting, fractions, escapes, text
+//! beyond ASCII, and every mistake. It never gives the last word on a record, except to accept it.
+
+use serde::de::{DeserializeOwned, DeserializeSeed, Deserializer, MapAccess, Visitor};
+
+pub(super) fn object<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
+    let mut text = Text { rest: value, has_ended: false };
+    text.skip_to(b'{').ok()?;
+    let object = T::deserialize(Object(&mut text)).ok()?;
+    text.skip_space();
+    (text.has_ended && text.rest.is_empty()).then_some(object)
+}
+
+/// This is for a full parser to judge.
+#[derive(Debug)]
+struct Declined;
+
+struct Text<'de> {
+    rest: &'de [u8],
+    /// Whether the object's closing brace has been read.
+    has_ended: bool,
+}
+
+impl<'de> Text<'de> {
+    #[inline(always)]
+    fn skip_space(&mut self) {
+        while let [b' ' | b'\t' | b'\n' | b'\r', rest @ ..] = self.rest {
+            self.rest = rest;
+        }
+    }
+
+    /// Takes `byte`, after any white space.
+    #[inline(always)]
+    fn skip_to(&mut self, byte: u8) -> Result<(), Declined> {
+        if self.rest.first() != Some(&byte) {
+            self.skip_space();
+        }
+        self.rest = self.rest.strip_prefix(&[byte]).ok_or(Declined)?;
+        Ok(())
+    }
+
+    /// Printable ASCII in quotes, with no escapes.
+    #[inline(always)]
+    fn string(&mut self) -> Result<&'de [u8], Declined> {
+        self.skip_to(b'"')?;
+        let length = self.rest.iter().position(|&byte| !IS_PLAIN[usize::from(byte)]).ok_or(Declined)?;
+        let (string, rest) = self.rest.split_at(length);
+        self.rest = rest.strip_prefix(b"\"").ok_or(Declined)?;
+        Ok(string)
+    }
+
+    /// Up to 19 digits, which cannot overflow. What follows them is checked with the next comma.
+    #[inline(always)]
+    fn magnitude(&mut self) -> Result<u64, Declined> {
+        let (digits, mut value) = (self.rest, 0u64);
+        while let Some((eight, rest)) = self.rest.split_first_chunk()
+            && let Some(number) = eight_digits(*eight)
+        {
+            (value, self.rest) = (value.wrapping_mul(100_000_000).wrapping_add(number), rest);
+        }
+        while let [digit @ b'0'..=b'9', rest @ ..] = self.rest {
+            (value, self.rest) = (value.wrapping_mul(10).wrapping_add(u64::from(digit & 15)), rest);
+        }
+        match digits.len() - self.rest.len() {
+            1 => Ok(value),
+            2..=19 if digits[0] != b'0' => Ok(value),
+            _ => Err(Declined),
+        }
+    }
+}
+
+const IS_PLAIN: [bool; 256] = {
+    let (mut table, mut byte) = ([false; 256], b' ');
+    while byte < 0x7f {
+        table[byte as usize] = byte != b'"' && byte != b'\\';
+        byte += 1;
+    }
+    table
+};
+
+/// Checks and converts all at once: digits are joined into pairs, the pairs into fours, and those into one.
+#[inline(always)]
+fn eight_digits(bytes: [u8; 8]) -> Option<u64> {
+    const EACH: u64 = 0x0101_0101_0101_0101;
+    let digits = u64::from_le_bytes(bytes) ^ (EACH * 0x30);
+    if (digits | digits.wrapping_add(EACH * 6)) & (EACH * 0xf0) != 0 {
+        return None;
+    }
+    let pairs = digits.wrapping_mul(10 << 8 | 1) >> 8 & 0x00ff_00ff_00ff_00ff;
+    let fours = pairs.wrapping_mul(100 << 16 | 1) >> 16 & 0x0000_ffff_0000_ffff;
+    Some(fours.wrapping_mul(10_000 << 32 | 1) >> 32)
+}
+
+struct Object<'a, 'de>(&'a mut Text<'de>);
+
+impl<'de> Deserializer<'de> for Object<'_, 'de> {
+    type Error = Declined;
+
+    #[inline(always)]
+    fn deserialize_struct<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value, Declined> {
+        visitor.visit_map(self)
+    }
+
+    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Declined> {
+        Err(Declined)
+    }
+
+    serde::forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf option unit unit_struct
+        newtype_struct seq tuple tuple_struct map enum identifier ignored_any
+    }
+}
+
+impl<'de> MapAccess<'de> for Object<'_, 'de> {
+    type Error = Declined;
+
+    #[inline(always)]
+    fn next_key_seed<K: DeserializeSeed<'de>>(&mut self, seed: K) -> Result<Option<K::Value>, Declined> {
+        if self.0.has_ended {
+            return Ok(None);
+        }
+        seed.deserialize(serde::de::value::BorrowedBytesDeserializer::new(self.0.string()?)).map(Some)
+    }
+
+    #[inline(always)]
+    fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Declined> {
+        self.0.skip_to(b':')?;
+        self.0.skip_space();
+        let value = seed.deserialize(Scalar(self.0))?;
+        if self.0.skip_to(b',').is_err() {
+            self.0.skip_to(b'}')?;
+            self.0.has_ended = true;
+        }
+        Ok(value)
+    }
+}
+
+struct Scalar<'a, 'de>(&'a mut Text<'de>);
+
+impl<'de> Scalar<'_, 'de> {
+    #[inline(always)]
+    fn integer<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Declined> {
+        let Some(rest) = self.0.rest.strip_prefix(b"-") else { return visitor.visit_u64(self.0.magnitude()?) };
+        self.0.rest = rest;
+        // To a full parser, minus zero is no integer.
+        let magnitude = i64::try_from(self.0.magnitude()?).ok().filter(|&magnitude| magnitude != 0);
+        visitor.visit_i64(-magnitude.ok_or(Declined)?)
+    }
+
+    #[inline(always)]
+    fn text<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Declined> {
+        visitor.visit_borrowed_str(str::from_utf8(self.0.string()?).map_err(|_| Declined)?)
+    }
+}
+
+macro_rules! read_as {
+    ($reader:ident: $($method:ident)*) => {$(
+        #[inline(always)]
+        fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Declined> {
+            self.$reader(visitor)
+        }
+    )*};
+}
+
+impl<'de> Deserializer<'de> for Scalar<'_, 'de> {
+    type Error = Declined;
+
+    read_as!(integer: deserialize_i8 deserialize_i16 deserialize_i32 deserialize_i64);
+    read_as!(integer: deserialize_u8 deserialize_u16 deserialize_u32 deserialize_u64);
+    read_as!(text: deserialize_str deserialize_string);
+
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Declined> {
+        if self.0.rest.first() == Some(&b'"') { self.0.string().and_then(|_| visitor.visit_unit()) } else { self.integer(visitor) }
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value, Declined> {
+        visitor.visit_newtype_struct(self)
+    }
+
+    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Declined> {
+        Err(Declined)
+    }
+
+    serde::forward_to_deserialize_any! {
+        bool i128 u128 f32 f64 char bytes byte_buf option unit unit_struct seq tuple tuple_struct map struct enum
+        identifier
+    }
+}
+
+impl std::fmt::Display for Declined {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("not a flat object")
+    }
+}
+
+impl std::error::Error for Declined {}
+
+impl serde::de::Error for Declined {
+    fn custom<T: std::fmt::Display>(_: T) -> Declined {
+        Declined
+    }
+}
