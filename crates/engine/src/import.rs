@@ -18,7 +18,7 @@ use weir_state::{ArchiveOptions, BulkWriter, Holds};
 use weir_store::AppenderOptions;
 
 use crate::checkpoint::{Manifest, StatePart};
-use crate::dataflow::{Cold, Context, Dataflow, Hot, save};
+use crate::dataflow::{Cold, Context, Dataflow, Hot, SavedState, save};
 use crate::protocol::WorkerIndex;
 use crate::{Data, Environment, Job};
 
@@ -169,10 +169,9 @@ pub async fn build_share(
     let import = Import { context, dataflow, progress: Box::new(progress), opened, backlogs, holds };
     fill(&import).await?;
 
-    let mut bytes = Vec::new();
-    let states = import.dataflow.states.iter();
-    let snapshots = states.filter_map(|(name, state)| Some((name.clone(), state.snapshot(&mut bytes)?))).collect();
-    let (parts, mut holds) = save(&environment.store.appender(AppenderOptions::default()), bytes, snapshots).await;
+    import.dataflow.states.values().for_each(|state| state.freeze());
+    let appender = environment.store.appender(AppenderOptions::default());
+    let SavedState { parts, mut holds, .. } = save(&import.context, &appender, &import.dataflow.states).await?;
     holds.add(&import.holds.borrow());
     (import.progress)(1.0);
     Ok((BuiltShare(parts), holds))

@@ -48,7 +48,7 @@ pub struct CheckpointReport {
     pub committed_at_ms: i64,
     /// From a worker's hearing of the barrier until all of its stages had aligned and ended the epoch.
     pub alignment: Duration,
-    /// How long processing stood still for the snapshot.
+    /// The longest that processing stood still at a time, for the snapshot or for encoding the output.
     pub pause: Duration,
     /// Making the snapshot and the transactions durable, while processing went on.
     pub upload: Duration,

@@ -34,7 +34,8 @@ impl Ledger {
         let Environment { host, meta, store, settings, .. } = pipeline.environment().clone();
         let tables = Rc::new(Tables {
             ledger: weir_ledger::Ledger::new(host, meta, store),
-            buffers: RefCell::default(), spares: Rc::default(),
+            buffers: RefCell::default(),
+            spares: Rc::default(),
             batch_transactions: settings.batch_transactions.max(1),
         });
         pipeline.sink("ledger", tables.clone());

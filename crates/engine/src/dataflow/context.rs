@@ -51,11 +51,15 @@ impl Context {
 
     /// Runs code of `operator`. An error ends the generation before anything more is prepared.
     pub fn run_as(&self, operator: &Rc<str>, code: impl FnOnce() -> anyhow::Result<()>) {
+        self.call_as(operator, || code().unwrap_or_else(|error| self.blame_running(format!("{error:#}"))));
+    }
+
+    /// Like [`Context::run_as`], for code that can fail only by panicking.
+    pub fn call_as<T>(&self, operator: &Rc<str>, code: impl FnOnce() -> T) -> T {
         let caller = self.running.replace(operator.clone());
-        if let Err(error) = code() {
-            self.blame_running(format!("{error:#}"));
-        }
+        let value = code();
         self.running.replace(caller);
+        value
     }
 
     pub fn blame_running(&self, cause: String) {

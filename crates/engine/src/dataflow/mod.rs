@@ -20,7 +20,7 @@ pub(crate) use self::edge::{Edge, Shuffle};
 pub(crate) use self::input::{Input, SourceInput};
 pub(crate) use self::keyed::{Fetch, KeyedNode, Prefetch, Resident};
 pub(crate) use self::pipe::{Flush, Pipe};
-pub(crate) use self::saved::{Cold, Hot, Saved, Snapshot, save};
+pub(crate) use self::saved::{Cold, Hot, Saved, SavedState, States, save};
 use crate::pipeline::{Partitions, Sink};
 use crate::protocol::Stage;
 
@@ -31,7 +31,7 @@ pub(crate) struct Dataflow {
     pub pipes: Vec<Rc<dyn Flush>>,
     pub edges: Vec<Rc<dyn Edge>>,
     pub nodes: Vec<Placed>,
-    pub states: BTreeMap<String, Rc<dyn Saved>>,
+    pub states: States,
     pub outline: Outline,
 }
 

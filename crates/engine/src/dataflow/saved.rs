@@ -1,7 +1,7 @@
 //! Each kind of state, as a checkpoint sees it.
 
 use std::any::Any;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use async_trait::async_trait;
@@ -11,11 +11,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::extents::Span;
 use weir_catalog::{Key, TokenRange};
-use weir_state::{Archive, ArchiveManifest, ArchiveOptions, Holds, Table, TableManifest};
+use weir_state::{Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, Holds, Table, TableManifest};
 use weir_store::Appender;
 
 use super::Context;
 use crate::checkpoint::StatePart;
+use crate::pipeline::contain_panics;
+use crate::protocol::Failure;
 
 /// One named piece of state.
 #[async_trait(?Send)]
@@ -23,7 +25,15 @@ pub(crate) trait Saved: Any {
     /// Loads this worker's keys from what the checkpoint's workers described. `memory` is an archive's budget.
     async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> anyhow::Result<()>;
 
-    /// Fixes the state as it is now, and may add to `bytes`, which the caller then makes durable.
+    /// Fixes the state as it is now, quickly. The job goes on changing it while the rest is done.
+    fn freeze(&self);
+
+    /// Does a little of the work that [`Saved::snapshot`] has to do, and says whether any is left.
+    fn encode_some(&self) -> bool {
+        false
+    }
+
+    /// The frozen state. It may add to `bytes`, which the caller then makes durable.
     fn snapshot(&self, bytes: &mut Vec<Bytes>) -> Option<Snapshot>;
 
     /// Whether it shares the memory budget.
@@ -37,6 +47,9 @@ pub(crate) trait Saved: Any {
     }
 }
 
+/// A job's state, by name.
+pub(crate) type States = std::collections::BTreeMap<String, Rc<dyn Saved>>;
+
 /// Finishes a snapshot, given where the bytes went.
 pub(crate) type Snapshot = Box<dyn FnOnce(Option<Span>) -> LocalBoxFuture<'static, Durable>>;
 
@@ -48,12 +61,25 @@ pub(crate) struct Durable {
     pub holds: Holds,
 }
 
-/// Makes `snapshots` and their `bytes` durable. Keep the holds until a checkpoint references the parts.
-pub(crate) async fn save(
-    appender: &Appender,
-    bytes: Vec<Bytes>,
-    snapshots: Vec<(String, Snapshot)>,
-) -> (Vec<StatePart>, Holds) {
+/// Frozen state that is safe in the store.
+pub(crate) struct SavedState {
+    pub parts: Vec<StatePart>,
+    /// To be kept until a checkpoint references the parts.
+    pub holds: Holds,
+    pub table_bytes: u64,
+}
+
+/// Encodes frozen `states`, in slices between which the job goes on, and makes them durable.
+pub(crate) async fn save(context: &Context, appender: &Appender, states: &States) -> Result<SavedState, Failure> {
+    let (mut bytes, mut snapshots) = (Vec::new(), Vec::new());
+    for (name, state) in states {
+        let operator = name.as_str().into();
+        while contain_panics(context, || context.call_as(&operator, || state.encode_some()))? {
+            context.environment.host.yield_now().await;
+        }
+        snapshots.extend(state.snapshot(&mut bytes).map(|snapshot| (name.clone(), snapshot)));
+    }
+    let table_bytes = bytes.iter().map(|part| part.len() as u64).sum();
     let (mut span, mut all_holds) = (None, Holds::default());
     if !bytes.is_empty() {
         let written = appender.write_parts(&bytes).await;
@@ -66,7 +92,7 @@ pub(crate) async fn save(
         all_holds.add(&holds);
         parts.push(StatePart { name, tokens, description, extents: spans.iter().map(|span| span.extent).collect() });
     }
-    (parts, all_holds)
+    Ok(SavedState { parts, holds: all_holds, table_bytes })
 }
 
 pub(crate) struct Hot<K, V> {
@@ -104,9 +130,17 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Saved for Hot<K, V> {
         Ok(())
     }
 
+    fn freeze(&self) {
+        let mut table = self.table.borrow_mut();
+        if self.is_saved_here { table.freeze() } else { table.forget_changes() }
+    }
+
+    fn encode_some(&self) -> bool {
+        self.table.borrow_mut().encode_some()
+    }
+
     fn snapshot(&self, bytes: &mut Vec<Bytes>) -> Option<Snapshot> {
         if !self.is_saved_here {
-            self.table.borrow_mut().forget_changes();
             return None;
         }
         let (snapshot, tokens) = (self.table.borrow_mut().snapshot(bytes), self.tokens);
@@ -124,13 +158,14 @@ pub(crate) struct Cold<K, V> {
     /// Slots that were asked for while they were not in memory.
     pub misses: RefCell<Vec<(K, u64)>>,
     pub options: ArchiveOptions,
+    frozen: Cell<Option<LocalBoxFuture<'static, ArchiveSnapshot>>>,
 }
 
 impl<K: Key, V: Serialize + DeserializeOwned> Cold<K, V> {
     pub fn new(context: &Rc<Context>, retention: Option<u64>) -> Cold<K, V> {
         let options = ArchiveOptions { retention, ..ArchiveOptions::default() };
         let archive = RefCell::new(Archive::open(&context.storage, context.tokens(), options, []));
-        Cold { archive, context: context.clone(), misses: RefCell::default(), options }
+        Cold { archive, context: context.clone(), misses: RefCell::default(), options, frozen: Cell::new(None) }
     }
 
     /// Starts again from what `manifests` describe.
@@ -147,11 +182,15 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Saved for Cold<K, V> {
         Ok(())
     }
 
+    fn freeze(&self) {
+        self.frozen.set(Some(Box::pin(self.archive.borrow_mut().snapshot())));
+    }
+
     fn snapshot(&self, _bytes: &mut Vec<Bytes>) -> Option<Snapshot> {
-        let (snapshot, tokens) = (self.archive.borrow_mut().snapshot(), self.context.tokens());
+        let (snapshot, tokens) = (self.frozen.take().expect("the archive is frozen"), self.context.tokens());
         Some(Box::new(move |_| {
             Box::pin(async move {
-                let weir_state::ArchiveSnapshot { manifest, holds } = snapshot.await;
+                let ArchiveSnapshot { manifest, holds } = snapshot.await;
                 Durable { tokens, description: encode(&manifest), spans: manifest.spans(), holds }
             })
         }))

@@ -2,31 +2,28 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::Context as _;
 use bytes::Bytes;
 use futures::future::{LocalBoxFuture, try_join_all};
 use weir_catalog::job::Epoch;
-use weir_runtime::{Task, faults};
+use weir_runtime::{Host, Task, faults};
 use weir_state::Holds;
 use weir_store::{Appender, AppenderOptions};
 
 use super::Reporter;
-use crate::checkpoint::{Offsets, StatePart, Transaction, WorkerSnapshot};
-use crate::dataflow::{Context, Dataflow, Saved, Snapshot, save};
+use crate::checkpoint::{Offsets, Transaction, WorkerSnapshot};
+use crate::dataflow::{Context, Dataflow, Saved, States, save};
 use crate::protocol::{Deployment, Failure, Progress, SnapshotCost};
 
 /// An extent lives as long as its newest snapshot, so small ones keep few dead snapshots on disk.
 const EXTENTS: AppenderOptions = AppenderOptions { roll_bytes: 16 << 20, roll_age: Duration::from_secs(120) };
 
 /// Loads this worker's keys of every piece of state.
-pub(super) async fn restore(
-    context: &Context,
-    states: &BTreeMap<String, Rc<dyn Saved>>,
-    deployment: &Deployment,
-) -> Result<(), Failure> {
+pub(super) async fn restore(context: &Context, states: &States, deployment: &Deployment) -> Result<(), Failure> {
     // The other half of the budget is for output that waits for its barrier.
     let archives = states.values().filter(|state| state.is_archive()).count();
     let memory = context.environment.settings.memory_budget as usize / 2 / archives.max(1);
@@ -57,8 +54,7 @@ struct Uploader {
 /// All that was fixed at a barrier.
 struct Taken {
     offsets: Offsets,
-    bytes: Vec<Bytes>,
-    states: Vec<(String, Snapshot)>,
+    states: States,
     transaction: Transaction,
     pre_commits: Vec<(String, LocalBoxFuture<'static, anyhow::Result<()>>)>,
 }
@@ -78,7 +74,7 @@ impl Snapshots {
         let host = uploader.context.environment.host.clone();
         let began = host.now();
         let taken = uploader.fix(dataflow, epoch);
-        let (fixed, state_bytes) = (host.now(), taken.bytes.iter().map(|part| part.len() as u64).sum::<u64>());
+        let fixed = host.now();
         let (sender, in_flight) = tokio::sync::oneshot::channel();
         self.in_flight.set(Some(sender));
 
@@ -94,15 +90,17 @@ impl Snapshots {
                 }
                 Ok(bytes.len() as u64)
             };
-            match futures::try_join!(uploader.make_durable(taken), saving_in_flight) {
-                Ok((snapshot, in_flight_bytes)) => {
+            let both = async { futures::try_join!(uploader.make_durable(taken), saving_in_flight) };
+            let (outcome, longest_step) = longest_step(&host, both).await;
+            match outcome {
+                Ok(((snapshot, state_bytes), in_flight_bytes)) => {
                     let state_bytes = in_flight_bytes + state_bytes;
-                    let cost =
-                        SnapshotCost { alignment, pause: fixed - began, upload: host.now() - fixed, state_bytes };
+                    let pause = longest_step.max(fixed - began);
+                    let cost = SnapshotCost { alignment, pause, upload: host.now() - fixed, state_bytes };
                     uploader.is_busy.set(false);
                     uploader.reporter.report(Progress::Prepared(epoch, Box::new(snapshot), cost));
                 }
-                Err(error) => uploader.context.fail(Failure::Other(format!("{error:#}"))),
+                Err(failure) => uploader.context.fail(failure),
             }
         });
         self.uploading.replace(Some(task));
@@ -125,11 +123,7 @@ impl Snapshots {
 
 impl Uploader {
     fn fix(&self, dataflow: &Dataflow, epoch: Epoch) -> Taken {
-        let mut bytes = Vec::new();
-        let states =
-            dataflow.states.iter().filter_map(|(name, state)| Some((name.clone(), state.snapshot(&mut bytes)?)));
-        let states = states.collect();
-
+        dataflow.states.values().for_each(|state| state.freeze());
         let mut offsets: Offsets = dataflow.inputs.iter().map(|(name, it)| (name.to_string(), it.offsets())).collect();
         if faults::planted("source-offset-off-by-one") {
             offsets.values_mut().flat_map(BTreeMap::values_mut).for_each(|offset| *offset = (*offset - 1).max(0));
@@ -138,24 +132,35 @@ impl Uploader {
             Transaction { generation: self.reporter.generation, epoch, writer: self.context.here.0 as u32 };
         let pre_commits =
             dataflow.outline.sinks.iter().map(|(name, sink)| (name.clone(), sink.pre_commit(transaction)));
-        Taken { offsets, bytes, states, transaction, pre_commits: pre_commits.collect() }
+        Taken { offsets, states: dataflow.states.clone(), transaction, pre_commits: pre_commits.collect() }
     }
 
-    async fn make_durable(&self, taken: Taken) -> anyhow::Result<WorkerSnapshot> {
-        let Taken { offsets, bytes, states, transaction, pre_commits } = taken;
+    /// Also says how many bytes of tables that wrote.
+    async fn make_durable(&self, taken: Taken) -> Result<(WorkerSnapshot, u64), Failure> {
+        let Taken { offsets, states, transaction, pre_commits } = taken;
         faults::crash_point("worker-before-snapshot");
-        let pre_commits = try_join_all(pre_commits.into_iter().map(async |(sink, pre_commit)| {
-            pre_commit.await.with_context(|| format!("the sink `{sink}` cannot pre-commit {}", transaction.epoch))?;
-            anyhow::Ok((sink, transaction))
-        }));
-        let (state, transactions) = futures::try_join!(async { Ok(self.save(bytes, states).await) }, pre_commits)?;
+        let pre_commits =
+            try_join_all(pre_commits.into_iter().map(async |(sink, pre_commit)| match pre_commit.await {
+                Ok(()) => Ok((sink, transaction)),
+                Err(error) => {
+                    Err(Failure::Other(format!("the sink `{sink}` cannot pre-commit {}: {error:#}", transaction.epoch)))
+                }
+            }));
+        let (saved, transactions) = futures::try_join!(save(&self.context, &self.appender, &states), pre_commits)?;
+        self.holds.borrow_mut().add(&saved.holds);
         faults::crash_point("worker-after-snapshot");
-        Ok(WorkerSnapshot { offsets, transactions, state })
+        Ok((WorkerSnapshot { offsets, transactions, state: saved.parts }, saved.table_bytes))
     }
+}
 
-    async fn save(&self, bytes: Vec<Bytes>, states: Vec<(String, Snapshot)>) -> Vec<StatePart> {
-        let (parts, holds) = save(&self.appender, bytes, states).await;
-        self.holds.borrow_mut().add(&holds);
-        parts
-    }
+/// Runs `work`, and says for how long at most it kept the thread, and so the job, from anything else.
+async fn longest_step<T>(host: &Host, work: impl Future<Output = T>) -> (T, Duration) {
+    let (mut work, mut longest) = (pin!(work), Duration::ZERO);
+    let timed = poll_fn(|task| {
+        let began = host.now();
+        let outcome = work.as_mut().poll(task);
+        longest = longest.max(host.now() - began);
+        outcome
+    });
+    (timed.await, longest)
 }

@@ -18,6 +18,33 @@ impl Bitmap {
         self.0[place / 64] >> (place % 64) & 1 == 1
     }
 
+    /// Like [`Bitmap::get`], for any place.
+    #[inline]
+    pub fn contains(&self, place: usize) -> bool {
+        self.0.get(place / 64).is_some_and(|word| word >> (place % 64) & 1 == 1)
+    }
+
+    /// Moves the bits into another bitmap, and leaves this one clear.
+    pub fn take(&mut self) -> Bitmap {
+        let clear = vec![0; self.0.len()];
+        Bitmap(std::mem::replace(&mut self.0, clear))
+    }
+
+    /// Moves set bits from `start` on into `places`, until there are `enough`. Returns where to go on from.
+    pub fn drain_from(&mut self, start: usize, enough: usize, places: &mut Vec<usize>) -> usize {
+        for (number, word) in self.0.iter_mut().enumerate().skip(start / 64) {
+            if places.len() >= enough {
+                return number * 64;
+            }
+            let mut bits = std::mem::take(word);
+            while bits != 0 {
+                places.push(number * 64 + bits.trailing_zeros() as usize);
+                bits &= bits - 1;
+            }
+        }
+        self.0.len() * 64
+    }
+
     #[inline]
     pub fn set(&mut self, place: usize, value: bool) {
         let word = &mut self.0[place / 64];

@@ -16,6 +16,7 @@ use weir_catalog::{Key, TokenRange, Tokenizer};
 
 use self::bitmap::Bitmap;
 use self::chain::{Chain, Label};
+use self::snapshot::Frozen;
 pub use self::snapshot::{TableManifest, TableSnapshot};
 use crate::Storage;
 use crate::index::{Hash32, Index};
@@ -30,6 +31,9 @@ pub struct Table<K, V> {
     entries: Vec<(K, V)>,
     index: Index,
     changed: Bitmap,
+    /// The snapshot that is being encoded, and the entries that it has not got to yet.
+    frozen: Option<Frozen<K, V>>,
+    unencoded: Bitmap,
     /// For each entry, the delta that holds its newest saved copy.
     homes: Vec<Label>,
     /// The keys removed since the last snapshot, of which a delta may hold a copy.
@@ -51,6 +55,8 @@ impl<K: Key, V> Table<K, V> {
             entries: Vec::new(),
             index: Index::default(),
             changed: Bitmap::default(),
+            frozen: None,
+            unencoded: Bitmap::default(),
             homes: Vec::new(),
             removed: Vec::new(),
             chain: Chain::default(),
@@ -167,7 +173,9 @@ impl<K: Key, V> Table<K, V> {
 
     /// Visits every entry.
     pub fn for_each(&mut self, mut visit: impl FnMut(&K, Entry<'_, V>)) {
-        for (place, (key, value)) in self.entries.iter_mut().enumerate() {
+        for place in 0..self.entries.len() {
+            self.before_change(place);
+            let (key, value) = &mut self.entries[place];
             visit(key, Entry { value, changed: &mut self.changed, place });
         }
     }
@@ -193,6 +201,7 @@ impl<K: Key, V> Table<K, V> {
 
     #[inline]
     fn entry_at(&mut self, place: usize) -> Entry<'_, V> {
+        self.before_change(place);
         Entry { value: &mut self.entries[place].1, changed: &mut self.changed, place }
     }
 
@@ -217,6 +226,8 @@ impl<K: Key, V> Table<K, V> {
     fn take(&mut self, key: &K) -> Option<((K, V), Label)> {
         let hash = self.hash(key);
         let (place, last) = (self.find(hash, key)?, self.entries.len() - 1);
+        self.before_change(place);
+        self.before_change(last);
         self.index.remove(hash, place);
         if place != last {
             self.index.relocate(self.hash(&self.entries[last].0), last, place);

@@ -11,12 +11,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::extents::Span;
 use weir_catalog::{Key, Token, TokenRange};
+use weir_runtime::faults::planted;
 
+use super::bitmap::Bitmap;
 use super::chain::Label;
-use super::{Table, warm_entries};
+use super::{Table, WARM_BATCH, warm_entries};
 use crate::encoding::encode;
 use crate::storage::cover_by_extent;
 
+const ENTRIES_AT_A_TIME: usize = 8192;
 const MOST_SECTIONS: usize = 16;
 const LEAST_RECORDS_PER_SECTION: usize = 4096;
 
@@ -59,15 +62,78 @@ pub(super) struct Section {
     pub bytes: u64,
 }
 
+/// A delta whose contents are fixed, though some of its entries have yet to be encoded.
+pub(super) struct Frozen<K, V> {
+    /// `None` if nothing has to be written.
+    delta: Option<(SectionWriter, Label)>,
+    entries: usize,
+    /// No entry before this place is still to be encoded.
+    next_place: usize,
+    /// Spares every method that changes an entry the bound `V: Serialize`.
+    encode: fn(&(K, V), &mut Vec<u8>),
+}
+
+impl<K: Key, V> Table<K, V> {
+    /// Encodes the entry at `place` if a frozen snapshot still needs it as it is.
+    #[inline]
+    pub(super) fn before_change(&mut self, place: usize) {
+        if self.unencoded.contains(place) && !planted("table-changes-frozen-entry") {
+            self.encode_early(place);
+        }
+    }
+
+    #[inline(never)]
+    fn encode_early(&mut self, place: usize) {
+        let Some(Frozen { delta: Some((writer, label)), encode, .. }) = &mut self.frozen else { unreachable!() };
+        let entry = &self.entries[place];
+        encode(entry, writer.add_entry(entry.0.token(&self.tokenizer)));
+        self.homes[place] = *label;
+        self.unencoded.set(place, false);
+    }
+}
+
 impl<K: Key, V: Serialize> Table<K, V> {
-    /// Appends to `parts` what changed since the last snapshot, which may be nothing.
+    /// Fixes the contents of the next snapshot without encoding them, which is nearly all of the work.
     ///
-    /// Make all of the parts durable as one span, and then call [`TableSnapshot::finish`]. If that fails, the table is of no more
-    /// use: restore another.
-    pub fn snapshot(&mut self, parts: &mut Vec<Bytes>) -> TableSnapshot {
-        let spare = std::mem::take(&mut self.last_sections);
+    /// The table may be used meanwhile: an entry that is about to change is encoded first.
+    pub fn freeze(&mut self) {
+        assert!(self.frozen.is_none(), "the last snapshot has not been taken");
         let entries = self.choose_what_to_write();
-        let written = (entries + self.removed.len() > 0).then(|| self.write_delta(entries, spare, parts));
+        let spare = std::mem::take(&mut self.last_sections);
+        let delta = (entries + self.removed.len() > 0).then(|| self.begin_delta(entries, spare));
+        self.unencoded = self.changed.take();
+        self.frozen = Some(Frozen { delta, entries, next_place: 0, encode });
+    }
+
+    /// Encodes a fraction of a millisecond's worth of the frozen snapshot, and says whether any is left.
+    pub fn encode_some(&mut self) -> bool {
+        let Some(Frozen { delta: Some((writer, label)), next_place, .. }) = &mut self.frozen else { return false };
+        let mut places = Vec::with_capacity(ENTRIES_AT_A_TIME + 64);
+        *next_place = self.unencoded.drain_from(*next_place, ENTRIES_AT_A_TIME, &mut places);
+        for batch in places.chunks(WARM_BATCH) {
+            warm_entries(&self.entries, batch);
+            for &place in batch {
+                let entry = &self.entries[place];
+                encode(entry, writer.add_entry(entry.0.token(&self.tokenizer)));
+                self.homes[place] = *label;
+            }
+        }
+        !places.is_empty()
+    }
+
+    /// Appends to `parts` what had changed between the last snapshot and [`Table::freeze`], or now if the table is
+    /// not frozen. That may be nothing.
+    ///
+    /// Make all of the parts durable as one span, and then call [`TableSnapshot::finish`]. If that fails, the table
+    /// is of no more use: restore another.
+    pub fn snapshot(&mut self, parts: &mut Vec<Bytes>) -> TableSnapshot {
+        if self.frozen.is_none() {
+            self.freeze();
+        }
+        while self.encode_some() {}
+        self.unencoded = Bitmap::default();
+        let Frozen { delta, entries, .. } = self.frozen.take().expect("the table is frozen");
+        let written = delta.map(|(writer, _)| self.end_delta(writer, entries, parts));
         TableSnapshot { chain: self.chain.deltas.iter().map(|delta| delta.saved.clone()).collect(), written }
     }
 
@@ -93,7 +159,7 @@ impl<K: Key, V: Serialize> Table<K, V> {
         entries
     }
 
-    fn write_delta(&mut self, entries: usize, spare: Vec<Bytes>, parts: &mut Vec<Bytes>) -> WrittenDelta {
+    fn begin_delta(&mut self, entries: usize, spare: Vec<Bytes>) -> (SectionWriter, Label) {
         let records = entries + self.removed.len();
         let mut writer = SectionWriter::new(self.range, records, size_of::<(K, V)>(), spare);
         let delta = self.chain.push(records, Rc::default());
@@ -104,19 +170,11 @@ impl<K: Key, V: Serialize> Table<K, V> {
             encode(key, bytes);
         }
         let label = delta.label;
-        self.changed.for_each_batch(|places| {
-            warm_entries(&self.entries, places);
-            for &place in places {
-                let entry = &self.entries[place];
-                let (section, bytes) = writer.section_of(entry.0.token(&self.tokenizer));
-                section.entries += 1;
-                encode(entry, bytes);
-                self.homes[place] = label;
-            }
-        });
         self.chain.move_in(label, entries);
-        self.changed.clear();
+        (writer, label)
+    }
 
+    fn end_delta(&mut self, writer: SectionWriter, entries: usize, parts: &mut Vec<Bytes>) -> WrittenDelta {
         let size = |parts: &[Bytes]| parts.iter().map(|part| part.len() as u64).sum();
         let (start, (sections, bytes)) = (size(parts), writer.finish());
         parts.extend(bytes.iter().cloned());
@@ -212,6 +270,14 @@ impl SectionWriter {
     #[inline]
     fn section_of(&mut self, token: Token) -> &mut (Section, Vec<u8>) {
         &mut self.sections[((token.0 - self.first.0) >> self.width_bits) as usize]
+    }
+
+    /// Where the next entry with `token` goes.
+    #[inline]
+    fn add_entry(&mut self, token: Token) -> &mut Vec<u8> {
+        let (section, bytes) = self.section_of(token);
+        section.entries += 1;
+        bytes
     }
 
     fn finish(self) -> (Vec<Section>, Vec<Bytes>) {

@@ -156,12 +156,21 @@ impl Job {
             table.for_each_changed(|key, _| assert!(changed.insert(*key)));
         }
         assert!(changed == std::mem::take(&mut self.changed), "the wrong entries count as changed");
+        let model = self.model.clone();
+        if self.world.simulation.chance(0.7) {
+            // The job goes on while the snapshot is encoded, and none of that may show in it.
+            self.tables.iter_mut().for_each(Table::freeze);
+            for _ in 0..2 {
+                self.change(self.world.below(100), 0.2);
+                self.tables.iter_mut().for_each(|table| _ = table.encode_some());
+            }
+        }
         let snapshot = |table: &mut Table<Name, u64>| {
             // Another table's bytes may come first.
             let mut parts = vec!["other".into(); self.world.below(3) as usize];
             (table.snapshot(&mut parts), parts.concat())
         };
-        (self.tables.iter_mut().map(snapshot).collect(), self.model.clone())
+        (self.tables.iter_mut().map(snapshot).collect(), model)
     }
 
     async fn restore(&mut self, workers: usize) {

@@ -172,7 +172,11 @@ impl<'de> Deserializer<'de> for Scalar<'_, 'de> {
     read_as!(text: deserialize_str deserialize_string);
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Declined> {
-        if self.0.rest.first() == Some(&b'"') { self.0.string().and_then(|_| visitor.visit_unit()) } else { self.integer(visitor) }
+        if self.0.rest.first() == Some(&b'"') {
+            self.0.string().and_then(|_| visitor.visit_unit())
+        } else {
+            self.integer(visitor)
+        }
     }
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value, Declined> {
