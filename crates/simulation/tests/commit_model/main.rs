@@ -70,18 +70,12 @@ fn check(model: Protocol) {
 
 #[test]
 fn the_protocol_is_exactly_once() {
-    check(Protocol { epochs: 3, ..SMALL });
+    check(Protocol { generations: 4, epochs: 3, ..SMALL });
 }
 
 #[test]
 fn so_it_is_with_three_batches_in_an_epoch() {
     check(Protocol { writers: 3, ..SMALL });
-}
-
-#[test]
-#[ignore = "takes minutes; run it after a change to the protocol"]
-fn so_it_is_over_four_generations() {
-    check(Protocol { generations: 4, epochs: 3, ..SMALL });
 }
 
 #[test]

@@ -1,0 +1,103 @@
+# The simulator, and what it found
+
+## The problem
+
+The worst bugs here need two or three faults in one order, and they give a plausible wrong bill rather than a crash.
+Killing real processes reaches few orders, cannot replay them, and cannot catch a missing sync at all, because the page
+cache outlives a process.
+
+## What was built, and why this way
+
+`crates/simulator` is an executor with virtual time, TCP and disks, behind the same `Platform` trait as the real ones.
+`crates/simulation` runs every role's real code on it, from producer to reader.
+
+| option | why not |
+| --- | --- |
+| Drive only the pure state machines | It leaves out the async shells. Three of the four bugs below lay in a shell or a decoder. |
+| madsim | Its power failure is an empty stub, so it cannot catch a missing sync. Read, not tried. |
+| turmoil | We saw no pause of a host and no rollback of a disk, which are the faults that we fear most. Read, not tried. |
+
+**One connection never reorders or skips a frame**, because TCP does not, and code that had to survive that would be
+more complex than it needs to be. Loss is a connection that goes silent and breaks later. Repetition is a request that
+comes again on a new connection, up to 200 s later. A power cut closes no connection. One contract suite runs against
+Linux and against the model, so that the model is no kinder.
+
+**Each seed switches on only some kinds of fault**, and draws tiny limits: extents of one write, index pages of two
+entries, queues of one byte, 4 KiB of memory. A crash point is struck with a chance that falls with each visit, so a
+point that is passed once is struck about as often as one that is passed a thousand times.
+
+**The fault budget is the design's.** Crashes, pauses and cuts overlap freely. A second zone loses its disks only after
+the cluster was seen whole. After corruption no other zone's disks are harmed, since nobody can tell when all of the
+damage has been found. Then one zone is taken away in one of ten ways, and a record sent from then on must be in a
+visible epoch within 60 s.
+
+## Results
+
+@RESULTS@
+
+## Bugs found
+
+| found by | bug | fix |
+| --- | --- | --- |
+| fuzzing | An append whose copy number was garbled made a file with a number that the catalog had never given out. The store took that for proof that the voters had lost metadata, and refused to start, for good. | The append's head is signed. |
+| fuzzing | A log append at an offset near 2^64 overflowed in the catalog. Every voter would have panicked, and again after each restart. | The catalog refuses spans beyond 2^48. |
+| 4 of about 15,000 seeds | A store whose disk is stuck still answers pings. Writers forgave it after one ping, picked it again, and doubled their patience each time, up to 64 s. Commits stalled for over a minute. | A probe syncs the disk. Only a store that has lately failed gets patience, and at most 32 s. |
+| the script for the last one | Patience that was learnt while all disks were slow was then spent on one stuck disk. | The last copy of an append gets about 4 s more than the others took. |
+
+No seed has given a wrong bill, a lost record or a changed epoch, except with a bug planted.
+
+## Wrong guesses
+
+- We expected the first whole-system run to fail at once. Its first 7,000 seeds passed. A checker that finds nothing may
+  be blind, so we planted 36 bugs, and 300 seeds each caught 29. One miss was a real blind spot: a sink commits 128
+  transactions at a time and no seed had that many, so no epoch was ever half committed. The batch is now a setting.
+- Our first ways to take a zone away were all clean: off, wiped, paused or cut off. The stuck-disk bug appeared only
+  once full, failing and stuck disks were added.
+- Our first fix for the garbled append asked the catalog about each new copy. That cost a message, and it narrowed a race
+  so much that the store's own test no longer caught its planted bug. A checksum costs neither.
+- Our first fix for the stuck disk made the failing seeds pass, which proved nothing, since any change reshuffles a seed.
+  A script of the same story failed twice more before the fix was whole. Failing cases are kept as scripts, in
+  `tests/found.rs`.
+- We aimed at well under 100 ms a seed, and missed. A seed polls tasks about 94,000 times, and Raft's own messages are
+  half of all requests. The profile is flat: nothing but the allocator is above 5%. Cheaper timers saved about 7% (one
+  run each).
+
+## The model check
+
+`tests/commit_model` explores every order of checkpoint, decision, commit and recovery with stateright. Its durable state
+is the real catalog, and each step is a real command, so only the coordinators and sinks can drift from the code. Two
+coordinators are alive at once. Either may give up at any step, and its last command may land at any later time. In every
+state, readers see each record once, nothing undecided is visible, and a third coordinator could finish what was decided.
+
+| generations | epochs | transactions in an epoch, each its own batch | states | longest path |
+| --- | --- | --- | --- | --- |
+| 4 | 3 | 2 | 638,557 | 54 |
+| 3 | 2 | 3 | 68,443 | 45 |
+
+Nine broken variants are each found within 14 steps. The model found no bug in the real protocol.
+
+## The traps of other systems' commit recovery
+
+| trap | test, in `crates/simulation/tests` |
+| --- | --- |
+| Death after the decision, and again after each step of recovery | `recovery.rs`, `commit_gap.rs` |
+| A decision applied with its reply lost, or delivered after a successor recovered | `commit_model`, `recovery.rs` |
+| An old coordinator's commit or abort lands during a later epoch | `commit_model`, `commit_gap.rs` |
+| Thirty days down with decided transactions; a checkpoint open past every timeout | `commit_gap.rs`. The days pass on wall clocks; steady clocks pass three hours. |
+| All but one transaction committed | `commit_gap.rs`, with 257 |
+| Rescaling with an epoch half committed | `recovery.rs`, from 36 workers to 2 to 60 |
+| A frozen writer wakes; a crash before the first checkpoint; an unreadable checkpoint | `recovery.rs` |
+| Empty epochs and idle writers; a scan during compaction; a reader on a cut-off node | `seeds.rs` |
+| Transactions of aborted checkpoints join a later one | Does not apply: a checkpoint is only ever abandoned by a rollback. |
+| Savepoints, bounded jobs, unaligned barriers, two jobs on one ledger | Do not apply: Weir has none of them. |
+
+## What it does not see
+
+- The SQL server, the supervisor and the real disk and socket code, which need threads or the operating system. Readers
+  call the ledger's reader directly. Clients are our own Kafka client, and never crash.
+- Computing takes no virtual time, so overload is not simulated.
+- Several voters restored from old disks at once, which the cluster cannot always detect. `beyond_the_budget.rs` covers
+  only empty and corrupted disks.
+- A disk whose failed sync is followed by one that wrongly succeeds.
+- Fuzzing mutates recorded requests, without coverage guidance. Well-formed lies in Raft's and the workers' own messages,
+  and replies from a hostile Kafka broker, are not fuzzed.
