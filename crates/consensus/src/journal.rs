@@ -116,8 +116,12 @@ impl Record {
     }
 }
 
-fn checksum(bytes: &[u8]) -> u32 {
-    crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, bytes) as u32
+/// It covers the length too. The plain CRC of four bytes of ones is four bytes of ones, so a run of ones would pass.
+fn checksum(body: &[u8]) -> u32 {
+    let mut digest = crc_fast::Digest::new(CrcAlgorithm::Crc32Iscsi);
+    digest.update(&(body.len() as u32).to_le_bytes());
+    digest.update(body);
+    digest.finalize() as u32
 }
 
 impl std::fmt::Display for Owner {

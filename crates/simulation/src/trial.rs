@@ -1,10 +1,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_catalog::ledger::ListPrepared;
+use weir_catalog::ledger::{Head, ListPrepared};
 use weir_catalog::references::Miscounted;
 use weir_ledger::{Epoch, Reader};
 use weir_meta::Meta;
+use weir_runtime::Task;
 use weir_simulator::Simulation;
 use weir_store::Store;
 
@@ -51,6 +52,7 @@ pub struct Trial {
     pub input: Input,
     /// Its readers.
     pub output: Rc<Output>,
+    _watching: Task,
 }
 
 impl Trial {
@@ -63,7 +65,8 @@ impl Trial {
         if cluster.shape.job.awaits_import {
             output.imported.get_or_init(|| crate::import::start(simulation, &cluster, &input.meters));
         }
-        Trial { simulation: simulation.clone(), input, cluster, output }
+        let watching = simulation.host().spawn(watch_transactions(simulation.clone(), cluster.clone()));
+        Trial { simulation: simulation.clone(), input, cluster, output, _watching: watching }
     }
 
     /// Demands that a record sent from now on is in an epoch that a reader sees within a minute.
@@ -80,7 +83,7 @@ impl Trial {
 
     /// Stops the producers, and checks every record, every epoch, and what is left behind. No fault may be in force.
     pub async fn finish(self) {
-        let Trial { simulation, cluster, input, output } = &self;
+        let Trial { simulation, cluster, input, output, .. } = &self;
         input.stop();
         simulation.until(EVENTUALLY, "every record to be acknowledged and read back", || input.is_settled()).await;
         let is_billed = || input.last_positions().into_iter().all(|position| output.covers(position));
@@ -115,5 +118,21 @@ impl Trial {
             }
         };
         self.simulation.within(EVENTUALLY, what, watch).await;
+    }
+}
+
+/// A generation starts only once the older ones are fenced and cleared away, so no two have transactions at once.
+/// The end of a run cannot show this, since each recovery clears away what the one before it missed.
+async fn watch_transactions(simulation: Simulation, cluster: Rc<Cluster>) {
+    loop {
+        simulation.sleep(simulation.duration(Duration::ZERO..SECOND * 2)).await;
+        let prepared = cluster.query(ListPrepared).await;
+        if let Some(oldest) = prepared.first() {
+            assert!(prepared.iter().all(|id| id.generation == oldest.generation), "{oldest} was left behind");
+            // A transaction may rightly be committed at any moment, but not be prepared after its epoch was.
+            let head = cluster.query(Head).await;
+            let is_stale = oldest.epoch <= head && cluster.query(ListPrepared).await.contains(oldest);
+            assert!(!is_stale, "{oldest} is still prepared after {head}");
+        }
     }
 }

@@ -30,3 +30,18 @@ fn commits_resume_with_a_stuck_disk_after_all_disks_were_slow() {
         trial.finish().await;
     });
 }
+
+/// A record of four bytes whose checksum and body were both overwritten with ones passed its check, and then did
+/// not decode. The voter panicked at every start.
+#[test]
+fn a_voter_starts_from_a_journal_with_a_run_of_ones() {
+    check_seeds(0..2, async |simulation| {
+        let trial = Trial::start(&simulation, Shape::usual(2)).await;
+        trial.expect_progress().await;
+        let voter = trial.cluster.machines[0].process("meta");
+        voter.crash();
+        voter.disk().damage("voter.journal", |bytes| bytes.extend([4, 0, 0, 0].into_iter().chain([0xff; 8])));
+        trial.expect_progress().await;
+        trial.finish().await;
+    });
+}
