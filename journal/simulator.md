@@ -13,7 +13,7 @@ cache outlives a process.
 
 | option | why not |
 | --- | --- |
-| Drive only the pure state machines | It leaves out the async shells. Three of the four bugs below lay in a shell or a decoder. |
+| Drive only the pure state machines | It leaves out the async shells. Three of the five bugs below lay in the store's. |
 | madsim | Its power failure is an empty stub, so it cannot catch a missing sync. Read, not tried. |
 | turmoil | We saw no pause of a host and no rollback of a disk, which are the faults that we fear most. Read, not tried. |
 
@@ -33,7 +33,17 @@ visible epoch within 60 s.
 
 ## Results
 
-@RESULTS@
+Campaigns ran on 12 threads of a machine that was shared with builds (load 40 to 230 on 32 cores), so their speed is a
+floor: a seed covers about 35 simulated seconds, and cost 0.25 to 0.3 CPU-seconds.
+
+| system | seeds | failed |
+| --- | --- | --- |
+| voters, stores and log | 13,000 | 0 |
+| all of it, before a zone's disks could sicken | 7,000 | 0 |
+| with stuck disks and floods | about 16,000 | 4: the stuck disk |
+| after that fix | about 16,000 | 1: the run of ones |
+
+`cargo run --release -p weir-simulation -- planted` shows 25 planted bugs, each with the first seed that catches it.
 
 ## Bugs found
 
@@ -41,8 +51,9 @@ visible epoch within 60 s.
 | --- | --- | --- |
 | fuzzing | An append whose copy number was garbled made a file with a number that the catalog had never given out. The store took that for proof that the voters had lost metadata, and refused to start, for good. | The append's head is signed. |
 | fuzzing | A log append at an offset near 2^64 overflowed in the catalog. Every voter would have panicked, and again after each restart. | The catalog refuses spans beyond 2^48. |
-| 4 of about 15,000 seeds | A store whose disk is stuck still answers pings. Writers forgave it after one ping, picked it again, and doubled their patience each time, up to 64 s. Commits stalled for over a minute. | A probe syncs the disk. Only a store that has lately failed gets patience, and at most 32 s. |
+| 4 of about 16,000 seeds | A store whose disk is stuck still answers pings. Writers forgave it after one ping, picked it again, and doubled their patience each time, up to 64 s. Commits stalled for over a minute. | A probe syncs the disk. Only a store that has lately failed gets patience, and at most 32 s. |
 | the script for the last one | Patience that was learnt while all disks were slow was then spent on one stuck disk. | The last copy of an append gets about 4 s more than the others took. |
+| 1 of about 16,000 seeds | The CRC of four bytes of ones is four bytes of ones. So a run of ones over a four-byte record of a voter's journal passed its check and then did not decode, and the voter panicked at every start. | The checksum covers the record's length too. |
 
 No seed has given a wrong bill, a lost record or a changed epoch, except with a bug planted.
 
@@ -51,6 +62,9 @@ No seed has given a wrong bill, a lost record or a changed epoch, except with a 
 - We expected the first whole-system run to fail at once. Its first 7,000 seeds passed. A checker that finds nothing may
   be blind, so we planted 36 bugs, and 300 seeds each caught 29. One miss was a real blind spot: a sink commits 128
   transactions at a time and no seed had that many, so no epoch was ever half committed. The batch is now a setting.
+- We thought that a check at the end would find transactions that were left behind. With the fence skipped, one set of
+  seeds caught it at the 34th and the next not in 1,000: each recovery clears away what the one before it missed. The
+  check now runs all the time, and catches it at the sixth.
 - Our first ways to take a zone away were all clean: off, wiped, paused or cut off. The stuck-disk bug appeared only
   once full, failing and stuck disks were added.
 - Our first fix for the garbled append asked the catalog about each new copy. That cost a message, and it narrowed a race
