@@ -66,15 +66,16 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
         let Ok(generation) = meta.execute(ClaimJob).await else { continue };
         let is_first_start = generation == Generation(1);
         leading.replace(Some(Coordinator::new(host.now(), host.wall_clock_ms(), settings.clone(), is_first_start)));
+        // Being taken for dead counts too: a successor may have come and gone since.
         let replaced = async {
-            let mut current = None;
-            while current.as_ref().is_none_or(|it: &weir_catalog::sessions::Session| it.id == meta.session()) {
+            let mut current = meta.query(CurrentCoordinator).await;
+            while current.as_ref().is_some_and(|session| session.id == meta.session()) {
                 current = meta.watch(CurrentCoordinator, &current).await;
             }
         };
         tokio::select! {
             biased;
-            () = replaced => tracing::warn!("another coordinator has taken over"),
+            () = replaced => tracing::warn!("the catalog no longer takes this process for the coordinator"),
             never = lead(environment, committer, leading) => return never,
         }
         leading.take();
