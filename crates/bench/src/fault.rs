@@ -37,6 +37,7 @@ impl Fault {
 pub(crate) fn victim(choice: &str, status: &Status) -> Result<String> {
     let role = match choice {
         "leader" => Role::Meta,
+        "broker" => Role::Log,
         "coordinator" => Role::Coordinator,
         name => return Ok(name.to_owned()),
     };

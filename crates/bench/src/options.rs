@@ -70,7 +70,7 @@ pub struct Options {
     /// What befalls one machine during the run
     #[arg(long)]
     pub(crate) fault: Option<Fault>,
-    /// Which: a name like m3, `leader` for that of the voters' leader, or `coordinator`
+    /// Which: a name like m3, `leader` for that of the voters' leader, `broker` for the log's, or `coordinator`
     #[arg(long, value_name = "MACHINE", default_value = "coordinator", requires = "fault")]
     pub(crate) fault_machine: String,
     /// When, counted from the start of the load [default: halfway]
@@ -111,10 +111,11 @@ impl Options {
             "--backlog, --history-days, --lookups and --tail need a job: give some --workers"
         );
         let is_machine = (1..=self.machines).any(|number| self.fault_machine == format!("m{number}"));
-        let is_role = self.fault_machine == "leader" || self.fault_machine == "coordinator" && self.has_job();
+        let is_role = matches!(&*self.fault_machine, "leader" | "broker")
+            || self.fault_machine == "coordinator" && self.has_job();
         ensure!(
             self.fault.is_none() || is_machine || is_role,
-            "--fault-machine must be m1 to m{}, `leader`, or with a job `coordinator`",
+            "--fault-machine must be m1 to m{}, `leader`, `broker`, or with a job `coordinator`",
             self.machines
         );
         Ok(())

@@ -111,6 +111,7 @@ commands! {
     log::DeleteGroup,
     log::LogPolicy,
     log::NewProducer,
+    log::SpreadLeaders,
 
     // The ledger.
     ledger::Declare,

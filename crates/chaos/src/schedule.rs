@@ -166,7 +166,7 @@ impl Schedule {
         let role = *ROLES.choose(&mut self.dice).expect("there are roles");
         let leader = match role {
             Role::Meta | Role::Coordinator => Some(role).filter(|_| self.dice.random_bool(0.8)),
-            _ => [Some(Role::Meta), Some(Role::Coordinator), None, None][self.dice.random_range(0..4)],
+            _ => [Some(Role::Meta), Some(Role::Coordinator), Some(Role::Log), None][self.dice.random_range(0..4)],
         };
         let leader = leader.filter(|_| fixed.is_none());
         Step::Strike(Fault { kind, machines, leader, role, details: self.dice.random() })

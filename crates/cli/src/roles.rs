@@ -74,6 +74,7 @@ async fn log(host: Host, meta: Meta, config: &Config) -> Result<()> {
     let mut settings = weir_log::Settings::new(address.clone());
     settings.policy.retention.age_ms = config.settings.retention.as_millis().try_into()?;
     settings.policy.retention.bytes = config.settings.retention_mib.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
+    settings.busy_bytes = u64::from(config.settings.busy_broker_mib) << 20;
     settings.max_record_bytes = config.settings.max_record_kib as usize * 1024;
     let store = Store::new(host.clone(), meta.clone());
     let Err(error) = weir_log::serve(host, meta, store, settings).await;

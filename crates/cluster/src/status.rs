@@ -8,6 +8,7 @@ use serde::{Serialize, Serializer};
 use weir_catalog::extents::{Census, Health};
 use weir_catalog::job::HasBegun;
 use weir_catalog::ledger::Head;
+use weir_catalog::log::{Layout, Survey};
 use weir_catalog::sessions::{ListSessions, Session};
 use weir_engine::report::{JobReport, inspect};
 use weir_meta::{VoterStatus, Voters};
@@ -57,6 +58,7 @@ pub struct Status {
 struct Catalog {
     sessions: Vec<Session>,
     stores: Health,
+    log: Layout,
     epoch: u64,
     has_job_begun: bool,
 }
@@ -72,7 +74,7 @@ impl Status {
         self.missing_copies == Some(0) && self.catching_up == 0
     }
 
-    /// The process that leads `role`, which is `meta` or `coordinator`.
+    /// The process that leads `role`, which is `meta`, `coordinator` or, while one broker leads all partitions, `log`.
     pub fn leader(&self, role: Role) -> Option<&Process> {
         self.processes.iter().find(|process| process.role == role && process.leader)
     }
@@ -114,6 +116,7 @@ impl Status {
             status.examine(machine, vote, catalog.as_ref());
         }
         if let Some(catalog) = &catalog {
+            status.mark_leader(Role::Log, catalog.leading_broker(config));
             status.examine_stores(&catalog.stores);
         }
         if status.awaits_import {
@@ -175,6 +178,11 @@ impl Status {
 }
 
 impl Catalog {
+    fn leading_broker<'a>(&self, config: &'a Config) -> Option<&'a Machine> {
+        let broker = self.log.sole_leader()?;
+        config.machines_with(Role::Log).find(|machine| machine.address(Role::Log) == broker.address)
+    }
+
     fn has_joined(&self, machine: &Machine, node: Node) -> bool {
         self.sessions.iter().filter(|session| session.is_up).any(|Session { node: joined, .. }| {
             joined.machine == machine.name
@@ -201,13 +209,20 @@ async fn ask_coordinators<'a>(host: &Host, config: &'a Config) -> Option<(&'a Ma
 }
 
 async fn read_catalog(voters: &Voters) -> Option<Catalog> {
-    let (sessions, stores, epoch, begun) = tokio::join!(
+    let (sessions, stores, log, epoch, begun) = tokio::join!(
         voters.query(ListSessions::default()),
         voters.query(Census),
+        voters.query(Survey),
         voters.query(Head),
         voters.query(HasBegun)
     );
-    Some(Catalog { sessions: sessions.ok()?, stores: stores.ok()?, epoch: epoch.ok()?.0, has_job_begun: begun.ok()? })
+    Some(Catalog {
+        sessions: sessions.ok()?,
+        stores: stores.ok()?,
+        log: log.ok()?.0,
+        epoch: epoch.ok()?.0,
+        has_job_begun: begun.ok()?,
+    })
 }
 
 async fn processes_of(host: &Host, machine: &Machine, known: &[Process]) -> Vec<Process> {

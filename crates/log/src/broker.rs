@@ -10,7 +10,7 @@ use weir_runtime::faults::reached;
 use weir_runtime::{Host, TimedOut};
 use weir_store::Store;
 
-use crate::{Settings, group::Group, staging::Staging, tail::Tail, view::View};
+use crate::{Settings, group::Group, load::Load, staging::Staging, tail::Tail, view::View};
 
 pub(crate) struct Broker {
     pub host: Host,
@@ -20,6 +20,7 @@ pub(crate) struct Broker {
     pub view: RefCell<View>,
     pub tail: RefCell<Tail>,
     pub staging: Staging,
+    pub load: Load,
     /// Tells waiting fetches that the view or the tail has changed.
     pub news: Notify,
     /// The consumer groups that this broker coordinates, by id.
@@ -38,8 +39,9 @@ impl Broker {
     pub fn new(host: Host, meta: Meta, store: Store, settings: Settings) -> Broker {
         Broker {
             view: RefCell::new(View::new(meta.session())),
-            tail: RefCell::new(Tail::new(settings.tail_bytes)),
+            tail: RefCell::new(Tail::default()),
             staging: Staging::new(settings.flush_bytes),
+            load: Load::default(),
             news: Notify::new(),
             groups: RefCell::default(),
             group_news: Notify::new(),
@@ -55,7 +57,10 @@ impl Broker {
     /// Makes the view at least as new as the catalog was when this was called.
     pub async fn survey(&self) {
         let (layout, bounds) = self.meta.query(Survey).await;
-        self.view.borrow_mut().update(layout, bounds);
+        let mut view = self.view.borrow_mut();
+        view.update(layout, bounds);
+        let share = if view.may_lead() { self.settings.tail_bytes / view.layout.leading_brokers() } else { 0 };
+        self.tail.borrow_mut().resize(share);
         self.news.notify_waiters();
     }
 

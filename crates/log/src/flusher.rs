@@ -13,6 +13,9 @@ use crate::broker::Broker;
 use crate::history::encode_page;
 use crate::staging::Request;
 
+/// A smaller flush takes the time of its syncs, which more brokers would not shorten.
+const LARGE_FLUSH_BYTES: usize = 128 << 10;
+
 pub(crate) async fn run(broker: Rc<Broker>) {
     let Broker { host, staging, settings, .. } = &*broker;
     let appender = broker.store.appender(settings.extents);
@@ -25,7 +28,8 @@ pub(crate) async fn run(broker: Rc<Broker>) {
         staging.flushing_since.set(None);
         // A flush costs about the same whatever its size, so gather for as long as nobody is held up.
         let woken = host.timeout(next_flush - host.now(), staging.wait_for_urgency()).await;
-        urgency = if woken.is_ok() { Urgency::AtOnce } else { Urgency::CanWait };
+        let has_company = broker.view.borrow().layout.is_spread;
+        urgency = if woken.is_err() && has_company { Urgency::CanWait } else { Urgency::AtOnce };
     }
 }
 
@@ -56,6 +60,7 @@ async fn flush(
     urgency: Urgency,
 ) -> Vec<Page> {
     let chunk = Chunk::assemble(&requests, pages);
+    broker.load.add_bytes(chunk.bytes.len());
     if planted("log-acknowledges-early") {
         let guess = |batch: &StagedBatch| Fate::Appended(broker.view.borrow().bounds(batch.partition).end);
         answer(std::mem::take(&mut requests), &chunk.arrivals, &Vec::from_iter(chunk.batches.iter().map(guess)));
@@ -85,7 +90,12 @@ impl Chunk {
 async fn commit(broker: &Broker, appender: &Appender, chunk: &Chunk, urgency: Urgency) -> Appended {
     loop {
         crash_point("log-before-staging");
+        let began = broker.host.now();
         let written = appender.stage(chunk.bytes.clone()).await;
+        if chunk.bytes.len() >= LARGE_FLUSH_BYTES {
+            // One flush that waited for a failed store says nothing of the load.
+            broker.load.add_writing((broker.host.now() - began).min(broker.settings.flush_interval));
+        }
         crash_point("log-before-sequencing");
         let append = Append { chunk: written.span, batches: chunk.batches.clone(), pages: chunk.pages.clone() };
         match broker.meta.execute_with(urgency, append).await {

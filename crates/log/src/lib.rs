@@ -15,6 +15,7 @@ mod connection;
 mod flusher;
 mod group;
 mod history;
+mod load;
 mod pace;
 #[cfg(feature = "simulator")]
 mod simulated;
@@ -51,7 +52,9 @@ pub struct Settings {
     pub flush_interval: Duration,
     /// The size at which a flush starts at once.
     pub flush_bytes: usize,
-    /// How much of the newest data is kept in memory for consumers.
+    /// The bytes of records a second, in and out together, above which all brokers lead. Below it one does.
+    pub busy_bytes: u64,
+    /// How much of the newest data the leading brokers keep in memory for consumers, between them.
     pub tail_bytes: usize,
     /// When to move on to a new extent, which is the unit of deletion.
     pub extents: AppenderOptions,
@@ -71,7 +74,8 @@ impl Settings {
             max_batch_bytes: 32 << 20,
             flush_interval: Duration::from_millis(125),
             flush_bytes: 4 << 20,
-            tail_bytes: 16 << 20,
+            busy_bytes: 96 << 20,
+            tail_bytes: 64 << 20,
             extents: AppenderOptions { roll_bytes: 256 << 20, roll_age: Duration::from_secs(3600) },
             isolation_limit: Duration::from_secs(2),
             max_connections: 10_000,
@@ -91,6 +95,7 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     let _following = host.spawn(broker.clone().follow_layout());
     let _guarding = host.spawn(broker.clone().guard_against_isolation());
     let _flushing = host.spawn(flusher::run(broker.clone()));
+    let _measuring = host.spawn(load::watch(broker.clone()));
     let _dismissal = broker::Dismissal(broker.clone());
     let seats = Arc::new(Semaphore::new(broker.settings.max_connections));
     loop {

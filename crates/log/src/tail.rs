@@ -7,6 +7,7 @@ use weir_kafka::Batch;
 const BATCH_OVERHEAD_BYTES: usize = 64;
 
 /// The batches that this broker committed last, from which a consumer that keeps up is served without any request.
+#[derive(Default)]
 pub(crate) struct Tail {
     capacity_bytes: usize,
     bytes: usize,
@@ -23,8 +24,9 @@ struct Kept {
 }
 
 impl Tail {
-    pub fn new(capacity_bytes: usize) -> Tail {
-        Tail { capacity_bytes, bytes: 0, partitions: BTreeMap::new(), ages: VecDeque::new() }
+    pub fn resize(&mut self, capacity_bytes: usize) {
+        self.capacity_bytes = capacity_bytes;
+        self.evict();
     }
 
     pub fn push(&mut self, partition: PartitionId, batch: Batch) {
@@ -34,7 +36,10 @@ impl Tail {
         self.bytes += cost(&batch);
         batches.push_back(Kept { next_offset: batch.next_offset(), batch });
         self.ages.push_back(partition);
+        self.evict();
+    }
 
+    fn evict(&mut self) {
         while self.bytes > self.capacity_bytes {
             let oldest = self.ages.pop_front().and_then(|partition| self.partitions.get_mut(&partition)?.pop_front());
             self.bytes -= cost(&oldest.expect("the bytes belong to some batch").batch);

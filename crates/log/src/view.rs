@@ -53,6 +53,10 @@ impl View {
         if is_led { Ok(partition) } else { Err(ErrorCode::NotLeaderOrFollower) }
     }
 
+    pub fn may_lead(&self) -> bool {
+        self.layout.sole_leader().is_none_or(|broker| broker.session == self.session)
+    }
+
     pub fn brokers_up(&self) -> impl Iterator<Item = &Broker> {
         self.layout.brokers.iter().filter(|broker| broker.is_up)
     }

@@ -115,6 +115,7 @@ fn draw_job(simulation: &Simulation, zones: usize) -> weir_engine::Settings {
 fn draw_log(simulation: &Simulation) -> weir_log::Settings {
     let usual = weir_log::Settings::new(Address::new("", 0));
     let mut policy = LogPolicy { page_entries: simulation.pick(&[2, 8, 128]), ..usual.policy };
+    policy.calm_ms = simulation.pick(&[100, policy.calm_ms]);
     if simulation.chance(0.3) {
         policy.retention.age_ms = 10_000;
     }
@@ -122,6 +123,7 @@ fn draw_log(simulation: &Simulation) -> weir_log::Settings {
         policy,
         max_record_bytes: simulation.pick(&[8000, usual.max_record_bytes]),
         flush_bytes: simulation.pick(&[500, usual.flush_bytes]),
+        busy_bytes: simulation.pick(&[0, 0, 3000, usual.busy_bytes]),
         tail_bytes: simulation.pick(&[0, 5000, usual.tail_bytes]),
         extents: AppenderOptions {
             roll_bytes: simulation.pick(&[1, 20_000, usual.extents.roll_bytes]),

@@ -21,6 +21,8 @@ pub struct Layout {
     pub brokers: Vec<Broker>,
     /// The topics, by name. They are never deleted.
     pub topics: BTreeMap<String, Topic>,
+    /// Whether the load is such that all brokers lead.
+    pub is_spread: bool,
 }
 
 /// One run of a broker.
@@ -63,12 +65,16 @@ impl Topic {
 impl Layout {
     /// The leader of every partition, indexed by [`PartitionId`]. There is none only while no broker is up.
     ///
-    /// Each broker is home to an equal, contiguous range of each topic, so that a reader of neighbouring partitions
-    /// needs few brokers. While one is down, its range is split among the others, and no other partition moves.
+    /// While leaders are spread, each broker is home to an equal, contiguous range of each topic, so that a reader of
+    /// neighbouring partitions needs few brokers. If one is down, its range is split among the others, and no other
+    /// partition moves.
     pub fn leaders(&self) -> Vec<Option<BrokerId>> {
         let up: Vec<_> = self.brokers.iter().filter(|broker| broker.is_up).collect();
-        let mut leaders = vec![None; self.topics.values().map(|topic| topic.partitions as usize).sum()];
-        if up.is_empty() {
+        let mut leaders = vec![
+            self.sole_leader().map(|broker| broker.id);
+            self.topics.values().map(|topic| topic.partitions as usize).sum()
+        ];
+        if up.is_empty() || !self.is_spread {
             return leaders;
         }
         for topic in self.topics.values() {
@@ -81,6 +87,16 @@ impl Layout {
             }
         }
         leaders
+    }
+
+    /// The broker that leads every partition, unless leaders are spread: the first that is up.
+    pub fn sole_leader(&self) -> Option<&Broker> {
+        self.brokers.iter().find(|broker| broker.is_up && !self.is_spread)
+    }
+
+    /// How many brokers share the partitions.
+    pub fn leading_brokers(&self) -> usize {
+        if self.is_spread { self.brokers.iter().filter(|broker| broker.is_up).count().max(1) } else { 1 }
     }
 
     /// The broker whose present run is `session`.
@@ -104,7 +120,7 @@ impl Log {
         self.layout_changed();
     }
 
-    fn layout_changed(&mut self) {
+    pub(super) fn layout_changed(&mut self) {
         self.layout.version += 1;
         for (partition, leader) in self.partitions.iter_mut().zip(self.layout.leaders()) {
             partition.leader = leader;

@@ -10,6 +10,7 @@ mod index;
 mod layout;
 mod producers;
 mod retention;
+mod spread;
 #[cfg(test)]
 mod tests;
 
@@ -25,6 +26,7 @@ pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use layout::{Broker, BrokerId, CreateTopic, Layout, LayoutVersion, PartitionId, Survey, Topic, TopicRefusal};
 pub use producers::{NewProducer, ProducerId, Sequence};
 pub use retention::Retention;
+pub use spread::SpreadLeaders;
 
 /// The most that one tick adds to the log's clock.
 const LONGEST_TICK_MS: i64 = 60_000;
@@ -40,6 +42,7 @@ pub struct Log {
     producers: producers::Producers,
     groups: groups::Groups,
     history: retention::History,
+    spreading: spread::Spreading,
     /// How long the cluster has run. Things expire by this, so that a wall clock that leaps ahead deletes nothing.
     clock_ms: u64,
     last_tick_ms: i64,
@@ -52,11 +55,13 @@ pub struct LogPolicy {
     pub retention: Retention,
     /// How many entries make a page of the index.
     pub page_entries: usize,
+    /// How long after the last [`SpreadLeaders`] one broker leads all partitions again.
+    pub calm_ms: u64,
 }
 
 impl Default for LogPolicy {
     fn default() -> LogPolicy {
-        LogPolicy { retention: Retention::default(), page_entries: 128 }
+        LogPolicy { retention: Retention::default(), page_entries: 128, calm_ms: 6_000 }
     }
 }
 
@@ -76,6 +81,7 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
             log.last_tick_ms = context.now_ms;
             log.producers.expire(log.clock_ms);
             log.groups.expire(log.clock_ms);
+            log.gather_leaders_if_calm();
             log.apply_retention(extents, context.index);
         }
         Event::SessionStarted(id) | Event::SessionDown(id) | Event::SessionUp(id) | Event::SessionEnded(id) => {

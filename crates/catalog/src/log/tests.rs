@@ -140,6 +140,7 @@ fn a_producer_is_forgotten_after_an_idle_day_but_not_when_a_clock_leaps() {
 fn a_failure_spreads_one_brokers_partitions_and_moves_no_others() {
     let mut log = Fixture::new(100);
     ["m2", "m3", "m4", "m5"].into_iter().for_each(|machine| _ = log.join(machine, Role::Log));
+    log.apply(SpreadLeaders);
     let leaders = |log: &Fixture| Vec::from_iter(log.catalog.log.layout.leaders().iter().map(|id| id.unwrap().0));
     let runs = |log: &Fixture| Vec::from_iter(leaders(log).chunk_by(|a, b| a == b).map(|run| (run[0], run.len())));
     let at_home = [(1, 20), (2, 20), (3, 20), (4, 20), (5, 20)];
@@ -151,6 +152,32 @@ fn a_failure_spreads_one_brokers_partitions_and_moves_no_others() {
     log.change(Change::MarkUp(log.context.session));
     assert_eq!(runs(&log), at_home);
     assert_eq!(log.append(vec![batch(0), batch(20)]), [Fate::Appended(0), Fate::NotLeader]);
+}
+
+#[test]
+fn one_broker_leads_while_it_is_up_and_the_load_is_light() {
+    let mut log = Fixture::new(10);
+    log.join("m2", Role::Log);
+    let leaders = |log: &Fixture| {
+        let leaders = log.catalog.log.layout.leaders();
+        Vec::from_iter(leaders.chunk_by(|a, b| a == b).map(|run| run[0].unwrap().0))
+    };
+    assert_eq!(leaders(&log), [1]);
+    log.change(Change::MarkDown(log.context.session));
+    assert_eq!(leaders(&log), [2]);
+    log.change(Change::MarkUp(log.context.session));
+    assert_eq!(leaders(&log), [1]);
+
+    // The second burst follows the first so soon that the brokers wait longer before they believe in the calm.
+    for calm_seconds in [6, 24] {
+        log.apply(SpreadLeaders);
+        for _ in 0..=calm_seconds {
+            assert_eq!(leaders(&log), [1, 2]);
+            log.context.now_ms += 1000;
+            log.change(Change::Tick);
+        }
+        assert_eq!(leaders(&log), [1]);
+    }
 }
 
 #[test]

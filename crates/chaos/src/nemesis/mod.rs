@@ -110,8 +110,11 @@ impl<'a> Nemesis<'a> {
 
     fn await_whole(&mut self) -> Result<()> {
         let status = self.cluster.wait_until_whole(PATIENCE)?;
-        self.leaders =
-            [Role::Meta, Role::Coordinator].iter().filter_map(|&role| status.leader(role)).cloned().collect();
+        self.leaders = [Role::Meta, Role::Coordinator, Role::Log]
+            .iter()
+            .filter_map(|&role| status.leader(role))
+            .cloned()
+            .collect();
         self.rebuilding = None;
         self.note_harmed();
         Ok(())

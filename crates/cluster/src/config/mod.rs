@@ -51,6 +51,8 @@ pub struct Settings {
     pub retention_mib: Option<u64>,
     /// The largest record that the log takes.
     pub max_record_kib: u32,
+    /// One broker leads every partition until it takes in and serves this much a second. Then all brokers do.
+    pub busy_broker_mib: u32,
     /// How long the ledger's `_changes` tables keep what an epoch wrote.
     #[serde(with = "humantime_serde")]
     pub kept_changes: Duration,
@@ -76,6 +78,7 @@ impl Default for Settings {
             retention: Duration::from_secs(7 * 24 * 3600),
             retention_mib: None,
             max_record_kib: 1024,
+            busy_broker_mib: 96,
             kept_changes: Duration::from_secs(2 * 3600),
             worker_memory_mib: 1024,
             queue_time: None,

@@ -46,7 +46,9 @@ pub(super) async fn fetch(broker: &Broker, request: FetchRequest) -> Result<Fetc
         let answers = numbers.zip(answers.by_ref()).map(|(number, answer)| answer.with_partition_index(number));
         FetchableTopicResponse::default().with_partitions(answers.collect()).with_topic(topic.topic)
     });
-    Ok(FetchResponse::default().with_responses(topics.collect()))
+    let response = FetchResponse::default().with_responses(topics.collect());
+    broker.load.add_bytes(max_bytes - room.bytes);
+    Ok(response)
 }
 
 fn resolve(broker: &Broker, request: &FetchRequest) -> Cursors {

@@ -33,7 +33,7 @@ fn every_acknowledged_record_is_at_its_offset_once_and_in_order() {
     let summary = check_seeds(0..seeds, story);
     if summary.passed >= 200 {
         let states = ["recognises-repeat", "refuses-sequence-gap", "append-by-former-leader", "stages-again"];
-        for state in states.iter().chain(&["isolated", "outcome-unknown", "reads-pages", "trims"]) {
+        for state in states.iter().chain(&["isolated", "outcome-unknown", "reads-pages", "trims", "gathers-leaders"]) {
             assert!(summary.reached.contains_key(format!("log-{state}").as_str()), "no seed reached {state}");
         }
     }
@@ -80,7 +80,9 @@ fn random_settings(simulation: &Simulation) -> impl Fn(&mut Settings) + use<> {
     let (retention, page_entries) = (simulation.pick(&retention), simulation.pick(&[2, 5, 128]));
     let (tail_bytes, flush_bytes) = (simulation.pick(&[0, 2_000, 1 << 20]), simulation.pick(&[500, 1 << 20]));
     let roll_bytes = simulation.pick(&[20_000, 1 << 28]);
+    let (busy_bytes, calm_ms) = (simulation.pick(&[0, 0, 2_000, 1 << 30]), simulation.pick(&[100, 6_000]));
     move |settings| {
+        (settings.busy_bytes, settings.policy.calm_ms) = (busy_bytes, calm_ms);
         (settings.policy.retention, settings.policy.page_entries) = (retention, page_entries);
         (settings.tail_bytes, settings.flush_bytes, settings.extents.roll_bytes) =
             (tail_bytes, flush_bytes, roll_bytes);

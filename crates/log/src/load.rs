@@ -1,0 +1,50 @@
+//! Noticing that the load is too much for one broker.
+
+use std::{cell::Cell, rc::Rc, time::Duration};
+
+use tokio::sync::Notify;
+use weir_catalog::log::SpreadLeaders;
+
+use crate::broker::Broker;
+
+const WINDOW: Duration = Duration::from_secs(1);
+
+/// What this broker has done since the window began.
+#[derive(Default)]
+pub(crate) struct Load {
+    bytes: Cell<u64>,
+    writing: Cell<Duration>,
+    began: Notify,
+}
+
+impl Load {
+    /// Counts records that came from a producer or went to a consumer.
+    pub fn add_bytes(&self, bytes: usize) {
+        if self.bytes.replace(self.bytes.get() + bytes as u64) == 0 {
+            self.began.notify_waiters();
+        }
+    }
+
+    /// Counts time that a large flush spent on its way to the stores, which shows a slow link as bytes cannot.
+    pub fn add_writing(&self, time: Duration) {
+        self.writing.set(self.writing.get() + time);
+    }
+}
+
+/// Has all brokers lead for as long as one would be busy with the load of all.
+pub(crate) async fn watch(broker: Rc<Broker>) {
+    let Broker { host, load, settings, .. } = &*broker;
+    loop {
+        while load.bytes.get() == 0 {
+            load.began.notified().await;
+        }
+        host.sleep(WINDOW).await;
+        let leaders = broker.view.borrow().layout.leading_brokers() as u32;
+        // Once all lead, the load must fall well below the limit, or one that hovers there would keep moving them.
+        let margin = if leaders > 1 { 1.25 } else { 1.0 };
+        let has_many_bytes = load.bytes.take() as f64 * f64::from(leaders) * margin > settings.busy_bytes as f64;
+        if load.writing.take() > WINDOW / 2 || has_many_bytes {
+            broker.meta.execute(SpreadLeaders).await;
+        }
+    }
+}
