@@ -27,8 +27,6 @@ pub struct Settings {
     pub batch_records: usize,
     /// How many transactions a sink commits at a time, which keeps each commit a command of modest size.
     pub batch_transactions: usize,
-    /// Lets barriers overtake records. Only for the alignment benchmark: a recovery then loses records.
-    pub is_unaligned: bool,
     /// Whether the job waits for an [import](crate::import), rather than starting with no state.
     pub awaits_import: bool,
 }
@@ -44,7 +42,6 @@ impl Default for Settings {
             most_direct_workers: None,
             batch_records: 512,
             batch_transactions: 128,
-            is_unaligned: false,
             awaits_import: false,
         }
     }

@@ -100,7 +100,6 @@ fn draw_job(simulation: &Simulation, zones: usize) -> weir_engine::Settings {
     let fewest_workers = if zones >= 5 { 2 } else { 1 };
     weir_engine::Settings {
         awaits_import: false,
-        is_unaligned: false,
         workers: simulation.pick(&[fewest_workers, 2, 3, 3, 4, 5, 7]),
         interval: Duration::from_millis(simulation.pick(&[300, 1000, 1000, 2000, 2000, 3000, 3000, 10_000])),
         partitions: simulation.pick(&[1, 2, 3, 8]),

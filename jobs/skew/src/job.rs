@@ -34,9 +34,8 @@ pub struct Plan {
 
 pub fn main(launch: &str) -> Result<()> {
     tracing_subscriber::fmt().with_ansi(false).with_writer(std::io::stderr).init();
-    let mut launch: Launch = serde_json::from_str(launch)?;
+    let launch: Launch = serde_json::from_str(launch)?;
     let plan: Plan = serde_json::from_str(&std::env::var(PLAN_VARIABLE).context("only the driver can run this job")?)?;
-    launch.settings.is_unaligned = plan.design == Design::Unaligned;
     let is_victim = launch.identity.address.as_ref() == Some(&plan.victim);
     let Err(error) = real::run(Path::new("."), async |mut host| {
         if is_victim && plan.case == Case::SlowLink {

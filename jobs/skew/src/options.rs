@@ -93,6 +93,4 @@ pub enum Design {
     Timed,
     /// Queues bounded in time, and charges combined by their senders.
     Combined,
-    /// Large fixed buffers, which barriers overtake. Its epochs are not prefixes of the log.
-    Unaligned,
 }

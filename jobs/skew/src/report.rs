@@ -18,9 +18,6 @@ pub fn row(options: &Options, run: &Run) -> String {
     let (settling, settled) =
         all.split_at(all.partition_point(|(it, _)| visible_at(it) < options.settle.as_secs_f64()));
     if options.verbose {
-        let shown: u64 = run.epochs.iter().map(|epoch| epoch.added.records).sum();
-        let covered = run.epochs.last().map_or(0, |epoch| epoch.covered);
-        eprintln!("{:?} with {:?}: the last epoch covers {covered} records, and shows {shown}", run.case, run.design);
         all.iter().for_each(|(checkpoint, _)| eprintln!("{:?} with {:?}: {checkpoint:.2?}", run.case, run.design));
     }
 

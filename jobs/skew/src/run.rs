@@ -102,10 +102,7 @@ impl Run {
     /// Fails if a result was wrong, or if the job took slowness for a failure.
     pub fn verdict(&self) -> Result<()> {
         let wrong_rows: usize = self.epochs.iter().map(|epoch| epoch.wrong_rows).sum();
-        ensure!(
-            wrong_rows == 0 || self.design == Design::Unaligned,
-            "{wrong_rows} rows are not what their epoch's prefix of the log adds up to"
-        );
+        ensure!(wrong_rows == 0, "{wrong_rows} rows are not what their epoch's prefix of the log adds up to");
         let restarts = self.job.recoveries.iter().filter(|recovery| recovery.began_at_ms > self.began_ms);
         let causes: Vec<_> = restarts.map(|recovery| &recovery.cause).collect();
         ensure!(causes.is_empty(), "the job restarted: {causes:?}");

@@ -67,7 +67,7 @@ impl Settings {
             "`worker_memory_mib` must be from {LEAST_WORKER_MEMORY_MIB} to {MOST_WORKER_MEMORY_MIB}"
         );
         ensure!(self.queue_time.is_none() || self.queue_bytes.is_none(), "set `queue_time` or `queue_bytes`, not both");
-        ensure!(self.queue_time != Some(Duration::ZERO), "`queue_time` lets nothing through: try \"250ms\"");
+        ensure!(self.queue_time != Some(Duration::ZERO), "`queue_time` lets nothing through: try \"400ms\"");
         ensure!(self.queue_bytes != Some(0), "`queue_bytes` lets nothing through: try 65536");
         ensure!(self.job.as_ref().is_none_or(|path| path.is_absolute()), "`job` must be a path that starts with /");
         Ok(())

@@ -68,10 +68,6 @@ impl Outgoing {
         self.window = credit.window.max(1);
     }
 
-    pub fn queued(&self) -> impl Iterator<Item = &Item> {
-        self.queue.iter()
-    }
-
     pub fn has_room(&self) -> bool {
         self.queued_bytes < self.window
     }
@@ -195,10 +191,6 @@ impl Incoming {
         if self.barrier().is_some() && matches!(self.queue.get(1), Some(Item::Parcel(_))) {
             self.queue.swap(0, 1);
         }
-    }
-
-    pub fn queued(&self) -> impl Iterator<Item = &Item> {
-        self.queue.iter()
     }
 
     pub fn queued_bytes(&self) -> u64 {

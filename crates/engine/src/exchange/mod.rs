@@ -9,7 +9,6 @@ mod channel;
 mod routes;
 #[cfg(test)]
 mod tests;
-mod unaligned;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,7 +33,6 @@ pub(crate) struct Exchange {
     lanes: BTreeMap<Lane, Channels>,
     /// Peers for which something may be due.
     stirred: BTreeSet<WorkerIndex>,
-    in_flight: unaligned::InFlight,
 }
 
 /// One hop into one stage. Lanes never wait for each other's credit, and only ever for later lanes' room,
@@ -85,7 +83,6 @@ pub(crate) struct Credit {
 /// One message from a worker to a peer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Shipment {
-    is_overtaking: bool,
     credits: Vec<Credit>,
     /// The lanes on which the sender has had to wait for credit.
     waited: Vec<Lane>,
@@ -114,7 +111,7 @@ impl Exchange {
         };
         let lanes = (1..=last_stage.0).flat_map(|stage| Lane::both(Stage(stage)));
         let lanes = lanes.map(|lane| (lane, channels(lane.hop))).collect();
-        Exchange { here, routes, lanes, stirred: routes.peers(here).collect(), in_flight: Default::default() }
+        Exchange { here, routes, lanes, stirred: routes.peers(here).collect() }
     }
 
     /// Queues `parcel` for its addressee's `stage`. Callers stay in bounds by asking [`Exchange::has_room_after`].
@@ -165,7 +162,6 @@ impl Exchange {
     /// Takes in a message from `peer`. An error means that the two disagree, and the generation must end.
     pub fn handle_shipment(&mut self, now: Moment, peer: WorkerIndex, shipment: Shipment) -> Result<(), &'static str> {
         const UNKNOWN: &str = "used a channel that does not exist";
-        self.note_in_flight(peer, &shipment);
         for credit in shipment.credits {
             self.lanes.get_mut(&credit.lane).and_then(|lane| lane.to(peer)).ok_or(UNKNOWN)?.handle_credit(credit);
             self.stirred.insert(peer);
@@ -255,9 +251,6 @@ impl Exchange {
 
     /// The next message to send. Whatever else is waiting for the same peer rides along.
     pub fn poll_shipment(&mut self) -> Option<(WorkerIndex, Shipment)> {
-        if let Some(barrier) = self.poll_overtaking_barrier() {
-            return Some(barrier);
-        }
         while let Some(peer) = self.stirred.pop_first() {
             if !self.lanes.values_mut().any(|channels| channels.is_due(peer)) {
                 continue;

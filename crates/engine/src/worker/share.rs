@@ -152,9 +152,6 @@ impl Share {
     /// Gives every stage one helping, if it has one and has room. Says whether anything was done.
     fn round(&self, task: &mut task::Context<'_>, peers: &Peers) -> bool {
         let dataflow = &mut *self.dataflow.borrow_mut();
-        if self.context.environment.settings.is_unaligned && !self.overtake(dataflow, peers) {
-            return false;
-        }
         let mut has_worked = self.resume_waiting_records(dataflow);
         self.exchange.borrow_mut().relay(self.now());
         let mut later_work = None;
@@ -172,27 +169,6 @@ impl Share {
         }
         self.report_needs(dataflow);
         has_worked
-    }
-
-    /// Closes an epoch without alignment, if its barrier has come. Says whether work may go on.
-    fn overtake(&self, dataflow: &Dataflow, peers: &Peers) -> bool {
-        if let Some(Closing { since, .. }) = self.closing.take() {
-            for stage in (0..=dataflow.last_stage().0).map(Stage) {
-                assert!(self.end_nodes(dataflow, stage), "unaligned barriers do not support archives");
-                self.pack_parcels(dataflow, Some(stage.next()));
-            }
-            self.exchange.borrow_mut().overtake();
-            while let Some((peer, shipment)) = self.exchange.borrow_mut().poll_shipment() {
-                peers.send(peer, shipment);
-            }
-            self.snapshots.take(dataflow, self.epoch.replace(self.epoch.get().next()), self.now() - since);
-            self.is_crowded.set(false);
-        }
-        let mut exchange = self.exchange.borrow_mut();
-        if let Some(in_flight) = exchange.take_in_flight() {
-            self.snapshots.add_in_flight(in_flight);
-        }
-        !exchange.is_overtaken()
     }
 
     /// Says how long the stage worked, if it did. What is not served waits in a sender, and in the end in the log.

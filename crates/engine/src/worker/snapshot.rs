@@ -39,7 +39,6 @@ pub(super) async fn restore(context: &Context, states: &States, deployment: &Dep
 pub(super) struct Snapshots {
     uploader: Rc<Uploader>,
     uploading: RefCell<Option<Task>>,
-    in_flight: Cell<Option<tokio::sync::oneshot::Sender<Bytes>>>,
 }
 
 struct Uploader {
@@ -64,7 +63,7 @@ impl Snapshots {
         let appender = context.environment.store.appender(EXTENTS);
         let (is_busy, holds) = Default::default();
         let uploader = Uploader { context: context.clone(), reporter, appender, is_busy, holds };
-        Snapshots { uploader: Rc::new(uploader), uploading: RefCell::new(None), in_flight: Cell::new(None) }
+        Snapshots { uploader: Rc::new(uploader), uploading: RefCell::new(None) }
     }
 
     /// Fixes the offsets, the state and the output of `epoch`, and starts to make them durable.
@@ -75,26 +74,11 @@ impl Snapshots {
         let began = host.now();
         let taken = uploader.fix(dataflow, epoch);
         let fixed = host.now();
-        let (sender, in_flight) = tokio::sync::oneshot::channel();
-        self.in_flight.set(Some(sender));
 
         let task = self.uploader.context.environment.host.spawn(async move {
-            let saving_in_flight = async {
-                let bytes = match uploader.context.environment.settings.is_unaligned {
-                    true => in_flight.await.unwrap_or_default(),
-                    false => Bytes::new(),
-                };
-                if !bytes.is_empty() {
-                    let written = uploader.appender.write(bytes.clone()).await;
-                    uploader.holds.borrow_mut().add(&Holds::of(written));
-                }
-                Ok(bytes.len() as u64)
-            };
-            let both = async { futures::try_join!(uploader.make_durable(taken), saving_in_flight) };
-            let (outcome, longest_step) = longest_step(&host, both).await;
+            let (outcome, longest_step) = longest_step(&host, uploader.make_durable(taken)).await;
             match outcome {
-                Ok(((snapshot, state_bytes), in_flight_bytes)) => {
-                    let state_bytes = in_flight_bytes + state_bytes;
+                Ok((snapshot, state_bytes)) => {
                     let pause = longest_step.max(fixed - began);
                     let cost = SnapshotCost { alignment, pause, upload: host.now() - fixed, state_bytes };
                     uploader.is_busy.set(false);
@@ -104,11 +88,6 @@ impl Snapshots {
             }
         });
         self.uploading.replace(Some(task));
-    }
-
-    /// Adds the records that an unaligned barrier overtook.
-    pub fn add_in_flight(&self, records: Bytes) {
-        let _ = self.in_flight.take().expect("a snapshot waits for them").send(records);
     }
 
     pub fn is_uploading(&self) -> bool {
