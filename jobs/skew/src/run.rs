@@ -86,8 +86,9 @@ fn start(options: &Options, case: Case, design: Design) -> Result<LocalCluster> 
     let plan = serde_json::to_string(&plan)?;
     cluster.machines().try_for_each(|machine| cluster.start_with(machine, &[(PLAN_VARIABLE, &plan)]))?;
     let has_all_workers = |job: &JobReport| job.committed.0 > 0 && job.workers.len() == usize::from(options.workers);
-    cluster
-        .wait_until("running the job", PATIENCE, |status: &Status| status.job.as_ref().is_some_and(has_all_workers))?;
+    let is_decided = |status: &Status| status.processes.is_empty() || status.job.as_ref().is_some_and(has_all_workers);
+    let status = cluster.wait_until("running the job", PATIENCE, is_decided)?;
+    ensure!(status.job.is_some(), "the machines ended; is `weir` from another build?\n{}", cluster.log_tails(3));
     Ok(cluster)
 }
 
