@@ -12,6 +12,7 @@ mod tests;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -247,6 +248,11 @@ impl Exchange {
             }
             channels.observe(now, 0);
         }
+    }
+
+    /// Narrows the windows if this worker was `busy` for too long ahead of the last barrier, or widens them again.
+    pub fn note_alignment(&mut self, busy: Duration) {
+        self.lanes.values_mut().for_each(|channels| channels.window.note_alignment(busy));
     }
 
     /// The next message to send. Whatever else is waiting for the same peer rides along.

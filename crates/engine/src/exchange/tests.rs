@@ -1,7 +1,6 @@
 //! Whole jobs' exchanges joined by hand, under schedules drawn from a seed.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -232,4 +231,18 @@ fn one_busy_channel_among_64_can_keep_its_receiver_at_work_across_a_long_link() 
         job.now = step_ends;
     }
     assert!(taken > 900 * RECORDS_A_STEP, "it got {taken} records");
+}
+
+#[test]
+fn a_window_narrows_while_alignment_is_slow_and_widens_when_it_is_quick_again() {
+    let (mut window, mut now) = (Window::new(QueueBound::Time(Duration::from_secs(1)), 1), Moment::default());
+    let mut after_alignments_of = |seconds| {
+        for _ in 0..20 {
+            window.note_alignment(Duration::from_secs(seconds));
+            window.observe(now, 1000, true);
+            now += Duration::from_secs(1);
+        }
+        window.channel_bytes()
+    };
+    assert_eq!([3, 6, 0].map(&mut after_alignments_of), [1000, 250, 1000]);
 }

@@ -13,6 +13,8 @@ pub(super) struct Window {
     channels: u64,
     /// For all of the lane's channels together.
     bytes: u64,
+    /// The part of the bound that is used, which is less than all while barriers take too long here.
+    trim: f64,
     backlogged_since: Option<Moment>,
     backlogged_for: Duration,
     drained_bytes: u64,
@@ -34,6 +36,9 @@ impl Default for QueueBound {
 }
 
 const FIRST_LANE_BYTES: u64 = 64 << 10;
+/// How many times the bound a worker should take, at most, to get through all that lies ahead of a barrier.
+const BOUNDS_IN_AN_ALIGNMENT: f64 = 3.0;
+const LEAST_TRIM: f64 = 0.25;
 const MOST_LANE_BYTES: u64 = 4 << 20;
 const FIRST_CHANNEL_BYTES: u64 = 256;
 
@@ -43,6 +48,7 @@ impl Window {
             bound,
             channels: channels.max(1) as u64,
             bytes: FIRST_LANE_BYTES,
+            trim: 1.0,
             backlogged_since: None,
             backlogged_for: Duration::ZERO,
             drained_bytes: 0,
@@ -74,6 +80,15 @@ impl Window {
         !self.is_fixed() && queued_bytes < self.bytes / 4
     }
 
+    /// Notes how long this worker worked between a barrier's injection and its snapshot.
+    ///
+    /// That is the sum of many queues, at senders and in earlier stages too, which no one window can see.
+    pub fn note_alignment(&mut self, busy: Duration) {
+        let QueueBound::Time(bound) = self.bound else { return };
+        let change = BOUNDS_IN_AN_ALIGNMENT * bound.div_duration_f64(busy);
+        self.trim = (self.trim * change.min(1.25)).clamp(LEAST_TRIM, 1.0);
+    }
+
     /// Notes that `drained_bytes` more are done, and whether work is waiting from `now` on.
     pub fn observe(&mut self, now: Moment, drained_bytes: u64, is_backlogged: bool) {
         let QueueBound::Time(target) = self.bound else { return };
@@ -84,7 +99,7 @@ impl Window {
         self.drained_bytes += drained_bytes;
 
         if drained_bytes > 0 && (self.backlogged_for >= target || self.drained_bytes >= self.bytes) {
-            let in_target_time = self.drained_bytes as f64 * target.div_duration_f64(self.backlogged_for);
+            let in_target_time = self.drained_bytes as f64 * self.trim * target.div_duration_f64(self.backlogged_for);
             // One hiccup must not shut the window, or the senders would all stumble over it.
             self.bytes = (in_target_time as u64).clamp(self.bytes.div_ceil(2), (2 * self.bytes).min(MOST_LANE_BYTES));
             (self.backlogged_for, self.drained_bytes) = (Duration::ZERO, 0);

@@ -7,7 +7,6 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{LocalBoxFuture, try_join_all};
 use weir_catalog::job::Epoch;
 use weir_runtime::{Host, Task, faults};
