@@ -3,9 +3,12 @@
 pub(crate) fn prefetch<T>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
     line(start);
-    // It may straddle two cache lines.
+    // It may straddle cache lines. Of a large value, only the start is worth the bandwidth.
+    if size_of::<T>() > 64 {
+        line(start.wrapping_add(64));
+    }
     if size_of::<T>() > align_of::<T>() {
-        line(start.wrapping_add(size_of::<T>().min(64) - 1));
+        line(start.wrapping_add(size_of::<T>().min(128) - 1));
     }
 }
 

@@ -4,56 +4,72 @@ use weir_catalog::{Key, Tokenizer};
 const MOST_SLOTS: usize = 4096;
 /// Enough to find a key that has a few percent of the records.
 const FEWEST_SLOTS: usize = 64;
-/// How many other keys a hot one may turn away before it has to be seen again.
+/// How many rivals a hot key may turn away before it has to be seen again.
 const MOST_CREDIT: u8 = 15;
 
 /// Merges the values of hot keys before they are sent.
 ///
-/// Most keys come once in an epoch, and a map of all of them would cost a cache miss each for nothing. So
-/// each key has one slot that it may sit in, and keeps it only while it is seen more often than its rivals.
+/// Most keys come once in an epoch, and a map of all of them would cost a cache miss each for nothing. So each
+/// key has one slot that it may sit in. It gets the slot by being seen there twice running, and keeps it while it
+/// is seen more often than its rivals. The cold majority touch only a few bytes, and go on in the order they came.
 pub(crate) struct Combiner<K, V> {
     tokenizer: Tokenizer,
-    slots: Vec<Option<Slot<K, V>>>,
+    doors: Vec<Door>,
+    slots: Vec<Option<(K, V)>>,
 }
 
-struct Slot<K, V> {
-    record: (K, V),
+/// Who sits in a slot and who last asked to, each by a few bits of its hash.
+#[derive(Clone, Copy, Default)]
+struct Door {
+    resident: u16,
+    caller: u16,
     credit: u8,
 }
 
 impl<K: Key, V> Combiner<K, V> {
     pub fn new(tokenizer: Tokenizer) -> Combiner<K, V> {
-        Combiner { tokenizer, slots: std::iter::repeat_with(|| None).take(FEWEST_SLOTS).collect() }
+        let mut combiner = Combiner { tokenizer, doors: Vec::new(), slots: Vec::new() };
+        combiner.resize(0);
+        combiner
     }
 
     /// Takes a record in, and gives back one that has to be sent now, if any.
     #[inline]
-    pub fn add(&mut self, (key, value): (K, V), merge: impl Fn(&mut V, V)) -> Option<(K, V)> {
-        let hash = key.whole_hash(key.token(&self.tokenizer), &self.tokenizer);
-        let place = hash as usize & (self.slots.len() - 1);
-        match &mut self.slots[place] {
-            Some(slot) if slot.record.0 == key => {
-                merge(&mut slot.record.1, value);
-                slot.credit = (slot.credit + 1).min(MOST_CREDIT);
-                None
-            }
-            Some(slot) if slot.credit > 0 => {
-                slot.credit -= 1;
-                Some((key, value))
-            }
-            slot => slot.replace(Slot { record: (key, value), credit: 0 }).map(|evicted| evicted.record),
+    pub fn add(&mut self, record: (K, V), merge: impl Fn(&mut V, V)) -> Option<(K, V)> {
+        let hash = record.0.whole_hash(record.0.token(&self.tokenizer), &self.tokenizer);
+        let (place, tag) = (hash as usize & (self.doors.len() - 1), (hash >> 16) as u16);
+        let door = &mut self.doors[place];
+        if door.resident == tag
+            && let Some((key, sum)) = &mut self.slots[place]
+            && *key == record.0
+        {
+            merge(sum, record.1);
+            door.credit = (door.credit + 1).min(MOST_CREDIT);
+            return None;
         }
+        if std::mem::replace(&mut door.caller, tag) != tag {
+            return Some(record);
+        }
+        if door.credit > 0 {
+            door.credit -= 1;
+            return Some(record);
+        }
+        door.resident = tag;
+        self.slots[place].replace(record)
     }
 
     /// Gives up everything, which must be sent ahead of the barrier.
     pub fn drain(&mut self) -> impl Iterator<Item = (K, V)> {
-        self.slots.iter_mut().filter_map(|slot| Some(slot.take()?.record))
+        self.doors.fill(Door::default());
+        self.slots.iter_mut().filter_map(Option::take)
     }
 
     /// Makes a drained combiner hold at most about `records`. It is one more queue in front of the barrier.
     pub fn resize(&mut self, records: usize) {
         assert!(self.slots.iter().all(Option::is_none), "the combiner has not been drained");
-        self.slots.resize_with(1 << records.clamp(FEWEST_SLOTS, MOST_SLOTS).ilog2(), || None);
+        let slots = 1 << records.clamp(FEWEST_SLOTS, MOST_SLOTS).ilog2();
+        self.slots.resize_with(slots, || None);
+        self.doors.resize(slots, Door::default());
     }
 }
 
