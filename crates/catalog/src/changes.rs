@@ -92,10 +92,14 @@ pub struct Rewound {
     pub found: u64,
 }
 
+/// Changes come every few seconds, so a longer step between two stamps is an outage, or a clock that has jumped.
+pub(crate) const LONGEST_STEP_MS: i64 = 60_000;
+
 /// What the catalog remembers of changes, in order to apply each once.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
-    now_ms: i64,
+    last_stamp_ms: i64,
+    running_ms: u64,
     halted: Option<Rewound>,
     senders: BTreeMap<SessionId, Sender>,
 }
@@ -120,8 +124,10 @@ impl Catalog {
         if let Some(rewound) = self.history.halted {
             return Outcome::Halted(rewound);
         }
-        self.history.now_ms = self.history.now_ms.max(stamp_ms);
-        let context = Context { session: SessionId::default(), index, now_ms: self.history.now_ms };
+        let step_ms = stamp_ms.saturating_sub(std::mem::replace(&mut self.history.last_stamp_ms, stamp_ms));
+        self.history.running_ms += step_ms.clamp(0, LONGEST_STEP_MS) as u64;
+        let context =
+            Context { session: SessionId::default(), index, now_ms: stamp_ms, running_ms: self.history.running_ms };
         match change {
             Change::Register(registration) => return self.register(registration, context),
             Change::Submit(submission) => return self.submit(submission, context),

@@ -30,8 +30,10 @@ pub struct Context {
     pub session: SessionId,
     /// Its place in the order of all commands. It only grows.
     pub index: u64,
-    /// Milliseconds since 1970 by the leader's clock, never decreasing. No promise may rest on it.
+    /// Milliseconds since 1970 by the leader's clock, which may jump either way. It is only for people to read.
     pub now_ms: i64,
+    /// For how long the cluster has run. It never falls, and a jump of a clock barely moves it, so ages go by this.
+    pub running_ms: u64,
 }
 
 macro_rules! one_of {

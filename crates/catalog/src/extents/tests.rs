@@ -40,7 +40,7 @@ impl Fixture {
 
     fn execute<C: Command>(&mut self, session: SessionId, command: C) -> C::Reply {
         self.index += 1;
-        command.apply(&mut self.catalog, &Context { session, index: self.index, now_ms: 0 })
+        command.apply(&mut self.catalog, &Context { session, index: self.index, now_ms: 0, running_ms: 0 })
     }
 
     fn write(&mut self, writer: SessionId) -> Span {

@@ -72,7 +72,8 @@ pub struct EpochRecord {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct VisibleEpoch {
     pub epoch: Epoch,
-    pub committed_at_ms: i64,
+    /// When it became visible, by [`Context::running_ms`].
+    shown_at_ms: u64,
     description_digest: u64,
 }
 
@@ -93,7 +94,7 @@ impl Command for Commit {
         }
         ledger.committing.insert(epoch, self.description);
         while let Some(description) = ledger.take_ready_epoch() {
-            ledger.show(description, context.now_ms, &mut catalog.extents);
+            ledger.show(description, context, &mut catalog.extents);
         }
         let progress = if ledger.head() >= epoch { Progress::Visible } else { Progress::Pending };
         release_retired(catalog);
@@ -146,7 +147,7 @@ impl Ledger {
     }
 
     /// Makes an epoch visible in all tables.
-    fn show(&mut self, description: EpochDescription, committed_at_ms: i64, extents: &mut Extents) {
+    fn show(&mut self, description: EpochDescription, context: &Context, extents: &mut Extents) {
         let (epoch, changed) = (description.epoch, self.next_version());
         let transactions = description.transactions.iter().filter_map(|id| self.transactions.remove(id));
         let transactions: Vec<_> = transactions.filter(|transaction| transaction.committed).collect();
@@ -166,15 +167,15 @@ impl Ledger {
         }
         transactions.iter().flat_map(|transaction| transaction.extents()).for_each(|extent| extents.release(extent));
 
-        self.visible.push_back(VisibleEpoch { epoch, committed_at_ms, description_digest: digest(&description) });
+        let (committed_at_ms, shown_at_ms) = (context.now_ms, context.running_ms);
+        self.visible.push_back(VisibleEpoch { epoch, shown_at_ms, description_digest: digest(&description) });
         self.unarchived.push_back(Arc::new(EpochRecord { epoch, committed_at_ms, offsets: description.offsets }));
-        self.expire(committed_at_ms);
+        self.expire(shown_at_ms);
     }
 
-    fn expire(&mut self, now_ms: i64) {
-        let oldest_ms =
-            now_ms.saturating_sub_unsigned(self.retention.duration.as_millis().try_into().unwrap_or(u64::MAX));
-        let too_old = self.visible.partition_point(|visible| visible.committed_at_ms < oldest_ms);
+    fn expire(&mut self, running_ms: u64) {
+        let oldest_ms = running_ms.saturating_sub(self.retention.duration.as_millis().try_into().unwrap_or(u64::MAX));
+        let too_old = self.visible.partition_point(|visible| visible.shown_at_ms < oldest_ms);
         let too_many = self.retention.epochs.map_or(0, |kept| self.visible.len().saturating_sub(kept.max(1) as usize));
         let gone = too_old.max(too_many);
         if let Some(latest_gone) = gone.checked_sub(1) {

@@ -28,9 +28,6 @@ pub use producers::{NewProducer, ProducerId, Sequence};
 pub use retention::Retention;
 pub use spread::SpreadLeaders;
 
-/// The most that one tick adds to the log's clock.
-const LONGEST_TICK_MS: i64 = 60_000;
-
 /// Everything about the log but its records and the older pages of its index.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Log {
@@ -45,7 +42,6 @@ pub struct Log {
     spreading: spread::Spreading,
     /// How long the cluster has run. Things expire by this, so that a wall clock that leaps ahead deletes nothing.
     clock_ms: u64,
-    last_tick_ms: i64,
 }
 
 /// The settings that all brokers share. As a command, it replaces them.
@@ -77,8 +73,7 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
     let Catalog { log, sessions, extents, .. } = catalog;
     match event {
         Event::Tick => {
-            log.clock_ms += context.now_ms.saturating_sub(log.last_tick_ms).clamp(0, LONGEST_TICK_MS) as u64;
-            log.last_tick_ms = context.now_ms;
+            log.clock_ms = context.running_ms;
             log.producers.expire(log.clock_ms);
             log.groups.expire(log.clock_ms);
             log.gather_leaders_if_calm();

@@ -2,6 +2,7 @@ use weir_runtime::Address;
 
 use super::*;
 use crate::Query;
+use crate::changes::LONGEST_STEP_MS;
 use crate::changes::{Change, Outcome, Registration};
 use crate::extents::{self, AllocateExtent, DropHold, ExtentId, JoinAsStore, Span, StoreReady};
 use crate::sessions::SessionId;
@@ -18,7 +19,7 @@ struct Fixture {
 
 impl Fixture {
     fn new(partitions: u32) -> Fixture {
-        let context = Context { session: SessionId::default(), index: 0, now_ms: 0 };
+        let context = Context { session: SessionId::default(), index: 0, now_ms: 0, running_ms: 0 };
         let mut fixture =
             Fixture { catalog: Catalog::default(), context, next_byte: (ExtentId(0), 0), pages: Vec::new() };
         fixture.context.session = fixture.join("m1", Role::Store);
@@ -55,8 +56,8 @@ impl Fixture {
     }
 
     fn pass(&mut self, duration_ms: i64) {
-        for _ in 0..duration_ms / LONGEST_TICK_MS {
-            self.context.now_ms += LONGEST_TICK_MS;
+        for _ in 0..duration_ms / LONGEST_STEP_MS {
+            self.context.now_ms += LONGEST_STEP_MS;
             self.change(Change::Tick);
         }
     }
@@ -186,7 +187,7 @@ fn retention_by_size_keeps_the_newest_bytes() {
     log.apply(LogPolicy { retention: Retention { bytes: 1_000, ..Retention::default() }, ..LogPolicy::default() });
     for _ in 0..50 {
         log.append(vec![batch(0)]);
-        log.pass(LONGEST_TICK_MS);
+        log.pass(LONGEST_STEP_MS);
     }
     assert_eq!(log.bounds(), Bounds { start: 400, end: 500 });
 }
@@ -200,7 +201,7 @@ fn the_catalog_levels_off_over_weeks_of_1024_partitions() {
         for flush in 0..60 {
             let sequence = Some(Sequence { producer, epoch: 0, first: 0 }).filter(|_| flush == 0);
             log.append((0..1024).map(|partition| StagedBatch { sequence, ..batch(partition) }).collect());
-            log.pass(LONGEST_TICK_MS);
+            log.pass(LONGEST_STEP_MS);
         }
         log.roll();
         log.hold(log.bounds().end);

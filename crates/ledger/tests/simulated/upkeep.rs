@@ -56,6 +56,31 @@ fn disk_use_reads_and_metadata_level_off() {
 }
 
 #[test]
+fn a_clock_that_leaps_ahead_and_back_expires_nothing_early_and_stops_nothing() {
+    const TEN_DAYS_MS: i64 = 10 * 86_400_000;
+    check_seeds(0..2, async |simulation| {
+        simulation.set_time_limit(4 * 3600 * SECOND);
+        let cluster = Cluster::start(&simulation, 3, None).await;
+        let client = cluster.client(&simulation).await;
+        client.declare_job().await;
+        client.ledger.declare(&totals()).await.unwrap();
+        for (epoch, jump_ms) in (1..).zip([0, TEN_DAYS_MS, -TEN_DAYS_MS, 0]) {
+            cluster.machines.iter().for_each(|machine| machine.jump_clock(jump_ms));
+            rewrite(&simulation, &client, epoch).await;
+        }
+        let snapshot = client.reader.snapshot().await;
+        assert!(snapshot.as_of(Epoch(1)).is_ok(), "the leap expired an epoch that is a minute old");
+        let times = integers(&snapshot, "epochs", &[0, 1]).await;
+        let seconds = |epoch: usize| (times[epoch - 1][1] - times[0][1]) / 1_000_000;
+        assert_eq!([seconds(3), seconds(4)], [20, 30], "`committed_at` did not come back with the clock");
+
+        simulation.sleep(2 * 3600 * SECOND).await;
+        rewrite(&simulation, &client, 5).await;
+        assert!(client.reader.snapshot().await.as_of(Epoch(1)).is_err(), "expiry waits for the ten days to pass");
+    });
+}
+
+#[test]
 fn a_snapshot_keeps_its_files_for_as_long_as_it_is_held() {
     check_seeds(0..2, held_snapshot);
 }

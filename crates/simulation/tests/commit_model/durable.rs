@@ -21,7 +21,7 @@ use crate::Protocol;
 use crate::protocol::Flaw;
 
 /// Every command comes from one session, so that only generations keep the coordinators apart.
-const CONTEXT: Context = Context { session: SessionId(1), index: 0, now_ms: 0 };
+const CONTEXT: Context = Context { session: SessionId(1), index: 0, now_ms: 0, running_ms: 0 };
 const EXTENT: ExtentId = ExtentId(1);
 
 /// A checkpoint. Each writer has a partition of its own, and all have read equally far.
