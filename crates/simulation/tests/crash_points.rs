@@ -39,8 +39,13 @@ fn find_crash_points(path: &Path, names: &mut BTreeSet<String>) {
 }
 
 async fn crash_at(simulation: &Simulation, name: &str) {
-    let trial = Trial::start(simulation, Shape::restless()).await;
-    trial.expect_progress().await;
+    // An import comes before the first epoch, or not at all.
+    let (mut shape, is_of_import) = (Shape::restless(), name.starts_with("import-"));
+    shape.job.awaits_import = is_of_import;
+    let trial = Trial::start(simulation, shape).await;
+    if !is_of_import {
+        trial.expect_progress().await;
+    }
 
     let (machines, has_struck) = (trial.cluster.machines.clone(), Rc::new(Cell::new(false)));
     let (way, struck) = (simulation.seed() % 3, has_struck.clone());
