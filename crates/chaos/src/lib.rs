@@ -27,6 +27,7 @@ use history::{Event, Recorder};
 pub use judge::{Finding, Promise, Verdict, judge};
 use nemesis::Nemesis;
 pub use schedule::Kind;
+use schedule::Step;
 
 /// The promised time within which commits resume.
 const RESUME_LIMIT: Duration = Duration::from_secs(60);
@@ -115,11 +116,12 @@ fn record(weir: &Path, options: &Options, dir: &Path) -> Result<()> {
     while outcome.is_ok() && nemesis.faults() < options.faults {
         outcome = nemesis.play(&rounds.next().expect("a schedule has no end"), &clients);
     }
-    let outcome =
-        outcome.and(clients.finish(&target, &recorder)).and_then(|()| aftermath::examine(&cluster, &target, &recorder));
     if let Err(error) = &outcome {
         println!("{error:#}\n\n{}", cluster.status());
+        // Whether anything was lost is still worth knowing.
+        nemesis.play(&[Step::CureAll], &clients)?;
     }
+    let outcome = outcome.and(clients.finish(&target, &recorder)).and(aftermath::examine(&cluster, &target, &recorder));
     cluster.down()?;
     recorder.add(Event::Panics(aftermath::panics(cluster.dir())?));
     recorder.add(Event::Ended { at: recorder.now(), error: outcome.err().map(|error| format!("{error:#}")) });

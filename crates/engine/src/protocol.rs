@@ -101,6 +101,8 @@ pub(crate) struct SnapshotCost {
 pub(crate) enum Failure {
     #[error("lost touch with {0}: {1}")]
     PeerLost(WorkerIndex, String),
+    #[error("{0} does not answer")]
+    PeerSilent(WorkerIndex),
     #[error("operator `{operator}` failed: {cause}")]
     Operator { operator: String, cause: String },
     #[error("cannot restore `{state}` from {epoch}, and will not fall back to an older one: {cause}")]

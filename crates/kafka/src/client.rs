@@ -109,6 +109,19 @@ impl Client {
         self.host.timeout(limit, work).await.unwrap_or_else(|_| Err(Error::unanswered("the broker is silent")))
     }
 
+    /// The first choice among the brokers other than `avoided`.
+    pub(crate) fn other_than(&self, avoided: &Address) -> Option<Address> {
+        self.brokers.borrow().iter().find(|broker| *broker != avoided).cloned()
+    }
+
+    /// Waits until `broker` answers a trivial question.
+    pub(crate) async fn reach(&self, broker: &Address) {
+        let request = MetadataRequest::default().with_topics(Some(Vec::new())).with_allow_auto_topic_creation(false);
+        while self.ask(broker, &request, Duration::from_secs(4)).await.is_err() {
+            self.host.sleep(RETRY_PAUSE).await;
+        }
+    }
+
     /// Makes `broker` the last choice for questions that any broker can answer.
     pub(crate) fn suspect(&self, broker: &Address) {
         self.brokers.borrow_mut().sort_by_key(|known| known == broker);

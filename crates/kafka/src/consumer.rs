@@ -7,14 +7,20 @@ use kafka_protocol::messages::{
     fetch_request::{FetchPartition, FetchTopic},
     fetch_response::PartitionData,
 };
+use kafka_protocol::protocol::StrBytes;
 use tokio::sync::{Notify, mpsc};
 use weir_runtime::{Address, Task};
 
-use crate::client::by_topic;
+use crate::client::{RETRY_PAUSE, by_topic};
 use crate::routing::{Lanes, route};
 use crate::{Batch, BatchError, Client, Connection, Error, ErrorCode, TopicPartition};
 
 pub(crate) const READ_COMMITTED: i8 = 1;
+/// A fetch that names this as its rack asks a broker for partitions that it does not lead, since their leader is out of
+/// the consumer's reach. Weir's brokers all can serve it, and Apache Kafka's if they have a replica.
+pub const DETOUR_RACK: &str = "weir-detour";
+/// How often a consumer on a detour looks whether its partitions have a new leader.
+const DETOUR_TIME: Duration = Duration::from_secs(5);
 
 /// Reads assigned partitions from given offsets, with one fetch in flight to each broker.
 ///
@@ -82,6 +88,7 @@ impl Consumer {
             cursors: assignment.iter().map(|(_, offset)| Cell::new((*offset, None))).collect(),
             partitions: assignment.into_iter().map(|(partition, _)| partition).collect(),
             patience: Default::default(),
+            unreached: Default::default(),
             settings,
             output,
         };
@@ -128,6 +135,8 @@ struct Fetcher {
     cursors: Vec<Cell<(i64, Option<i64>)>>,
     /// Longer limits, for brokers whose last fetch got no answer in time.
     patience: RefCell<BTreeMap<Address, Duration>>,
+    /// The leaders that have not answered since they last failed to.
+    unreached: RefCell<BTreeSet<Address>>,
     output: mpsc::Sender<Result<Vec<Fetched>, Error>>,
 }
 
@@ -136,18 +145,46 @@ impl Lanes for Fetcher {
         tokio::select! {
             biased;
             () = stop.notified() => Ok(()),
-            outcome = self.fetch_from(broker, partitions) => outcome,
+            outcome = self.fetch_somehow(broker, partitions) => outcome,
         }
     }
 }
 
 impl Fetcher {
-    async fn fetch_from(&self, broker: &Address, mut order: Vec<usize>) -> Result<(), Error> {
+    /// A leader that only this consumer cannot reach stays the leader, so waiting for another would be for ever.
+    async fn fetch_somehow(&self, leader: &Address, partitions: Vec<usize>) -> Result<(), Error> {
+        if self.unreached.borrow().contains(leader) {
+            tokio::select! {
+                biased;
+                () = self.client.reach(leader) => self.unreached.borrow_mut().remove(leader),
+                _ = self.client.host.timeout(DETOUR_TIME, self.detour(leader, &partitions)) => return Ok(()),
+            };
+        }
+        let outcome = self.fetch_from(leader, partitions, "").await;
+        if let Err(Error::Unanswered(_)) = outcome {
+            self.unreached.borrow_mut().insert(leader.clone());
+        }
+        outcome
+    }
+
+    /// Errors count for nothing here: only the leader's word on an offset is final.
+    async fn detour(&self, leader: &Address, partitions: &[usize]) {
+        loop {
+            self.client.host.sleep(RETRY_PAUSE).await;
+            if let Some(other) = self.client.other_than(leader) {
+                let _ = self.fetch_from(&other, partitions.to_vec(), DETOUR_RACK).await;
+                self.client.suspect(&other);
+            }
+        }
+    }
+
+    async fn fetch_from(&self, broker: &Address, mut order: Vec<usize>, rack: &'static str) -> Result<(), Error> {
         let indexes: BTreeMap<_, _> =
             order.iter().map(|&i| ((self.partitions[i].topic.as_str(), self.partitions[i].partition), i)).collect();
         let mut connection = self.patiently(broker, Connection::open(&self.client.host, broker)).await?;
         loop {
-            let response = self.patiently(broker, connection.call(&self.request(&order))).await?;
+            let request = self.request(&order).with_rack_id(StrBytes::from_static_str(rack));
+            let response = self.patiently(broker, connection.call(&request)).await?;
             self.patience.borrow_mut().remove(broker);
             let (stretches, outcome) = self.read(response, &indexes);
             // Partitions that were served go last, so that a size limit starves none.

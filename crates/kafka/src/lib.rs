@@ -18,7 +18,7 @@ use std::fmt;
 pub use batch::{Batch, BatchBuilder, BatchError, BatchReader, Compression, HEADER_BYTES, Record, Records, Sequence};
 pub use client::{Client, Metadata};
 pub use connection::{Connection, Versioned};
-pub use consumer::{Consumer, ConsumerSettings, Fetched};
+pub use consumer::{Consumer, ConsumerSettings, DETOUR_RACK, Fetched};
 pub use error::Error;
 pub use kafka_protocol::ResponseError as ErrorCode;
 pub use offsets::Position;

@@ -1,5 +1,6 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use weir_runtime::rpc::Realm;
 use weir_runtime::{Host, Moment, Task};
 
 use crate::protocol::{Ask, beat_interval, digest, encode};
+use crate::reach::{NEAR, Reach};
 use crate::voters::decode;
 use crate::{Identity, Urgency, Voters};
 
@@ -51,6 +53,7 @@ struct Shared {
     last_sign_of_life: Cell<Moment>,
     ended: OnceCell<Ended>,
     on_end: Notify,
+    reach: Reach,
 }
 
 impl Meta {
@@ -69,8 +72,9 @@ impl Meta {
             last_sign_of_life: Cell::new(host.now()),
             ended: registered.err().map_or_else(OnceCell::new, |rewound| Ended::Rewound(rewound).into()),
             on_end: Notify::new(),
+            reach: Reach::default(),
         });
-        Meta { _beats: Rc::new(host.spawn(shared.clone().beat())), shared }
+        Meta { _beats: Rc::new(host.spawn(shared.clone().keep_in_touch())), shared }
     }
 
     /// Applies `command` exactly once.
@@ -138,6 +142,17 @@ impl Meta {
         self.shared.last_sign_of_life.get()
     }
 
+    /// Notes that some other machine does not answer. If most do not, the fault lies here, and the session falls
+    /// silent until that changes, so that others take over its work.
+    pub fn doubt_reach(&self) {
+        self.shared.reach.doubt();
+    }
+
+    /// Whether the session is silent for that reason.
+    pub fn is_aside(&self) -> bool {
+        self.shared.reach.is_aside()
+    }
+
     /// The session's id.
     pub fn session(&self) -> SessionId {
         self.shared.session
@@ -185,12 +200,16 @@ async fn register(voters: &Voters, identity: &Identity, nonce: u64) -> Result<Se
 impl Shared {
     async fn ask(&self, ask: Ask, payload: Bytes) -> Outcome {
         if self.ended.get().is_none() {
+            self.reach.permit().await;
             let started = self.host.now();
             match self.voters.ask(Some(self.session), ask, payload).await {
                 Outcome::SessionEnded => self.end(Ended::Expired(self.session)),
                 Outcome::Halted(rewound) => self.end(Ended::Rewound(rewound)),
                 outcome => {
                     self.last_sign_of_life.set(self.last_sign_of_life.get().max(started));
+                    if !matches!(ask, Ask::Watch { .. }) && self.host.now() - started > NEAR {
+                        self.reach.doubt();
+                    }
                     return outcome;
                 }
             }
@@ -203,15 +222,23 @@ impl Shared {
         self.on_end.notify_waiters();
     }
 
+    async fn keep_in_touch(self: Rc<Self>) {
+        futures::future::join(self.beat(), self.reach.watch(&self.host, &self.identity)).await;
+    }
+
     /// Gives a sign of life whenever no other request has.
-    async fn beat(self: Rc<Self>) {
+    async fn beat(&self) {
         let interval = beat_interval(self.identity.role);
         loop {
             let due = self.last_sign_of_life.get() + interval;
             if self.host.now() < due {
                 self.host.sleep_until(due).await;
             } else {
-                self.ask(Ask::Beat, Bytes::new()).await;
+                let mut beat = pin!(self.ask(Ask::Beat, Bytes::new()));
+                if self.host.timeout(NEAR, &mut beat).await.is_err() {
+                    self.reach.doubt();
+                    beat.await;
+                }
             }
         }
     }

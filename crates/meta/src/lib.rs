@@ -6,6 +6,7 @@
 mod client;
 mod identity;
 mod protocol;
+mod reach;
 mod server;
 #[cfg(feature = "simulator")]
 mod simulated;

@@ -75,6 +75,8 @@ pub(crate) enum Reply {
 pub struct VoterStatus {
     /// It leads, and is serving.
     pub is_leader: bool,
+    /// If it leads, a majority answers it in good time.
+    pub is_prompt: bool,
     /// It is waiting at the boot gate for enough other voters to answer.
     pub is_gated: bool,
     /// It may not vote freely yet: it is gated, or its log may lack what it once acknowledged.

@@ -51,13 +51,15 @@ impl Voters {
 
     /// Each voter's status, in the order of their slots. `None` is a voter that did not answer within `limit`.
     pub async fn status(&self, limit: Duration) -> Vec<Option<VoterStatus>> {
-        let probes = self.clients.iter().map(|client| async move {
-            match client.call(&Request::Status, Vec::new(), limit).await {
-                Ok((Reply::Status(status), _)) => Some(status),
-                _ => None,
-            }
-        });
-        futures::future::join_all(probes).await
+        futures::future::join_all(self.clients.iter().map(|client| status_of(client, limit))).await
+    }
+
+    /// Like [`Voters::status`], in the order of the answers.
+    pub(crate) fn status_as_it_comes(
+        &self,
+        limit: Duration,
+    ) -> FuturesUnordered<impl Future<Output = Option<VoterStatus>>> {
+        self.clients.iter().map(|client| status_of(client, limit)).collect()
     }
 
     /// Like [`Meta::query`](crate::Meta::query).
@@ -151,6 +153,13 @@ impl Voters {
                 return;
             }
         }
+    }
+}
+
+async fn status_of(client: &Client<MetaService>, limit: Duration) -> Option<VoterStatus> {
+    match client.call(&Request::Status, Vec::new(), limit).await {
+        Ok((Reply::Status(status), _)) => Some(status),
+        _ => None,
     }
 }
 

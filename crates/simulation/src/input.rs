@@ -76,9 +76,14 @@ impl Input {
         self.history.borrow().sent.len()
     }
 
+    /// Where the record `number` lies, if that is known.
+    pub(crate) fn position_of(&self, number: usize) -> Option<Position> {
+        self.history.borrow().sent[number].position
+    }
+
     /// Where the records numbered `first` or later lie, as far as that is known.
     pub(crate) fn logged_from(&self, first: usize) -> impl Iterator<Item = Position> {
-        (first..self.sent()).filter_map(|number| self.history.borrow().sent[number].position)
+        (first..self.sent()).filter_map(|number| self.position_of(number))
     }
 
     /// Where the last record that the consumer has read lies, in each partition.

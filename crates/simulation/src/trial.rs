@@ -81,6 +81,17 @@ impl Trial {
         tracing::info!("progress was made");
     }
 
+    /// Demands that every record sent so far, in every partition, is in an epoch that a reader sees within a minute.
+    pub async fn expect_to_catch_up(&self) {
+        let (sent, start) = (self.input.sent(), self.simulation.elapsed());
+        let is_logged = || (0..sent).rev().all(|number| self.input.position_of(number).is_some());
+        self.simulation.until(PROMISED_RECOVERY, "the log to take all that was sent", is_logged).await;
+        let left = PROMISED_RECOVERY.saturating_sub(self.simulation.elapsed() - start);
+        let is_billed = |number| self.input.position_of(number).is_some_and(|position| self.output.covers(position));
+        let is_caught_up = || (0..sent).rev().all(is_billed);
+        self.simulation.until(left, "an epoch that covers all that was sent", is_caught_up).await;
+    }
+
     /// Stops the producers, and checks every record, every epoch, and what is left behind. No fault may be in force.
     pub async fn finish(self) {
         let Trial { simulation, cluster, input, output, .. } = &self;

@@ -1,3 +1,4 @@
+mod pace;
 mod receive;
 mod settle;
 mod tick;
@@ -9,6 +10,7 @@ use bytes::Bytes;
 use raft::{Config, RawNode, StateRole};
 use weir_runtime::faults::planted;
 
+use self::pace::{DiskLag, Pace};
 use crate::gate::{Gate, reports_needed};
 use crate::journal::{self, Ballot};
 use crate::log::Log;
@@ -43,6 +45,10 @@ pub struct Replica {
     /// After this many ticks without a leader, the voter campaigns.
     patience: usize,
     read_rounds: u64,
+    read_pace: Pace,
+    disk_lag: DiskLag,
+    /// Where the log ended at the last tick of leading.
+    ticked_index: u64,
 }
 
 /// What the replicated state machine must do next.
@@ -92,6 +98,9 @@ impl Replica {
             // Nobody is disturbed by an early campaign, which begins by asking whether it would win.
             patience: 1 + owner.slot,
             read_rounds: 0,
+            read_pace: Pace::new(),
+            disk_lag: DiskLag::default(),
+            ticked_index: 0,
         })
     }
 
@@ -107,6 +116,7 @@ impl Replica {
         self.leading()?;
         self.read_rounds += 1;
         self.node.read_index(self.read_rounds.to_le_bytes().to_vec());
+        self.read_pace.began(self.read_rounds);
         Some(self.read_rounds)
     }
 
@@ -151,6 +161,11 @@ impl Replica {
     pub fn leading(&self) -> Option<u64> {
         let raft = &self.node.raft;
         (raft.state == StateRole::Leader && raft.apply_to_current_term()).then_some(raft.term)
+    }
+
+    /// Whether a majority answers this voter in good time, if it leads.
+    pub fn is_prompt(&self) -> bool {
+        self.read_pace.is_prompt()
     }
 
     /// The slot of a leader that was heard from lately.

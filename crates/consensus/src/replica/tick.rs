@@ -5,6 +5,7 @@ use std::ops::Range;
 use raft::StateRole;
 use weir_runtime::faults::reached;
 
+use super::pace::DiskLag;
 use super::{LOYAL_TICKS, Replica};
 use crate::outbox::Letter;
 
@@ -14,6 +15,8 @@ const PATIENCE_TICKS: Range<usize> = LOYAL_TICKS + 1..13;
 const STUCK_TICKS: usize = 15;
 /// A leader whose disk takes this long over a write makes way for another.
 const STALLED_DISK_TICKS: u64 = 30;
+/// A leader that has made way gives the others this long to elect one of themselves.
+const RETIREMENT_TICKS: usize = 40;
 
 impl Replica {
     /// Lets one [`TICK`](super::TICK) pass. `random` spreads elections out.
@@ -25,11 +28,11 @@ impl Replica {
         }
         self.node.tick();
         if self.node.raft.state == StateRole::Leader {
-            if self.writes.ticks > STALLED_DISK_TICKS {
-                reached("leader-disk-stalls");
-                self.step_down();
-            }
-        } else if self.is_stuck_below_floor() {
+            return self.tick_as_leader();
+        }
+        self.read_pace.stop_leading();
+        self.disk_lag = DiskLag::default();
+        if self.is_stuck_below_floor() {
             reached("voter-asks-for-lower-floor");
             self.probe();
         } else if self.should_campaign() {
@@ -38,6 +41,24 @@ impl Replica {
             self.node.campaign().expect("a voter may always campaign");
         } else if self.leader().is_some() {
             self.redraw_patience(random);
+        }
+    }
+
+    fn tick_as_leader(&mut self) {
+        let log = &self.node.raft.raft_log;
+        let (is_far, is_disk_slow) = (self.read_pace.tick(), self.disk_lag.tick(log.persisted, log.committed));
+        let is_commit_late = log.committed < std::mem::replace(&mut self.ticked_index, log.last_index());
+        if self.writes.ticks > STALLED_DISK_TICKS {
+            reached("leader-disk-stalls");
+            self.step_down();
+        } else if is_far || is_disk_slow {
+            reached("leader-is-too-slow");
+            tracing::warn!("making way, because this voter's {} slow", if is_far { "links are" } else { "disk is" });
+            self.step_down();
+            self.patience = RETIREMENT_TICKS;
+        } else if !self.read_pace.is_timing() && (is_commit_late || !self.read_pace.is_prompt()) {
+            // Nobody reads, so this round serves only to be timed.
+            self.begin_read();
         }
     }
 

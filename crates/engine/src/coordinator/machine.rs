@@ -223,14 +223,12 @@ impl Coordinator {
     fn handle_failure(&mut self, now: Moment, worker: WorkerIndex, failure: Failure) {
         let Phase::Running(run) = &self.phase else { return };
         let setback = match failure {
-            Failure::PeerLost(peer, why) => {
-                // Both answer the coordinator but not each other. It cannot tell whose fault that is, so it
-                // tries without one, and then without the other.
-                let suspect = if self.failures.is_multiple_of(2) { peer } else { worker };
-                if let Some(member) = run.members.get(suspect.0).filter(|_| self.failures >= 2) {
+            Failure::PeerLost(peer, _) | Failure::PeerSilent(peer) => {
+                if let Some(accused) = run.members.get(peer.0).filter(|_| self.failures >= 2) {
                     faults::reached("coordinator-benches-worker");
-                    self.roster.bench(now, member.session);
+                    self.roster.bench(now, &run.members[worker.0], accused);
                 }
+                let why = if let Failure::PeerLost(_, why) = &failure { why } else { "it does not answer" };
                 let cause = format!("{} lost touch with {}: {why}", run.name(worker), run.name(peer));
                 Setback { cause, is_persistent: false }
             }

@@ -8,7 +8,7 @@ use weir_runtime::{Address, Moment};
 const SETTLING: Duration = Duration::from_millis(400);
 /// When a cluster starts, its processes take longer to appear.
 const FIRST_SETTLING: Duration = Duration::from_millis(1500);
-/// How long a worker is left out for being unreachable to its peers.
+/// How long a machine's workers are left out for being unreachable to their peers.
 const BENCH_TIME: Duration = Duration::from_secs(40);
 
 /// The workers that the coordinator is in touch with.
@@ -16,7 +16,7 @@ const BENCH_TIME: Duration = Duration::from_secs(40);
 pub(super) struct Roster {
     expected: usize,
     workers: BTreeMap<SessionId, Member>,
-    benched_until: BTreeMap<SessionId, Moment>,
+    benched_until: BTreeMap<String, Moment>,
     settled_at: Moment,
     has_deployed: bool,
 }
@@ -45,10 +45,12 @@ impl Roster {
         self.settled_at = now + SETTLING;
     }
 
-    /// Leaves a worker out for a while, though it still answers the coordinator.
-    pub fn bench(&mut self, now: Moment, session: SessionId) {
+    /// Two workers answer the coordinator, but not each other. Links fail between machines, there is no telling at
+    /// which end, and each wrong guess would cost a timeout. So both machines are left out for a while.
+    pub fn bench(&mut self, now: Moment, accuser: &Member, accused: &Member) {
         self.benched_until.retain(|_, until| *until > now);
-        self.benched_until.insert(session, now + BENCH_TIME);
+        self.benched_until.insert(accuser.node.machine.clone(), now + (BENCH_TIME - SETTLING));
+        self.benched_until.insert(accused.node.machine.clone(), now + BENCH_TIME);
     }
 
     /// When a generation may start without waiting for more workers. `None` while there are none.
@@ -63,11 +65,11 @@ impl Roster {
     /// The workers to run on. Those of one machine are neighbours, so that first hops tend to stay on it.
     pub fn choose(&mut self, now: Moment) -> Vec<Member> {
         self.has_deployed = true;
-        let is_free = |member: &&Member| self.benched_until.get(&member.session).is_none_or(|until| *until <= now);
-        let mut members: Vec<Member> = self.workers.values().filter(is_free).cloned().collect();
-        if members.is_empty() {
-            members.extend(self.workers.values().cloned());
-        }
+        let free_at =
+            |member: &Member| self.benched_until.get(&member.node.machine).map_or(now, |until| now.max(*until));
+        // If all are benched, the machine that would be back first runs alone.
+        let soonest = self.workers.values().map(free_at).min();
+        let mut members: Vec<_> = self.workers.values().filter(|it| Some(free_at(it)) == soonest).cloned().collect();
         members.sort_by(|one, other| one.node.cmp(&other.node));
         members
     }

@@ -18,11 +18,13 @@ use weir_runtime::{Connection, Task};
 
 use self::peers::Switchboard;
 use self::share::Share;
-use crate::protocol::{Deployment, Hello, Notice, Order, Progress};
+use crate::protocol::{Deployment, Failure, Hello, Notice, Order, Progress};
 use crate::{Environment, Job, link};
 
 /// How long a connection may be silent before it is closed. A live coordinator speaks far more often.
 const SILENCE: Duration = Duration::from_secs(30);
+/// A worker that fails closes its connections, and so all fail. The coordinator should hear the first cause first.
+const RIGHT_OF_WAY: Duration = Duration::from_millis(100);
 
 /// Runs shares of `job` as coordinators ask. Returns if the process must restart.
 pub async fn work(environment: Environment, job: Job) -> anyhow::Result<Infallible> {
@@ -77,7 +79,10 @@ impl Worker {
         match host.timeout(SILENCE, receiver.receive()).await {
             Ok(Ok((Hello::Coordinator(session), _))) if session == meta.session() => {
                 let sender = Rc::new(sender);
-                while let Ok(Ok((order, _))) = host.timeout(SILENCE, receiver.receive()).await {
+                // A worker that is far from the cluster would hold up every checkpoint, so it hangs up.
+                while let Ok(Ok((order, _))) = host.timeout(SILENCE, receiver.receive()).await
+                    && !meta.is_aside()
+                {
                     self.obey(order, &sender);
                 }
                 self.deployed.borrow_mut().take_if(|it| it.coordinator.ptr_eq(&Rc::downgrade(&sender)));
@@ -116,9 +121,13 @@ impl Worker {
             Err(failure) => return reporter.report(Progress::Failed(failure)),
         };
         let (running, switchboard) = (share.clone(), self.switchboard.clone());
+        let host = self.environment.host.clone();
         let task = self.environment.host.spawn(async move {
             let Err(failure) = running.run(deployment, &switchboard).await;
             tracing::warn!("{generation} cannot go on: {failure}");
+            if let Failure::PeerLost(..) = failure {
+                host.sleep(RIGHT_OF_WAY).await;
+            }
             reporter.report(Progress::Failed(failure));
         });
         self.deployed.replace(Some(Deployed { coordinator, share, _running: task }));

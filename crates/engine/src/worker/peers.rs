@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::sync::Notify;
 use weir_catalog::job::Generation;
-use weir_runtime::{Address, Task};
+use weir_runtime::{Address, Task, TimedOut};
 
 use crate::dataflow::Context;
 use crate::exchange::{Exchange, Shipment};
@@ -81,6 +81,7 @@ impl Peers {
             // The one who dials keeps the time, so the one who waits need not.
             let (sender, receiver) = if deployment.index < index {
                 let dialled = dial(&context.environment, deployment, address).await;
+                let dialled = dialled.map_err(|TimedOut| Failure::PeerSilent(index))?;
                 dialled.map_err(|error| Failure::PeerLost(index, error.to_string()))?
             } else {
                 let line = switchboard.take(deployment.generation, index).await;
@@ -110,14 +111,18 @@ impl Peers {
                 match peer.silent_periods.replace(peer.silent_periods.get() + 1) {
                     0 => {}
                     periods if periods <= MISSED_PINGS * self.patience => peer.sender.send(&PeerMessage::Ping),
-                    _ => return Failure::PeerLost(index, "it does not answer".to_owned()),
+                    _ => return Failure::PeerSilent(index),
                 }
             }
         }
     }
 }
 
-async fn dial(environment: &Environment, deployment: &Deployment, address: &Address) -> anyhow::Result<Line> {
+async fn dial(
+    environment: &Environment,
+    deployment: &Deployment,
+    address: &Address,
+) -> Result<anyhow::Result<Line>, TimedOut> {
     let Environment { host, meta, .. } = environment;
     let greet = async {
         let (sender, mut receiver) =
@@ -126,7 +131,7 @@ async fn dial(environment: &Environment, deployment: &Deployment, address: &Addr
         receiver.receive::<PeerMessage>().await?;
         Ok((sender, receiver))
     };
-    host.timeout(CONNECT_TIMEOUT * deployment.patience, greet).await?
+    host.timeout(CONNECT_TIMEOUT * deployment.patience, greet).await
 }
 
 impl Peer {

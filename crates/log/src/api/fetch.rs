@@ -5,10 +5,10 @@ use bytes::Bytes;
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use weir_catalog::log::{PartitionId, Want};
-use weir_kafka::{Batch, ErrorCode};
-use weir_runtime::faults::planted;
+use weir_kafka::{Batch, DETOUR_RACK, ErrorCode};
+use weir_runtime::faults::{planted, reached};
 
-use crate::{broker::Broker, history};
+use crate::{broker::Broker, history, view::View};
 
 const LARGEST_RESPONSE: usize = 16 << 20;
 const LONGEST_WAIT_MS: i32 = 30_000;
@@ -28,6 +28,11 @@ type Cursors = Vec<Result<Cursor, ErrorCode>>;
 pub(super) async fn fetch(broker: &Broker, request: FetchRequest) -> Result<FetchResponse> {
     let max_wait = Duration::from_millis(request.max_wait_ms.clamp(0, LONGEST_WAIT_MS) as u64);
     let _ = broker.host.timeout(max_wait, wait_for_records(broker, &request)).await;
+    if is_detour(&request) {
+        // Nothing tells a broker of records in partitions that it does not lead.
+        reached("log-serves-detour");
+        broker.try_survey().await?;
+    }
 
     let mut cursors = resolve(broker, &request);
     if cursors.iter().any(Result::is_err) && !planted("log-trusts-stale-view") {
@@ -51,11 +56,16 @@ pub(super) async fn fetch(broker: &Broker, request: FetchRequest) -> Result<Fetc
     Ok(response)
 }
 
+fn is_detour(request: &FetchRequest) -> bool {
+    request.rack_id.as_str() == DETOUR_RACK
+}
+
 fn resolve(broker: &Broker, request: &FetchRequest) -> Cursors {
     let view = broker.view.borrow();
     let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.topic, asked)));
     let cursors = asked.map(|(topic, asked)| {
-        let partition = view.find_led(topic, asked.partition)?;
+        let find = if is_detour(request) { View::find } else { View::find_led };
+        let partition = find(&view, topic, asked.partition)?;
         let bounds = view.bounds(partition);
         if !(bounds.start..=bounds.end).contains(&asked.fetch_offset) {
             return Err(ErrorCode::OffsetOutOfRange);

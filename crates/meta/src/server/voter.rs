@@ -112,6 +112,7 @@ impl Voter {
         let State { replica, applied, .. } = &self.state;
         VoterStatus {
             is_leader: self.leadership.is_some(),
+            is_prompt: replica.is_prompt(),
             is_gated: !replica.gate().is_open(),
             is_catching_up: !replica.gate().is_caught_up(),
             term: replica.term(),

@@ -121,6 +121,7 @@ impl Appender {
                 Err(failure) => {
                     reached("append-failed");
                     tracing::warn!("leaving {} for a new extent: {failure}", extent.hold.extent());
+                    self.store.meta.doubt_reach();
                     if let Failure::Slow(_) = failure {
                         self.patience.set(self.patience.get().more());
                     }
@@ -216,7 +217,10 @@ impl OpenExtent {
             });
             call_all(calls.collect(), patience)
         });
-        stream::iter(sends).buffered(WINDOW).try_for_each(async |_| Ok(())).await?;
+        if stream::iter(sends).buffered(WINDOW).try_fold(false, async |any, lags| Ok(any | lags)).await? {
+            reached("store-lags");
+            self.is_old.set(true);
+        }
         self.blocks = end;
         Ok(Written { span, hold: self.hold.clone() })
     }

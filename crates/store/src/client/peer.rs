@@ -24,6 +24,10 @@ const STALLED: Duration = Duration::from_secs(4);
 const PROBE_PAUSES: [u64; 8] = [1, 1, 2, 4, 8, 15, 15, 15];
 /// How long others are preferred to a store that failed. One probe says little of its disk.
 const DISLIKED_FOR: Duration = Duration::from_secs(60);
+/// A copy lags if it takes this much longer over a write than the others, and twice as long.
+const LAG: Duration = Duration::from_millis(150);
+/// By how many its lagging writes must lately outnumber its prompt ones for a store to be disliked.
+const MOST_LAGS: u32 = 3;
 /// How many reads may be under way at one store. Each has a reply of up to a mebibyte.
 const MOST_READS: usize = 32;
 
@@ -60,6 +64,7 @@ pub(super) struct Peer {
     client: RefCell<Rc<Client<StoreService>>>,
     replies: Cell<u64>,
     is_suspect: Cell<bool>,
+    lags: Cell<u32>,
     disliked_until: Cell<Moment>,
     pub(super) reads: Semaphore,
 }
@@ -72,6 +77,7 @@ impl Peer {
             client: RefCell::new(Rc::new(Client::new(host, realm, address))),
             replies: Cell::new(0),
             is_suspect: Cell::new(false),
+            lags: Cell::new(0),
             disliked_until: Cell::default(),
             reads: Semaphore::new(MOST_READS),
         }
@@ -167,6 +173,14 @@ impl Peer {
         Failure::Slow(self.client.borrow().address().clone())
     }
 
+    /// Notes whether it lagged behind the other copies of a write, and says whether that has newly made it disliked.
+    /// One that was disliked already got its copy because there was no better.
+    fn note_lag(&self, has_lagged: bool) -> bool {
+        let now = self.host.now();
+        self.lags.update(|lags| if has_lagged { MOST_LAGS.min(lags + 1) } else { lags.saturating_sub(1) });
+        self.lags.get() == MOST_LAGS && self.disliked_until.replace(now + DISLIKED_FOR) <= now
+    }
+
     fn suspect(self: &Rc<Self>) {
         self.disliked_until.set(self.host.now() + DISLIKED_FOR);
         if !self.is_suspect.replace(true) {
@@ -177,23 +191,32 @@ impl Peer {
 
 /// Makes all `calls` at once. When the others have shown how long that takes, the last store gets no patience,
 /// unless it is one of only two and is known to be slow: then there was no better.
-pub(super) async fn call_all(calls: Vec<(&Rc<Peer>, Request, Vec<Bytes>)>, patience: Patience) -> Result<(), Failure> {
+///
+/// Says whether to move on all the same: a store that is slow, but not stuck, would set the pace of every write.
+pub(super) async fn call_all(
+    calls: Vec<(&Rc<Peer>, Request, Vec<Bytes>)>,
+    patience: Patience,
+) -> Result<bool, Failure> {
     let mut waiting: Vec<&Rc<Peer>> = calls.iter().map(|(peer, ..)| *peer).collect();
-    let Some(host) = waiting.first().map(|peer| &peer.host) else { return Ok(()) };
+    let Some(host) = waiting.first().map(|peer| &peer.host) else { return Ok(false) };
     let (started, count) = (host.now(), calls.len());
     let call =
         |(peer, request, payload)| async move { Peer::call(peer, request, payload, patience).await.map(|_| peer) };
     let mut replies: FuturesUnordered<_> = calls.into_iter().map(call).collect();
+    let mut has_laggard = false;
     loop {
+        let others_took = host.now() - started;
         let reply = match waiting[..] {
             [last] if count > 2 || count == 2 && !last.is_suspect() => {
-                let limit = STALLED + (host.now() - started) / 4;
+                let limit = STALLED + others_took / 4;
                 host.timeout(limit, replies.next()).await.map_err(|_| last.leave_behind())?
             }
             _ => replies.next().await,
         };
-        let Some(done) = reply.transpose()? else { return Ok(()) };
+        let Some(done) = reply.transpose()? else { return Ok(has_laggard) };
         waiting.retain(|peer| !Rc::ptr_eq(peer, done));
+        let is_last = waiting.is_empty() && count > 2;
+        has_laggard = done.note_lag(is_last && host.now() - started > others_took + others_took.max(LAG));
     }
 }
 

@@ -1,0 +1,72 @@
+//! A machine that has lost only some of the others, or has slow links or disks, must not hold up the job or any partition.
+//!
+//! It may still reach the voters' leader, and so look healthy. `weir chaos` found these stalls on real processes.
+
+use std::time::Duration;
+
+use weir_simulation::{Shape, Trial};
+use weir_simulator::{DiskFaults, Machine, Simulation, check_seeds};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Does `harm` to the first of the machines, which in half of the seeds leads the voters.
+fn check(harm: fn(&Simulation, &[Machine])) {
+    check_seeds(0..100, async move |simulation| {
+        let mut shape = Shape::usual(simulation.pick(&[2, 5, 10, 20]));
+        (shape.job.interval, shape.job.partitions) = (SECOND * simulation.pick(&[1, 10]), 5);
+        let trial = Trial::start(&simulation, shape).await;
+        trial.expect_progress().await;
+
+        let mut machines = trial.cluster.machines.clone();
+        simulation.shuffle(&mut machines);
+        if let Some(leader) = trial.cluster.leading_voter().await.filter(|_| simulation.chance(0.5)) {
+            machines.sort_by_key(|machine| machine.name() != leader.machine().name());
+        }
+        harm(&simulation, &machines);
+        for _ in 0..3 {
+            simulation.sleep(SECOND * 10).await;
+            trial.expect_to_catch_up().await;
+        }
+        simulation.heal();
+        machines[0].set_link_delay(Duration::ZERO);
+        machines[0].set_disk_faults(DiskFaults::default());
+        trial.finish().await;
+    });
+}
+
+/// Cuts the first machine off from the others, one way or both.
+fn cut(simulation: &Simulation, machines: &[Machine]) {
+    let (is_cut_outward, is_cut_inward) = simulation.pick(&[(true, true), (true, false), (false, true)]);
+    for other in &machines[1..] {
+        is_cut_outward.then(|| simulation.cut_one_way(&machines[0], other));
+        is_cut_inward.then(|| simulation.cut_one_way(other, &machines[0]));
+    }
+}
+
+#[test]
+fn a_machine_has_slow_disks() {
+    check(|simulation, machines| {
+        let delay = simulation.duration(SECOND / 20..SECOND * simulation.pick(&[1, 5]));
+        machines[0].set_disk_faults(DiskFaults { delay, ..DiskFaults::default() });
+    });
+}
+
+#[test]
+fn a_machine_has_slow_links() {
+    check(|simulation, machines| machines[0].set_link_delay(simulation.duration(SECOND / 20..SECOND)));
+}
+
+#[test]
+fn a_machine_loses_one_other() {
+    check(|simulation, machines| cut(simulation, &machines[..=1]));
+}
+
+#[test]
+fn a_machine_loses_two_others() {
+    check(|simulation, machines| cut(simulation, &machines[..=2]));
+}
+
+#[test]
+fn a_machine_loses_all_others_but_one() {
+    check(|simulation, machines| cut(simulation, &machines[..=3]));
+}
