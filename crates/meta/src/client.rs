@@ -13,7 +13,7 @@ use weir_runtime::rpc::Realm;
 use weir_runtime::{Host, Moment, Task};
 
 use crate::protocol::{Ask, beat_interval, digest, encode};
-use crate::reach::{NEAR, Reach};
+use crate::reach::{Reach, near};
 use crate::voters::decode;
 use crate::{Identity, Urgency, Voters};
 
@@ -207,7 +207,7 @@ impl Shared {
                 Outcome::Halted(rewound) => self.end(Ended::Rewound(rewound)),
                 outcome => {
                     self.last_sign_of_life.set(self.last_sign_of_life.get().max(started));
-                    if !matches!(ask, Ask::Watch { .. }) && self.host.now() - started > NEAR {
+                    if !matches!(ask, Ask::Watch { .. }) && self.host.now() - started > near(self.identity.role) {
                         self.reach.doubt();
                     }
                     return outcome;
@@ -235,7 +235,7 @@ impl Shared {
                 self.host.sleep_until(due).await;
             } else {
                 let mut beat = pin!(self.ask(Ask::Beat, Bytes::new()));
-                if self.host.timeout(NEAR, &mut beat).await.is_err() {
+                if self.host.timeout(near(self.identity.role), &mut beat).await.is_err() {
                     self.reach.doubt();
                     beat.await;
                 }

@@ -16,8 +16,7 @@ use weir_runtime::faults::reached;
 
 use crate::{Identity, Voters};
 
-/// A voter that takes longer than this to answer is far away.
-pub(crate) const NEAR: Duration = Duration::from_millis(500);
+/// Into how many ticks the time for a near voter's answer is divided.
 const NEAR_TICKS: u32 = 10;
 /// Long enough to connect and ask over any link by which a session could still look alive.
 const LONGEST_PROBE: Duration = Duration::from_secs(10);
@@ -39,6 +38,12 @@ enum Finding {
     Far,
     /// The voters have troubles of their own.
     Unknown,
+}
+
+/// A voter that takes longer than this to answer is far away. It is more than a prompt leader's rounds take.
+pub(crate) fn near(role: Role) -> Duration {
+    // A broker makes producers wait two round trips for each flush, and may be the only one that leads.
+    Duration::from_millis(if role == Role::Log { 250 } else { 500 })
 }
 
 impl Reach {
@@ -72,7 +77,7 @@ impl Reach {
         let voters = Voters::new(host, identity.cluster, &identity.voters);
         let mut before = Finding::Near;
         loop {
-            let finding = probe(host, &voters).await;
+            let finding = probe(host, &voters, near(identity.role)).await;
             // Once may be a hiccup, or the time that it takes to connect.
             self.stand_aside(finding == Finding::Far && before == Finding::Far);
             if finding == Finding::Near {
@@ -87,9 +92,7 @@ impl Reach {
         match (self.is_aside.replace(is_aside), is_aside) {
             (false, true) => {
                 reached("process-stands-aside");
-                tracing::warn!(
-                    "standing aside: most voters do not answer within {NEAR:?}; check this machine's network"
-                );
+                tracing::warn!("standing aside: most voters are slow or out of reach; check this machine's network");
             }
             (true, false) => {
                 tracing::info!("no longer standing aside");
@@ -100,11 +103,11 @@ impl Reach {
     }
 }
 
-async fn probe(host: &Host, voters: &Voters) -> Finding {
+async fn probe(host: &Host, voters: &Voters, near: Duration) -> Finding {
     let mut answers = voters.status_as_it_comes(LONGEST_PROBE);
     let (mut missing, mut has_prompt_leader) = (answers.len() / 2 + 1, false);
     // Time is counted in ticks, so that a process that is merely busy does not take itself for far away.
-    let (mut ticks, mut tick) = (0, host.sleep(NEAR / NEAR_TICKS));
+    let (mut ticks, mut tick) = (0, host.sleep(near / NEAR_TICKS));
     while ticks < NEAR_TICKS || !has_prompt_leader {
         tokio::select! {
             biased;
@@ -117,7 +120,7 @@ async fn probe(host: &Host, voters: &Voters) -> Finding {
                     missing -= usize::from(ticks < NEAR_TICKS);
                 }
             },
-            () = &mut tick => (ticks, tick) = (ticks + 1, host.sleep(NEAR / NEAR_TICKS)),
+            () = &mut tick => (ticks, tick) = (ticks + 1, host.sleep(near / NEAR_TICKS)),
         }
         if missing == 0 {
             return Finding::Near;

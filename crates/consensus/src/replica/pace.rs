@@ -15,6 +15,7 @@ const MOST_DISK_LAG: u64 = 80;
 pub(super) struct Pace {
     /// The round that is being timed, and its age.
     timed: Option<(u64, u64)>,
+    last_age: u64,
     slow_ticks: u64,
     /// It doubles each time, so that a cluster in which everybody is slow soon stops changing leaders.
     /// Quick rounds wear it down again.
@@ -23,7 +24,7 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn new() -> Pace {
-        Pace { timed: None, slow_ticks: 0, tolerance: FIRST_TOLERANCE_TICKS }
+        Pace { timed: None, last_age: 0, slow_ticks: 0, tolerance: FIRST_TOLERANCE_TICKS }
     }
 
     pub fn began(&mut self, round: u64) {
@@ -31,7 +32,7 @@ impl Pace {
     }
 
     pub fn finished(&mut self, round: u64) {
-        match self.timed.take_if(|(timed, _)| *timed <= round) {
+        match self.timed.take_if(|(timed, _)| *timed <= round).inspect(|(_, age)| self.last_age = *age) {
             Some((_, age)) if age < SLOW_TICKS => {
                 (self.slow_ticks, self.tolerance) = (0, FIRST_TOLERANCE_TICKS.max(self.tolerance - 1));
             }
@@ -54,12 +55,13 @@ impl Pace {
         self.timed.is_some()
     }
 
+    /// Whether rounds take less than two ticks.
     pub fn is_prompt(&self) -> bool {
-        self.slow_ticks == 0 && self.timed.is_none_or(|(_, age)| age < SLOW_TICKS)
+        self.last_age < 2 && self.timed.is_none_or(|(_, age)| age < 2)
     }
 
     pub fn stop_leading(&mut self) {
-        (self.timed, self.slow_ticks) = (None, 0);
+        (self.timed, self.last_age, self.slow_ticks) = (None, 0, 0);
     }
 }
 
