@@ -139,7 +139,8 @@ impl Exchange {
     /// How large a parcel for `stage` should grow before it is sent.
     pub fn parcel_bytes(&self, stage: Stage) -> usize {
         let channels = Lane::both(stage).into_iter().flat_map(|lane| &self.lanes[&lane].outgoing);
-        channels.map(Outgoing::shipment_bytes).min().map_or(usize::MAX, |bytes| bytes as usize / self.routes.rows())
+        let part = self.lanes[&Lane { stage, hop: Hop::Row }].window.trim / self.routes.rows() as f64;
+        channels.map(Outgoing::shipment_bytes).min().map_or(usize::MAX, |bytes| (bytes as f64 * part) as usize)
     }
 
     /// Whether records for `stage` must not be left to gather until the barrier.
@@ -250,9 +251,9 @@ impl Exchange {
         }
     }
 
-    /// Narrows the windows if this worker was `busy` for too long ahead of the last barrier, or widens them again.
-    pub fn note_alignment(&mut self, busy: Duration) {
-        self.lanes.values_mut().for_each(|channels| channels.window.note_alignment(busy));
+    /// Narrows the windows if closing the last epoch `took` too long, or widens them again.
+    pub fn note_alignment(&mut self, took: Duration) {
+        self.lanes.values_mut().for_each(|channels| channels.window.note_alignment(took));
     }
 
     /// The next message to send. Whatever else is waiting for the same peer rides along.

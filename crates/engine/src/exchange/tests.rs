@@ -237,12 +237,12 @@ fn one_busy_channel_among_64_can_keep_its_receiver_at_work_across_a_long_link() 
 fn a_window_narrows_while_alignment_is_slow_and_widens_when_it_is_quick_again() {
     let (mut window, mut now) = (Window::new(QueueBound::Time(Duration::from_secs(1)), 1), Moment::default());
     let mut after_alignments_of = |seconds| {
-        for _ in 0..20 {
+        for _ in 0..30 {
             window.note_alignment(Duration::from_secs(seconds));
             window.observe(now, 1000, true);
             now += Duration::from_secs(1);
         }
         window.channel_bytes()
     };
-    assert_eq!([3, 6, 0].map(&mut after_alignments_of), [1000, 250, 1000]);
+    assert_eq!([4, 8, 0].map(&mut after_alignments_of), [1000, 100, 1000]);
 }

@@ -13,8 +13,8 @@ pub(super) struct Window {
     channels: u64,
     /// For all of the lane's channels together.
     bytes: u64,
-    /// The part of the bound that is used, which is less than all while barriers take too long here.
-    trim: f64,
+    /// The part of the bound that is used, which is less than all while barriers take too long.
+    pub trim: f64,
     backlogged_since: Option<Moment>,
     backlogged_for: Duration,
     drained_bytes: u64,
@@ -36,9 +36,9 @@ impl Default for QueueBound {
 }
 
 const FIRST_LANE_BYTES: u64 = 64 << 10;
-/// How many times the bound a worker should take, at most, to get through all that lies ahead of a barrier.
-const BOUNDS_IN_AN_ALIGNMENT: f64 = 3.0;
-const LEAST_TRIM: f64 = 0.25;
+/// How many times the bound it should take, at most, to close an epoch.
+const BOUNDS_IN_AN_ALIGNMENT: f64 = 4.0;
+const LEAST_TRIM: f64 = 0.1;
 const MOST_LANE_BYTES: u64 = 4 << 20;
 const FIRST_CHANNEL_BYTES: u64 = 256;
 
@@ -80,13 +80,13 @@ impl Window {
         !self.is_fixed() && queued_bytes < self.bytes / 4
     }
 
-    /// Notes how long this worker worked between a barrier's injection and its snapshot.
+    /// Notes how long it was from a barrier's injection to this worker's snapshot.
     ///
-    /// That is the sum of many queues, at senders and in earlier stages too, which no one window can see.
-    pub fn note_alignment(&mut self, busy: Duration) {
+    /// That is the sum of many queues, at senders, at relays and in other stages, which no one window can see.
+    pub fn note_alignment(&mut self, took: Duration) {
         let QueueBound::Time(bound) = self.bound else { return };
-        let change = BOUNDS_IN_AN_ALIGNMENT * bound.div_duration_f64(busy);
-        self.trim = (self.trim * change.min(1.25)).clamp(LEAST_TRIM, 1.0);
+        let change = BOUNDS_IN_AN_ALIGNMENT * bound.div_duration_f64(took);
+        self.trim = (self.trim * change.min(1.1)).clamp(LEAST_TRIM, 1.0);
     }
 
     /// Notes that `drained_bytes` more are done, and whether work is waiting from `now` on.

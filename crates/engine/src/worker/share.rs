@@ -255,7 +255,7 @@ impl Share {
                 self.closing.set(Some(Closing { since, stage: stage.next() }));
             } else if self.context.check().is_ok() {
                 self.snapshots.take(dataflow, epoch, self.now() - since);
-                self.exchange.borrow_mut().note_alignment(self.paces.iter().map(|pace| pace.borrow().busy).sum());
+                self.exchange.borrow_mut().note_alignment(self.now() - since);
                 self.exchange.borrow_mut().lift_barriers(self.now(), epoch);
                 self.epoch.set(epoch.next());
                 self.closing.set(None);
