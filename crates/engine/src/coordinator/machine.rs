@@ -38,6 +38,7 @@ pub(super) struct Coordinator {
 }
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "a process has only one")]
 enum Phase {
     /// Waits for [`Effect::Recover`], for `not_before`, and for workers.
     Preparing {
