@@ -1,6 +1,6 @@
 //! What coordinators and workers say to each other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -64,6 +64,8 @@ pub(crate) struct Deployment {
     pub offsets: Offsets,
     /// The checkpoint's state that overlaps this worker's keys.
     pub state: Vec<StatePart>,
+    /// What the coordinator's build of the job consists of. A worker whose build differs would drop some of it.
+    pub parts: BTreeSet<String>,
 }
 
 /// From a worker to the coordinator.
@@ -107,6 +109,8 @@ pub(crate) enum Failure {
     Operator { operator: String, cause: String },
     #[error("cannot restore `{state}` from {epoch}, and will not fall back to an older one: {cause}")]
     Unrestorable { state: String, epoch: Epoch, cause: String },
+    #[error("another build of the job runs than on the coordinator: only one has {0}. Restart both with the same")]
+    OtherBuild(String),
     #[error("{0}")]
     Other(String),
 }

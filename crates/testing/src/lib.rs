@@ -33,6 +33,7 @@ use std::time::Duration;
 
 use weir::{Epoch, Job, Launch, Pipeline, Settings};
 use weir_catalog::job::CurrentCoordinator;
+pub use weir_catalog::log::Retention;
 use weir_catalog::sessions::Role;
 use weir_engine::report::{JobReport, inspect};
 use weir_kafka::{Client, Producer, ProducerSettings, Receipt};
@@ -60,8 +61,18 @@ pub fn run_with(
     lay_out: impl Fn(&Pipeline) + 'static,
     test: impl AsyncFnOnce(&TestCluster) + 'static,
 ) {
+    run_with_retention(settings, Retention::default(), lay_out, test);
+}
+
+/// Like [`run_with`], on a log that keeps records only as `retention` says.
+pub fn run_with_retention(
+    settings: Settings,
+    retention: Retention,
+    lay_out: impl Fn(&Pipeline) + 'static,
+    test: impl AsyncFnOnce(&TestCluster) + 'static,
+) {
     weir_simulator::simulate(0, async move |simulation| {
-        test(&TestCluster::start(simulation, settings, Job::new(lay_out)).await).await;
+        test(&TestCluster::start(simulation, settings, retention, Job::new(lay_out)).await).await;
     });
 }
 
@@ -81,9 +92,10 @@ pub struct TestCluster {
 }
 
 impl TestCluster {
-    async fn start(simulation: Simulation, settings: Settings, job: Job) -> TestCluster {
+    async fn start(simulation: Simulation, settings: Settings, retention: Retention, job: Job) -> TestCluster {
         let base = SimulatedCluster::start(&simulation, MACHINES).await;
-        let brokers = SimulatedBrokers::start(&simulation, &base.voters, &base.machines, |_| {});
+        let brokers =
+            SimulatedBrokers::start(&simulation, &base.voters, &base.machines, |log| log.policy.retention = retention);
         let cluster = TestCluster {
             client: Client::new(&simulation.host(), brokers.addresses()),
             reader: Reader::new(simulation.host(), base.meta.clone(), base.store.clone()),
@@ -172,6 +184,11 @@ impl TestCluster {
     pub async fn report(&self) -> Option<JobReport> {
         let address = self.base.query(CurrentCoordinator).await?.address?;
         inspect(&self.simulation.host(), self.base.meta.realm(), address, Duration::from_secs(1)).await
+    }
+
+    /// A client of the log.
+    pub fn log(&self) -> &Client {
+        &self.client
     }
 
     /// The simulator, for sleeping and for faults of any kind.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
 use weir::{Archive, Current, Interrupt, Operator, Output, Pipeline, Settings, State};
+use weir_catalog::sessions::Role;
 use weir_testing::{TestCluster, run, run_with};
 
 type Hook = Rc<dyn Fn(&mut Count, Current<u64>) -> Result<(), Interrupt>>;
@@ -155,6 +156,33 @@ fn a_job_that_would_drop_state_is_refused_until_it_has_its_names_back() {
         restart_workers(cluster);
         send_round(cluster).await;
         expect_rounds(cluster, 2).await;
+    });
+}
+
+/// The binary is replaced on disk, and a worker that then crashes comes back as the new build.
+#[test]
+fn a_worker_of_another_build_cannot_drop_its_share_of_the_state() {
+    let name = Rc::new(Cell::new("count"));
+    let (old_build, new_build) = (counting(), counting_as(|| "tally", Rc::new(|_, _| Ok(()))));
+    let on_first_machine = name.clone();
+    let mixed = move |pipeline: &Pipeline| {
+        let identity = pipeline.environment().meta.identity();
+        let is_new = identity.role == Role::Worker && identity.index == 0 && on_first_machine.get() == "tally";
+        if is_new { new_build(pipeline) } else { old_build(pipeline) }
+    };
+    run(mixed, async move |cluster| {
+        send_round(cluster).await;
+        cluster.commit().await;
+        name.set("tally");
+        cluster.machines()[0].process("worker-0").crash();
+        send_round(cluster).await;
+        cluster.simulation().sleep(Duration::from_secs(20)).await;
+        let problem = cluster.report().await.unwrap().problem;
+
+        name.set("count");
+        cluster.machines()[0].process("worker-0").crash();
+        expect_rounds(cluster, 2).await;
+        assert!(problem.unwrap().contains("another build of the job"));
     });
 }
 

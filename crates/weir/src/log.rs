@@ -58,9 +58,9 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
     async fn start(&self) -> anyhow::Result<BTreeMap<u32, i64>> {
         let count = self.client.create_topic(&self.name, self.partitions as i32).await?;
         let partitions: Vec<_> = (0..count).map(|number| TopicPartition::new(&self.name, number)).collect();
-        let offsets = (0..).zip(self.client.list_offsets(&partitions, Position::Earliest).await?).collect();
-        self.release(&offsets).await?;
-        Ok(offsets)
+        // The hold comes first, or the offsets could expire before it.
+        self.release(&(0..count as u32).map(|number| (number, 0)).collect()).await?;
+        Ok((0..).zip(self.client.list_offsets(&partitions, Position::Earliest).await?).collect())
     }
 
     async fn release(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()> {

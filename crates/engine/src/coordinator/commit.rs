@@ -16,7 +16,7 @@ use crate::{Commit, Environment};
 
 pub(super) struct Committer {
     environment: Environment,
-    job: Outline,
+    pub job: Outline,
     manifests: Appender,
 }
 
@@ -77,6 +77,15 @@ impl Committer {
         self.commit(manifest).await?;
         faults::crash_point("coordinator-after-commit");
         Ok(Event::Committed { decision: decided - began, commit: host.now() - decided })
+    }
+
+    /// Makes the sources keep all that they have, for a job that cannot start yet.
+    pub async fn hold_input(&self) {
+        for (name, source) in &self.job.sources {
+            if let Err(error) = source.start().await {
+                tracing::warn!("the source `{name}` may drop records before the job starts: {error:#}");
+            }
+        }
     }
 
     /// Lets the sources forget what lies before `offsets`, which must be those of a complete checkpoint.

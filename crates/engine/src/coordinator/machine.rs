@@ -3,7 +3,7 @@
 //! A barrier is never cancelled. Whatever goes wrong, the answer is the same: a new generation, which fences
 //! the old one and starts from the latest complete checkpoint. Timeouts only choose when to do that.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use weir_catalog::job::Generation;
@@ -27,6 +27,8 @@ const KEPT_RECOVERIES: usize = 64;
 #[derive(Debug)]
 pub(super) struct Coordinator {
     settings: Settings,
+    /// What the job consists of.
+    parts: BTreeSet<String>,
     roster: Roster,
     phase: Phase,
     /// Generations that have failed since the last commit.
@@ -87,10 +89,17 @@ pub(super) struct Setback {
 }
 
 impl Coordinator {
-    pub fn new(now: Moment, wall_clock_ms: i64, settings: Settings, is_first_start: bool) -> Coordinator {
+    pub fn new(
+        now: Moment,
+        wall_clock_ms: i64,
+        settings: Settings,
+        parts: BTreeSet<String>,
+        is_first_start: bool,
+    ) -> Coordinator {
         let mut coordinator = Coordinator {
             roster: Roster::new(settings.workers, is_first_start),
             settings,
+            parts,
             phase: Phase::Preparing { recovered: None, not_before: now },
             failures: 0,
             clock_start_ms: wall_clock_ms - now.since_start().as_millis() as i64,
@@ -156,7 +165,7 @@ impl Coordinator {
                 let run = Run::new(generation, self.roster.choose(now), checkpoint.epoch);
                 let routes = Routes::new(run.members.len(), self.settings.most_direct_workers);
                 for (index, member) in run.members.iter().enumerate() {
-                    let deployment = run.deployment(WorkerIndex(index), routes, patience, &checkpoint);
+                    let deployment = run.deployment(WorkerIndex(index), routes, patience, &checkpoint, &self.parts);
                     self.effects.push_back(Effect::Send(member.session, Order::Deploy(Box::new(deployment))));
                 }
                 tracing::info!("{generation} starts from {} on {} workers", checkpoint.epoch, run.members.len());

@@ -56,7 +56,8 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
     let Environment { host, meta, settings, .. } = environment;
     if settings.awaits_import && !meta.query(HasBegun).await {
         tracing::info!("the job waits for its state to be imported");
-        meta.watch(HasBegun, &false).await;
+        // An import may take longer than the input is kept.
+        futures::join!(committer.hold_input(), meta.watch(HasBegun, &false));
     }
     loop {
         let mut current = meta.query(CurrentCoordinator).await;
@@ -65,7 +66,8 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
         }
         let Ok(generation) = meta.execute(ClaimJob).await else { continue };
         let is_first_start = generation == Generation(1);
-        leading.replace(Some(Coordinator::new(host.now(), host.wall_clock_ms(), settings.clone(), is_first_start)));
+        let (settings, parts) = (settings.clone(), committer.job.parts());
+        leading.replace(Some(Coordinator::new(host.now(), host.wall_clock_ms(), settings, parts, is_first_start)));
         // Being taken for dead counts too: a successor may have come and gone since.
         let replaced = async {
             let mut current = meta.query(CurrentCoordinator).await;

@@ -79,7 +79,14 @@ impl Run {
     }
 
     /// The share of the worker at `index`: a run of key groups, and a run of each source's partitions.
-    pub fn deployment(&self, index: WorkerIndex, routes: Routes, patience: u32, checkpoint: &Manifest) -> Deployment {
+    pub fn deployment(
+        &self,
+        index: WorkerIndex,
+        routes: Routes,
+        patience: u32,
+        checkpoint: &Manifest,
+        parts: &BTreeSet<String>,
+    ) -> Deployment {
         let workers = self.members.len();
         let tokens = TokenRange::share(index.0, workers);
         let offsets: Offsets = (checkpoint.offsets.iter())
@@ -97,6 +104,7 @@ impl Run {
             epoch: checkpoint.epoch,
             offsets,
             state: checkpoint.state.iter().filter(|part| part.tokens.intersection(tokens).is_some()).cloned().collect(),
+            parts: parts.clone(),
         }
     }
 

@@ -43,6 +43,15 @@ pub(crate) struct Outline {
     pub states: BTreeSet<String>,
 }
 
+impl Outline {
+    /// Names each source, sink and piece of state.
+    pub fn parts(&self) -> BTreeSet<String> {
+        let sources = self.sources.keys().map(|name| format!("the source `{name}`"));
+        let sinks = self.sinks.keys().map(|name| format!("the sink `{name}`"));
+        sources.chain(sinks).chain(self.states.iter().map(|name| format!("the state `{name}`"))).collect()
+    }
+}
+
 /// A node, and where it stands.
 pub(crate) struct Placed {
     pub name: Rc<str>,

@@ -23,7 +23,7 @@ pub trait Source: Partitions {
 /// The coordinator's side of a [`Source`].
 #[async_trait(?Send)]
 pub trait Partitions: 'static {
-    /// Every partition, with the offset at which a new job begins.
+    /// Every partition, with the offset at which a new job begins. All from there on is kept until it is released.
     async fn start(&self) -> anyhow::Result<BTreeMap<u32, i64>>;
 
     /// Says that nothing before `offsets` will be read again, and that all from there on may be.

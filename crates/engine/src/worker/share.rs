@@ -5,7 +5,7 @@
 //! state reflects exactly the input before the barrier. The snapshot is taken, and the sources go on while
 //! it is made durable.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::rc::Rc;
@@ -35,6 +35,8 @@ pub(super) struct Share {
     reporter: Reporter,
     dataflow: RefCell<Dataflow>,
     exchange: Rc<RefCell<Exchange>>,
+    /// They stay connected after a failure here, or they would report losing touch before the cause was heard.
+    peers: OnceCell<Peers>,
     snapshots: Snapshots,
     /// By stage.
     paces: Vec<RefCell<Pace>>,
@@ -63,8 +65,12 @@ impl Share {
         let Deployment { index, routes, epoch, .. } = *deployment;
         let context = Context::new(environment, index, routes.workers());
         let dataflow = job.instantiate(&context)?;
+        if let Some(part) = dataflow.outline.parts().symmetric_difference(&deployment.parts).next() {
+            return Err(Failure::OtherBuild(part.clone()));
+        }
         let exchange = Exchange::new(index, routes, dataflow.last_stage(), environment.settings.queue_bound);
         Ok(Rc::new(Share {
+            peers: OnceCell::new(),
             snapshots: Snapshots::new(&context, reporter.clone()),
             paces: vec![RefCell::new(Pace::new(context.batch_records())); usize::from(dataflow.last_stage().0) + 1],
             context,
@@ -104,13 +110,14 @@ impl Share {
         let states = self.dataflow.borrow().states.clone();
         let connecting = Peers::connect(&self.context, &deployment, switchboard, &self.exchange);
         let (peers, ()) = futures::try_join!(connecting, restore(&self.context, &states, &deployment))?;
+        let peers = self.peers.get_or_init(|| peers);
         drop(deployment);
         self.reporter.report(Progress::Running);
         tokio::select! {
             biased;
             failure = peers.watch(|| self.exchange.borrow().awaited_peers(self.aligning())) => Err(failure),
             never = self.keep_flushing() => Ok(never),
-            outcome = self.pump(&peers) => outcome,
+            outcome = self.pump(peers) => outcome,
         }
     }
 

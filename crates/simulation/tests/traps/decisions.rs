@@ -1,0 +1,202 @@
+//! Deciding a checkpoint, committing it, and recovering, with coordinators that die, freeze or cannot be heard.
+
+use weir_catalog::job::{CurrentCoordinator, JobState};
+use weir_catalog::ledger::Head;
+use weir_ledger::Epoch;
+use weir_simulator::{Machine, check_seeds, try_simulate};
+
+use super::*;
+
+const RECOVERY_STEPS: [&str; 8] = [
+    "coordinator-after-new-generation",
+    "ledger-before-fence",
+    "coordinator-after-fence",
+    "ledger-before-commit",
+    "sink-between-commits",
+    "ledger-after-commit",
+    "coordinator-after-finishing-commits",
+    "coordinator-after-aborts",
+];
+
+async fn decided(trial: &Trial) -> Epoch {
+    trial.cluster.query(JobState).await.latest.map_or(Epoch(0), |latest| latest.epoch)
+}
+
+/// The coordinator's machine, once the voters' leader is on another, so that cutting it off stops no command.
+async fn coordinator_apart_from_leader(simulation: &Simulation, trial: &Trial) -> Machine {
+    loop {
+        let coordinator = trial.cluster.query(CurrentCoordinator).await;
+        if let Some((coordinator, leader)) = coordinator.zip(trial.cluster.leading_voter().await) {
+            if leader.machine().name() != coordinator.node.machine {
+                return simulation.machine(&coordinator.node.machine);
+            }
+            leader.crash();
+        }
+        simulation.sleep(5 * SECOND).await;
+    }
+}
+
+/// RisingWave 27084.
+#[test]
+fn leftovers_are_aborted_though_cleaning_up_fails_fifteen_times() {
+    check_seeds(0..4, async |simulation| {
+        let trial = running(&simulation, Shape::restless()).await;
+        for _ in 0..5 {
+            strike(&simulation, "coordinator-before-decision", Process::crash).await;
+            for _ in 0..3 {
+                strike(&simulation, "ledger-before-abort", Process::crash).await;
+            }
+            strike(&simulation, "sink-between-commits", Process::crash).await;
+        }
+        conclude(trial).await;
+    });
+}
+
+/// FLINK-22494, Iceberg 2328.
+#[test]
+fn a_decision_whose_reply_is_lost_stands() {
+    check_seeds(0..6, async |simulation| {
+        let trial = running(&simulation, Shape::usual(5)).await;
+        let deaf = coordinator_apart_from_leader(&simulation, &trial).await;
+        let (world, machines) = (simulation.clone(), trial.cluster.machines.clone());
+        let deafen = move |_: &Process| machines.iter().for_each(|other| world.cut_one_way(other, &deaf));
+        strike(&simulation, "coordinator-before-decision", deafen).await;
+        let replies = simulation.times_reached("coordinator-after-decision");
+        simulation.sleep(SECOND / 4).await;
+        let (epoch, head) = (decided(&trial).await, trial.cluster.query(Head).await);
+        assert_eq!((epoch, simulation.times_reached("coordinator-after-decision")), (head.next(), replies));
+
+        trial.expect_progress().await;
+        simulation.heal();
+        conclude(trial).await;
+    });
+}
+
+/// Iceberg 3717.
+#[test]
+fn a_decision_that_arrives_in_the_midst_of_its_successors_recovery_is_refused() {
+    let summary = check_seeds(0..6, late_decision);
+    assert!(summary.reached.contains_key("stale-decision-is-refused"));
+    let flawed = async |simulation: Simulation| {
+        simulation.plant("decision-skips-fence");
+        late_decision(simulation).await;
+    };
+    assert!((0..6).any(|seed| try_simulate(seed, flawed).is_err()), "the story does not spring the trap");
+}
+
+async fn late_decision(simulation: Simulation) {
+    let trial = running(&simulation, Shape::usual(5)).await;
+    let late = coordinator_apart_from_leader(&simulation, &trial).await;
+    let world = simulation.clone();
+    strike(&simulation, "coordinator-before-decision", move |_| world.partition(&[late])).await;
+    let successor = strike(&simulation, "coordinator-after-fence", Process::pause).await;
+    simulation.heal();
+    simulation.sleep(SECOND).await;
+    successor.resume();
+    conclude(trial).await;
+}
+
+/// Iceberg 14425, and SlateDB's collector that reopened a fence.
+#[test]
+fn a_coordinator_that_froze_at_any_step_wakes_harmlessly_at_any_later_one() {
+    const CHECKPOINT_STEPS: [&str; 4] = [
+        "coordinator-before-manifest",
+        "coordinator-before-decision",
+        "coordinator-after-decision",
+        "sink-between-commits",
+    ];
+    const WAKINGS: [&str; 3] = ["coordinator-after-fence", "coordinator-before-decision", "sink-between-commits"];
+    let steps = [&CHECKPOINT_STEPS[..], &RECOVERY_STEPS, &["ledger-before-abort"]].concat();
+    check_seeds(0..(steps.len() * WAKINGS.len() * 2) as u64, async move |simulation| {
+        let seed = simulation.seed() as usize;
+        let (step, waking, is_long) = (seed % steps.len(), seed / steps.len() / 2, seed / steps.len() % 2 == 1);
+        let trial = running(&simulation, Shape::restless()).await;
+        if step >= CHECKPOINT_STEPS.len() {
+            strike(&simulation, "coordinator-before-decision", Process::crash).await;
+        }
+        let frozen = strike(&simulation, steps[step], Process::pause).await;
+        if is_long {
+            trial.expect_progress().await;
+            simulation.at_crash_point("coordinator-after-commit", Process::crash);
+        }
+        strike(&simulation, WAKINGS[waking], move |_| frozen.resume()).await;
+        conclude(trial).await;
+    });
+}
+
+/// It sleeps through its successor's whole reign, so it never sees anybody else in charge.
+#[test]
+fn a_coordinator_that_wakes_after_its_successor_died_takes_the_job_back() {
+    check_seeds(0..6, async |simulation| {
+        let trial = running(&simulation, Shape::restless()).await;
+        let mut candidates = processes(&trial, "coordinator");
+        let mut frozen = Vec::new();
+        while candidates.len() > 1 {
+            let leader = strike(&simulation, "coordinator-after-commit", Process::pause).await;
+            candidates.retain(|candidate| candidate.to_string() != leader.to_string());
+            frozen.push(leader);
+        }
+        strike(&simulation, "coordinator-after-commit", Process::stop).await;
+        simulation.sleep(3 * SECOND).await;
+        frozen.iter().for_each(Process::resume);
+        conclude(trial).await;
+    });
+}
+
+/// FLINK-29509, Iceberg 16008.
+#[test]
+fn an_epoch_is_committed_once_by_a_job_of_another_size() {
+    check_seeds(0..2, async |simulation| {
+        let trial = running(&simulation, Shape::usual(200)).await;
+        let point = ["coordinator-after-decision", "ledger-after-commit"][simulation.seed() as usize];
+        for size in [120, 7, 200] {
+            let workers = processes(&trial, "worker");
+            let resize = move |coordinator: &Process| {
+                workers[size..].iter().for_each(Process::stop);
+                workers[..size].iter().for_each(Process::start);
+                coordinator.crash();
+            };
+            strike(&simulation, point, resize).await;
+            trial.expect_progress().await;
+        }
+        conclude(trial).await;
+    });
+}
+
+/// RisingWave 26492.
+#[test]
+fn empty_epochs_go_on_after_a_crash_between_their_decision_and_their_commit() {
+    check_seeds(0..4, async |simulation| {
+        let trial = running(&simulation, Shape::restless()).await;
+        trial.input.stop();
+        simulation.sleep(20 * SECOND).await;
+        let machines = trial.cluster.machines.clone();
+        strike(&simulation, "coordinator-after-decision", move |_| machines.iter().for_each(Machine::cut_power)).await;
+        trial.cluster.machines.iter().for_each(Machine::start);
+        let epoch = decided(&trial).await;
+        simulation.until(MINUTE, "more epochs", || trial.output.newest() > epoch.next()).await;
+        trial.finish().await;
+    });
+}
+
+/// FLINK-7783, FLINK-8487.
+#[test]
+fn coordinators_that_keep_dying_wait_for_a_checkpoint_that_cannot_be_read_for_a_while() {
+    check_seeds(0..4, async |simulation| {
+        let trial = running(&simulation, Shape::restless()).await;
+        let stores = processes(&trial, "store");
+        let hide = move |coordinator: &Process| {
+            stores.iter().for_each(Process::stop);
+            coordinator.crash();
+        };
+        strike(&simulation, "coordinator-after-decision", hide).await;
+        let (epoch, head) = (decided(&trial).await, trial.cluster.query(Head).await);
+        for _ in 0..5 {
+            simulation.sleep(20 * SECOND).await;
+            processes(&trial, "coordinator").iter().for_each(Process::crash);
+        }
+        assert_eq!((decided(&trial).await, trial.cluster.query(Head).await), (epoch, head));
+        trial.cluster.machines.iter().for_each(Machine::start);
+        conclude(trial).await;
+    });
+}

@@ -1,0 +1,161 @@
+//! The log's retention never passes what the job has yet to read.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
+use weir::{Pipeline, Settings};
+use weir_kafka::{Position, TopicPartition};
+use weir_log::SimulatedBrokers;
+use weir_simulator::Process;
+use weir_testing::{Retention, TestCluster, run_with_retention};
+
+const SECOND: Duration = Duration::from_secs(1);
+const RETENTION: Retention = Retention { age_ms: 5000, bytes: u64::MAX };
+const LONG_PAST_RETENTION: Duration = Duration::from_secs(30);
+/// Kafka's numbers for two kinds of request.
+const FETCH: u8 = 1;
+const FIND_COORDINATOR: u8 = 10;
+
+struct Number(i64);
+
+impl Row for Number {
+    fn schema() -> TableSchema {
+        TableSchema::new("numbers").column("number", ColumnType::BigInt)
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        cells.integer(self.0);
+    }
+}
+
+fn copying(pipeline: &Pipeline) {
+    weir::log::read(pipeline, "numbers", |record| str::from_utf8(record.value.unwrap()).unwrap().parse().unwrap())
+        .map(Number)
+        .write_to(Ledger::new(pipeline).table());
+}
+
+fn settings() -> Settings {
+    Settings { workers: 2, interval: SECOND, partitions: 1, ..Settings::default() }
+}
+
+fn partition() -> TopicPartition {
+    TopicPartition::new("numbers", 0)
+}
+
+fn processes(cluster: &TestCluster, role: &str) -> Vec<Process> {
+    let all = cluster.machines().iter().flat_map(|machine| machine.processes());
+    all.filter(|process| process.name().starts_with(role)).collect()
+}
+
+async fn send(cluster: &TestCluster, numbers: Range<u64>) {
+    cluster.send_all("numbers", numbers.map(|number| ("", number.to_string()))).await;
+}
+
+async fn expect_each_once(cluster: &TestCluster, numbers: Range<u64>) {
+    let mut expected: Vec<_> = numbers.map(|number| number.to_string()).collect();
+    expected.sort();
+    assert_eq!(cluster.rows("numbers").await, expected);
+}
+
+async fn oldest_kept(cluster: &TestCluster) -> i64 {
+    cluster.log().list_offsets(&[partition()], Position::Earliest).await.unwrap()[0]
+}
+
+/// Freezes the brokers for a while, from the next time that anybody sends one a request of this kind.
+async fn freeze_brokers_at(cluster: &TestCluster, kind: u8) {
+    let victims = processes(cluster, "log");
+    let has_struck = Rc::new(Cell::new(false));
+    let (struck, frozen) = (has_struck.clone(), victims.clone());
+    cluster.simulation().tap_requests(move |to, frame| {
+        if to.port == SimulatedBrokers::PORT && frame.starts_with(&[0, kind]) && !struck.replace(true) {
+            frozen.iter().for_each(Process::pause);
+        }
+    });
+    cluster.simulation().until(60 * SECOND, "the request", || has_struck.get()).await;
+    cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+    victims.iter().for_each(Process::resume);
+}
+
+#[test]
+fn what_was_read_but_not_checkpointed_is_kept_through_an_outage() {
+    run_with_retention(settings(), RETENTION, copying, async |cluster| {
+        let coordinators = processes(cluster, "coordinator");
+        for (round, point) in (0..).zip(["before-decision", "after-decision", "after-commit"]) {
+            expect_each_once(cluster, 0..20 * round).await;
+            let victims = coordinators.clone();
+            let stop_all = move |_: &Process| victims.iter().for_each(Process::stop);
+            cluster.simulation().at_crash_point(&format!("coordinator-{point}"), stop_all);
+            send(cluster, 20 * round..20 * round + 10).await;
+            cluster.simulation().until(60 * SECOND, "the outage", || !coordinators[0].is_running()).await;
+            send(cluster, 20 * round + 10..20 * round + 20).await;
+            cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+            coordinators.iter().for_each(Process::start);
+        }
+        expect_each_once(cluster, 0..60).await;
+        cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+        assert_eq!(oldest_kept(cluster).await, 60, "the job holds on to what it has done with");
+    });
+}
+
+#[test]
+fn a_job_holds_its_input_before_its_first_checkpoint() {
+    run_with_retention(settings(), RETENTION, copying, async |cluster| {
+        processes(cluster, "worker").iter().for_each(Process::stop);
+        send(cluster, 0..10).await;
+        cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+        processes(cluster, "worker").iter().for_each(Process::start);
+        expect_each_once(cluster, 0..10).await;
+    });
+}
+
+#[test]
+fn a_job_holds_its_input_while_it_waits_for_an_import() {
+    run_with_retention(Settings { awaits_import: true, ..settings() }, RETENTION, copying, async |cluster| {
+        send(cluster, 0..10).await;
+        cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+        assert_eq!(oldest_kept(cluster).await, 0);
+    });
+}
+
+/// Records expire just before the job's first hold, and its first checkpoint completes before any fetch is answered.
+#[test]
+fn a_new_job_never_checkpoints_offsets_that_expired_before_it_held_them() {
+    run_with_retention(settings(), RETENTION, copying, async |cluster| {
+        let coordinators = processes(cluster, "coordinator");
+        coordinators.iter().for_each(Process::stop);
+        send(cluster, 0..10).await;
+        coordinators.iter().for_each(Process::start);
+        freeze_brokers_at(cluster, FIND_COORDINATOR).await;
+        freeze_brokers_at(cluster, FETCH).await;
+        assert!(cluster.epoch().await.0 > 0);
+        assert_eq!(oldest_kept(cluster).await, 10);
+
+        send(cluster, 10..20).await;
+        expect_each_once(cluster, 10..20).await;
+    });
+}
+
+#[test]
+fn a_job_whose_hold_was_lifted_by_hand_stops_rather_than_skip_records() {
+    run_with_retention(settings(), RETENTION, copying, async |cluster| {
+        send(cluster, 0..10).await;
+        cluster.commit().await;
+        processes(cluster, "worker").iter().for_each(Process::stop);
+        cluster.simulation().sleep(SECOND).await;
+        cluster.log().commit_offsets("hold:job", &[(partition(), -1)]).await.unwrap();
+        send(cluster, 10..20).await;
+        cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+        assert_eq!(oldest_kept(cluster).await, 20);
+
+        let before = cluster.epoch().await;
+        processes(cluster, "worker").iter().for_each(Process::start);
+        send(cluster, 20..30).await;
+        cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+        assert_eq!(cluster.epoch().await, before);
+        let problem = cluster.report().await.unwrap().problem.unwrap();
+        assert!(problem.contains("offset 10"), "{problem}");
+    });
+}
