@@ -11,7 +11,7 @@ use weir_runtime::Address;
 use weir_runtime::faults::{planted, reached};
 
 use crate::sessions::{NodeId, Session, SessionId};
-use crate::{AnyCommand, Catalog, Context, Event};
+use crate::{AnyCommand, Catalog, Command, Context, Event};
 
 /// One entry of the voters' log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,15 +81,34 @@ pub enum Outcome {
 /// The catalog has lost changes that it once committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error(
-    "the cluster's metadata has gone backwards: a process saw change {seen}, and the voters later had only {found}. \
+    "the cluster's metadata has gone backwards: a process knew of change or copy {seen}, and the voters later had only {found}. \
      Several voters must have returned with old disks at once. The cluster has stopped rather than give wrong \
      answers. Stop it, and put back the voters' newest folders"
 )]
 pub struct Rewound {
-    /// The index that a client had seen.
+    /// The index that a client had seen, or the copy that a store holds.
     pub seen: u64,
-    /// The index that the voters had reached.
+    /// How far the voters had got.
     pub found: u64,
+}
+
+/// Says that the sender's disk shows more than the catalog knows. Two machines that say so stop the cluster.
+///
+/// One alone may have a stray file. But every copy has twins on other machines, so a real loss has several witnesses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Doubt(pub Rewound);
+
+impl Command for Doubt {
+    type Reply = ();
+
+    fn apply(self, Catalog { history, sessions, .. }: &mut Catalog, context: &Context) {
+        const REMEMBERED_MS: u64 = 600_000;
+        let Some(machine) = sessions.get(context.session).map(|session| &session.node.machine) else { return };
+        let earlier = history.doubter.replace((machine.clone(), context.running_ms));
+        if earlier.is_some_and(|(other, at_ms)| other != *machine && context.running_ms - at_ms < REMEMBERED_MS) {
+            history.halted = Some(self.0);
+        }
+    }
 }
 
 /// Changes come every few seconds, so a longer step between two stamps is an outage, or a clock that has jumped.
@@ -101,6 +120,8 @@ pub struct History {
     last_stamp_ms: i64,
     running_ms: u64,
     halted: Option<Rewound>,
+    /// The machine that last sent a [`Doubt`], and when.
+    doubter: Option<(String, u64)>,
     senders: BTreeMap<SessionId, Sender>,
 }
 

@@ -2,7 +2,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::sessions::SessionId;
-use crate::{Catalog, counter, extents, job, ledger, log, references, sessions};
+use crate::{Catalog, changes, counter, extents, job, ledger, log, references, sessions};
 
 /// A change to the catalog.
 pub trait Command: Into<AnyCommand> {
@@ -94,6 +94,7 @@ fn encode(reply: &impl Serialize) -> Vec<u8> {
 }
 
 commands! {
+    changes::Doubt,
     // Extents.
     extents::AllocateExtent,
     extents::ConfirmSpan,

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use weir_catalog::changes::{Doubt, Rewound};
 use weir_catalog::extents::{CopyId, DutiesSince, ExtentId, GiveUpOnStore, NewsFor, ReportDamage, StoreId, StoreReady};
 use weir_runtime::Moment;
 use weir_runtime::faults::planted;
@@ -41,8 +42,12 @@ impl Server {
         let (revision, known_up_to) = (self.inventory.borrow().revision(), self.inventory.borrow().last_copy());
         let answer = self.meta.query(DutiesSince { store: self.id, revision }).await;
         let allocated = answer.as_ref().map(|duties| duties.last_copy).unwrap_or_default();
-        let duties =
-            answer.filter(|_| held <= allocated).ok_or(ServeError::MetadataWentBackwards { held, allocated })?;
+        let Some(duties) = answer.filter(|_| held <= allocated) else {
+            if held > allocated {
+                self.meta.execute(Doubt(Rewound { seen: held.0, found: allocated.0 })).await;
+            }
+            return Err(ServeError::MetadataWentBackwards { held, allocated });
+        };
         let changed = self.inventory.borrow_mut().update(duties);
         for copy in changed.iter().copied().chain(self.files.newer_than(known_up_to)) {
             let inventory = self.inventory.borrow();

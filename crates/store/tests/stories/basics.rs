@@ -169,6 +169,33 @@ fn full_disks_refuse_writes_lose_nothing_and_recover() {
 }
 
 #[test]
+fn stores_that_know_more_than_all_the_voters_stop_the_cluster() {
+    check_seeds(0..3, async |simulation| {
+        let cluster = SimulatedCluster::start(&simulation, 5).await;
+        let images: Vec<_> = cluster.voters.processes().iter().map(|voter| voter.disk().image()).collect();
+        // This writer dies with the machines, so that no running process remembers what the voters lose.
+        let writer = cluster.machines[0].client("writer").host();
+        let identity = cluster.voters.tool();
+        let written = writer.clone().spawn(async move {
+            let store = weir_store::Store::new(writer.clone(), weir_meta::Meta::join(&writer, identity).await);
+            std::mem::forget(store.appender(Default::default()).write(vec![7; 100]).await);
+        });
+        let SimulatedCluster { machines, voters, meta, store, .. } = cluster;
+        drop(store);
+        meta.leave().await;
+        written.await;
+
+        machines.iter().for_each(|machine| machine.cut_power());
+        voters.processes().iter().zip(&images).for_each(|(voter, image)| voter.disk().restore(image));
+        machines.iter().for_each(|machine| machine.start());
+        simulation.sleep(5 * SECOND).await;
+        let reader = weir_meta::Meta::join(&simulation.host(), voters.tool()).await;
+        let ended = simulation.within(SECOND, "the refusal", reader.ended()).await;
+        assert!(matches!(ended, weir_meta::Ended::Rewound(rewound) if rewound.seen <= 3), "{ended}");
+    });
+}
+
+#[test]
 fn a_store_stops_if_it_has_a_copy_that_was_never_allocated() {
     check_seeds(0..3, async |simulation| {
         let cluster = SimulatedCluster::start(&simulation, 3).await;
