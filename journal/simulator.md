@@ -42,6 +42,7 @@ floor: a seed covers about 35 simulated seconds, and cost 0.25 to 0.3 CPU-second
 | all of it, before a zone's disks could sicken | 7,000 | 0 |
 | with stuck disks and floods | about 16,000 | 4: the stuck disk |
 | after that fix | about 16,000 | 1: the run of ones |
+| after that fix | 8,000 | 0 |
 
 `cargo run --release -p weir-simulation -- planted` shows 25 planted bugs, each with the first seed that catches it.
 
@@ -65,6 +66,8 @@ No seed has given a wrong bill, a lost record or a changed epoch, except with a 
 - We thought that a check at the end would find transactions that were left behind. With the fence skipped, one set of
   seeds caught it at the 34th and the next not in 1,000: each recovery clears away what the one before it missed. The
   check now runs all the time, and catches it at the sixth.
+- We checked that `committed_at` never falls, which nothing promises. Once it followed the leader's clock back after a
+  jump, 24 of 163 seeds failed. It may now fall by as much as clocks have jumped in that seed, and otherwise not at all.
 - Our first ways to take a zone away were all clean: off, wiped, paused or cut off. The stuck-disk bug appeared only
   once full, failing and stuck disks were added.
 - Our first fix for the garbled append asked the catalog about each new copy. That cost a message, and it narrowed a race

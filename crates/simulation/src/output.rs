@@ -21,6 +21,8 @@ pub struct Output {
     pub(crate) imported: OnceCell<(weir_oracle::History, Vec<i64>)>,
     /// The latest epoch that a finished call has shown.
     newest: Cell<Epoch>,
+    /// The sizes of all jumps of single machines' clocks, added up.
+    pub(crate) clock_jumps_ms: Cell<i64>,
     /// The rows of `epochs`, with `None` for a number that was skipped.
     epochs: RefCell<BTreeMap<u64, Option<EpochEntry>>>,
     /// What each epoch wrote.
@@ -151,7 +153,9 @@ impl Output {
             let Some(seen) = tables.range(epoch..).next_back().map(|(_, rows)| rows).or(changes.get(&epoch)) else {
                 break;
             };
-            assert!(entry.committed_at >= before.committed_at, "epoch {epoch} committed before the one before it");
+            // It is read from the leader's wall clock, so it may fall by as much as clocks have jumped, and no more.
+            let fall_ms = (before.committed_at - entry.committed_at) / 1000;
+            assert!(fall_ms <= self.clock_jumps_ms.get(), "epoch {epoch} committed before the one before it");
             let log = slice(history, epoch, before, entry);
             let claimed = select(seen, |written_by| written_by == epoch).rejects;
             if let Some(written) = changes.get(&epoch) {

@@ -33,7 +33,7 @@ pub async fn story_with_import(simulation: Simulation) {
 
 async fn story_of(simulation: Simulation, shape: Shape) {
     let trial = Trial::start(&simulation, shape).await;
-    let storm = Storm::draw(&simulation, &trial.cluster);
+    let storm = Storm::draw(&simulation, &trial.cluster, &trial.output);
     storm.rage(SECOND * simulation.pick(&[5, 10, 10, 15, 15, 20, 30, 100])).await;
     if trial.cluster.shape.zones >= 5 {
         storm.take_zone_away();
