@@ -65,7 +65,10 @@ impl Reach {
     /// Settles each doubt. It sends nothing while there is none.
     pub async fn watch(&self, host: &Host, identity: &Identity) {
         // Their clients chose them, and are better served slowly than not at all.
-        while !matches!(identity.role, Role::Ledger | Role::Tool) {
+        if matches!(identity.role, Role::Ledger | Role::Tool) {
+            return;
+        }
+        loop {
             self.doubt.notified().await;
             self.settle(host, identity).await;
             host.sleep(REST).await;
