@@ -10,6 +10,8 @@ use crate::read::View;
 
 /// A merge takes at least this many runs. More would save rewriting, and make reads open more files.
 const FEWEST_RUNS: usize = 8;
+/// A merge waits for up to this many, if by then it can take in the whole table.
+const MOST_PATIENT_RUNS: u64 = 24;
 /// Runs below this size count as equal, since rewriting them costs less than telling them apart.
 const SMALL_RUN_ROWS: u64 = 4096;
 /// Records of epochs leave the catalog when there are this many, or when they have this many offsets.
@@ -51,11 +53,12 @@ pub(super) fn due(view: &View, claims: &[Claim]) -> Vec<Work> {
 /// A run joins a merge once the newer runs hold twice its rows. So when nothing is due, the rows from each run on
 /// grow by half with every run beyond the first few, and a lookup opens a number of files that is logarithmic.
 fn choose_runs(runs: &[Arc<Run>], expired: Epoch) -> Range<usize> {
+    let is_waiting = is_whole_merge_near(runs);
     let mut start = runs.len();
     let mut newer_rows = 0;
     for (position, run) in runs.iter().enumerate().rev() {
         let rows = run.rows.max(SMALL_RUN_ROWS);
-        let outgrown = runs.len() - position >= FEWEST_RUNS && 2 * rows <= newer_rows;
+        let outgrown = !is_waiting && runs.len() - position >= FEWEST_RUNS && 2 * rows <= newer_rows;
         // Left alone, the few rows of a quiet table would keep its writers' whole extents for ever.
         let holds_extents = !run.id.merged && run.id.epochs.last <= expired;
         if outgrown || holds_extents {
@@ -64,6 +67,16 @@ fn choose_runs(runs: &[Arc<Run>], expired: Epoch) -> Range<usize> {
         newer_rows += rows;
     }
     start..runs.len()
+}
+
+/// Whether the oldest run is not yet outgrown, but at this pace soon will be.
+///
+/// Short epochs each write different keys, so merging only the newest would copy every row and drop none.
+fn is_whole_merge_near(runs: &[Arc<Run>]) -> bool {
+    let [oldest, newer @ ..] = runs else { return false };
+    let newer_rows: u64 = newer.iter().map(|run| run.rows.max(SMALL_RUN_ROWS)).sum();
+    let needed_rows = 2 * oldest.rows;
+    newer_rows < needed_rows && newer_rows * MOST_PATIENT_RUNS > needed_rows * newer.len() as u64
 }
 
 #[cfg(test)]
@@ -97,6 +110,12 @@ mod tests {
     fn a_table_that_is_rewritten_whole_keeps_few_runs_cheaply() {
         let (most_runs, rewritten) = grow(1000, |_| 3_000_000, 3_000_000);
         assert!(most_runs <= 8 && rewritten < 0.15, "{most_runs} runs, {rewritten} rewrites");
+    }
+
+    #[test]
+    fn a_table_that_is_rewritten_a_tenth_at_a_time_is_merged_whole() {
+        let (most_runs, rewritten) = grow(1000, |_| 300_000, 3_000_000);
+        assert!(most_runs <= 25 && rewritten < 0.55, "{most_runs} runs, {rewritten} rewrites");
     }
 
     #[test]
