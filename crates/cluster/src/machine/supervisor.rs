@@ -17,8 +17,8 @@ const FIRST_DELAY: Duration = Duration::from_millis(100);
 const LONGEST_DELAY: Duration = Duration::from_secs(5);
 /// A process that lived this long is not in a crash loop, and is restarted at once.
 const HEALTHY_LIFE: Duration = Duration::from_secs(10);
-/// A worker needs the same large buffers at every checkpoint. By default mimalloc gives them back after a second, and
-/// the kernel then spends a sixth of the worker's time zeroing them again. The other roles gain nothing from this.
+/// Workers and stores need the same large buffers at every checkpoint. By default mimalloc gives them back after a
+/// second, and the kernel then spends a sixth of their time zeroing them again. The other roles gain little from this.
 const PURGE_DELAY: (&str, &str) = ("MIMALLOC_PURGE_DELAY", "30000");
 
 /// How to start one of a machine's processes.
@@ -56,7 +56,7 @@ impl Program {
 
         let mut command = Command::new(&self.path);
         command.args(&self.arguments).current_dir(home).env(NODE_VARIABLE, &name).kill_on_drop(true);
-        if self.node.role == Role::Worker && std::env::var_os(PURGE_DELAY.0).is_none() {
+        if matches!(self.node.role, Role::Worker | Role::Store) && std::env::var_os(PURGE_DELAY.0).is_none() {
             command.env(PURGE_DELAY.0, PURGE_DELAY.1);
         }
         command.stdout(log.try_clone()?).stderr(log);
