@@ -70,7 +70,7 @@ pub struct Options {
     /// What befalls one machine during the run
     #[arg(long)]
     pub(crate) fault: Option<Fault>,
-    /// Which: a name like m3, `leader` for that of the voters' leader, `broker` for the log's, or `coordinator`
+    /// Which: a name like m3, `leader` for that of the voters' leader, `broker` for a leading broker's, or `coordinator`
     #[arg(long, value_name = "MACHINE", default_value = "coordinator", requires = "fault")]
     pub(crate) fault_machine: String,
     /// When, counted from the start of the load [default: halfway]

@@ -74,7 +74,7 @@ impl Status {
         self.missing_copies == Some(0) && self.catching_up == 0
     }
 
-    /// The process that leads `role`, which is `meta`, `coordinator` or, while one broker leads all partitions, `log`.
+    /// The process that leads `role`, which is `meta` or `coordinator`. For `log`, the first that leads a partition.
     pub fn leader(&self, role: Role) -> Option<&Process> {
         self.processes.iter().find(|process| process.role == role && process.leader)
     }
@@ -116,7 +116,10 @@ impl Status {
             status.examine(machine, vote, catalog.as_ref());
         }
         if let Some(catalog) = &catalog {
-            status.mark_leader(Role::Log, catalog.leading_broker(config));
+            let leading = catalog.leading_brokers();
+            for machine in config.machines_with(Role::Log).filter(|it| leading.contains(&&it.address(Role::Log))) {
+                status.mark_leader(Role::Log, Some(machine));
+            }
             status.examine_stores(&catalog.stores);
         }
         if status.awaits_import {
@@ -131,7 +134,7 @@ impl Status {
 
     fn mark_leader(&mut self, role: Role, leader: Option<&Machine>) {
         for process in self.processes.iter_mut().filter(|process| process.role == role) {
-            process.leader = leader.is_some_and(|machine| machine.name == process.machine);
+            process.leader |= leader.is_some_and(|machine| machine.name == process.machine);
         }
     }
 
@@ -178,9 +181,10 @@ impl Status {
 }
 
 impl Catalog {
-    fn leading_broker<'a>(&self, config: &'a Config) -> Option<&'a Machine> {
-        let broker = self.log.sole_leader()?;
-        config.machines_with(Role::Log).find(|machine| machine.address(Role::Log) == broker.address)
+    fn leading_brokers(&self) -> Vec<&Address> {
+        let leaders = self.log.leaders();
+        let leading = self.log.brokers.iter().filter(|broker| leaders.contains(&Some(broker.id)));
+        leading.map(|broker| &broker.address).collect()
     }
 
     fn has_joined(&self, machine: &Machine, node: Node) -> bool {

@@ -59,7 +59,7 @@ impl Broker {
         let (layout, bounds) = self.meta.query(Survey).await;
         let mut view = self.view.borrow_mut();
         view.update(layout, bounds);
-        let share = if view.may_lead() { self.settings.tail_bytes / view.layout.leading_brokers() } else { 0 };
+        let share = if view.leads_any() { self.settings.tail_bytes / view.layout.homes() } else { 0 };
         self.tail.borrow_mut().resize(share);
         self.news.notify_waiters();
     }

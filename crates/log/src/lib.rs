@@ -52,7 +52,7 @@ pub struct Settings {
     pub flush_interval: Duration,
     /// The size at which a flush starts at once.
     pub flush_bytes: usize,
-    /// The bytes of records a second, in and out together, above which all brokers lead. Below it one does.
+    /// The bytes of records a second, in and out of the whole log, above which all brokers lead. Below it two do.
     pub busy_bytes: u64,
     /// How much of the newest data the leading brokers keep in memory for consumers, between them.
     pub tail_bytes: usize,

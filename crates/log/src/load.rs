@@ -1,4 +1,4 @@
-//! Noticing that the load is too much for one broker.
+//! Noticing that the load is no longer light.
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
@@ -31,7 +31,7 @@ impl Load {
     }
 }
 
-/// Has all brokers lead for as long as one would be busy with the load of all.
+/// Has all brokers lead for as long as the load is not light. Each takes the others' to be like its own.
 pub(crate) async fn watch(broker: Rc<Broker>) {
     let Broker { host, load, settings, .. } = &*broker;
     loop {
@@ -39,10 +39,10 @@ pub(crate) async fn watch(broker: Rc<Broker>) {
             load.began.notified().await;
         }
         host.sleep(WINDOW).await;
-        let leaders = broker.view.borrow().layout.leading_brokers() as u32;
+        let homes = broker.view.borrow().layout.homes();
         // Once all lead, the load must fall well below the limit, or one that hovers there would keep moving them.
-        let margin = if leaders > 1 { 1.25 } else { 1.0 };
-        let has_many_bytes = load.bytes.take() as f64 * f64::from(leaders) * margin > settings.busy_bytes as f64;
+        let margin = if broker.view.borrow().layout.is_spread { 1.25 } else { 1.0 };
+        let has_many_bytes = load.bytes.take() as f64 * homes as f64 * margin > settings.busy_bytes as f64;
         if load.writing.take() > WINDOW / 2 || has_many_bytes {
             broker.meta.execute(SpreadLeaders).await;
         }

@@ -53,8 +53,8 @@ impl View {
         if is_led { Ok(partition) } else { Err(ErrorCode::NotLeaderOrFollower) }
     }
 
-    pub fn may_lead(&self) -> bool {
-        self.layout.sole_leader().is_none_or(|broker| broker.session == self.session)
+    pub fn leads_any(&self) -> bool {
+        self.leaders.contains(&self.own_id)
     }
 
     pub fn brokers_up(&self) -> impl Iterator<Item = &Broker> {

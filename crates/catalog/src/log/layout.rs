@@ -11,6 +11,8 @@ use crate::sessions::{Session, SessionId};
 use crate::{Catalog, Command, Context, Event, Query};
 
 const MOST_PARTITIONS: usize = 100_000;
+/// One would cost less. But a client whose only connection goes silent may wait long before it asks another broker.
+const FEWEST_HOMES: usize = 2;
 
 /// The topics and the brokers, from which each partition's leader follows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,20 +67,17 @@ impl Topic {
 impl Layout {
     /// The leader of every partition, indexed by [`PartitionId`]. There is none only while no broker is up.
     ///
-    /// While leaders are spread, each broker is home to an equal, contiguous range of each topic, so that a reader of
-    /// neighbouring partitions needs few brokers. If one is down, its range is split among the others, and no other
-    /// partition moves.
+    /// Each of the first [`Layout::homes`] brokers is home to an equal, contiguous range of each topic, so that a reader
+    /// of neighbouring partitions needs few brokers. While one is down, its range is split among all the others, and no
+    /// other partition moves.
     pub fn leaders(&self) -> Vec<Option<BrokerId>> {
         let up: Vec<_> = self.brokers.iter().filter(|broker| broker.is_up).collect();
-        let mut leaders = vec![
-            self.sole_leader().map(|broker| broker.id);
-            self.topics.values().map(|topic| topic.partitions as usize).sum()
-        ];
-        if up.is_empty() || !self.is_spread {
+        let mut leaders = vec![None; self.topics.values().map(|topic| topic.partitions as usize).sum()];
+        if up.is_empty() {
             return leaders;
         }
         for topic in self.topics.values() {
-            let (first, count, homes) = (topic.first.0 as usize, topic.partitions as usize, self.brokers.len());
+            let (first, count, homes) = (topic.first.0 as usize, topic.partitions as usize, self.homes());
             for number in 0..count {
                 // Small topics take turns, or all would start at the first broker.
                 let home = &self.brokers[if count < homes { (first + number) % homes } else { number * homes / count }];
@@ -89,14 +88,9 @@ impl Layout {
         leaders
     }
 
-    /// The broker that leads every partition, unless leaders are spread: the first that is up.
-    pub fn sole_leader(&self) -> Option<&Broker> {
-        self.brokers.iter().find(|broker| broker.is_up && !self.is_spread)
-    }
-
-    /// How many brokers share the partitions.
-    pub fn leading_brokers(&self) -> usize {
-        if self.is_spread { self.brokers.iter().filter(|broker| broker.is_up).count().max(1) } else { 1 }
+    /// How many brokers share the partitions when all are up. At least one.
+    pub fn homes(&self) -> usize {
+        self.brokers.len().clamp(1, if self.is_spread { usize::MAX } else { FEWEST_HOMES })
     }
 
     /// The broker whose present run is `session`.

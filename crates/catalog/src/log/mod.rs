@@ -51,7 +51,7 @@ pub struct LogPolicy {
     pub retention: Retention,
     /// How many entries make a page of the index.
     pub page_entries: usize,
-    /// How long after the last [`SpreadLeaders`] one broker leads all partitions again.
+    /// How long after the last [`SpreadLeaders`] two brokers lead all partitions again.
     pub calm_ms: u64,
 }
 

@@ -1,7 +1,7 @@
-//! How many brokers lead: one while the load is light, and all while it is not.
+//! How many brokers lead: two while the load is light, and all while it is not.
 //!
 //! A flush costs about the same whatever its size, so five brokers that each take a fifth of a light load cost far more
-//! than one that takes it all. `journal/cost-of-durability.md` has the measurements.
+//! than two that take half. `journal/cost-of-durability.md` has the measurements.
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::reached;
@@ -12,7 +12,7 @@ use crate::{Catalog, Command, Context};
 /// The calm that is needed grows to at most this many times [`LogPolicy::calm_ms`](super::LogPolicy::calm_ms).
 const MOST_WARINESS: u64 = 64;
 
-/// A broker says that the load is too much for one. All then lead, until none has said so for a while.
+/// A broker says that the load is no longer light. All then lead, until none has said so for a while.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SpreadLeaders;
 

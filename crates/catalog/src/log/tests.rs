@@ -156,28 +156,28 @@ fn a_failure_spreads_one_brokers_partitions_and_moves_no_others() {
 }
 
 #[test]
-fn one_broker_leads_while_it_is_up_and_the_load_is_light() {
+fn two_brokers_lead_while_the_load_is_light() {
     let mut log = Fixture::new(10);
-    log.join("m2", Role::Log);
+    ["m2", "m3"].into_iter().for_each(|machine| _ = log.join(machine, Role::Log));
     let leaders = |log: &Fixture| {
         let leaders = log.catalog.log.layout.leaders();
         Vec::from_iter(leaders.chunk_by(|a, b| a == b).map(|run| run[0].unwrap().0))
     };
-    assert_eq!(leaders(&log), [1]);
+    assert_eq!(leaders(&log), [1, 2]);
     log.change(Change::MarkDown(log.context.session));
-    assert_eq!(leaders(&log), [2]);
+    assert_eq!(leaders(&log), [2, 3, 2]);
     log.change(Change::MarkUp(log.context.session));
-    assert_eq!(leaders(&log), [1]);
+    assert_eq!(leaders(&log), [1, 2]);
 
     // The second burst follows the first so soon that the brokers wait longer before they believe in the calm.
     for calm_seconds in [6, 24] {
         log.apply(SpreadLeaders);
         for _ in 0..=calm_seconds {
-            assert_eq!(leaders(&log), [1, 2]);
+            assert_eq!(leaders(&log), [1, 2, 3]);
             log.context.now_ms += 1000;
             log.change(Change::Tick);
         }
-        assert_eq!(leaders(&log), [1]);
+        assert_eq!(leaders(&log), [1, 2]);
     }
 }
 

@@ -51,7 +51,7 @@ pub struct Settings {
     pub retention_mib: Option<u64>,
     /// The largest record that the log takes.
     pub max_record_kib: u32,
-    /// One broker leads every partition until it takes in and serves this much a second. Then all brokers do.
+    /// Two brokers lead all partitions until they take in and serve this much a second. Then all brokers do.
     pub busy_broker_mib: u32,
     /// How long the ledger's `_changes` tables keep what an epoch wrote.
     #[serde(with = "humantime_serde")]
