@@ -45,6 +45,8 @@ the fixes), and that test then found more.
   so the probe never finished. Lengthening its time limit, which we tried first, changed nothing.
 - We first timed a leader's own writes. A disk whose delay varies has quick writes too, which reset the count. Comparing
   it with the followers also spares a cluster whose disks are all slow.
+- At first a far process stood aside even if nobody could take over, so a role that lay far from the voters on purpose
+  would never have run. An older test of the stores caught it. It now needs a stand-in on a machine with a voter.
 - Each threshold has a grey zone just under it. A lag of 400 ms for stores, and 500 ms to the voters for brokers, each left
   a seed in which the log was too slow for its producers. They are now 150 and 250 ms. The zone is smaller, not gone.
 
@@ -59,16 +61,17 @@ Each run is `weir chaos --seed S --faults N`, and finishes its last round, so it
 | build | seed, and N | faults that passed | longest wait of a record |
 | --- | --- | --- | --- |
 | before the fixes | 1 to 4, 60 each; 11 to 16, 90 each; 21 and 22 as below | 487, in the 7 runs that did not stall | 53.8 s |
-| all fixes but the brokers' 250 ms | 1, 60; 11, 13, 14 and 16, 90 each; 31, 45 | 470 | 15.0 s |
+| with the fixes of the table above | 1, 60; 11, 13, 14 and 16, 90 each; 31, 45 | 470 | 15.0 s |
 | | 21, 30, `--workers 12 --only partial-cut,slow-link,slow-disk,full-disk,one-way` | 30 | 6.6 s |
 | | 22, 40, `--workers 10 --only partial-cut` | 43 | 15.9 s |
 | | 32, 45, `--workers 10 --only crash-point,zombie,kill-all,old-disk,empty-disk` | 46 | 4.2 s |
-| all fixes | 41 to 48, 40 each; 51 to 55, 35 each | 501 | 8.7 s |
+| with the brokers' 250 ms | 41 to 48, 40 each; 51 to 55, 35 each | 501 | 8.7 s |
 | | 49, 30, `--workers 10 --only partial-cut,slow-link,slow-disk` | 32 | 40.7 s |
 
-After the fixes, **all 23 runs passed: 1,122 faults, 533 of them with every fix**, and every seed that had stalled is among
+After the fixes, **all 23 runs passed: 1,122 faults, 533 of them on the later build**, and every seed that had stalled is among
 them. Those builds had one broker leading all partitions under light load, and the first build had five. The 40.7 s was a
-machine with both a slow disk and a partial cut. We have not found out where that time went.
+machine with both a slow disk and a partial cut. We have not found out where that time went. The rule about stand-ins
+came after these runs.
 
 Zero failures in 500 bounds the rate near 3 in 500 for this mix of faults, if they were independent, and no better.
 

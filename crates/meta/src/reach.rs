@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::sync::Notify;
-use weir_catalog::sessions::Role;
-use weir_runtime::Host;
+use weir_catalog::sessions::{ListSessions, Role, Session};
 use weir_runtime::faults::reached;
+use weir_runtime::{Address, Host};
 
 use crate::{Identity, Voters};
 
@@ -82,7 +82,8 @@ impl Reach {
         loop {
             let finding = probe(host, &voters, near(identity.role)).await;
             // Once may be a hiccup, or the time that it takes to connect.
-            self.stand_aside(finding == Finding::Far && before == Finding::Far);
+            let is_far = finding == Finding::Far && before == Finding::Far;
+            self.stand_aside(is_far && has_stand_in(host, &voters, identity).await);
             if finding == Finding::Near {
                 return;
             }
@@ -103,6 +104,19 @@ impl Reach {
             }
             _ => {}
         }
+    }
+}
+
+/// Whether another machine, one with a voter, could take over. If a whole role lies far away, slow is better than never.
+async fn has_stand_in(host: &Host, voters: &Voters, identity: &Identity) -> bool {
+    let is_by_voter = |address: &Address| identity.voters.iter().any(|voter| voter.host == address.host);
+    let can_stand_in = |session: &Session| {
+        session.is_up && session.node.machine != identity.machine && session.address.as_ref().is_some_and(is_by_voter)
+    };
+    match host.timeout(LONGEST_PROBE, voters.query(ListSessions { role: Some(identity.role) })).await {
+        Ok(Ok(sessions)) => sessions.iter().any(can_stand_in),
+        // A process that cannot even ask is of no use to anybody.
+        _ => true,
     }
 }
 
