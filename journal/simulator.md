@@ -67,7 +67,8 @@ No seed has given a wrong bill, a lost record or a changed epoch, except with a 
   seeds caught it at the 34th and the next not in 1,000: each recovery clears away what the one before it missed. The
   check now runs all the time, and catches it at the sixth.
 - We checked that `committed_at` never falls, which nothing promises. Once it followed the leader's clock back after a
-  jump, 24 of 163 seeds failed. It may now fall by as much as clocks have jumped in that seed, and otherwise not at all.
+  jump, 24 of 163 seeds failed. Letting it fall by as much as clocks had jumped checked nothing after a large jump, as the
+  independent check pointed out. Each must now be a reading of some machine's clock, taken no sooner than the last.
 - Our first ways to take a zone away were all clean: off, wiped, paused or cut off. The stuck-disk bug appeared only
   once full, failing and stuck disks were added.
 - Our first fix for the garbled append asked the catalog about each new copy. That cost a message, and it narrowed a race

@@ -65,7 +65,8 @@ fn a_cluster_comes_back_on_its_ports_with_its_data_even_if_a_machine_was_wiped()
     let processes = before["processes"].as_array().unwrap();
     let distinct = |field: &str| processes.iter().map(|it| it[field].to_string()).collect::<BTreeSet<_>>().len();
     assert_eq!(["machine", "role", "pid", "dir"].map(distinct), [5, 5, 25, 25]);
-    assert_eq!(processes.iter().filter(|process| process["leader"] == true).count(), 1);
+    let leaders = |role: &str| processes.iter().filter(|it| it["leader"] == true && it["role"] == role).count();
+    assert_eq!(["machine", "meta", "store", "log", "ledger"].map(leaders), [0, 1, 0, 2, 0]);
 
     succeed(dir, "load --dir data --meters 500 --seconds 20 --speed 0");
     let readings = readings_in_log(&cluster);

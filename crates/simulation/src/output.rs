@@ -21,8 +21,6 @@ pub struct Output {
     pub(crate) imported: OnceCell<(weir_oracle::History, Vec<i64>)>,
     /// The latest epoch that a finished call has shown.
     newest: Cell<Epoch>,
-    /// The sizes of all jumps of single machines' clocks, added up.
-    pub(crate) clock_jumps_ms: Cell<i64>,
     /// The rows of `epochs`, with `None` for a number that was skipped.
     epochs: RefCell<BTreeMap<u64, Option<EpochEntry>>>,
     /// What each epoch wrote.
@@ -139,6 +137,16 @@ impl Output {
         Ok(())
     }
 
+    /// Checks that each `committed_at` is what some machine's clock read, no sooner than the one before was.
+    pub(crate) fn check_times(&self, simulation: &Simulation) {
+        let mut earliest = Duration::ZERO;
+        for (epoch, entry) in self.epochs.borrow().iter().filter_map(|(epoch, entry)| Some((epoch, entry.as_ref()?))) {
+            let times = simulation.times_of_reading(entry.committed_at / 1000);
+            let time = times.into_iter().filter(|time| *time >= earliest).min();
+            earliest = time.unwrap_or_else(|| panic!("epoch {epoch} committed before the one before it, or never"));
+        }
+    }
+
     /// Checks the epochs in order, for as long as their rejects have been seen, and returns the last that it checked.
     pub(crate) fn check(&self, history: &History) -> u64 {
         let (epochs, changes, tables) = (self.epochs.borrow(), self.changes.borrow(), self.tables.borrow());
@@ -153,9 +161,6 @@ impl Output {
             let Some(seen) = tables.range(epoch..).next_back().map(|(_, rows)| rows).or(changes.get(&epoch)) else {
                 break;
             };
-            // It is read from the leader's wall clock, so it may fall by as much as clocks have jumped, and no more.
-            let fall_ms = (before.committed_at - entry.committed_at) / 1000;
-            assert!(fall_ms <= self.clock_jumps_ms.get(), "epoch {epoch} committed before the one before it");
             let log = slice(history, epoch, before, entry);
             let claimed = select(seen, |written_by| written_by == epoch).rejects;
             if let Some(written) = changes.get(&epoch) {

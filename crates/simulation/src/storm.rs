@@ -12,7 +12,7 @@ use weir_runtime::Task;
 use weir_runtime::faults::reached;
 use weir_simulator::{DiskFaults, Machine, MachineImage, NetworkFaults, Process, Simulation};
 
-use crate::{Cluster, Output, mangle};
+use crate::{Cluster, mangle};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -41,7 +41,6 @@ const FAULTS: &[Fault] = &[
 pub(crate) struct Storm {
     simulation: Simulation,
     cluster: Rc<Cluster>,
-    output: Rc<Output>,
     /// Each seed has few kinds of fault, since with all at once most would hide each other.
     faults: Vec<Fault>,
     longest_fault: Duration,
@@ -63,12 +62,11 @@ enum Disks {
 }
 
 impl Storm {
-    pub(crate) fn draw(simulation: &Simulation, cluster: &Rc<Cluster>, output: &Rc<Output>) -> Rc<Storm> {
+    pub(crate) fn draw(simulation: &Simulation, cluster: &Rc<Cluster>) -> Rc<Storm> {
         let share = simulation.pick(&[0.1, 0.3, 0.3, 1.0]);
         Rc::new(Storm {
             simulation: simulation.clone(),
             cluster: cluster.clone(),
-            output: output.clone(),
             faults: FAULTS.iter().copied().filter(|_| simulation.chance(share)).collect(),
             longest_fault: SECOND * simulation.pick(&[1, 4, 4, 10, 200]),
             is_raging: Cell::new(false),
@@ -279,9 +277,7 @@ impl Storm {
 
     fn jump_clock(&self, victim: &Process) {
         let most_ms = self.simulation.pick(&[10_000, 10_000_000, 30 * 86_400_000]);
-        let by_ms = self.simulation.number(0..=2 * most_ms) as i64 - most_ms as i64;
-        self.output.clock_jumps_ms.update(|total| total + by_ms.abs());
-        victim.machine().jump_clock(by_ms);
+        victim.machine().jump_clock(self.simulation.number(0..=2 * most_ms) as i64 - most_ms as i64);
     }
 
     fn copy_disks(&self) {

@@ -33,7 +33,7 @@ pub async fn story_with_import(simulation: Simulation) {
 
 async fn story_of(simulation: Simulation, shape: Shape) {
     let trial = Trial::start(&simulation, shape).await;
-    let storm = Storm::draw(&simulation, &trial.cluster, &trial.output);
+    let storm = Storm::draw(&simulation, &trial.cluster);
     storm.rage(SECOND * simulation.pick(&[5, 10, 10, 15, 15, 20, 30, 100])).await;
     if trial.cluster.shape.zones >= 5 {
         storm.take_zone_away();
@@ -106,6 +106,7 @@ impl Trial {
             let meta = Meta::join(&host, cluster.tool()).await;
             let reader = Reader::new(host.clone(), meta.clone(), Store::new(host.clone(), meta));
             output.judge(&reader, &input.history).await.expect("cannot read the ledger");
+            output.check_times(simulation);
         };
         simulation.within(EVENTUALLY, "the ledger to be read", judge).await;
 
@@ -119,6 +120,7 @@ impl Trial {
 
     /// Checks what readers have seen so far, in a cluster that may have stopped for good. Returns the last epoch checked.
     pub fn check_seen(&self) -> Epoch {
+        self.output.check_times(&self.simulation);
         Epoch(self.output.check(&self.input.history.borrow()))
     }
 

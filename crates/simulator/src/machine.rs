@@ -162,6 +162,7 @@ impl Machine {
     /// Moves its wall clock. Steady clocks do not notice.
     pub fn jump_clock(&self, by_ms: i64) {
         tracing::info!("the clock of {} jumps by {by_ms} ms", self.name());
+        self.world.past_clock_errors.borrow_mut().push((self.world.now(), self.state.clock_error_ms.get()));
         self.state.clock_error_ms.set(self.state.clock_error_ms.get() + by_ms);
     }
 }

@@ -10,7 +10,7 @@ use crate::process::Life;
 use crate::{disk, network};
 
 /// 1 January 2027, where every wall clock starts.
-const START_MS: i64 = 1_798_761_600_000;
+pub(crate) const START_MS: i64 = 1_798_761_600_000;
 
 /// Real timers fire up to a millisecond late, and that is one source of different orders of events.
 const TIMER_LATENESS: std::ops::Range<Duration> = Duration::from_micros(1)..Duration::from_millis(1);

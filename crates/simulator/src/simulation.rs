@@ -41,6 +41,18 @@ impl Simulation {
         self.world.now()
     }
 
+    /// The times so far, as [`Simulation::elapsed`] in whole milliseconds, when a wall clock may have read `reading_ms`.
+    pub fn times_of_reading(&self, reading_ms: i64) -> Vec<Duration> {
+        let mut errors = self.world.past_clock_errors.borrow().clone();
+        errors
+            .extend(self.world.machines.borrow().iter().map(|machine| (self.elapsed(), machine.clock_error_ms.get())));
+        let time = |(until, error_ms): (Duration, i64)| {
+            let time = Duration::from_millis((reading_ms - error_ms - crate::platform::START_MS).try_into().ok()?);
+            (time <= until).then_some(time)
+        };
+        errors.into_iter().filter_map(time).collect()
+    }
+
     /// Lets the world run for `duration`.
     pub async fn sleep(&self, duration: Duration) {
         self.world.sleep(duration).await;

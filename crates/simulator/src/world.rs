@@ -21,6 +21,8 @@ pub(crate) struct World {
     pub(crate) machines: RefCell<Vec<Rc<MachineState>>>,
     pub(crate) time_limit: Cell<Duration>,
     pub(crate) random: RefCell<fastrand::Rng>,
+    /// Each error that a wall clock has had and lost, in milliseconds, with the time at which it lost it.
+    pub(crate) past_clock_errors: RefCell<Vec<(Duration, i64)>>,
     now: Cell<Duration>,
     events: RefCell<Events>,
     trace: Cell<u64>,
@@ -36,6 +38,7 @@ impl World {
             machines: RefCell::default(),
             time_limit: Cell::new(Duration::from_secs(3600)),
             random: RefCell::new(fastrand::Rng::with_seed(seed).fork()),
+            past_clock_errors: RefCell::default(),
             now: Cell::default(),
             events: RefCell::default(),
             trace: Cell::new(0),
