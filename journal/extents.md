@@ -32,7 +32,8 @@ was 5.1 MB (`crates/catalog/src/extents/tests.rs`).
 `cargo run --release -p weir-store --example cost -- --seconds 4` runs five stores and a client as real processes.
 Figures are cores, stores + client. The computer was a 32-core virtual machine with ext4, **at a load average of 70 to
 90 from other work**. The columns of a table ran at the same time, once each. The same binary differed by up to 25%
-between runs, so only large differences mean anything. We have no figures from a quiet machine.
+between runs, so only large differences mean anything. Figures from a quiet machine, where the stores take 0.07
+cores in the standard run, are in [cost-of-durability.md](cost-of-durability.md).
 
 | load | page cache, a thread for each read | direct writes, cached reads inline | and a timer for cold reads (kept) |
 | --- | --- | --- | --- |

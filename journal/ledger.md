@@ -5,7 +5,7 @@
 The billing job rewrites about 3 million `bills` every 10 s from up to 1,000 writers, adds 4 million `intervals` every
 15 minutes, and adds a few rows to tables that never expire. Readers need whole epochs, the tables as of any kept
 epoch, and each epoch's changes. The aim was 250 ns of CPU and 30 bytes a row, a lookup under 50 ms and `max(epoch)`
-under 5 ms at p99. **The bytes and the lookup were reached. The CPU and `max(epoch)` were not**, on a busy computer.
+under 5 ms at p99. **The bytes and the lookup were reached, and `max(epoch)` on a quiet computer. The CPU was not.**
 
 ## The design
 
@@ -55,6 +55,10 @@ CPU in ns a row. "Writers" includes making up the rows; stores and voters includ
 | `--writers 5 --epochs 70 --one-in 10 --interval 1s` | 227 | 298 | 237 | 128 | 890 | 162 |
 
 Short epochs cost more: no run hides another, so compaction writes each row about once more.
+
+Later, on an idle 8-core virtual machine, `--epochs 40 --queried-epochs 5` gave 0.7 / 2.6 ms for `max(epoch)` (worst 55 ms)
+and 5.4 / 13.8 ms for one key, taking the worse of early and late. A row took 433 ns: writers 210, compaction 51, stores
+140, voters 32. Merges of short epochs have since been put off: see [cost-of-durability.md](cost-of-durability.md).
 
 ## What we got wrong
 

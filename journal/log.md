@@ -47,7 +47,8 @@ record of a batch was due. **The 32-core computer was shared, at a load of 40-65
 | the same, under `perf`, 20 s | 2 | 0.135 | 0.079 | 0.070 | 0.284 | 159 | 235 |
 | the same, beside other tests | 4 | 0.145 | 0.067 | 0.062 | 0.275 | 157 | 225 |
 
-So we are at the aim, not under it. The stores' disk code and the voters also changed between the second row and the
+On an idle machine, with no consumers and two leading brokers, it later took 0.14 cores
+([cost-of-durability.md](cost-of-durability.md)). In the runs above we were at the aim, not under it. The stores' disk code and the voters also changed between the second row and the
 third, so the gain is not the beat's alone. We did not find the cause of the first row's 1.2 s.
 
 We expected validation to dominate. Decompressing and parsing every record is only 12-17% of a broker's time. Half of it,
@@ -71,7 +72,8 @@ Until every partition acknowledges a new record, on real processes (`cargo test 
 | paused | 3.2-3.3 s | 1.7-1.9 s |
 
 The simulator reproduces the 4 s cases (4.0-5.4 s, against 0.9-1.0 s) when the machine also held the voters' leader: a new
-leader gives every session 3 s to find it. A silent leader's machine took 6.3 s there, because the producer timed out
+leader gave every session 3 s to find it (now 1 s: see [cost-of-durability.md](cost-of-durability.md)).
+A silent leader's machine took 6.3 s there, because the producer timed out
 before the broker was marked down, went back to it, and waited again. The client now keeps asking for leaders for 4 s
 after any failure.
 

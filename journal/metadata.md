@@ -53,6 +53,8 @@ was the kernel's, half in the threads that sync and half in sockets and wake-ups
 not per command: ten times the commands cost 1.6 times the CPU once they share rounds. The first version of the benchmark
 also misled us (0.176 cores), since its command held 128 strings that every voter allocated and freed.
 
+On an idle machine the voters take 0.045 to 0.058 cores in the standard run ([cost-of-durability.md](cost-of-durability.md)).
+
 Lazy followers cost nothing in safety, since a commit is synced on three voters either way. If an eager one dies,
 commands take up to 100 ms until it is replaced, a few ticks later. An idle voter costs about 0.25% of a core,
 above our aim of 0.1%: it ticks ten times a second.
