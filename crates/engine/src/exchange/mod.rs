@@ -102,6 +102,11 @@ pub(crate) struct Delivery {
 impl Exchange {
     /// The channels of worker `here`, into the stages from 1 to `last_stage`.
     pub fn new(here: WorkerIndex, routes: Routes, last_stage: Stage, bound: QueueBound) -> Exchange {
+        let bound = match bound {
+            // On a grid a record waits at two hops, which have to share the time.
+            QueueBound::Time(time) if routes.rows() > 1 => QueueBound::Time(time / 2),
+            bound => bound,
+        };
         let first_window = Window::first_channel_bytes(bound);
         let channels = |hop| {
             let receivers = routes.peers(here).filter(|&peer| routes.joins(hop, here, peer));
