@@ -67,3 +67,9 @@ ten workers or more** to keep under it.
   taken alone. Loading 64 entries before encoding them brought it to 69-98.
 - `prefetch` costs 10-20 ns a key when the table is in the cache already, as it is in the small benchmark. A real worker
   shares its caches with other processes; which way that falls has not been measured.
+
+## Since then
+
+The figures above are of the first version, which encoded with postcard, at the barrier. The barrier now only freezes
+the set of changed entries, which are encoded in the background in a format of our own, so the pause no longer sets a
+least number of workers. [cost.md](cost.md) has that story.

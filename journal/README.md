@@ -1,0 +1,35 @@
+# The journal
+
+One file for each design decision: the problem, the options with their numbers, and what we got wrong. Many figures were
+taken on a computer that was busy with other work, and say so. [docs/performance.md](../docs/performance.md) has the
+ones to quote.
+
+| | |
+| --- | --- |
+| [000-main-job](000-main-job.md) | the main job, the target, and the number that matters most |
+| **Durability** | |
+| [processes](processes.md) | processes, folders and ports |
+| [metadata](metadata.md) | one Raft group, and commands that apply exactly once |
+| [boot-gate](boot-gate.md) | voters that come back with an old or an empty disk |
+| [extents](extents.md) | bulk storage, and what a byte costs |
+| **The log and the ledger** | |
+| [log](log.md) | a sequencer in the catalog, and an index that leaves it |
+| [ledger](ledger.md) | whole epochs, and what a row costs |
+| [sql](sql.md) | what was taken from libraries, and what could not be |
+| **The engine** | |
+| [engine](engine.md) | one thread, one graph, one way back |
+| [alignment](alignment.md) | queues bounded in time. Unaligned barriers lost: they are in `9b12f5d` |
+| [hot-state](hot-state.md) | a dense table, and a chain of deltas |
+| [cold-state](cold-state.md) | our own LSM tree. SlateDB and fjall lost: they are in `9a3f45f` |
+| [state-size](state-size.md) | whether checkpoints and recovery feel the size of the state |
+| [import](import.md) | a tool writes the checkpoint of epoch 0 |
+| **Is it right?** | |
+| [verifier](verifier.md) | a second checker, which shares no code with the job |
+| [simulator](simulator.md) | seeded faults on the real code, and the bugs that they found |
+| [real-faults](real-faults.md) | `weir chaos`, and the bugs that it found |
+| [traps](traps.md) | other systems' bugs, as our tests |
+| [independent-check](independent-check.md) | the promises, checked on separate machines by somebody else |
+| **What does it cost?** | |
+| [baseline](baseline.md) | the first version, beside Flink |
+| [cost](cost.md) | the workers' bottlenecks, in turn |
+| [cost-of-durability](cost-of-durability.md) | those of the log, the stores, the voters and the ledger |
