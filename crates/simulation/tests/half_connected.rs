@@ -70,3 +70,27 @@ fn a_machine_loses_two_others() {
 fn a_machine_loses_all_others_but_one() {
     check(|simulation, machines| cut(simulation, &machines[..=3]));
 }
+
+/// The two that lose the leader cannot reach the catalog, but still answer a coordinator elsewhere. Their sessions end
+/// only after a minute, so this demands commits from the moment of the cut.
+#[test]
+fn the_voters_leader_loses_two_others() {
+    check_seeds(0..100, async |simulation| {
+        let mut shape = Shape::usual(simulation.pick(&[5, 10]));
+        (shape.job.interval, shape.job.partitions) = (SECOND * simulation.pick(&[1, 10]), 5);
+        let trial = Trial::start(&simulation, shape).await;
+        trial.expect_progress().await;
+
+        let leader = trial.cluster.leading_voter().await.expect("a cluster that commits has a leader").machine();
+        let mut machines = trial.cluster.machines.clone();
+        simulation.shuffle(&mut machines);
+        machines.sort_by_key(|machine| machine.name() != leader.name());
+        cut(&simulation, &machines[..=2]);
+        for _ in 0..4 {
+            trial.expect_to_catch_up().await;
+            simulation.sleep(SECOND * 10).await;
+        }
+        simulation.heal();
+        trial.finish().await;
+    });
+}

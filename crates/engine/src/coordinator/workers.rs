@@ -40,7 +40,7 @@ impl Workers {
         }
     }
 
-    /// Keeps in touch with every worker that has a session.
+    /// Keeps in touch with every worker whose session is up.
     pub async fn follow(self: Rc<Self>) -> Infallible {
         let Environment { host, meta, .. } = &self.environment;
         let query = ListSessions { role: Some(Role::Worker) };
@@ -48,14 +48,15 @@ impl Workers {
         let mut sessions = meta.query(query.clone()).await;
         loop {
             let mut before = std::mem::take(&mut attending);
-            for Session { id: session, node, address, .. } in sessions.iter().cloned() {
+            // A worker that has lost the catalog may still answer here, but can finish no checkpoint.
+            for Session { id: session, node, address, .. } in sessions.iter().filter(|it| it.is_up).cloned() {
                 let Some(address) = address else { continue };
                 let attend = || host.spawn(self.clone().attend(Member { session, node, address }));
                 attending.insert(session, before.remove(&session).unwrap_or_else(attend));
             }
             for (session, task) in before {
                 drop(task);
-                self.part_with(session, "its process has ended".to_owned()).await;
+                self.part_with(session, "its process has ended, or has lost the voters".to_owned()).await;
             }
             sessions = meta.watch(query.clone(), &sessions).await;
         }
