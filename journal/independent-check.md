@@ -126,3 +126,76 @@ stores' syncs gone, the job stops for good and says why, and reads of the lost d
 | The simulator's check of `committed_at`, db804be | **Weaker.** It could never fall, and now may by the sum of all clock jumps so far, which after a large jump checks nothing. No document promises that it rises, so the old check was wrong for the fix of bug 2. Comparing it with the leader's clock would be as strict |
 | `ledger-shows-epochs-out-of-order`, 869b207 | As strict: it must show the same symptom, and the random story still runs. But that story is no longer shown to catch this bug |
 | Three in `crates/cli/tests/sql` | The originals were never committed, so I have only their author's account. The greedy queries must now fail with `53200` while commits go on, which is right. psycopg's two steps are both still there, reordered; I did not try the old order on PostgreSQL. **The long expression is weaker**: 990 terms had to work, and now must be refused while 90 work. That is a new, documented limit, and not a fault test |
+
+## The check repeated, on 73f9841
+
+By a second person who wrote none of Weir, with the same set-up, load, clients and rule for the limits, and new seeds.
+One run is on 1441d34, which followed with a one-line fix for a stall that `weir chaos` had found. Each schedule ran once.
+
+**Within the promised faults, no run lost an acknowledged record, got a bill wrong, or showed a partial, old or
+rolled-back epoch.** Bugs 1 to 3 did not recur, and bug 4 is fixed as far as guarantees.md claims. I found
+[a fifth](#what-was-found), which keeps a machine from starting.
+
+| run | commit | records | limits, gap / lag | longest gap / lag | longest wait of the Java producer | the auditor's 21 checks |
+| --- | --- | --- | --- | --- | --- | --- |
+| mixed | 73f9841 | 3,285,590 | 65 / 95 s | 14.8 / 15.1 s | 6.3 s, with all off for 5 s | pass |
+| destroyed: the voters' leader | 73f9841 | 1,882,771 | 60 / 90 s | 5.3 / 4.9 s | under 2 s | pass |
+| destroyed: a leading broker and the voters' leader | 73f9841 | 1,682,721 | 60 / 90 s | 3.7 / 5.3 s | 3.2 s | pass |
+| silent: each leading broker | 73f9841 | 2,283,356 | 60 / 90 s | 6.4 / 6.6 s | 3.2 s and 4.0 s | pass |
+| one machine at a time | 73f9841 | 3,686,483 | 60 / 90 s | 5.1 / 5.3 s | 2.1 s | pass |
+| half-connected leader | **1441d34** | 2,584,096 | 65 / 95 s | 16.0 / 16.2 s | 6.3 s, with all off for 5 s | pass |
+| power, no direct writes | 73f9841, altered | 2,884,765 | 75 / 105 s | 8.6 / 9.6 s | 7.1 s, with all off for 5 s | pass |
+| power, no direct writes, no syncs | 73f9841, altered | not counted | 75 / 105 s | endless | endless | no verdict. **My clients' record fails**, as it should |
+
+- **Mixed** and **power** are as above. In the mixed run the longest gap was at the start of the 70 s cut of m1 from m2 and
+  m3. All 111 epochs had different times, which followed the leader's clock there and back, and no read of an old epoch
+  was refused as expired.
+- **Destroyed.** One machine vanishes for good, disk and all. I meant the first run to hit a leading broker, but which two
+  lead depends on the order in which they join, and it missed. For the second I restarted voters, before the load, until
+  one machine led both. Missing copies were made again within 18 s.
+- **Silent.** The machine with one leading broker and the voters' leader is silent to everybody for 20 s. Then so is the
+  machine with the other leading broker and the coordinator.
+- **One machine at a time.** The voters' leader is silent for 16 s. The power fails for 5 s on the machine with a leading
+  broker and the coordinator. Then for 20 s that machine hears the others, but they do not hear it.
+- **Half-connected leader.** For 70 s the voters' leader is cut from two machines, with the coordinator on a fourth, which
+  is the stall that 1441d34 fixes. Then the power fails on all. The two gave errors and never an old epoch.
+
+The Java producer had `request.timeout.ms=3000` and the default connection timeout, and its limit was 10 s.
+
+My own clients' six checks passed in all of the first seven runs, with one exception. In both runs with a destroyed
+machine, the check of the log printed a failure, because it demands a last answer from every broker and the destroyed one
+timed out. Those timeouts were its only complaints: the living brokers served every batch once, in order. The check is
+wrong there. I neither changed it nor ran it again.
+
+Not repeated: the schedules *partitions* and *disks*, so no machine came back wiped or rolled back. What the first check
+left unchecked is still unchecked, and the load was again a twentieth of the full one.
+
+### What was found
+
+5. **A power cut soon after a folder's first use can keep its machine from starting.** `weir machine` marks its folder with
+   a file, `owner`, and does not sync it (`check_owner` in `cluster/src/machine/folder.rs`). After a cut about a minute
+   after the founding, one machine's file held 31 zero bytes, and every start said that the folder belonged to somebody
+   else. This was in the run without syncs, but no planted bug touches that line. No data is lost, and by the code,
+   deleting the file mends it. It could strike several machines at once, and then commits would not resume unaided.
+   It is in both 73f9841 and 1441d34.
+
+**Bug 4.** Without syncs, the first power cut on all machines again lost all 29 epochs. Nothing answered until the voters
+had a leader, 72 s later, after two more cuts. Then two polls, in the same tenth of a second, were shown an empty ledger,
+where the first check had 33,751. Every later request failed, for the 48 s that I watched, and the ledger nodes and stores
+stopped with "the cluster's metadata has gone backwards". guarantees.md allows for that moment. But `weir status` does not
+give the reason. It points to the logs, and says "There is no quorum … 4 answer and 4 may vote", which misleads.
+
+### Tests that were changed
+
+I read these changes, and did not run them.
+
+| test | finding |
+| --- | --- |
+| The simulator's check of `committed_at`, 1e81f75 | **Stricter than db804be, and as strict as the first check where no clock jumps.** There it still may never fall, and now may not lie in the future either. After jumps, each must be a reading that some clock could have given, in order. It accepts any machine's clock and not only the leader's, and an offset from before the time that a clock had it. Like the first, it would pass a time that froze. It runs at the end of a story and in `check_seen`, the same two places as before |
+| The leaders in `cli/tests/commands.rs`, 1e81f75 | Stricter. It was one leader of any role, and is now exactly one voter, two brokers and nothing else |
+| The import's crash points, a3eeca3 | Stricter. Other points run as before. The import's two skip only the wait for an epoch before the crash, since an import comes before any. They must still be reached, and then pass the whole verdict |
+| `Trial::expect_to_catch_up`, 3031193 | New, and replaces nothing. It demands every record sent so far within the same 60 s, where `expect_progress` demands one. But `half_connected.rs` first calls it 10 s after the fault, and so allows a stall of 70 s. The test added in 1441d34 calls it at once. The five older ones still have that slack |
+| `await_commits` in `weir chaos`, 97e7758 | Stricter. Within the same 75 s it now also waits for every record that had been sent to meet its fate, so a stalled log no longer passes. The judge still applies the 60 s |
+| The catalog's layout test, c010761 | As strict. It applies `SpreadLeaders` first, and no assertion changed. A new test covers two leading brokers, though not that the former leader's append is refused in that state |
+| New draws in the log's chaos story and `simulation/src/shape.rs`, c010761 | As strict in kind. No check or count of seeds was cut, and the log's story must reach one more rare state. Half of the seeds spread the leaders at any load, which is nearest to the old behaviour, and the others add the new. But a new draw changes what every seed does, so a seed's number from before c010761 no longer names the same story |
+| `the_last_of_64_senders…`, 3dd6ccc | It has one committed version, so I cannot compare it with an earlier one. It is sound: all 1,000 records must come in order, with no early alignment, and fewer than 200 from each other sender may queue. Its clock stands still, so it shows that bound only for windows that have not grown |
