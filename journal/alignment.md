@@ -114,8 +114,25 @@ With a barrier every 2 s, to have enough checkpoints for a 99th percentile (`--d
 | slow sink on the grid, with trimming (170 s) | 48 | 2.64 | **4.94** | 21,171 | 100 to 200 |
 
 The aim was a p99 under 3 s. **The slow receiver misses it at this interval,** though it met it with barriers 10 s
-apart, **and so does the grid.** How much of that is the overloaded computer is not known; these runs want repeating on
-a quiet one. Trimming came last, and only the rows that say so have it.
+apart, **and so does the grid.** Trimming came last, and only the rows that say so have it.
+
+Repeated at a load average of 15 to 40, direct routes met the aim (2.15 s behind the slow receiver), so that miss was
+the computer's. The grid's was its own: 9.5 and 8.3 s behind the slow receiver, whose queues had not settled after 20 s,
+and 3.15 and 3.06 s behind the slow sink. A record waits at two hops there, and each had the whole bound. With half each,
+the same two cases took 1.68 and 2.07 s, so that is what ships. These are single runs of `73f9841`, five side by side
+and beside an audit (`--designs combined --interval 2s --duration 150s --settle 30s`, with and without `--grid`), of
+about 60 checkpoints each, and with no wrong row:
+
+| case | direct: median | p99 | worst while settling | grid: median | p99 | worst while settling |
+| --- | --- | --- | --- | --- | --- | --- |
+| skew | 0.44 | 0.96 | 0.5 | 0.65 | 0.83 | 0.8 |
+| slow receiver | 1.68 | 2.45 | 4.0 | 0.88 | 1.28 | 6.3 |
+| slow sender | 0.47 | 1.40 | 0.5 | 0.54 | 0.63 | 0.7 |
+| slow link | 1.34 | 2.09 | 1.6 | 0.49 | 0.60 | 0.7 |
+| slow sink | 1.41 | 1.75 | 3.0 | 1.85 | 2.06 | 3.4 |
+
+On the grid the slow link cost less than its second, so the grid does not use that link, and that run shows nothing.
+Even traffic on the grid, with the halved bound, reached 96.9% of its ceiling, and fixed buffers beside it 96.0%.
 
 Memory stayed within 6 MB where the job kept up. Under overload it crept from 600 to 700 MB over all 65 workers. We take
 that to be fetches from the log growing to their full size: with a backlog that was large early (`--rate 200000`) it was

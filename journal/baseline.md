@@ -114,3 +114,6 @@ workers, without and with kills: 18 runs, on virtual machines of 8 cores.
 
 A first attempt, one change earlier, could not start some clusters, because their ports lay in those machines' range for
 outgoing connections. That was fixed.
+
+The standard run of this commit also passed the auditor (`SEED=9301 scripts/audit kelvane 5 standard`): 64,150,105
+records, a worst lag of 11.5 s, and all 17 promises that `--light` gathers evidence for.

@@ -56,3 +56,12 @@ The first three should differ by less than 20% or 100 ms. Each figure is the mea
 - In the warm-up, one checkpoint took 1.4 s (seed 9305, the only run that waited much for its host's CPUs), and one paused
   for 69 ms (seed 9301).
 - The load ends 14 s after the fault, so the runs do not show how long repair takes. Nor do they try `backfill`.
+
+## The auditor, on history that does not fit in memory
+
+    METERS=200000 HISTORY_DAYS=30 UP_OPTIONS="--worker-memory-mib 256" scripts/audit backfill 5 destroy    # and skew
+
+That is 28 GB on disk with its copies, so a copy is about seven times what the five workers may keep. No cache holds any
+of it at the start: workers begin empty, and the stores wrote it around the page cache. Halfway through, the coordinator's
+machine is killed and its folder deleted. On `81c1d1c`, on a computer with a load average of 100 to 270, both workloads
+passed all 21 promises, with a worst lag of 10.7 s for `backfill` and 11.9 s for `skew`.
