@@ -121,6 +121,17 @@ fn a_folder_serves_one_machine_of_one_cluster() {
 }
 
 #[test]
+fn a_machine_starts_though_a_power_cut_left_zeros_in_place_of_its_mark() {
+    let cluster = LocalCluster::temporary(WEIR, &without_job(1)).unwrap();
+    cluster.down().unwrap();
+    let mark = cluster.dir().join("m1/owner");
+    let written = std::fs::read(&mark).unwrap();
+    std::fs::write(&mark, vec![0; written.len()]).unwrap();
+    succeed(cluster.dir(), "up --dir .");
+    assert_eq!(std::fs::read(&mark).unwrap(), written);
+}
+
+#[test]
 fn wiped_voters_never_found_a_new_cluster() {
     let cluster = LocalCluster::temporary(WEIR, &without_job(3)).unwrap();
     cluster.machines().for_each(|machine| cluster.wipe(machine).unwrap());

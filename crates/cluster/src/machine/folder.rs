@@ -48,8 +48,12 @@ impl Folder {
     fn check_owner(&self, config: &Config, machine: &Machine) -> Result<()> {
         let file = self.path.join("owner");
         let us = format!("machine {} of cluster {:08x}", machine.name, config.id.0 >> 96);
-        match fs::read_to_string(&file).unwrap_or_default().trim() {
-            "" => fs::write(&file, format!("{us}\n"))?,
+        // A power cut before the sync leaves nothing, or zeros. No process had started by then.
+        match fs::read_to_string(&file).unwrap_or_default().trim_matches(['\0', '\n']) {
+            "" => {
+                fs::write(&file, format!("{us}\n"))?;
+                File::open(&file)?.sync_all()?;
+            }
             owner => ensure!(
                 owner == us,
                 "{} belongs to {owner}, not to {us}. Nothing was changed. Check --dir, --name and --config",
