@@ -23,6 +23,7 @@ fn check(harm: fn(&Simulation, &[Machine])) {
             machines.sort_by_key(|machine| machine.name() != leader.machine().name());
         }
         harm(&simulation, &machines);
+        trial.expect_to_catch_up().await;
         for _ in 0..3 {
             simulation.sleep(SECOND * 10).await;
             trial.expect_to_catch_up().await;
