@@ -199,3 +199,11 @@ I read these changes, and did not run them.
 | The catalog's layout test, c010761 | As strict. It applies `SpreadLeaders` first, and no assertion changed. A new test covers two leading brokers, though not that the former leader's append is refused in that state |
 | New draws in the log's chaos story and `simulation/src/shape.rs`, c010761 | As strict in kind. No check or count of seeds was cut, and the log's story must reach one more rare state. Half of the seeds spread the leaders at any load, which is nearest to the old behaviour, and the others add the new. But a new draw changes what every seed does, so a seed's number from before c010761 no longer names the same story |
 | `the_last_of_64_senders…`, 3dd6ccc | It has one committed version, so I cannot compare it with an earlier one. It is sound: all 1,000 records must come in order, with no early alignment, and fewer than 200 from each other sender may queue. Its clock stands still, so it shows that bound only for windows that have not grown |
+
+## Afterwards, by the authors
+
+Bug 5 is fixed: the mark is synced, and one of zeros counts as none. The test is
+`a_machine_starts_though_a_power_cut_left_zeros_in_place_of_its_mark`. That change, to how a machine starts, is the only
+one to the product since 1441d34, and **the check has not been repeated on it**. The five older tests in
+`half_connected.rs` now also demand commits from the moment of the fault. The misleading words of `weir status`, in a
+cluster that has stopped because its voters went back, are still there.

@@ -73,6 +73,22 @@ them. Those builds had one broker leading all partitions under light load, and t
 machine with both a slow disk and a partial cut. We have not found out where that time went. The rule about stand-ins
 came after these runs.
 
+### On separate, idle machines
+
+Twelve runs of `73f9841` (`--faults 45`, seeds 7011 to 7013, 7311 to 7313, 7321 to 7323 and 7331 to 7333), three to an
+8-core machine. **Eleven passed, and in seed 7311 records waited 66 s.** Nothing was wrong or lost.
+
+A machine that was cut from two others won the voters' election. Those two had then lost the catalog, but their workers
+still answered the coordinator, which kept them. They could finish no checkpoint until their sessions ended, a minute
+later. The simulated script for partial cuts had this very case, and passed: it began to demand commits only 10 s after
+the cut, and so allowed 70 s. A script that demands them at once failed, at its seed 14. The coordinator now leaves out
+workers whose sessions are down (`1441d34`), and the older scripts demand commits at once too.
+
+On `1441d34` the same twelve seeds, and four of `--faults 20 --workers 10 --only partial-cut,one-way,kill-process,slow-link`
+(7014, 7314, 7324 and 7334), **all passed: 633 faults**, with a longest wait of 16.2 s. A seed does not fix who leads, so
+seed 7311's passing does not show the cure. The script does, and so does a run of the
+[independent check](independent-check.md).
+
 Zero failures in 500 bounds the rate near 3 in 500 for this mix of faults, if they were independent, and no better.
 
 ## Left open
@@ -81,5 +97,4 @@ Zero failures in 500 bounds the rate near 3 in 500 for this mix of faults, if th
   some 12 s.
 - Standing aside rests on timing, so an overloaded machine might do it needlessly. That would cost a recovery and no
   data. It counts ticks and not seconds to make this rare, and we have not measured how rare at full load.
-- The schedule aims at the voters' leader and the coordinator, but hits a leading broker only by chance.
 - Clock jumps are of at most an hour, and no run is long enough for retention to delete anything.

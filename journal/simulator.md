@@ -43,6 +43,8 @@ floor: a seed covers about 35 simulated seconds, and cost 0.25 to 0.3 CPU-second
 | with stuck disks and floods | about 16,000 | 4: the stuck disk |
 | after that fix | about 16,000 | 1: the run of ones |
 | after that fix | 8,000 | 0 |
+| `73f9841`, seeds 1,000,000 to 1,100,799, on 96 idle cores for about 5 minutes | 100,800 | 0 |
+| `1441d34`, the same seeds: 1,020 simulated hours | 100,800 | 0 |
 
 `cargo run --release -p weir-simulation -- planted` shows 25 planted bugs, each with the first seed that catches it.
 
@@ -69,6 +71,9 @@ No seed has given a wrong bill, a lost record or a changed epoch, except with a 
 - We checked that `committed_at` never falls, which nothing promises. Once it followed the leader's clock back after a
   jump, 24 of 163 seeds failed. Letting it fall by as much as clocks had jumped checked nothing after a large jump, as the
   independent check pointed out. Each must now be a reading of some machine's clock, taken no sooner than the last.
+- We took 100,800 passing seeds for more than they were. In the same minutes `weir chaos` found a stall of 66 s on the
+  same commit ([real-faults.md](real-faults.md)). A storm's faults end before progress is demanded, except that one zone
+  stays away, so no seed holds a partial cut for a minute. Only scripts do.
 - Our first ways to take a zone away were all clean: off, wiped, paused or cut off. The stuck-disk bug appeared only
   once full, failing and stuck disks were added.
 - Our first fix for the garbled append asked the catalog about each new copy. That cost a message, and it narrowed a race
