@@ -5,7 +5,8 @@
 The billing job rewrites about 3 million `bills` every 10 s from up to 1,000 writers, adds 4 million `intervals` every
 15 minutes, and adds a few rows to tables that never expire. Readers need whole epochs, the tables as of any kept
 epoch, and each epoch's changes. The aim was 250 ns of CPU and 30 bytes a row, a lookup under 50 ms and `max(epoch)`
-under 5 ms at p99. **The bytes and the lookup were reached, and `max(epoch)` on a quiet computer. The CPU was not.**
+under 5 ms at p99. **The bytes and the lookup were reached. The CPU was not, and `max(epoch)` only in the billing job's standard
+run (2.6 ms), not beside this benchmark's 120 writers.**
 
 ## The design
 
@@ -45,6 +46,11 @@ takes few samples during a stall.
 The run at 2 s came first, and missed both limits. That is five times the job's pace, so we made 10 s the default for
 the queried epochs. Pace and load both differ between the runs, so they do not tell which of the two mattered.
 `--queried-interval 2s --queried-epochs 20` repeats the first.
+
+A third run, at a load of under 15, gave 10.4 / 25.5 ms for one key and 1.8 / **7.0 ms** for `max(epoch)` in epochs 21 to
+30. We stopped it before its last epochs. So other work on the computer does not explain the miss. The answer itself is
+cached, but each needs a round of the voters, and we suspect that this waits while all writers encode and sync at once
+on the same computer. We have not shown that.
 
 CPU in ns a row. "Writers" includes making up the rows; stores and voters include their idle cost.
 
