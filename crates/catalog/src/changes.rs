@@ -178,7 +178,7 @@ impl Catalog {
         }
         let id = SessionId(self.sessions.newest.0 + 1);
         self.sessions.newest = id;
-        self.sessions.open.insert(id, Session { id, node, zone, address, is_up: true, since_ms: context.now_ms });
+        self.sessions.open.insert(id, Session { id, node, zone, address, is_up: true });
         self.history.senders.insert(id, Sender { nonce, ..Sender::default() });
         self.announce(Event::SessionStarted(id), &Context { session: id, ..context });
         Outcome::Registered(id)
@@ -205,7 +205,7 @@ impl Catalog {
     fn mark(&mut self, is_up: bool, context: Context) {
         let id = context.session;
         let Some(session) = self.sessions.open.get_mut(&id).filter(|session| session.is_up != is_up) else { return };
-        (session.is_up, session.since_ms) = (is_up, context.now_ms);
+        session.is_up = is_up;
         self.announce(if is_up { Event::SessionUp(id) } else { Event::SessionDown(id) }, &context);
     }
 

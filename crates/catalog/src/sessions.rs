@@ -66,8 +66,6 @@ pub struct Session {
     pub address: Option<Address>,
     /// Whether the leader has heard from it lately.
     pub is_up: bool,
-    /// When it began, or last went up or down, by [`Context::now_ms`](crate::Context::now_ms).
-    pub since_ms: i64,
 }
 
 /// Names a session. A later session has a greater id, and none is 0.

@@ -1,29 +1,22 @@
 //! The billing job on real processes, fed and judged by `weir load`, `verify`, `bench` and `demo`.
 
+mod command;
+
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
-use std::process::{Command, Output, Stdio};
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use weir_cluster::{Layout, LocalCluster, Settings};
 
-const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+use command::{WEIR, fail, succeed};
+
 const PROJECT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
-
-fn weir(arguments: &str) -> Output {
-    Command::new(WEIR).args(arguments.split_whitespace()).output().unwrap()
-}
-
-fn succeed(arguments: &str) -> String {
-    let output = weir(arguments);
-    assert!(output.status.success(), "weir {arguments}: {}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
-}
 
 /// A short benchmark, which fails if a bill is wrong.
 fn bench(options: &str) -> Value {
-    let report = succeed(&format!("bench --meters 5000 --seconds 12 --interval 1s --partitions 4 {options}"));
+    let report = succeed(".", &format!("bench --meters 5000 --seconds 12 --interval 1s --partitions 4 {options}"));
     let report: Value = serde_json::from_str(&report).unwrap();
     for figure in ["/readings_per_cpu_second", "/verified/bills", "/worst_lag_seconds", "/checkpoints/count"] {
         assert!(report.pointer(figure).and_then(Value::as_f64) > Some(0.0), "{figure} in {report:#}");
@@ -43,16 +36,14 @@ fn verify_accepts_a_right_ledger_and_names_the_accounts_of_a_wrong_one() {
     let workload = format!("{PROJECT}/workloads/run backfill --meters 2000 --seconds 70 --seed 1");
     let load = format!("load --dir {dir} --speed 30 --producers 2 --workload");
     assert!(Command::new(WEIR).args(load.split(' ')).arg(&workload).status().unwrap().success());
-    assert!(succeed(&format!("verify --dir {dir}")).starts_with("Every bill is right"));
+    assert!(succeed(".", &format!("verify --dir {dir}")).starts_with("Every bill is right"));
 
     // Against a history that the job never had, readings that it billed should have been duplicates.
     let lines = Command::new("sh").args(["-c", &workload]).output().unwrap().stdout;
     let lines = String::from_utf8(lines).unwrap();
     let meters = lines.lines().filter_map(|line| line.strip_prefix("-1\tcontracts\t")?.split('\t').next());
     std::fs::write(cluster.dir().join("meters"), meters.collect::<Vec<_>>().join("\n")).unwrap();
-    let output = weir(&format!("verify --dir {dir} --imported 1,1796082300,30 --history-meters {dir}/meters"));
-    let complaint = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success() && complaint.contains("bill of account"), "{complaint}");
+    fail(cluster.dir(), "verify --dir . --imported 1,1796082300,30 --history-meters meters", "bill of account");
 }
 
 #[test]
@@ -69,7 +60,7 @@ fn one_meter_in_several_partitions_is_billed_by_some_interleaving() {
         done; done"#;
     let load = Command::new(WEIR).args(["load", "--dir", &dir.to_string(), "--workload", script]).status();
     assert!(load.unwrap().success());
-    let verdict = succeed(&format!("verify --dir {dir}"));
+    let verdict = succeed(".", &format!("verify --dir {dir}"));
     assert!(verdict.contains("1 bills and 1510 rejects"), "{verdict}");
 }
 
@@ -77,8 +68,8 @@ fn one_meter_in_several_partitions_is_billed_by_some_interleaving() {
 fn verify_says_when_changes_have_expired() {
     let cluster = cluster(Settings { kept_changes: Duration::from_secs(1), ..Settings::default() });
     let dir = cluster.dir().display();
-    succeed(&format!("load --dir {dir} --meters 1000 --seconds 60 --speed 15"));
-    let verdict = succeed(&format!("verify --dir {dir}"));
+    succeed(".", &format!("load --dir {dir} --meters 1000 --seconds 60 --speed 15"));
+    let verdict = succeed(".", &format!("verify --dir {dir}"));
     assert!(verdict.contains("had expired"), "{verdict}");
 }
 
@@ -129,7 +120,7 @@ fn a_benchmark_rides_out_a_paused_leader() {
 
 #[test]
 fn the_demo_ends_with_every_bill_right() {
-    let story = succeed("demo --meters 2000 --seconds 12");
+    let story = succeed(".", "demo --meters 2000 --seconds 12");
     for line in ["in the middle of checkpoint", "Commits resumed", "Every bill is right", "psql -h", "kcat -b"] {
         assert!(story.contains(line), "{story}");
     }

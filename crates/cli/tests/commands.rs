@@ -1,37 +1,23 @@
 //! `weir up`, `status`, `down`, `format` and `machine`, on real processes.
 
+mod command;
+
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
-use std::process::{Command, Output};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use weir_cluster::{Layout, LocalCluster, Process, Role, UsageMeter};
 
-const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+use command::{WEIR, fail, succeed};
+
 const PATIENCE: Duration = Duration::from_secs(60);
 
 fn without_job(machines: u16) -> Layout {
     Layout { machines, workers: 0, ..Layout::default() }
-}
-
-/// Runs `weir` with the words of `arguments`, in the folder `dir`.
-fn weir(dir: &Path, arguments: &str) -> Output {
-    Command::new(WEIR).current_dir(dir).args(arguments.split(' ')).output().unwrap()
-}
-
-fn succeed(dir: &Path, arguments: &str) -> String {
-    let output = weir(dir, arguments);
-    assert!(output.status.success(), "weir {arguments}: {}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
-}
-
-fn fail(dir: &Path, arguments: &str, message: &str) {
-    let output = weir(dir, arguments);
-    let error = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success() && error.contains(message), "weir {arguments}: {error}");
 }
 
 fn eventually(goal: &str, condition: impl Fn() -> bool) {
@@ -139,6 +125,25 @@ fn wiped_voters_never_found_a_new_cluster() {
     let all_answer = |status: &weir_cluster::Status| status.to_string().contains("3 answer and 0 may vote");
     cluster.wait_until("answering", PATIENCE, all_answer).unwrap();
     assert!(cluster.wait_until("serving", Duration::from_secs(5), |status| status.epoch.is_some()).is_err());
+}
+
+#[test]
+fn status_says_why_a_cluster_whose_voters_all_went_back_has_stopped() {
+    let cluster = LocalCluster::temporary(WEIR, &without_job(3)).unwrap();
+    let on_each_machine = |script: &str| {
+        cluster.down().unwrap();
+        for machine in cluster.machines() {
+            let shell = Command::new("sh").args(["-c", script]).current_dir(cluster.dir().join(machine)).status();
+            assert!(shell.unwrap().success());
+        }
+        cluster.machines().for_each(|machine| cluster.start(machine).unwrap());
+    };
+    on_each_machine("cp -r meta old");
+    cluster.wait_until_whole(PATIENCE).unwrap();
+    succeed(cluster.dir(), "load --dir . --meters 500 --seconds 20 --speed 0");
+    on_each_machine("rm -r meta && mv old meta");
+    let explains = |status: &weir_cluster::Status| status.to_string().contains("metadata has gone backwards");
+    cluster.wait_until("stopped for good", PATIENCE, explains).unwrap();
 }
 
 #[test]

@@ -1,13 +1,16 @@
 //! Starting the billing job from history, on real processes.
 
+mod command;
+
 use std::fmt::Write;
-use std::process::{Command, Output, Stdio};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use weir_cluster::{Layout, LocalCluster, Settings};
 use weir_oracle::History;
 
-const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+use command::{WEIR, fail, succeed};
+
 const WORKLOAD: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/run backfill --meters 300 --seconds 300 --seed 1");
 const HISTORY: &str = "7,1796082300,20";
@@ -28,16 +31,14 @@ fn files_with_a_malformed_row_start_nothing_and_mended_ones_are_billed_from() {
         (&format!("{last_row}\n"), "its meter has had this `start`"),
     ] {
         std::fs::write(cluster.dir().join("newer.csv"), format!("{newer}{row}")).unwrap();
-        let error = fail(&format!("import --dir {dir} {dir}/older.csv {dir}/newer.csv"));
-        assert!(error.contains(&format!("newer.csv, line {end}: {complaint}")), "{error}");
+        fail(cluster.dir(), "import --dir . older.csv newer.csv", &format!("newer.csv, line {end}: {complaint}"));
         let status = cluster.status();
         assert!(status.awaits_import && status.epoch == Some(0), "{status}");
     }
 
     std::fs::write(cluster.dir().join("newer.csv"), newer).unwrap();
-    succeed(&format!("up --dir {dir} --import {dir}/older.csv {dir}/newer.csv --import-threads 3"));
-    let error = fail(&format!("import --dir {dir} {dir}/older.csv"));
-    assert!(error.contains("the job already has state"), "{error}");
+    succeed(".", &format!("up --dir {dir} --import {dir}/older.csv {dir}/newer.csv --import-threads 3"));
+    fail(cluster.dir(), "import --dir . older.csv", "the job already has state");
     load_and_verify(&cluster);
 }
 
@@ -52,14 +53,15 @@ fn an_import_that_is_interrupted_can_be_run_again() {
         assert!(!doomed.status().unwrap().success());
         assert!(cluster.status().awaits_import);
     }
-    assert!(succeed(&up).contains("Imported in"));
-    assert!(succeed(&up).contains("nothing was imported"));
+    assert!(succeed(".", &up).contains("Imported in"));
+    assert!(succeed(".", &up).contains("nothing was imported"));
     load_and_verify(&cluster);
 }
 
 #[test]
 fn a_benchmark_with_history_and_little_memory_rides_out_a_destroyed_machine() {
     succeed(
+        ".",
         "bench --workload backfill --meters 5000 --seconds 12 --interval 1s --partitions 4 --history-days 5 \
          --worker-memory-mib 16 --fault wipe --fault-at 5s",
     );
@@ -98,24 +100,8 @@ fn load_and_verify(cluster: &LocalCluster) {
     let dir = cluster.dir().display();
     let load = format!("load --dir {dir} --speed 100 --workload");
     assert!(Command::new(WEIR).args(load.split(' ')).arg(WORKLOAD).status().unwrap().success());
-    let verdict = succeed(&format!("verify --dir {dir} --imported {HISTORY} --history-meters {dir}/meters"));
+    let verdict = succeed(".", &format!("verify --dir {dir} --imported {HISTORY} --history-meters {dir}/meters"));
     assert!(verdict.starts_with("Every bill is right"), "{verdict}");
     // So the history made a difference.
-    fail(&format!("verify --dir {dir}"));
-}
-
-fn weir(arguments: &str) -> Output {
-    Command::new(WEIR).args(arguments.split_whitespace()).output().unwrap()
-}
-
-fn succeed(arguments: &str) -> String {
-    let output = weir(arguments);
-    assert!(output.status.success(), "weir {arguments}: {}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
-}
-
-fn fail(arguments: &str) -> String {
-    let output = weir(arguments);
-    assert!(!output.status.success(), "weir {arguments} succeeded");
-    String::from_utf8(output.stderr).unwrap()
+    fail(cluster.dir(), "verify --dir .", "of account");
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Serialize, Serializer};
+use weir_catalog::changes::Rewound;
 use weir_catalog::extents::{Census, Health};
 use weir_catalog::job::HasBegun;
 use weir_catalog::ledger::Head;
@@ -89,9 +90,14 @@ impl Status {
         let lists = join_all(config.machines.iter().map(|machine| processes_of(host, machine, &known)));
         let (lists, votes, job) = tokio::join!(lists, voters.status(PROBE_PATIENCE), ask_coordinators(host, config));
         let may_have_quorum = votes.iter().flatten().filter(|vote| !vote.is_gated).count() > votes.len() / 2;
-        let catalog = match may_have_quorum {
-            true => host.timeout(QUORUM_PATIENCE, read_catalog(&voters)).await.ok().flatten(),
+        let answer = match may_have_quorum {
+            true => host.timeout(QUORUM_PATIENCE, read_catalog(&voters)).await.ok(),
             false => None,
+        };
+        let (catalog, problem) = match answer {
+            Some(Ok(catalog)) => (Some(catalog), None),
+            Some(Err(rewound)) => (None, Some(format!("Nothing can be written or read: {rewound}."))),
+            None => (None, Some(explain_no_quorum(&votes))),
         };
 
         let is_awake = |list: &Vec<Process>| list.first().is_some_and(|process| !process.paused);
@@ -104,7 +110,7 @@ impl Status {
             catching_up: votes.iter().filter(|vote| vote.is_none_or(|vote| vote.is_catching_up)).count(),
             epoch: catalog.as_ref().map(|catalog| catalog.epoch),
             awaits_import: config.settings.awaits_import && catalog.as_ref().is_some_and(|it| !it.has_job_begun),
-            problems: catalog.is_none().then(|| explain_no_quorum(&votes)).into_iter().collect(),
+            problems: problem.into_iter().collect(),
             processes: lists.concat(),
             job: None,
             ailing: Vec::new(),
@@ -212,7 +218,7 @@ async fn ask_coordinators<'a>(host: &Host, config: &'a Config) -> Option<(&'a Ma
     reports.into_iter().flatten().max_by_key(|(_, report)| report.generation)
 }
 
-async fn read_catalog(voters: &Voters) -> Option<Catalog> {
+async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
     let (sessions, stores, log, epoch, begun) = tokio::join!(
         voters.query(ListSessions::default()),
         voters.query(Census),
@@ -220,13 +226,7 @@ async fn read_catalog(voters: &Voters) -> Option<Catalog> {
         voters.query(Head),
         voters.query(HasBegun)
     );
-    Some(Catalog {
-        sessions: sessions.ok()?,
-        stores: stores.ok()?,
-        log: log.ok()?.0,
-        epoch: epoch.ok()?.0,
-        has_job_begun: begun.ok()?,
-    })
+    Ok(Catalog { sessions: sessions?, stores: stores?, log: log?.0, epoch: epoch?.0, has_job_begun: begun? })
 }
 
 async fn processes_of(host: &Host, machine: &Machine, known: &[Process]) -> Vec<Process> {
