@@ -13,7 +13,7 @@ use weir_oracle::Topic;
 
 use crate::Options;
 use crate::bench::{Record, Sample};
-use crate::lag::{Spread, lags};
+use crate::lag::{Spread, lags, timeline};
 
 /// The result of a benchmark, to be printed as JSON. Unless a field says otherwise, it is of the measured time.
 #[derive(Serialize)]
@@ -56,6 +56,8 @@ struct JobFigures {
     lookups: Option<Reads>,
     #[serde(skip_serializing_if = "Option::is_none")]
     tailed_rows: Option<Reads>,
+    /// For each epoch of the whole run, the second at which it was seen and its worst lag.
+    timeline: Vec<[f64; 2]>,
     verified: Verdict,
     verify_seconds: f64,
     /// Of the whole run.
@@ -105,6 +107,9 @@ impl Report {
                 recoveries: record.recoveries.values().map(Recovery::of).collect(),
                 lookups: (options.lookups > 0).then(|| Reads::of(record.lookups.iter().map(|&time| (time, 1)))),
                 tailed_rows: options.tail.then(|| Reads::of(record.tail.iter().copied())),
+                timeline: (timeline(timed().map(|(batch, ..)| batch), &record.sightings)?.into_iter())
+                    .map(|(at, lag)| [at, lag].map(|time| rounded(time.as_secs_f64())))
+                    .collect(),
                 verified,
                 verify_seconds: rounded(took.as_secs_f64()),
                 commit_gap_seconds: Spread::of(record.sightings.windows(2).map(|pair| pair[1].at - pair[0].at)),

@@ -3,6 +3,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -20,6 +21,29 @@ pub(crate) struct Sighting {
 /// The lags of `batches`. `sightings` are in order.
 pub(crate) fn lags<'a>(batches: impl Iterator<Item = &'a Acknowledged>, sightings: &[Sighting]) -> Result<Spread> {
     let mut samples = Vec::new();
+    each_lag(batches, sightings, |_, lag, records| samples.push((lag, records)))?;
+    Ok(Spread::of_weighted(samples))
+}
+
+/// For each sighting that covered new records, its time and their worst lag.
+pub(crate) fn timeline<'a>(
+    batches: impl Iterator<Item = &'a Acknowledged>,
+    sightings: &[Sighting],
+) -> Result<BTreeMap<Duration, Duration>> {
+    let mut worst = BTreeMap::<Duration, Duration>::new();
+    each_lag(batches, sightings, |sighting, lag, _| {
+        let so_far = worst.entry(sighting.at).or_default();
+        *so_far = lag.max(*so_far);
+    })?;
+    Ok(worst)
+}
+
+/// Tells `note` of a sighting, a lag that it ended, and how many records had that lag.
+fn each_lag<'a>(
+    batches: impl Iterator<Item = &'a Acknowledged>,
+    sightings: &[Sighting],
+    mut note: impl FnMut(&Sighting, Duration, u64),
+) -> Result<()> {
     for batch in batches {
         let covered = |sighting: &Sighting| sighting.covered.get(&batch.partition).copied().unwrap_or(0);
         // An epoch may end inside a batch.
@@ -31,11 +55,12 @@ pub(crate) fn lags<'a>(batches: impl Iterator<Item = &'a Acknowledged>, sighting
             let end = covered(sighting).min(batch.offsets.end);
             let lag = |offset| sighting.at.saturating_sub(due(batch, offset));
             // The first record has the worst lag, and the one in the middle stands for the others.
-            samples.extend([(lag(first), 1), (lag(first.midpoint(end)), (end - first - 1) as u64)]);
+            note(sighting, lag(first), 1);
+            note(sighting, lag(first.midpoint(end)), (end - first - 1) as u64);
             first = end;
         }
     }
-    Ok(Spread::of_weighted(samples))
+    Ok(())
 }
 
 /// Takes a batch's records to have been due at even steps.

@@ -20,6 +20,15 @@ fn a_record_waits_for_the_first_epoch_that_covers_it() {
 }
 
 #[test]
+fn the_timeline_has_the_worst_lag_of_each_epoch_with_new_records() {
+    let timeline = timeline([batch()].iter(), &[seen(1, 0), seen(10, 8), seen(20, 8), seen(30, 10)]).unwrap();
+    assert_eq!(
+        timeline.iter().map(|(at, lag)| (at.as_secs(), lag.as_secs())).collect::<Vec<_>>(),
+        [(10, 10), (30, 22)]
+    );
+}
+
+#[test]
 fn a_record_that_is_never_covered_is_an_error() {
     assert!(lags([batch()].iter(), &[seen(10, 9)]).is_err());
 }
