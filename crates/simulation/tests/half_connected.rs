@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use weir_catalog::job::CurrentCoordinator;
+use weir_catalog::ledger::Head;
 use weir_simulation::{Shape, Trial};
 use weir_simulator::{DiskFaults, Machine, Simulation, check_seeds};
 
@@ -91,6 +93,34 @@ fn the_voters_leader_loses_two_others() {
             trial.expect_to_catch_up().await;
             simulation.sleep(SECOND * 10).await;
         }
+        simulation.heal();
+        trial.finish().await;
+    });
+}
+
+/// Each attempt to take the two machines back holds up commits, so attempts must grow rare while the cut lasts.
+#[test]
+fn a_cut_that_lasts_is_retried_less_and_less() {
+    check_seeds(0..5, async |simulation| {
+        let mut shape = Shape::usual(5);
+        shape.job.interval = SECOND;
+        let trial = Trial::start(&simulation, shape).await;
+        trial.expect_progress().await;
+
+        let leader = trial.cluster.leading_voter().await.expect("a cluster that commits has a leader").machine();
+        let coordinator = trial.cluster.query(CurrentCoordinator).await.expect("it has a coordinator too").node.machine;
+        let mut machines = trial.cluster.machines.clone();
+        machines.retain(|machine| machine.name() != leader.name() && machine.name() != coordinator);
+        cut(&simulation, &machines[..=1]);
+        let mut stalls = 0;
+        let (mut before, mut was_stalled) = (trial.cluster.query(Head).await, false);
+        for _ in 0..100 {
+            simulation.sleep(SECOND * 3).await;
+            let head = trial.cluster.query(Head).await;
+            stalls += u32::from(head == before && !was_stalled);
+            (was_stalled, before) = (head == before, head);
+        }
+        assert!((1..=4).contains(&stalls), "commits stalled {stalls} times in five minutes");
         simulation.heal();
         trial.finish().await;
     });

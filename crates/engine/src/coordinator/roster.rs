@@ -8,17 +8,25 @@ use weir_runtime::{Address, Moment};
 const SETTLING: Duration = Duration::from_millis(400);
 /// When a cluster starts, its processes take longer to appear.
 const FIRST_SETTLING: Duration = Duration::from_millis(1500);
-/// How long a machine's workers are left out for being unreachable to their peers.
-const BENCH_TIME: Duration = Duration::from_secs(40);
+/// How long a machine's workers are left out for being unreachable to their peers, at first and at most.
+const SHORTEST_BENCH: Duration = Duration::from_secs(40);
+const LONGEST_BENCH: Duration = Duration::from_secs(320);
 
 /// The workers that the coordinator is in touch with.
 #[derive(Debug)]
 pub(super) struct Roster {
     expected: usize,
     workers: BTreeMap<SessionId, Member>,
-    benched_until: BTreeMap<String, Moment>,
+    /// By machine.
+    benches: BTreeMap<String, Bench>,
     settled_at: Moment,
     has_deployed: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Bench {
+    until: Moment,
+    length: Duration,
 }
 
 /// A worker's process.
@@ -31,8 +39,8 @@ pub(super) struct Member {
 
 impl Roster {
     pub fn new(expected: usize, is_first_start: bool) -> Roster {
-        let (workers, benched_until) = Default::default();
-        Roster { expected, workers, benched_until, settled_at: Moment::default(), has_deployed: !is_first_start }
+        let (workers, benches) = Default::default();
+        Roster { expected, workers, benches, settled_at: Moment::default(), has_deployed: !is_first_start }
     }
 
     pub fn join(&mut self, now: Moment, member: Member) {
@@ -47,10 +55,15 @@ impl Roster {
 
     /// Two workers answer the coordinator, but not each other. Links fail between machines, there is no telling at
     /// which end, and each wrong guess would cost a timeout. So both machines are left out for a while.
+    ///
+    /// Taking them back too soon holds up commits again, so the while doubles each time that happens.
     pub fn bench(&mut self, now: Moment, accuser: &Member, accused: &Member) {
-        self.benched_until.retain(|_, until| *until > now);
-        self.benched_until.insert(accuser.node.machine.clone(), now + (BENCH_TIME - SETTLING));
-        self.benched_until.insert(accused.node.machine.clone(), now + BENCH_TIME);
+        self.benches.retain(|_, bench| bench.until + SHORTEST_BENCH > now);
+        let machines = [&accuser.node.machine, &accused.node.machine];
+        let served = machines.iter().filter_map(|it| self.benches.get(*it)).filter(|bench| bench.until <= now);
+        let length = served.map(|bench| LONGEST_BENCH.min(bench.length * 2)).max().unwrap_or(SHORTEST_BENCH);
+        self.benches.insert(machines[0].clone(), Bench { until: now + (length - SETTLING), length });
+        self.benches.insert(machines[1].clone(), Bench { until: now + length, length });
     }
 
     /// When a generation may start without waiting for more workers. `None` while there are none.
@@ -66,7 +79,7 @@ impl Roster {
     pub fn choose(&mut self, now: Moment) -> Vec<Member> {
         self.has_deployed = true;
         let free_at =
-            |member: &Member| self.benched_until.get(&member.node.machine).map_or(now, |until| now.max(*until));
+            |member: &Member| self.benches.get(&member.node.machine).map_or(now, |bench| now.max(bench.until));
         // If all are benched, the machine that would be back first runs alone.
         let soonest = self.workers.values().map(free_at).min();
         let mut members: Vec<_> = self.workers.values().filter(|it| Some(free_at(it)) == soonest).cloned().collect();
