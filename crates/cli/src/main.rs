@@ -13,7 +13,7 @@ use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: weir::Allocator = weir::Allocator;
 
 /// A stream processor whose results are never lost or counted twice.
 #[derive(Parser)]

@@ -26,7 +26,7 @@ use weir_store::Store;
 use writers::Writers;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: weir::Allocator = weir::Allocator;
 
 #[derive(Parser)]
 struct Options {

@@ -8,18 +8,16 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tokio::process::Command;
+use weir_allocator::HEAP_TUNING;
 
 use super::folder::{Folder, open_log};
-use crate::config::{Node, Role};
+use crate::config::Node;
 use crate::process::NODE_VARIABLE;
 
 const FIRST_DELAY: Duration = Duration::from_millis(100);
 const LONGEST_DELAY: Duration = Duration::from_secs(5);
 /// A process that lived this long is not in a crash loop, and is restarted at once.
 const HEALTHY_LIFE: Duration = Duration::from_secs(10);
-/// Workers and stores need the same large buffers at every checkpoint. By default mimalloc gives them back after a
-/// second, and the kernel then spends a sixth of their time zeroing them again. The other roles gain little from this.
-const PURGE_DELAY: (&str, &str) = ("MIMALLOC_PURGE_DELAY", "30000");
 
 /// How to start one of a machine's processes.
 pub(super) struct Program {
@@ -56,8 +54,8 @@ impl Program {
 
         let mut command = Command::new(&self.path);
         command.args(&self.arguments).current_dir(home).env(NODE_VARIABLE, &name).kill_on_drop(true);
-        if matches!(self.node.role, Role::Worker | Role::Store) && std::env::var_os(PURGE_DELAY.0).is_none() {
-            command.env(PURGE_DELAY.0, PURGE_DELAY.1);
+        if std::env::var_os(HEAP_TUNING.0).is_none() {
+            command.env(HEAP_TUNING.0, HEAP_TUNING.1);
         }
         command.stdout(log.try_clone()?).stderr(log);
         // The lock is an empty file. Holding it open keeps the folder locked until this child, too, is gone.

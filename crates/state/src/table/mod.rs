@@ -41,6 +41,8 @@ pub struct Table<K, V> {
     chain: Chain<K>,
     /// The last snapshot's bytes, whose memory the next one uses again: fresh pages cost more than the encoding.
     last_sections: Vec<Bytes>,
+    /// What a record is likely to take in the next snapshot.
+    record_bytes: usize,
 }
 
 /// How many keys' cache misses are overlapped at a time.
@@ -61,6 +63,7 @@ impl<K: Key, V> Table<K, V> {
             removed: Vec::new(),
             chain: Chain::default(),
             last_sections: Vec::new(),
+            record_bytes: size_of::<(K, V)>() / 2,
         }
     }
 

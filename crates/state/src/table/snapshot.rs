@@ -161,7 +161,7 @@ impl<K: Key, V: Serialize> Table<K, V> {
 
     fn begin_delta(&mut self, entries: usize, spare: Vec<Bytes>) -> (SectionWriter, Label) {
         let records = entries + self.removed.len();
-        let mut writer = SectionWriter::new(self.range, records, size_of::<(K, V)>(), spare);
+        let mut writer = SectionWriter::new(self.range, records, self.record_bytes, spare);
         let delta = self.chain.push(records, Rc::default());
         delta.tombstones = std::mem::take(&mut self.removed);
         for key in &delta.tombstones {
@@ -179,6 +179,9 @@ impl<K: Key, V: Serialize> Table<K, V> {
         let (start, (sections, bytes)) = (size(parts), writer.finish());
         parts.extend(bytes.iter().cloned());
         self.last_sections = bytes;
+        let records: usize = sections.iter().map(|section| section.tombstones + section.entries).sum();
+        // A few large records must not make the next snapshot reserve as much for each of millions.
+        self.record_bytes = ((size(parts) - start) as usize).div_ceil(records).min(size_of::<(K, V)>());
         assert_eq!(sections.iter().map(|section| section.entries).sum::<usize>(), entries, "homes were miscounted");
         WrittenDelta { bytes: start..size(parts), range: self.range, sections }
     }
@@ -255,13 +258,16 @@ impl SectionWriter {
         let spread = range.last.0 - range.first.0;
         let width_bits = (u64::BITS - (spread / wanted as u64).leading_zeros()).min(u64::BITS - 1);
         let count = (spread >> width_bits) + 1;
-        let room = records / count as usize * likely_record_bytes;
-        let spare = spare.into_iter().filter_map(|bytes| bytes.try_into_mut().ok()).map(Vec::from);
-        let mut spare = spare.filter(|bytes| bytes.len() <= 4 * room);
+        // The last section may be narrower than the others, and none gets exactly its share.
+        let share = (1u64 << width_bits) as f64 / (spread as f64 + 1.0);
+        let room = (records as f64 * share.min(1.0) * 1.05) as usize * likely_record_bytes;
+        let mut spare = spare.into_iter().filter_map(|bytes| bytes.try_into_mut().ok()).map(Vec::from);
         let section = |index: u64| {
             let last = Token(range.first.0 + spread.min(index << width_bits | ((1 << width_bits) - 1)));
-            let mut bytes = spare.next().unwrap_or_else(|| Vec::with_capacity(room));
+            let mut bytes = spare.next().unwrap_or_default();
             bytes.clear();
+            bytes.shrink_to(room + room / 8);
+            bytes.reserve_exact(room);
             (Section { last, ..Section::default() }, bytes)
         };
         SectionWriter { first: range.first, width_bits, sections: (0..count).map(section).collect() }
