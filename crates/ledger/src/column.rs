@@ -140,16 +140,6 @@ impl Column {
         self.nulls.binary_search(&row).is_ok()
     }
 
-    pub(crate) fn push_null(&mut self) {
-        self.nulls.push(self.len() as u32);
-        for_any_type!(&mut self.values, vector => vector.push(Default::default()), strings => strings.push(&[]));
-    }
-
-    pub(crate) fn truncate(&mut self, rows: usize) {
-        self.nulls.truncate(self.nulls.partition_point(|&row| (row as usize) < rows));
-        for_any_type!(&mut self.values, vector => vector.truncate(rows), strings => strings.truncate(rows));
-    }
-
     /// Compares two rows of a key column.
     #[inline]
     pub(crate) fn compare(&self, left: usize, right: usize) -> Ordering {
@@ -176,14 +166,6 @@ impl Column {
         for_any_type!(&mut self.values,
             vector => take_into(vector, Element::all(&from.values), rows),
             strings => rows.iter().for_each(|&row| strings.push(from.values.strings().get(row as usize))));
-    }
-
-    /// Gives back memory beyond twice what the rows take.
-    pub(crate) fn shrink(&mut self) {
-        for_any_type!(&mut self.values, vector => vector.shrink_to(2 * vector.len()), strings => {
-            strings.offsets.shrink_to(2 * strings.offsets.len());
-            strings.data.shrink_to(2 * strings.data.len());
-        });
     }
 
     /// Appends rows picked from several columns of the same type.
@@ -250,11 +232,6 @@ impl Strings {
     pub(crate) fn push(&mut self, string: &[u8]) {
         self.data.extend_from_slice(string);
         self.offsets.push(i32::try_from(self.data.len()).expect("buffers and scans keep a column under 2 GiB"));
-    }
-
-    fn truncate(&mut self, rows: usize) {
-        self.offsets.truncate(rows + 1);
-        self.data.truncate(self.offsets[self.offsets.len() - 1] as usize);
     }
 }
 

@@ -13,7 +13,8 @@ const WIDEST_DIGIT: u32 = 11;
 
 /// Puts rows in order, and keeps only the last row of each key. Returns the numbers of the rows kept.
 pub(crate) fn latest_in_order(tokens: &[u32], keys: &[Column], tokenizer: &Tokenizer) -> Vec<u32> {
-    let entries = sort_by_token(tokens);
+    let mut entries: Vec<Entry> = (0..).zip(tokens).map(|(row, &token)| entry(token, row)).collect();
+    sort_by_token(&mut entries);
     match keys.iter().map(|key| &key.values).collect::<Vec<_>>()[..] {
         [Values::Integers(only)] => keep_latest(entries, |left, right| only[left].cmp(&only[right])),
         [Values::Integers(first), Values::Integers(second)] => {
@@ -28,6 +29,31 @@ pub(crate) fn latest_in_order(tokens: &[u32], keys: &[Column], tokenizer: &Token
             })
         }
     }
+}
+
+/// As [`latest_in_order`], for entries in the order written. It asks for the keys only of rows that share a token.
+pub(crate) fn latest_of_entries(
+    mut entries: Vec<Entry>,
+    keys_of: impl Fn(&[u32]) -> Vec<Column>,
+    tokenizer: &Tokenizer,
+) -> Vec<u32> {
+    sort_by_token(&mut entries);
+    let groups = || entries.chunk_by(|&left, &right| token_of(left) == token_of(right));
+    let shared = groups().filter(|group| group.len() > 1).flatten();
+    let (tokens, rows): (Vec<u32>, Vec<u32>) = shared.map(|&entry| (token_of(entry), entry as u32)).unzip();
+    let winners = latest_in_order(&tokens, &keys_of(&rows), tokenizer);
+    let mut winners = winners.into_iter().map(|winner| winner as usize).peekable();
+    let mut kept = Vec::with_capacity(entries.len());
+    for group in groups() {
+        if let [only] = group {
+            kept.push(*only as u32);
+            continue;
+        }
+        while let Some(winner) = winners.next_if(|&winner| tokens[winner] == token_of(group[0])) {
+            kept.push(rows[winner]);
+        }
+    }
+    kept
 }
 
 /// The tokens of a first key column, cut to their top 32 bits: ample to order by, and half the sorting.
@@ -79,33 +105,40 @@ fn top(token: Token) -> u32 {
 }
 
 /// A token above a row number, so that sorting entries keeps the rows of one token in the order written.
-type Entry = u64;
+pub(crate) type Entry = u64;
+
+pub(crate) fn entry(token: u32, row: u32) -> Entry {
+    u64::from(token) << 32 | u64::from(row)
+}
+
+fn token_of(entry: Entry) -> u32 {
+    (entry >> 32) as u32
+}
 
 fn row_of(entry: Entry) -> usize {
     entry as u32 as usize
 }
 
-fn sort_by_token(tokens: &[u32]) -> Vec<Entry> {
-    let lowest = tokens.iter().copied().min().unwrap_or(0);
-    let highest = tokens.iter().copied().max().unwrap_or(0);
-    let entry = |(row, token): (usize, &u32)| u64::from(token - lowest) << 32 | row as u64;
-    let mut entries: Vec<Entry> = tokens.iter().enumerate().map(entry).collect();
+fn sort_by_token(entries: &mut Vec<Entry>) {
     if entries.len() < FEWEST_FOR_RADIX {
         entries.sort_unstable();
-    } else if !tokens.is_sorted() {
-        radix_sort(&mut entries, u32::BITS - (highest - lowest).leading_zeros());
+    } else if !entries.is_sorted() {
+        radix_sort(entries);
     }
-    entries
 }
 
-/// A stable sort on the lowest `bits` bits of the tokens.
-fn radix_sort(entries: &mut Vec<Entry>, bits: u32) {
+/// A stable sort on the tokens, of which at least two differ.
+fn radix_sort(entries: &mut Vec<Entry>) {
+    let tokens = entries.iter().map(|&entry| token_of(entry));
+    let (lowest, highest) = tokens.fold((u32::MAX, 0), |(low, high), token| (token.min(low), token.max(high)));
+    let bits = u32::BITS - (highest - lowest).leading_zeros();
     let passes = bits.div_ceil(WIDEST_DIGIT);
     let width = bits.div_ceil(passes);
     let mut sorted = vec![0; entries.len()];
-    for pass in 0..passes {
-        let digit = |entry: Entry| (entry >> (32 + pass * width)) as usize & ((1 << width) - 1);
-        let mut places = [0u32; 1 << WIDEST_DIGIT];
+    for shift in (0..passes).map(|pass| pass * width) {
+        let mask = (1 << width) - 1;
+        let digit = |entry: Entry| (token_of(entry).wrapping_sub(lowest).wrapping_shr(shift) & mask) as usize;
+        let places = &mut [0u32; 1 << WIDEST_DIGIT][..=mask as usize];
         entries.iter().for_each(|&entry| places[digit(entry)] += 1);
         places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
         for &entry in entries.iter() {

@@ -14,7 +14,7 @@ fn check_refused(problem: &str, fill: impl FnOnce(&mut Row<'_>)) {
     let error = row.finish().unwrap_err().to_string();
     drop(row);
     assert!(error.contains(problem), "{error}");
-    assert_eq!((buffer.rows(), buffer.bytes()), (1, 24), "a refused row left something behind");
+    assert_eq!((buffer.rows(), buffer.bytes()), (1, 32), "a refused row left something behind");
 }
 
 #[test]

@@ -34,7 +34,7 @@ impl Ledger {
         let Environment { host, meta, store, settings, .. } = pipeline.environment().clone();
         let tables = Rc::new(Tables {
             ledger: weir_ledger::Ledger::new(host, meta, store),
-            buffers: RefCell::default(),
+            buffers: Rc::default(),
             spares: Rc::default(),
             batch_transactions: settings.batch_transactions.max(1),
         });
@@ -75,7 +75,7 @@ impl<T: Row> Destination<T> for Table<T> {
 
 struct Tables {
     ledger: weir_ledger::Ledger,
-    buffers: RefCell<Vec<RowBuffer>>,
+    buffers: Rc<RefCell<Vec<RowBuffer>>>,
     /// The last epoch's buffers, emptied. Growing new ones costs more than filling them does.
     spares: Rc<RefCell<Vec<RowBuffer>>>,
     batch_transactions: usize,
@@ -90,10 +90,17 @@ impl Sink for Tables {
             written.extend(buffers.iter().map(|buffer| RowBuffer::new(buffer.schema().clone())));
         }
         std::mem::swap(&mut *buffers, &mut written);
-        let (ledger, spares) = (self.ledger.clone(), self.spares.clone());
+        let (ledger, buffers, spares) = (self.ledger.clone(), self.buffers.clone(), self.spares.clone());
         Box::pin(async move {
             ledger.prepare(identify(&transaction), &written).await?;
-            written.iter_mut().for_each(RowBuffer::recycle);
+            for (written, open) in written.iter_mut().zip(buffers.borrow_mut().iter_mut()) {
+                written.recycle();
+                // A table whose rows all come at the barrier then needs only one large buffer.
+                if open.rows() == 0 {
+                    open.recycle();
+                    std::mem::swap(written, open);
+                }
+            }
             spares.replace(written);
             Ok(())
         })

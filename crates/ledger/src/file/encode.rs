@@ -21,7 +21,7 @@ use crate::order::{rank, token};
 /// A lookup reads one whole file of each run, and each file costs the catalog an entry until it is indexed.
 pub(crate) const FILE_ROWS: usize = 16 * 1024;
 /// A file also ends once its strings are this long.
-const FILE_STRING_BYTES: usize = 1 << 20;
+pub(crate) const FILE_STRING_BYTES: usize = 1 << 20;
 /// Parquet allows a decimal in 64 bits up to this precision.
 const NARROW_DIGITS: u8 = 18;
 
@@ -42,8 +42,12 @@ pub(crate) fn encode_next(schema: &TableSchema, stored: &[Column], rows: &[u32],
         column.take(source, rows);
         column
     };
-    let mut columns: Vec<Column> = stored.iter().zip(stored_columns(schema)).map(take).collect();
+    encode(schema, stored.iter().zip(stored_columns(schema)).map(take).collect(), tokenizer)
+}
 
+/// Encodes stored columns as one file. They may lack the epoch. A narrow numeric outside the key may be an integer.
+pub(crate) fn encode(schema: &TableSchema, mut columns: Vec<Column>, tokenizer: &Tokenizer) -> EncodedFile {
+    let rows = columns[0].len();
     let epochs = columns.get(epoch_position(schema)).and_then(|epochs| {
         Bounds::around(i64::all(&epochs.values).iter().map(|&epoch| Bounds::only(Epoch(epoch as u64))))
     });
@@ -52,10 +56,10 @@ pub(crate) fn encode_next(schema: &TableSchema, stored: &[Column], rows: &[u32],
         columns.truncate(epoch_position(schema));
     }
     let token = |row| if schema.is_keyed() { token(&columns[0].value(row), tokenizer) } else { 0 };
-    let tokens = Bounds { first: token(0), last: token(rows.len() - 1) };
+    let tokens = Bounds { first: token(0), last: token(rows - 1) };
     let first_rank = rank(&Vec::from_iter(columns[..schema.key_columns].iter().skip(1)), 0, tokenizer);
     let bytes = write_parquet(schema, columns).expect("valid columns can be encoded in memory").into();
-    EncodedFile { bytes, rows: rows.len(), tokens, first_rank, epochs }
+    EncodedFile { bytes, rows, tokens, first_rank, epochs }
 }
 
 fn rows_that_fit(stored: &[Column], rows: &[u32]) -> usize {
@@ -104,11 +108,17 @@ fn write_parquet(schema: &TableSchema, mut columns: Vec<Column>) -> Result<Vec<u
 
 /// Turns numerics into 64-bit integers if all of them fit, since only those have a delta encoding.
 fn narrow(column: &mut Column, kind: ColumnType) {
-    if let (Values::Numerics(wide), ColumnType::Numeric { scale: ..=NARROW_DIGITS }) = (&column.values, kind)
-        && wide.iter().all(|value| value.unsigned_abs() < 10u128.pow(NARROW_DIGITS as u32))
+    if let (Values::Numerics(wide), ColumnType::Numeric { scale }) = (&column.values, kind)
+        && wide.iter().all(|&value| is_narrow(value, scale))
     {
         column.values = Values::Integers(wide.iter().map(|&value| value as i64).collect());
     }
+}
+
+/// Whether Parquet can hold this numeric in 64 bits.
+#[inline]
+pub(crate) fn is_narrow(value: i128, scale: u8) -> bool {
+    scale <= NARROW_DIGITS && value.unsigned_abs() < 10u128.pow(NARROW_DIGITS as u32)
 }
 
 fn field(name: &str, kind: ColumnType, column: &Column) -> Result<Type> {

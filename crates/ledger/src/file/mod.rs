@@ -9,7 +9,7 @@ mod encode;
 mod sink;
 
 pub(crate) use decode::OpenFile;
-pub(crate) use encode::{EncodedFile, FILE_ROWS, encode_next};
+pub(crate) use encode::{EncodedFile, FILE_ROWS, FILE_STRING_BYTES, encode, encode_next, is_narrow};
 pub(crate) use sink::{FileSink, decode_index};
 use weir_catalog::ledger::{ColumnType, TableSchema};
 

@@ -1,7 +1,9 @@
 //! The side of the ledger that sinks and their coordinator use.
 
 mod buffer;
+mod cells;
 mod extents;
+mod sort;
 
 use std::rc::Rc;
 
@@ -18,8 +20,7 @@ use weir_runtime::Host;
 use weir_runtime::faults::{crash_point, reached};
 use weir_store::Store;
 
-use crate::file::{FileSink, encode_next};
-use crate::order::{latest_in_order, tokens};
+use crate::file::{FILE_ROWS, FileSink, encode};
 
 /// A process's handle for writing to the ledger. Clones are cheap.
 ///
@@ -130,19 +131,24 @@ impl Ledger {
 
     /// Sorts and encodes a buffer, and returns how many files that made.
     async fn encode(&self, buffer: &RowBuffer, sink: &mut FileSink<'_>) -> usize {
-        let (schema, columns, tokenizer) = (buffer.schema(), buffer.columns(), self.meta.tokenizer());
-        let order = match schema.key_columns {
-            0 => (0..buffer.rows() as u32).collect(),
-            keys => latest_in_order(&tokens(&columns[0], &tokenizer), &columns[..keys], &tokenizer),
-        };
-        let (mut rest, mut files) = (order.as_slice(), 0);
-        while !rest.is_empty() {
-            // A file takes about a millisecond, and this thread also sends the process's heartbeats.
+        let (schema, tokenizer) = (buffer.schema(), self.meta.tokenizer());
+        let mut sorted = sort::in_order(&self.host, buffer, tokenizer).await;
+        let (mut rows, mut done, mut files) = (Vec::new(), 0, 0);
+        loop {
+            // A file takes under a millisecond, and this thread also runs the job and sends the process's heartbeats.
             self.host.yield_now().await;
-            let file = encode_next(schema, columns, rest, &tokenizer);
-            (rest, files) = (&rest[file.rows..], files + 1);
+            while rows.len() - done < FILE_ROWS
+                && let Some(more) = sorted.next()
+            {
+                rows.drain(..std::mem::take(&mut done));
+                rows.extend(more);
+            }
+            if done == rows.len() {
+                return files;
+            }
+            let file = encode(schema, buffer.cells().next_file(&rows[done..], schema.key_columns), &tokenizer);
+            (done, files) = (done + file.rows, files + 1);
             sink.push(file).await;
         }
-        files
     }
 }

@@ -1,0 +1,177 @@
+//! The cells of a [`RowBuffer`](super::RowBuffer), row by row.
+//!
+//! Rows leave in the order of their tokens, which is random. A row's cells lie side by side, a word each, so fetching
+//! it misses the processor's cache once, and not once for each column.
+
+use weir_catalog::ledger::ColumnType;
+
+use crate::column::{Column, Strings, Values};
+use crate::file::{FILE_ROWS, FILE_STRING_BYTES, is_narrow};
+
+/// So many rows stay in the nearest cache while one column after another is taken from them.
+const GROUP_ROWS: usize = 128;
+/// A string's word is its place among the spilled bytes, above its length.
+const LENGTH_BITS: u32 = 24;
+
+#[derive(Clone, Debug)]
+pub(super) struct Cells {
+    kinds: Vec<ColumnType>,
+    /// A null is 0, which is the zero of every type.
+    words: Vec<i64>,
+    /// What does not fit a word: strings, and wide numerics, whose word is their place here plus `i64::MIN`.
+    spilled: Vec<u8>,
+    /// For each column, the rows that are null, in increasing order.
+    nulls: Vec<Vec<u32>>,
+    rows: usize,
+    /// How much of `spilled` belongs to finished rows.
+    finished_bytes: usize,
+}
+
+impl Cells {
+    pub fn new(kinds: Vec<ColumnType>) -> Self {
+        let nulls = vec![Vec::new(); kinds.len()];
+        Self { kinds, words: Vec::new(), spilled: Vec::new(), nulls, rows: 0, finished_bytes: 0 }
+    }
+
+    #[inline]
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub fn bytes(&self) -> usize {
+        let nulls: usize = self.nulls.iter().map(|rows| size_of_val(rows.as_slice())).sum();
+        size_of_val(self.words.as_slice()) + self.spilled.len() + nulls
+    }
+
+    pub fn spilled_bytes(&self) -> usize {
+        self.spilled.len()
+    }
+
+    #[inline(always)]
+    pub fn push_word(&mut self, word: i64) {
+        self.words.push(word);
+    }
+
+    pub fn push_wide(&mut self, numeric: i128) {
+        self.words.push(i64::MIN + self.spilled.len() as i64);
+        self.spilled.extend_from_slice(&numeric.to_le_bytes());
+    }
+
+    pub fn push_string(&mut self, string: &[u8]) {
+        self.words.push((self.spilled.len() << LENGTH_BITS | string.len()) as i64);
+        self.spilled.extend_from_slice(string);
+    }
+
+    pub fn push_null(&mut self, column: usize) {
+        self.words.push(0);
+        self.nulls[column].push(self.rows as u32);
+    }
+
+    #[inline]
+    pub fn finish_row(&mut self) {
+        (self.rows, self.finished_bytes) = (self.rows + 1, self.spilled.len());
+    }
+
+    #[cold]
+    pub fn drop_unfinished_row(&mut self) {
+        self.words.truncate(self.rows * self.kinds.len());
+        self.spilled.truncate(self.finished_bytes);
+        self.nulls.iter_mut().for_each(|nulls| _ = nulls.pop_if(|row| *row as usize == self.rows));
+    }
+
+    pub fn clear(&mut self) {
+        (self.rows, self.finished_bytes) = (0, 0);
+        self.words.clear();
+        self.spilled.clear();
+        self.nulls.iter_mut().for_each(Vec::clear);
+    }
+
+    /// Gives back memory beyond twice what the rows take.
+    pub fn shrink(&mut self) {
+        self.words.shrink_to(2 * self.words.len());
+        self.spilled.shrink_to(2 * self.spilled.len());
+        self.nulls.iter_mut().for_each(|nulls| nulls.shrink_to(2 * nulls.len()));
+    }
+
+    /// The first `count` columns of `rows`.
+    pub fn keys(&self, rows: &[u32], count: usize) -> Vec<Column> {
+        let columns = self.transpose(rows, count).into_iter().enumerate();
+        columns.map(|(position, words)| self.column(position, rows, self.values(position, words))).collect()
+    }
+
+    /// All columns of as many of `rows` as one file takes. Beyond the key, narrow numerics come as integers.
+    pub fn next_file(&self, rows: &[u32], key_columns: usize) -> Vec<Column> {
+        let rows = &rows[..self.rows_that_fit(rows)];
+        let column = |(position, words): (usize, Vec<i64>)| {
+            let is_narrow = |scale| position >= key_columns && words.iter().all(|&word| is_narrow(word.into(), scale));
+            let values = match self.kinds[position] {
+                ColumnType::Numeric { scale } if is_narrow(scale) => Values::Integers(words),
+                _ => self.values(position, words),
+            };
+            self.column(position, rows, values)
+        };
+        self.transpose(rows, self.kinds.len()).into_iter().enumerate().map(column).collect()
+    }
+
+    fn rows_that_fit(&self, rows: &[u32]) -> usize {
+        let most = rows.len().min(FILE_ROWS);
+        if self.spilled.len() < FILE_STRING_BYTES {
+            return most;
+        }
+        let mut bytes = 0;
+        let fills_file = |&row: &u32| {
+            let cells = self.kinds.iter().zip(&self.words[row as usize * self.kinds.len()..]);
+            let strings = cells.filter(|(kind, _)| matches!(kind, ColumnType::Text | ColumnType::Bytes));
+            bytes += strings.map(|(_, &word)| self.string(word).len()).sum::<usize>();
+            bytes >= FILE_STRING_BYTES
+        };
+        rows[..most].iter().position(fills_file).map_or(most, |last| last + 1)
+    }
+
+    fn transpose(&self, rows: &[u32], count: usize) -> Vec<Vec<i64>> {
+        let width = self.kinds.len();
+        let mut columns: Vec<Vec<i64>> = (0..count).map(|_| Vec::with_capacity(rows.len())).collect();
+        for group in rows.chunks(GROUP_ROWS) {
+            for (position, column) in columns.iter_mut().enumerate() {
+                let words = &self.words[position..];
+                column.extend(group.iter().map(|&row| words[(row as usize).wrapping_mul(width)]));
+            }
+        }
+        columns
+    }
+
+    fn column(&self, position: usize, rows: &[u32], values: Values) -> Column {
+        let nulls = &self.nulls[position];
+        if nulls.is_empty() {
+            return values.into();
+        }
+        let nulls = (0..).zip(rows).filter(|(_, row)| nulls.binary_search(row).is_ok());
+        Column { values, nulls: nulls.map(|(place, _)| place).collect() }
+    }
+
+    fn values(&self, position: usize, words: Vec<i64>) -> Values {
+        match self.kinds[position] {
+            ColumnType::BigInt | ColumnType::Timestamp => Values::Integers(words),
+            ColumnType::Numeric { .. } => Values::Numerics(words.into_iter().map(|word| self.numeric(word)).collect()),
+            ColumnType::Double => Values::Doubles(words.into_iter().map(|word| f64::from_bits(word as u64)).collect()),
+            ColumnType::Boolean => Values::Booleans(words.into_iter().map(|word| word != 0).collect()),
+            ColumnType::Text | ColumnType::Bytes => {
+                let mut strings = Strings::default();
+                words.into_iter().for_each(|word| strings.push(self.string(word)));
+                Values::Strings(strings)
+            }
+        }
+    }
+
+    fn numeric(&self, word: i64) -> i128 {
+        if is_narrow(word.into(), 0) {
+            return word.into();
+        }
+        let bytes = self.spilled[word.abs_diff(i64::MIN) as usize..].first_chunk().expect("the numeric was spilled");
+        i128::from_le_bytes(*bytes)
+    }
+
+    fn string(&self, word: i64) -> &[u8] {
+        &self.spilled[word as usize >> LENGTH_BITS..][..word as usize & ((1 << LENGTH_BITS) - 1)]
+    }
+}
