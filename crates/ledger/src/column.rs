@@ -158,16 +158,6 @@ impl Column {
             strings => rows.for_each(|row| strings.push(from.values.strings().get(row))));
     }
 
-    /// Appends the given rows of a column of the same type.
-    pub(crate) fn take(&mut self, from: &Column, rows: &[u32]) {
-        if !from.nulls.is_empty() {
-            return self.gather(&[from], rows.iter().map(|&row| Pick { source: 0, row }));
-        }
-        for_any_type!(&mut self.values,
-            vector => take_into(vector, Element::all(&from.values), rows),
-            strings => rows.iter().for_each(|&row| strings.push(from.values.strings().get(row as usize))));
-    }
-
     /// Appends rows picked from several columns of the same type.
     pub(crate) fn gather(&mut self, sources: &[&Column], picks: impl Iterator<Item = Pick> + Clone) {
         if sources.iter().any(|source| !source.nulls.is_empty()) {
@@ -181,10 +171,6 @@ impl Column {
             strings.push(sources[pick.source as usize].values.strings().get(pick.row as usize));
         }));
     }
-}
-
-fn take_into<T: Element>(target: &mut Vec<T>, source: &[T], rows: &[u32]) {
-    target.extend(rows.iter().map(|&row| source[row as usize]));
 }
 
 fn gather_into<T: Element>(target: &mut Vec<T>, sources: &[&Column], picks: impl Iterator<Item = Pick>) {

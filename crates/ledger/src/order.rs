@@ -8,8 +8,8 @@ use crate::column::{Column, Value, Values};
 
 /// Below this many rows, clearing the radix sort's counters costs more than comparing.
 const FEWEST_FOR_RADIX: usize = 512;
-/// 2,048 counters, and as many places being written, stay in a core's cache.
-const WIDEST_DIGIT: u32 = 11;
+/// 4,096 counters, and as many places being written, stay in a core's cache.
+const WIDEST_DIGIT: u32 = 12;
 
 /// Puts rows in order, and keeps only the last row of each key. Returns the numbers of the rows kept.
 pub(crate) fn latest_in_order(tokens: &[u32], keys: &[Column], tokenizer: &Tokenizer) -> Vec<u32> {

@@ -14,7 +14,7 @@ use weir_catalog::Tokenizer;
 use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{Bounds, ColumnType, TableSchema};
 
-use super::{epoch_position, stored_columns};
+use super::{delta, epoch_position, stored_columns};
 use crate::column::{Column, Element, Strings, Values};
 use crate::order::{rank, token};
 
@@ -34,17 +34,6 @@ pub(crate) struct EncodedFile {
     pub epochs: Bounds<Epoch>,
 }
 
-/// Encodes as many of `rows` as one file takes, starting with the first. `stored` may lack the epoch column.
-pub(crate) fn encode_next(schema: &TableSchema, stored: &[Column], rows: &[u32], tokenizer: &Tokenizer) -> EncodedFile {
-    let rows = &rows[..rows_that_fit(stored, rows)];
-    let take = |(source, (_, kind))| {
-        let mut column = Column::empty(kind);
-        column.take(source, rows);
-        column
-    };
-    encode(schema, stored.iter().zip(stored_columns(schema)).map(take).collect(), tokenizer)
-}
-
 /// Encodes stored columns as one file. They may lack the epoch. A narrow numeric outside the key may be an integer.
 pub(crate) fn encode(schema: &TableSchema, mut columns: Vec<Column>, tokenizer: &Tokenizer) -> EncodedFile {
     let rows = columns[0].len();
@@ -60,24 +49,6 @@ pub(crate) fn encode(schema: &TableSchema, mut columns: Vec<Column>, tokenizer: 
     let first_rank = rank(&Vec::from_iter(columns[..schema.key_columns].iter().skip(1)), 0, tokenizer);
     let bytes = write_parquet(schema, columns).expect("valid columns can be encoded in memory").into();
     EncodedFile { bytes, rows, tokens, first_rank, epochs }
-}
-
-fn rows_that_fit(stored: &[Column], rows: &[u32]) -> usize {
-    let most = rows.len().min(FILE_ROWS);
-    let strings = stored.iter().filter_map(|column| match &column.values {
-        Values::Strings(strings) if strings.data.len() > FILE_STRING_BYTES / stored.len() => Some(strings),
-        _ => None,
-    });
-    let strings: Vec<&Strings> = strings.collect();
-    if strings.is_empty() {
-        return most;
-    }
-    let mut bytes = 0;
-    let fills_file = |&row: &u32| {
-        bytes += strings.iter().map(|strings| strings.get(row as usize).len()).sum::<usize>();
-        bytes >= FILE_STRING_BYTES
-    };
-    rows[..most].iter().position(fills_file).map_or(most, |last| last + 1)
 }
 
 fn write_parquet(schema: &TableSchema, mut columns: Vec<Column>) -> Result<Vec<u8>> {
@@ -96,8 +67,16 @@ fn write_parquet(schema: &TableSchema, mut columns: Vec<Column>) -> Result<Vec<u
     let message = Type::group_type_builder(&schema.name).with_fields(fields).build()?;
     let output = Vec::with_capacity(1024 + columns.iter().map(Column::bytes).sum::<usize>() * 2 / 3);
     let mut file = SerializedFileWriter::new(output, Arc::new(message), Arc::new(properties.build()))?;
+    let descriptions = file.schema_descr().columns().to_vec();
     let mut group = file.next_row_group()?;
-    for column in columns {
+    for (column, description) in columns.into_iter().zip(descriptions) {
+        if let Values::Integers(values) = &column.values
+            && column.nulls.is_empty()
+            && !looks_random(values)
+        {
+            delta::append(&mut group, description, values)?;
+            continue;
+        }
         let mut writer = group.next_column()?.expect("there is a field for each column");
         write_column(&mut writer, column)?;
         writer.close()?;

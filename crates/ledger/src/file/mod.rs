@@ -5,11 +5,14 @@
 //! *stored* columns: those declared, then `deleted` if the table has deletes, then `epoch` unless it is constant.
 
 mod decode;
+mod delta;
 mod encode;
 mod sink;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use decode::OpenFile;
-pub(crate) use encode::{EncodedFile, FILE_ROWS, FILE_STRING_BYTES, encode, encode_next, is_narrow};
+pub(crate) use encode::{EncodedFile, FILE_ROWS, FILE_STRING_BYTES, encode, is_narrow};
 pub(crate) use sink::{FileSink, decode_index};
 use weir_catalog::ledger::{ColumnType, TableSchema};
 

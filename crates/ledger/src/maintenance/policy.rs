@@ -14,6 +14,8 @@ const FEWEST_RUNS: usize = 8;
 const MOST_PATIENT_RUNS: u64 = 24;
 /// Runs below this size count as equal, since rewriting them costs less than telling them apart.
 const SMALL_RUN_ROWS: u64 = 4096;
+/// A run dwarfs others if it has this many times their rows.
+const DWARFING_RATIO: u64 = 4;
 /// Records of epochs leave the catalog when there are this many, or when they have this many offsets.
 const MOST_RECORDS: usize = 64;
 const MOST_OFFSETS: usize = 16 * 1024;
@@ -48,20 +50,37 @@ pub(super) fn due(view: &View, claims: &[Claim]) -> Vec<Work> {
     work
 }
 
-/// Which of a table's current runs to merge: always some of the newest, or none.
+/// Which of a table's current runs to merge, if any.
+///
+/// While runs are few, one that dwarfs the rest of a merge is left out, or it would be copied to take in a few rows.
+fn choose_runs(runs: &[Arc<Run>], expired: Epoch) -> Range<usize> {
+    let is_waiting = is_whole_merge_near(runs);
+    let chosen = newest_due(runs, expired, is_waiting);
+    if runs.len() > 2 * FEWEST_RUNS {
+        return chosen;
+    }
+    let rows: u64 = runs[chosen.clone()].iter().map(|run| counted_rows(run)).sum();
+    let dwarfs = |run: &Run| run.rows > DWARFING_RATIO * (rows - counted_rows(run)) && !holds_extents(run, expired);
+    let Some(giant) = chosen.clone().find(|&position| dwarfs(&runs[position])) else { return chosen };
+    let older = chosen.start..giant;
+    if older.len() > 1 || runs[older.clone()].iter().any(|run| holds_extents(run, expired)) {
+        return older;
+    }
+    let newer = newest_due(&runs[giant + 1..], expired, is_waiting);
+    giant + 1 + newer.start..giant + 1 + newer.end
+}
+
+/// Some of the newest runs, or none.
 ///
 /// A run joins a merge once the newer runs hold twice its rows. So when nothing is due, the rows from each run on
 /// grow by half with every run beyond the first few, and a lookup opens a number of files that is logarithmic.
-fn choose_runs(runs: &[Arc<Run>], expired: Epoch) -> Range<usize> {
-    let is_waiting = is_whole_merge_near(runs);
+fn newest_due(runs: &[Arc<Run>], expired: Epoch, is_waiting: bool) -> Range<usize> {
     let mut start = runs.len();
     let mut newer_rows = 0;
     for (position, run) in runs.iter().enumerate().rev() {
-        let rows = run.rows.max(SMALL_RUN_ROWS);
+        let rows = counted_rows(run);
         let outgrown = !is_waiting && runs.len() - position >= FEWEST_RUNS && 2 * rows <= newer_rows;
-        // Left alone, the few rows of a quiet table would keep its writers' whole extents for ever.
-        let holds_extents = !run.id.merged && run.id.epochs.last <= expired;
-        if outgrown || holds_extents {
+        if outgrown || holds_extents(run, expired) {
             start = position;
         }
         newer_rows += rows;
@@ -69,12 +88,21 @@ fn choose_runs(runs: &[Arc<Run>], expired: Epoch) -> Range<usize> {
     start..runs.len()
 }
 
+/// Left alone, the few rows of a quiet table would keep its writers' whole extents for ever.
+fn holds_extents(run: &Run, expired: Epoch) -> bool {
+    !run.id.merged && run.id.epochs.last <= expired
+}
+
+fn counted_rows(run: &Run) -> u64 {
+    run.rows.max(SMALL_RUN_ROWS)
+}
+
 /// Whether the oldest run is not yet outgrown, but at this pace soon will be.
 ///
 /// Short epochs each write different keys, so merging only the newest would copy every row and drop none.
 fn is_whole_merge_near(runs: &[Arc<Run>]) -> bool {
     let [oldest, newer @ ..] = runs else { return false };
-    let newer_rows: u64 = newer.iter().map(|run| run.rows.max(SMALL_RUN_ROWS)).sum();
+    let newer_rows: u64 = newer.iter().map(|run| counted_rows(run)).sum();
     let needed_rows = 2 * oldest.rows;
     newer_rows < needed_rows && newer_rows * MOST_PATIENT_RUNS > needed_rows * newer.len() as u64
 }
@@ -98,8 +126,8 @@ mod tests {
             most_runs = most_runs.max(runs.len());
             let chosen = choose_runs(&runs, Epoch(0));
             if !chosen.is_empty() {
-                let rows = runs.drain(chosen).map(|run| run.rows).sum::<u64>().min(most_rows);
-                runs.push(run(rows));
+                let rows = runs.drain(chosen.clone()).map(|run| run.rows).sum::<u64>().min(most_rows);
+                runs.insert(chosen.start, run(rows));
                 rewritten += rows;
             }
         }
@@ -116,6 +144,12 @@ mod tests {
     fn a_table_that_is_rewritten_a_tenth_at_a_time_is_merged_whole() {
         let (most_runs, rewritten) = grow(1000, |_| 300_000, 3_000_000);
         assert!(most_runs <= 25 && rewritten < 0.55, "{most_runs} runs, {rewritten} rewrites");
+    }
+
+    #[test]
+    fn one_large_run_is_not_copied_to_take_in_small_ones() {
+        let (most_runs, rewritten) = grow(80, |epoch| if epoch == 6 { 4_000_000 } else { 2000 }, u64::MAX);
+        assert!(most_runs <= 20 && rewritten < 0.2, "{most_runs} runs, {rewritten} rewrites");
     }
 
     #[test]

@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use tokio::sync::oneshot;
-use weir_catalog::Tokenizer;
 use weir_catalog::ledger::{EPOCH_OFFSETS, EPOCHS, File, InstallArchive, InstallMerge, Refusal, Run, TableSchema};
 use weir_runtime::faults::{crash_point, planted};
 
 use super::Maintainer;
+use super::cutter::Cutter;
 use super::policy::Work;
-use crate::column::{Batch, Column};
+use crate::column::Batch;
 use crate::error::ReadError;
-use crate::file::{EncodedFile, FILE_ROWS, FileSink, encode_next, stored_columns};
+use crate::file::{FileSink, stored_columns};
 use crate::read::{ALL_TOKENS, Piece, Selection, Snapshot, Stream, plan_piece, record_columns};
 
 /// A run with more files than this lists them in indexes, to keep the catalog small.
@@ -128,42 +128,5 @@ impl Maintainer {
         let (sender, result) = oneshot::channel();
         offload(Box::new(move || drop(sender.send(work()))));
         result.await.expect("offloaded work must be run, and must not panic")
-    }
-}
-
-/// Cuts batches of any size into full files.
-struct Cutter {
-    schema: Arc<TableSchema>,
-    tokenizer: Tokenizer,
-    /// Stored columns.
-    waiting: Vec<Column>,
-}
-
-impl Cutter {
-    /// Rows this large make a file before there are enough of them to fill one.
-    const MOST_WAITING_BYTES: usize = 8 << 20;
-
-    fn new(schema: &Arc<TableSchema>, tokenizer: Tokenizer) -> Self {
-        let waiting = stored_columns(schema).map(|(_, kind)| Column::empty(kind)).collect();
-        Self { schema: Arc::clone(schema), tokenizer, waiting }
-    }
-
-    fn cut(&mut self, batch: Batch, is_last: bool) -> Vec<EncodedFile> {
-        self.waiting.iter_mut().zip(&batch.columns).for_each(|(waiting, new)| waiting.extend(new, 0..batch.rows));
-        let is_large = self.waiting.iter().map(Column::bytes).sum::<usize>() > Self::MOST_WAITING_BYTES;
-        let fewest_rows = if is_last || is_large { 1 } else { FILE_ROWS };
-        let (count, mut done, mut files) = (self.waiting[0].len(), 0, Vec::new());
-        if count < fewest_rows {
-            return files;
-        }
-        let rows: Vec<u32> = (0..count as u32).collect();
-        while count - done >= fewest_rows {
-            let file = encode_next(&self.schema, &self.waiting, &rows[done..], &self.tokenizer);
-            done += file.rows;
-            files.push(file);
-        }
-        let all = std::mem::replace(self, Self::new(&self.schema, self.tokenizer)).waiting;
-        self.waiting.iter_mut().zip(&all).for_each(|(waiting, all)| waiting.extend(all, done..count));
-        files
     }
 }

@@ -3,6 +3,8 @@
 //! Rows leave in the order of their tokens, which is random. A row's cells lie side by side, a word each, so fetching
 //! it misses the processor's cache once, and not once for each column.
 
+use std::hint::black_box;
+
 use weir_catalog::ledger::ColumnType;
 
 use crate::column::{Column, Strings, Values};
@@ -132,6 +134,9 @@ impl Cells {
         let width = self.kinds.len();
         let mut columns: Vec<Vec<i64>> = (0..count).map(|_| Vec::with_capacity(rows.len())).collect();
         for group in rows.chunks(GROUP_ROWS) {
+            // A row may straddle two cache lines. Loading both its ends in one short loop lets all the misses overlap.
+            let starts = group.iter().map(|&row| (row as usize).wrapping_mul(width));
+            black_box(starts.fold(0, |all, start| all ^ self.words[start] ^ self.words[start.wrapping_add(count - 1)]));
             for (position, column) in columns.iter_mut().enumerate() {
                 let words = &self.words[position..];
                 column.extend(group.iter().map(|&row| words[(row as usize).wrapping_mul(width)]));
