@@ -28,8 +28,9 @@ pub(crate) async fn run(broker: Rc<Broker>) {
         staging.flushing_since.set(None);
         // A flush costs about the same whatever its size, so gather for as long as nobody is held up.
         let woken = host.timeout(next_flush - host.now(), staging.wait_for_urgency()).await;
-        let has_company = broker.view.borrow().layout.is_spread;
-        urgency = if woken.is_err() && has_company { Urgency::CanWait } else { Urgency::AtOnce };
+        // The other leaders flush on this beat too, and one round of the voters can serve all.
+        let leaders = broker.view.borrow().layout.homes() as u16;
+        urgency = if woken.is_err() && !staging.is_empty() { Urgency::Among(leaders) } else { Urgency::AtOnce };
     }
 }
 

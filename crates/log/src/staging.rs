@@ -56,8 +56,12 @@ impl Staging {
         answer
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.bytes.get() == 0
+    }
+
     pub async fn wait_for_any(&self) {
-        while self.bytes.get() == 0 {
+        while self.is_empty() {
             self.changed.notified().await;
         }
     }

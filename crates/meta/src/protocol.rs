@@ -56,6 +56,8 @@ pub enum Urgency {
     AtOnce,
     /// It may wait 25 ms to share its messages and syncs with others, which is most of what a command costs.
     CanWait,
+    /// The same, but only until this many commands are waiting, itself included.
+    Among(u16),
 }
 
 /// The longest that the leader holds back a command that [can wait](Urgency::CanWait).

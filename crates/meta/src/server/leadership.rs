@@ -88,7 +88,12 @@ impl Leadership {
             Ask::Change(_) if postcard::from_bytes::<Change>(&payload).is_err() => {}
             Ask::Change(urgency) => {
                 self.gathered.push((payload, responder));
-                if urgency == Urgency::AtOnce {
+                let is_due = match urgency {
+                    Urgency::AtOnce => true,
+                    Urgency::CanWait => false,
+                    Urgency::Among(company) => self.gathered.len() >= company.into(),
+                };
+                if is_due {
                     self.propose_gathered(state);
                 }
             }

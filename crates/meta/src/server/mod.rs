@@ -103,7 +103,7 @@ struct Server {
     voter: RefCell<Voter>,
     links: Vec<Link>,
     has_input: Notify,
-    began_gathering: Notify,
+    gathering_changed: Notify,
     write: Cell<Option<weir_consensus::Write>>,
     has_write: Notify,
 }
@@ -131,7 +131,7 @@ impl Server {
             voter: RefCell::new(Voter::new(replica, compact_after_bytes)),
             links: settings.voters.iter().map(link).collect(),
             has_input: Notify::new(),
-            began_gathering: Notify::new(),
+            gathering_changed: Notify::new(),
             write: Cell::new(None),
             has_write: Notify::new(),
         })
@@ -151,17 +151,23 @@ impl Server {
 
     async fn keep_gathering(self: Rc<Self>) {
         loop {
-            if self.voter.borrow().is_gathering() {
-                self.host.sleep(GATHERING).await;
+            if !self.voter.borrow().is_gathering() {
+                self.gathering_changed.notified().await;
+            } else if self.host.timeout(GATHERING, self.until_gathered()).await.is_err() {
                 self.feed(Voter::propose_gathered);
-            } else {
-                self.began_gathering.notified().await;
             }
+        }
+    }
+
+    async fn until_gathered(&self) {
+        while self.voter.borrow().is_gathering() {
+            self.gathering_changed.notified().await;
         }
     }
 
     /// A task of its own, so that all inputs which arrive together share their messages and their sync.
     async fn keep_settling(self: Rc<Self>) {
+        let mut was_gathering = false;
         loop {
             self.has_input.notified().await;
             let (envelopes, write) = self.voter.borrow_mut().settle();
@@ -171,8 +177,9 @@ impl Server {
                 link.client.tell(&Request::Peer, vec![bytes]);
                 link.is_used.notify_one();
             }
-            if self.voter.borrow().is_gathering() {
-                self.began_gathering.notify_waiters();
+            let is_gathering = self.voter.borrow().is_gathering();
+            if std::mem::replace(&mut was_gathering, is_gathering) || is_gathering {
+                self.gathering_changed.notify_waiters();
             }
             if write.is_some() {
                 self.write.set(write);

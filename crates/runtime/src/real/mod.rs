@@ -14,8 +14,9 @@ use std::rc::Rc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use async_trait::async_trait;
-use futures::FutureExt;
 use futures::future::LocalBoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::time::Instant;
 
 use crate::{Address, Connection, Disk, Host, Listener, Moment, Platform, faults};
@@ -40,7 +41,9 @@ pub fn run<T>(folder: &Path, main: impl AsyncFnOnce(Host) -> T) -> T {
         None => Host::new(sound),
         Some(control) => Host::new(Rc::new(injected::Afflicted { sound, control })),
     };
-    let value = tokio::task::LocalSet::new().block_on(&runtime, main(host));
+    // Left bare, `main` would be polled whenever any task wakes.
+    let mut main = FuturesUnordered::from_iter([main(host)]);
+    let value = tokio::task::LocalSet::new().block_on(&runtime, main.next()).expect("there is one future");
     runtime.shutdown_background();
     value
 }
