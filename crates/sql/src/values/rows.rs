@@ -5,6 +5,7 @@ use std::io::Write;
 
 use bytes::BufMut;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
+use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Decimal256Type, Float32Type, Float64Type, Int16Type,
@@ -23,7 +24,7 @@ type Writer = Box<dyn Fn(&mut Vec<u8>, usize) + Send + Sync>;
 
 /// Encodes the rows of one batch.
 pub(crate) struct RowEncoder {
-    columns: Vec<(ArrayRef, Writer)>,
+    columns: Vec<(Option<NullBuffer>, Writer)>,
 }
 
 impl RowEncoder {
@@ -34,7 +35,7 @@ impl RowEncoder {
                 Format::Text => text_writer(&array),
                 Format::Binary => binary_writer(&array),
             };
-            Ok((array, writer))
+            Ok((array.nulls().cloned(), writer))
         });
         Ok(Self { columns: columns.collect::<Result<_>>()? })
     }
@@ -44,9 +45,9 @@ impl RowEncoder {
         output.push(b'D');
         let message = reserve_length(output);
         output.extend_from_slice(&(self.columns.len() as u16).to_be_bytes());
-        for (array, write) in &self.columns {
+        for (nulls, write) in &self.columns {
             let value = reserve_length(output);
-            if array.is_valid(row) {
+            if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
                 write(output, row);
                 set_length(output, value, value + 4);
             }
@@ -179,8 +180,12 @@ fn string_writer(array: &ArrayRef) -> Writer {
 
 fn decimal_writer(array: &ArrayRef, write: fn(&mut Vec<u8>, &str, i8)) -> Writer {
     match *array.data_type() {
+        // Dividing in 128 bits is slow, and seldom needed.
         DataType::Decimal128(_, scale) => {
-            each::<Decimal128Type>(array, move |output, units| write(output, itoa::Buffer::new().format(units), scale))
+            each::<Decimal128Type>(array, move |output, units| match i64::try_from(units) {
+                Ok(units) => write(output, itoa::Buffer::new().format(units), scale),
+                Err(_) => write(output, itoa::Buffer::new().format(units), scale),
+            })
         }
         DataType::Decimal256(_, scale) => {
             each::<Decimal256Type>(array, move |output, units| write(output, &units.to_string(), scale))
