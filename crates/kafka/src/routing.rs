@@ -8,7 +8,7 @@ use tokio::sync::Notify;
 use weir_runtime::{Address, Moment};
 
 use crate::client::RETRY_PAUSE;
-use crate::{Client, Error, TopicPartition};
+use crate::{Client, Error, ErrorCode, TopicPartition};
 
 /// For how long after a failure the leaders are looked up again and again. The cluster may notice a silent broker later
 /// than its client did, and the client should not sit out a second timeout there.
@@ -48,7 +48,10 @@ pub(crate) async fn route(client: &Client, partitions: &[TopicPartition], lanes:
                     Err(error) => {
                         tracing::debug!(%broker, %error, "leaving a broker");
                         client.suspect(&broker);
-                        watchful_until = client.host.now() + WATCHFULNESS;
+                        // A broker that has handed a partition on has not failed.
+                        if !matches!(error, Error::Refused { code: ErrorCode::NotLeaderOrFollower, .. }) {
+                            watchful_until = client.host.now() + WATCHFULNESS;
+                        }
                         RETRY_PAUSE / 2
                     }
                 };
