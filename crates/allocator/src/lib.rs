@@ -27,13 +27,13 @@ pub struct Allocator;
 /// share it, or each would keep its own spare. The library reads this only when a process starts.
 pub const HEAP_TUNING: (&str, &str) = (
     "GLIBC_TUNABLES",
-    "glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1:glibc.malloc.mmap_threshold=8388608:\
-     glibc.malloc.trim_threshold=33554432",
+    "glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1:glibc.malloc.mmap_threshold=16777216:\
+     glibc.malloc.trim_threshold=67108864",
 );
 
 const LEAST_MEDIUM_BYTES: usize = 8 << 10;
-/// Twice a huge page, since a mapping wastes half of its last one.
-const LEAST_LARGE_BYTES: usize = 4 << 20;
+/// A mapping is zeroed afresh each time, and wastes part of its last huge page. Below this the heap is cheaper.
+const LEAST_LARGE_BYTES: usize = 8 << 20;
 /// All that the address of a mapping is sure to be a multiple of.
 const PAGE_BYTES: usize = 4 << 10;
 

@@ -4,7 +4,7 @@
 static ALLOCATOR: weir_allocator::Allocator = weir_allocator::Allocator;
 
 /// Either side of each border between allocators, and of a huge page.
-const SIZES: [usize; 8] = [1, (8 << 10) - 1, 8 << 10, (4 << 20) - 1, 4 << 20, (4 << 20) + 1, 6 << 20, 21 << 20];
+const SIZES: [usize; 8] = [1, (8 << 10) - 1, 8 << 10, (8 << 20) - 1, 8 << 20, (8 << 20) + 1, 10 << 20, 21 << 20];
 
 #[test]
 fn contents_survive_every_change_of_size() {
