@@ -33,3 +33,4 @@ ones to quote.
 | [baseline](baseline.md) | the first version, beside Flink |
 | [cost](cost.md) | the workers' bottlenecks, in turn |
 | [cost-of-durability](cost-of-durability.md) | those of the log, the stores, the voters and the ledger |
+| [memory](memory.md) | three allocators by size, and what else was resident for nothing |

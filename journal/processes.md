@@ -59,7 +59,9 @@ Five machines without a job (25 processes), on a 32-core virtual machine whose l
 | idle CPU over 40 s, of one core: 5 voters, 5 brokers, 5 stores | 2.1%, 0.4%, 0.2% |
 | the same, of 5 supervisors | under one clock tick |
 
-## The allocator keeps its defaults
+## The allocator kept its defaults
+
+It has since been replaced: see [memory.md](memory.md).
 
 A profile of the ledger's own benchmark showed a quarter of its CPU in zeroing huge pages, which suggested that machines
 should start their children with mimalloc's huge pages off. On the whole job it did not pay. The three settings ran side

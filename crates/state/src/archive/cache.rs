@@ -36,13 +36,15 @@ impl Cache {
         block
     }
 
-    /// Forgets the indexes of runs that are gone. Their blocks soon age out.
+    /// Forgets the indexes of runs that are gone, and the blocks that no index leads to any more.
     pub fn forget(&mut self, runs: &[Rc<Run>]) {
         let parts = runs.iter().filter_map(|run| run.parts()).flatten();
         let mut gone: Vec<_> = parts.map(|part| Weak::as_ptr(&part.index.borrow())).collect();
         gone.sort_unstable();
         self.indexes.retain(|index| gone.binary_search(&Rc::as_ptr(index)).is_err());
         self.index_bytes = self.indexes.iter().map(|index| index.memory_bytes()).sum();
+        self.blocks.retain(|block| Rc::weak_count(block) > 0);
+        self.block_bytes = self.blocks.iter().map(|block| block.0.len()).sum();
     }
 
     /// Evicts down to `limit` bytes, of which `block_limit` may be blocks. An index is worth far more than a block.

@@ -121,3 +121,19 @@ fn after_the_retention_bytes_runs_and_extents_level_off() {
         assert_eq!((archive.get(&0, 0), archive.get(&0, oldest_kept)), (Lookup::Absent, Lookup::Found([0; 16])));
     });
 }
+
+#[test]
+fn the_blocks_of_merged_runs_leave_the_cache() {
+    simulate(1, async |simulation| {
+        let world = World::new(&simulation, 1 << 20);
+        let options = ArchiveOptions { memory_bytes: 1 << 30, ..OPTIONS };
+        let mut archive = Archive::<u64, Value>::open(&world.storage, TokenRange::ALL, options, []);
+        for _ in 0..100 {
+            (0..1000).for_each(|key| archive.put(&key, STEP, &[0; 16]));
+            archive.snapshot().await;
+            simulation.sleep(Duration::from_secs(10)).await;
+        }
+        let usage = archive.usage();
+        assert!((usage.memory_bytes as u64) < 2 * usage.stored_bytes, "{usage:?}");
+    });
+}
