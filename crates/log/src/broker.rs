@@ -10,7 +10,7 @@ use weir_runtime::faults::reached;
 use weir_runtime::{Host, TimedOut};
 use weir_store::Store;
 
-use crate::{Settings, group::Group, load::Load, staging::Staging, tail::Tail, view::View};
+use crate::{Settings, group::Group, load::Load, staging::Staging, surplus::Surplus, tail::Tail, view::View};
 
 pub(crate) struct Broker {
     pub host: Host,
@@ -19,6 +19,7 @@ pub(crate) struct Broker {
     pub settings: Settings,
     pub view: RefCell<View>,
     pub tail: RefCell<Tail>,
+    pub surplus: RefCell<Surplus>,
     pub staging: Staging,
     pub load: Load,
     /// Tells waiting fetches that the view or the tail has changed.
@@ -40,6 +41,7 @@ impl Broker {
         Broker {
             view: RefCell::new(View::new(meta.session())),
             tail: RefCell::new(Tail::default()),
+            surplus: RefCell::default(),
             staging: Staging::new(settings.flush_bytes),
             load: Load::default(),
             news: Notify::new(),

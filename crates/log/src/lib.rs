@@ -20,6 +20,7 @@ mod pace;
 #[cfg(feature = "simulator")]
 mod simulated;
 mod staging;
+mod surplus;
 mod tail;
 mod view;
 

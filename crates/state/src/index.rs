@@ -3,7 +3,14 @@
 //! It is our own because a library's table does not let a caller load a key's bucket ahead of time, and with
 //! millions of keys the cache misses are nearly the whole cost.
 
+use std::hint::select_unpredictable;
+
+use weir_catalog::{Key, Tokenizer};
+
 use crate::prefetch::prefetch;
+
+/// The buckets of one cache line. Probing starts at the first of a group, and so nearly always ends within it.
+const GROUP: usize = 8;
 
 /// Open addressing with linear probing. A bucket is 32 bits of hash and then the entry's place plus one, or zero.
 pub struct Index {
@@ -18,9 +25,15 @@ pub struct Index {
 pub struct Hash32(u32);
 
 impl Hash32 {
+    /// The hash by which a [`Table`](crate::Table) finds `key`.
+    #[inline]
+    pub fn of_key<K: Key>(key: &K, tokenizer: &Tokenizer) -> Hash32 {
+        Hash32::of(key.whole_hash(key.token(tokenizer), tokenizer))
+    }
+
     /// Mixes all of `hash` in: the tokens of one worker share their top bits.
     #[inline]
-    pub fn of(hash: u64) -> Hash32 {
+    pub(crate) fn of(hash: u64) -> Hash32 {
         Hash32((hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32)
     }
 
@@ -38,7 +51,7 @@ impl Default for Index {
 
 impl Index {
     pub fn with_capacity(entries: usize) -> Index {
-        let buckets = (entries + entries / 3 + 1).next_power_of_two().max(8);
+        let buckets = (entries + entries / 3 + 1).next_power_of_two().max(GROUP);
         Index { buckets: vec![0; buckets], shift: 32 - buckets.trailing_zeros(), len: 0 }
     }
 
@@ -47,8 +60,34 @@ impl Index {
     }
 
     /// The first place with this hash that `is_match` accepts.
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, hash: Hash32, mut is_match: impl FnMut(usize) -> bool) -> Option<usize> {
+        match self.guess(hash) {
+            Some(place) if is_match(place) => Some(place),
+            None => None,
+            Some(_) => self.probe(hash, is_match),
+        }
+    }
+
+    /// The first place with this hash, which is nearly always the only one.
+    ///
+    /// Where in its group a hash lies is random, so a branch on that would cost more than looking at all of it.
+    #[inline(always)]
+    pub fn guess(&self, hash: Hash32) -> Option<usize> {
+        let choose = |found, &bucket| select_unpredictable(hash_in(bucket).0 == hash.0, bucket as u32, found);
+        let mut at = self.home(hash);
+        loop {
+            let group: &[u64; GROUP] = self.buckets[at..].first_chunk().expect("groups are whole");
+            match group.iter().rfold(0, choose) {
+                0 if group[GROUP - 1] == 0 => return None,
+                0 => at = self.after(at | (GROUP - 1)),
+                found => return Some(found as usize - 1),
+            }
+        }
+    }
+
+    #[cold]
+    fn probe(&self, hash: Hash32, mut is_match: impl FnMut(usize) -> bool) -> Option<usize> {
         let mut at = self.home(hash);
         loop {
             let bucket = self.buckets[at];
@@ -109,7 +148,8 @@ impl Index {
 
     #[inline]
     fn put(&mut self, bucket: u64) {
-        let mut at = self.home(hash_in(bucket));
+        let home = self.home(hash_in(bucket));
+        let mut at = home + self.buckets[home..home + GROUP - 1].iter().filter(|&&other| other != 0).count();
         while self.buckets[at] != 0 {
             at = self.after(at);
         }
@@ -125,7 +165,7 @@ impl Index {
 
     #[inline]
     fn home(&self, hash: Hash32) -> usize {
-        (hash.0 >> self.shift) as usize
+        (hash.0 >> self.shift) as usize & !(GROUP - 1)
     }
 
     #[inline]

@@ -20,7 +20,8 @@ mod table;
 pub use archive::{
     Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup,
 };
-pub use encoding::{EncodingError, decode, encode};
+pub use encoding::{EncodingError, decode, encode, try_decode};
+pub use index::Hash32;
 pub use memory::{MemoryFiles, Traffic};
 pub use storage::{FileWriter, Files, Holds, StateError, Storage};
-pub use table::{Entry, Table, TableManifest, TableSnapshot};
+pub use table::{Entry, Table, TableManifest, TableSnapshot, Turn};

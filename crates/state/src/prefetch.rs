@@ -12,6 +12,14 @@ pub(crate) fn prefetch<T>(value: &T) {
     }
 }
 
+/// Asks for the memory that `buffer` will soon grow into.
+///
+/// The processor does not see writes coming that take turns among many buffers, and soon stalls behind them.
+#[inline(always)]
+pub(crate) fn prefetch_growth(buffer: &[u8]) {
+    line(buffer.as_ptr_range().end.wrapping_add(192));
+}
+
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 #[expect(unsafe_code, reason = "stable Rust has no safe prefetch")]

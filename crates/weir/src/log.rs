@@ -13,6 +13,8 @@ use weir_kafka::{Batch, BatchReader, Client, Consumer, ConsumerSettings, Positio
 
 /// Weir's log keeps whatever a group of such a name has not yet committed, whatever its retention says.
 const GROUP: &str = "hold:job";
+/// One partition may fill a fetch: each one of old records costs the broker a query of the catalog.
+const FETCH_BYTES: usize = 2 << 20;
 
 /// One record of a topic. It borrows from the batch that it came in, so that reading copies nothing.
 #[derive(Clone, Copy, Debug)]
@@ -73,7 +75,12 @@ impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode>
     type Reader = TopicReader<Decode>;
 
     fn open(&self, offsets: BTreeMap<u32, i64>) -> TopicReader<Decode> {
-        let settings = ConsumerSettings { max_wait: Duration::from_secs(1), max_bytes: 2 << 20, ..Default::default() };
+        let settings = ConsumerSettings {
+            max_wait: Duration::from_secs(1),
+            max_bytes: FETCH_BYTES,
+            max_partition_bytes: FETCH_BYTES,
+            ..Default::default()
+        };
         TopicReader {
             consumer: Consumer::new(&self.client, settings, self.locate(&offsets)),
             batches: BatchReader::default(),

@@ -1,4 +1,4 @@
-use weir_catalog::{Key, Tokenizer};
+use weir_catalog::{Key, Token, Tokenizer};
 
 /// Small enough to stay in the processor's cache.
 const MOST_SLOTS: usize = 4096;
@@ -26,6 +26,22 @@ struct Door {
     credit: u8,
 }
 
+impl Door {
+    /// Whether a caller that is not the resident now takes its place.
+    #[inline]
+    fn admits(&mut self, tag: u16) -> bool {
+        if std::mem::replace(&mut self.caller, tag) != tag {
+            return false;
+        }
+        if self.credit > 0 {
+            self.credit -= 1;
+            return false;
+        }
+        self.resident = tag;
+        true
+    }
+}
+
 impl<K: Key, V> Combiner<K, V> {
     pub fn new(tokenizer: Tokenizer) -> Combiner<K, V> {
         let mut combiner = Combiner { tokenizer, doors: Vec::new(), slots: Vec::new() };
@@ -33,29 +49,24 @@ impl<K: Key, V> Combiner<K, V> {
         combiner
     }
 
-    /// Takes a record in, and gives back one that has to be sent now, if any.
-    #[inline]
-    pub fn add(&mut self, record: (K, V), merge: impl Fn(&mut V, V)) -> Option<(K, V)> {
-        let hash = record.0.whole_hash(record.0.token(&self.tokenizer), &self.tokenizer);
+    /// Takes a record in, and calls `send` with one that has to be sent now, if any.
+    #[inline(always)]
+    pub fn add(&mut self, key: K, value: V, merge: impl Fn(&mut V, V), mut send: impl FnMut(Token, K, V)) {
+        let token = key.token(&self.tokenizer);
+        let hash = key.whole_hash(token, &self.tokenizer);
         let (place, tag) = (hash as usize & (self.doors.len() - 1), (hash >> 16) as u16);
         let door = &mut self.doors[place];
         if door.resident == tag
-            && let Some((key, sum)) = &mut self.slots[place]
-            && *key == record.0
+            && let Some((resident, sum)) = &mut self.slots[place]
+            && *resident == key
         {
-            merge(sum, record.1);
+            merge(sum, value);
             door.credit = (door.credit + 1).min(MOST_CREDIT);
-            return None;
+        } else if !door.admits(tag) {
+            send(token, key, value);
+        } else if let Some((key, sum)) = self.slots[place].replace((key, value)) {
+            send(key.token(&self.tokenizer), key, sum);
         }
-        if std::mem::replace(&mut door.caller, tag) != tag {
-            return Some(record);
-        }
-        if door.credit > 0 {
-            door.credit -= 1;
-            return Some(record);
-        }
-        door.resident = tag;
-        self.slots[place].replace(record)
     }
 
     /// Gives up everything, which must be sent ahead of the barrier.
@@ -82,7 +93,10 @@ mod tests {
         let mut combiner = Combiner::new(Tokenizer::new(1));
         combiner.resize(usize::MAX);
         let records = (1..=1_000_000u64).map(|number| (if number % 50 == 0 { 0 } else { number }, 1u64));
-        let mut sent: Vec<_> = records.filter_map(|record| combiner.add(record, |sum, one| *sum += one)).collect();
+        let mut sent = Vec::new();
+        for (key, one) in records {
+            combiner.add(key, one, |sum, one| *sum += one, |_, key, sum| sent.push((key, sum)));
+        }
         sent.extend(combiner.drain());
         assert!(sent.iter().filter(|(key, _)| *key == 0).count() < 5);
         assert_eq!(sent.iter().map(|(_, count)| count).sum::<u64>(), 1_000_000);

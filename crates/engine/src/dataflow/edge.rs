@@ -4,8 +4,7 @@ use std::rc::Rc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use weir_catalog::Key;
-use weir_state::StateError;
+use weir_catalog::{Key, Token};
 
 use super::{Context, Pipe};
 use crate::protocol::{Stage, WorkerIndex};
@@ -42,7 +41,8 @@ pub(crate) trait Edge {
     fn take_parcels(&self, parcel_bytes: usize, is_emptied: bool, take: &mut dyn FnMut(WorkerIndex, Vec<u8>));
 
     /// Decodes and hands on at most `helping` of `records`, and says how many records and bytes that was.
-    fn feed(&self, records: &[u8], helping: usize) -> Result<(usize, usize), StateError>;
+    /// `None` if one does not decode.
+    fn feed(&self, records: &[u8], helping: usize) -> Option<(usize, usize)>;
 
     /// The key that has lately arrived most, and its share.
     fn hottest_key(&self) -> Option<(String, f32)>;
@@ -64,15 +64,20 @@ impl<K: Key, V: Serialize> Shuffle<K, V> {
     }
 
     /// Sends each record to the owner of its key.
+    #[inline]
     pub fn route(&self, records: impl Iterator<Item = (K, V)>) {
-        let Context { tokenizer, workers, here, .. } = &*self.context;
-        let mut outgoing = self.outgoing.borrow_mut();
-        for record in records {
-            match record.0.token(tokenizer).share(*workers) {
-                // Sources stand still while an epoch closes, so a record that stays here cannot pass a barrier.
-                owner if owner == here.0 => self.arrived.push(record),
-                owner => self.encode(&record, &mut outgoing[owner]),
-            }
+        for (key, value) in records {
+            self.send(key.token(&self.context.tokenizer), key, value);
+        }
+    }
+
+    /// Sends a record to the owner of its key's `token`.
+    #[inline(always)]
+    pub fn send(&self, token: Token, key: K, value: V) {
+        match token.share(self.context.workers) {
+            // Sources stand still while an epoch closes, so a record that stays here cannot pass a barrier.
+            owner if owner == self.context.here.0 => self.arrived.push((key, value)),
+            owner => self.encode(&(key, value), &mut self.outgoing.borrow_mut()[owner]),
         }
     }
 
@@ -98,10 +103,14 @@ impl<K: Key, V: Serialize> Shuffle<K, V> {
         self.longest.set(self.longest.get().max(buffer.len()));
     }
 
-    fn sample(&self, key: &K) {
-        let mut samples = self.samples.borrow_mut();
-        samples.truncate(SAMPLES - 1);
-        samples.push_front(key.clone());
+    fn sample(&self, arrived: &[(K, V)]) {
+        let (mut samples, mut next) = (self.samples.borrow_mut(), self.until_sample.get());
+        while let Some((key, _)) = arrived.get(next) {
+            samples.truncate(SAMPLES - 1);
+            samples.push_front(key.clone());
+            next += SAMPLE_STRIDE + 1;
+        }
+        self.until_sample.set(next - arrived.len());
     }
 }
 
@@ -129,23 +138,21 @@ impl<K: Key, V: Serialize + DeserializeOwned> Edge for Shuffle<K, V> {
         self.longest.set(outgoing.iter().map(Vec::len).max().unwrap_or(0));
     }
 
-    fn feed(&self, records: &[u8], helping: usize) -> Result<(usize, usize), StateError> {
-        let (mut rest, mut failure, mut until_sample) = (records, None, self.until_sample.get());
-        let decoded = std::iter::from_fn(|| {
-            if rest.is_empty() {
-                return None;
+    fn feed(&self, records: &[u8], helping: usize) -> Option<(usize, usize)> {
+        let (mut rest, mut count) = (records, 0);
+        self.arrived.fill(|batch, room| {
+            let start = batch.len();
+            for _ in 0..room.min(helping - count) {
+                if rest.is_empty() {
+                    break;
+                }
+                batch.push(weir_state::try_decode(&mut rest)?);
             }
-            let record: (K, V) = weir_state::decode(&mut rest).map_err(|error| failure = Some(error)).ok()?;
-            until_sample = until_sample.checked_sub(1).unwrap_or_else(|| {
-                self.sample(&record.0);
-                SAMPLE_STRIDE
-            });
-            Some(record)
-        });
-        let mut count = 0;
-        self.arrived.extend(decoded.take(helping).inspect(|_| count += 1));
-        self.until_sample.set(until_sample);
-        failure.map_or(Ok((count, records.len() - rest.len())), Err)
+            self.sample(&batch[start..]);
+            count += batch.len() - start;
+            Some(())
+        })?;
+        Some((count, records.len() - rest.len()))
     }
 
     fn hottest_key(&self) -> Option<(String, f32)> {

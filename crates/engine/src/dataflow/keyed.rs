@@ -3,12 +3,14 @@
 use std::any::Any;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::rc::Rc;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 use weir_catalog::Key;
 use weir_runtime::{Task, faults};
+use weir_state::{Hash32, Turn};
 
 use super::{Context, Node};
 use crate::pipeline::{Current, Interrupt, Operator, Output};
@@ -17,15 +19,14 @@ use crate::pipeline::{Current, Interrupt, Operator, Output};
 const BATCHES_WORTH_A_FETCH: usize = 2;
 /// With this many set aside, the stage takes no more. A barrier has to wait for them all.
 const MOST_BATCHES_PARKED: usize = 16;
-/// How far apart the steps of prefetching are. Working through this many records outlasts a cache miss.
-const PREFETCH_STRIDE: usize = 12;
+/// Prefetches overlap the work best in small bursts, but each burst costs a call.
+const RECORDS_PER_PREFETCH: usize = 4;
 const FILTER_SLOTS: usize = 1 << 15;
 
 /// Keeps fetched state in memory.
 pub(crate) type Resident = Rc<dyn Any>;
-type Records<O> = [(<O as Operator>::Key, <O as Operator>::Input)];
-/// Starts to load hot state into the processor's cache: for records that come soon, and for those after them.
-pub(crate) type Prefetch<O> = Box<dyn Fn(&Records<O>, &Records<O>)>;
+/// Starts to load hot state into the processor's cache, given the hashes of a batch's keys and whose turns are next.
+pub(crate) type Prefetch = Box<dyn Fn(&[Hash32], Range<usize>)>;
 /// Starts to read what an archive has lately been asked for in vain.
 pub(crate) type Fetch = Box<dyn Fn() -> LocalBoxFuture<'static, Resident>>;
 
@@ -33,7 +34,9 @@ pub(crate) struct KeyedNode<O: Operator> {
     context: Rc<Context>,
     operator: O,
     output: Output<O>,
-    prefetches: Vec<Prefetch<O>>,
+    prefetches: Vec<Prefetch>,
+    /// Of the keys of the batch in hand.
+    hashes: Vec<Hash32>,
     fetches: Vec<Fetch>,
     parked: Parked<O::Key, O::Input>,
     /// Parked keys whose state has not been asked for yet.
@@ -60,54 +63,55 @@ impl<O: Operator> KeyedNode<O> {
         context: &Rc<Context>,
         operator: O,
         output: Output<O>,
-        prefetches: Vec<Prefetch<O>>,
+        prefetches: Vec<Prefetch>,
         fetches: Vec<Fetch>,
     ) -> KeyedNode<O> {
         let filter = vec![0; if fetches.is_empty() { 0 } else { FILTER_SLOTS }];
         let parked = Parked { keys: BTreeMap::new(), records: 0, filter };
-        let (unrequested, requests) = Default::default();
-        KeyedNode { context: context.clone(), operator, output, prefetches, fetches, parked, unrequested, requests }
+        let (context, (hashes, unrequested, requests)) = (context.clone(), Default::default());
+        KeyedNode { context, operator, output, prefetches, hashes, fetches, parked, unrequested, requests }
     }
 
     pub fn consume(&mut self, batch: &mut Vec<(O::Key, O::Input)>) -> anyhow::Result<()> {
-        self.prefetch(&[], batch);
-        self.prefetch(batch, batch.get(PREFETCH_STRIDE..).unwrap_or_default());
-        let mut records = batch.drain(..);
-        while records.len() > 0 {
-            let ahead = |strides| records.as_slice().get(strides * PREFETCH_STRIDE..).unwrap_or_default();
-            self.prefetch(ahead(1), ahead(2));
-            self.consume_some(records.by_ref().take(PREFETCH_STRIDE))?;
-        }
-        Ok(())
-    }
-
-    #[inline]
-    fn prefetch(&self, soon: &Records<O>, later: &Records<O>) {
-        let (soon, later) = (&soon[..soon.len().min(PREFETCH_STRIDE)], &later[..later.len().min(PREFETCH_STRIDE)]);
-        self.prefetches.iter().for_each(|prefetch| prefetch(soon, later));
-    }
-
-    #[inline]
-    fn consume_some(&mut self, records: impl Iterator<Item = (O::Key, O::Input)>) -> anyhow::Result<()> {
-        for (key, input) in records {
-            if self.parked.records > 0
-                && self.parked.filter[self.filter_slot(&key)] > 0
-                && let Some(waiting) = self.parked.keys.get_mut(&key)
-            {
-                waiting.records.push_back(input);
-                self.parked.records += 1;
-            } else if !self.try_process(&key, &input)? {
-                self.park(key, Waiting { records: VecDeque::from([input]), resident: Vec::new() });
+        let tokenizer = self.context.tokenizer;
+        self.hashes.clear();
+        self.hashes.extend(batch.iter().map(|(key, _)| Hash32::of_key(key, &tokenizer)));
+        // Records are worked on where they lie. Moving one out first costs as much as a look-up.
+        let (mut records, mut turn) = (batch.drain(..), 0);
+        while let Some((key, input)) = records.as_slice().first() {
+            if turn % RECORDS_PER_PREFETCH == 0 {
+                self.prefetches.iter().for_each(|prefetch| prefetch(&self.hashes, turn..turn + RECORDS_PER_PREFETCH));
             }
+            if !self.is_parked(key) && self.try_process(Current::in_turn(key, Turn(turn)), input)? {
+                records.next();
+            } else {
+                self.set_aside(records.next().expect("it was just looked at"));
+            }
+            turn += 1;
         }
         Ok(())
+    }
+
+    #[inline]
+    fn is_parked(&self, key: &O::Key) -> bool {
+        self.parked.records > 0 && self.parked.filter[self.filter_slot(key)] > 0 && self.parked.keys.contains_key(key)
+    }
+
+    #[cold]
+    fn set_aside(&mut self, (key, input): (O::Key, O::Input)) {
+        if let Some(waiting) = self.parked.keys.get_mut(&key) {
+            waiting.records.push_back(input);
+            self.parked.records += 1;
+        } else {
+            self.park(key, Waiting { records: VecDeque::from([input]), resident: Vec::new() });
+        }
     }
 
     /// Whether the record is done with. If not, it waits for cold state, and has had no effect.
     #[inline]
-    fn try_process(&mut self, key: &O::Key, input: &O::Input) -> anyhow::Result<bool> {
+    fn try_process(&mut self, key: Current<O::Key>, input: &O::Input) -> anyhow::Result<bool> {
         let effects = self.context.effects();
-        match self.operator.process(Current::new(key), input, &mut self.output) {
+        match self.operator.process(key, input, &mut self.output) {
             Ok(()) => Ok(true),
             Err(interrupt) => self.check_interrupt(interrupt, effects).map(|()| false),
         }
@@ -139,7 +143,7 @@ impl<O: Operator> KeyedNode<O> {
         self.parked.filter[slot] -= 1;
         self.parked.records -= waiting.records.len();
         while let Some(input) = waiting.records.front() {
-            if !self.try_process(&key, input)? {
+            if !self.try_process(Current::new(&key), input)? {
                 waiting.resident.push(resident.clone());
                 self.park(key, waiting);
                 break;

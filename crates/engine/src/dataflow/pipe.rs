@@ -58,6 +58,25 @@ impl<T> Pipe<T> {
         }
     }
 
+    /// Lets `add` put at most so many records straight into the batch. It is asked again whenever it adds that many.
+    #[inline]
+    pub fn fill(&self, mut add: impl FnMut(&mut Vec<T>, usize) -> Option<()>) -> Option<()> {
+        let mut batch = self.batch.borrow_mut();
+        loop {
+            let room = self.batch_records - batch.len();
+            add(&mut batch, room)?;
+            if batch.len() < self.batch_records {
+                return Some(());
+            }
+            self.hand_on(&mut batch);
+        }
+    }
+
+    /// Like [`Pipe::extend`] for another pipe's batch, which is not copied unless records wait here.
+    pub fn pass(&self, other: &mut Vec<T>) {
+        if self.batch.borrow().is_empty() { self.hand_on(other) } else { self.extend(other.drain(..)) }
+    }
+
     /// The graph has no cycles, so the consumer cannot come back to the batch that is borrowed here.
     fn hand_on(&self, batch: &mut Vec<T>) {
         if let Some((operator, consumer)) = &mut *self.consumer.borrow_mut() {

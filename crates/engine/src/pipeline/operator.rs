@@ -1,14 +1,13 @@
 use std::cell::Cell;
+use std::marker::PhantomData;
 use std::rc::Rc;
 
 use weir_catalog::Key;
+use weir_state::Turn;
 
 use super::{Archive, Broadcast, Data, Emitter, Pipeline, Replica, SideOutput, State};
 use crate::dataflow::{Cold, Fetch, Hot, Prefetch, Resident};
 use crate::protocol::Stage;
-
-/// A table this small is in the processor's cache anyway.
-const WORTH_PREFETCHING: usize = 4096;
 
 /// A step of a job that remembers things for each key.
 ///
@@ -39,11 +38,18 @@ pub trait Operator: Sized + 'static {
 
 /// A key that this worker owns. Only its holder can touch the key's state, or emit under it.
 #[derive(Debug)]
-pub struct Current<'a, K>(&'a K);
+pub struct Current<'a, K> {
+    key: &'a K,
+    pub(super) turn: Turn,
+}
 
 impl<'a, K> Current<'a, K> {
     pub(crate) fn new(key: &'a K) -> Current<'a, K> {
-        Current(key)
+        Current::in_turn(key, Turn::default())
+    }
+
+    pub(crate) fn in_turn(key: &'a K, turn: Turn) -> Current<'a, K> {
+        Current { key, turn }
     }
 }
 
@@ -59,7 +65,7 @@ impl<K> std::ops::Deref for Current<'_, K> {
     type Target = K;
 
     fn deref(&self) -> &K {
-        self.0
+        self.key
     }
 }
 
@@ -70,7 +76,7 @@ impl<O: Operator> Output<O> {
     /// Hands `value` to the next step.
     #[inline]
     pub fn emit(&mut self, key: Current<'_, O::Key>, value: O::Output) {
-        self.0.emit((key.0.clone(), value));
+        self.0.emit((O::Key::clone(&key), value));
     }
 }
 
@@ -97,14 +103,22 @@ pub struct Setup<O: Operator> {
     pipeline: Pipeline,
     operator: Rc<str>,
     pub(super) stage: Rc<Cell<Stage>>,
-    pub(super) prefetches: Vec<Prefetch<O>>,
+    pub(super) prefetches: Vec<Prefetch>,
     pub(super) fetches: Vec<Fetch>,
+    builds: PhantomData<O>,
 }
 
 impl<O: Operator> Setup<O> {
     pub(super) fn new(pipeline: &Pipeline, operator: Rc<str>, stage: Stage) -> Setup<O> {
         let stage = Rc::new(Cell::new(stage));
-        Setup { pipeline: pipeline.clone(), operator, stage, prefetches: Vec::new(), fetches: Vec::new() }
+        Setup {
+            pipeline: pipeline.clone(),
+            operator,
+            stage,
+            prefetches: Vec::new(),
+            fetches: Vec::new(),
+            builds: PhantomData,
+        }
     }
 
     /// One value for each key, always in memory.
@@ -112,13 +126,7 @@ impl<O: Operator> Setup<O> {
         let state = Rc::new(Hot::keyed(self.pipeline.context()));
         self.pipeline.add_state(&format!("{}/{name}", self.operator), state.clone());
         let prefetched = state.clone();
-        self.prefetches.push(Box::new(move |soon, later| {
-            let table = prefetched.table.borrow();
-            if table.len() >= WORTH_PREFETCHING {
-                later.iter().for_each(|(key, _)| table.prefetch_place(key));
-                soon.iter().for_each(|(key, _)| table.prefetch_entry(key));
-            }
-        }));
+        self.prefetches.push(Box::new(move |hashes, turns| prefetched.table.borrow_mut().look_ahead(hashes, turns)));
         State(state)
     }
 

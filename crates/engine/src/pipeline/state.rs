@@ -13,19 +13,19 @@ pub struct State<K, V>(pub(super) Rc<Hot<K, V>>);
 
 impl<K: Key, V> State<K, V> {
     /// The value of `key`, if it has one.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, key: Current<'_, K>) -> Option<Ref<'_, V>> {
-        Ref::filter_map(self.0.table.borrow(), |table| table.get(&key)).ok()
+        Ref::filter_map(self.0.table.borrow(), |table| table.get_in_turn(&key, key.turn)).ok()
     }
 
     /// The value of `key`, to change. A key without one is first given the default.
-    #[inline]
+    #[inline(always)]
     pub fn get_mut(&mut self, key: Current<'_, K>) -> RefMut<'_, V>
     where
         V: Default,
     {
         self.0.context.note_effect();
-        RefMut::map(self.0.table.borrow_mut(), |table| table.entry(&key).into_mut())
+        RefMut::map(self.0.table.borrow_mut(), |table| table.entry_in_turn(&key, key.turn).into_mut())
     }
 
     /// Forgets `key`, and returns its value.

@@ -37,9 +37,9 @@ impl<T: 'static> Stream<T> {
     /// The records of both streams, in no particular order between the two.
     pub fn merge(self, other: Stream<T>) -> Stream<T> {
         let stage = self.stage.max(other.stage);
-        let merged = Stream { stage, ..self.then("merge", |batch, output| output.extend(batch.drain(..))) };
+        let merged = Stream { stage, ..self.then("merge", |batch, output| output.pass(batch)) };
         let output = merged.pipe.clone();
-        other.feed("merge", move |batch| output.extend(batch.drain(..)));
+        other.feed("merge", move |batch| output.pass(batch));
         merged
     }
 
@@ -80,7 +80,15 @@ impl<T: 'static> Stream<T> {
         self.pipeline.add_node(self.label("combine_by"), self.stage, node.clone());
         self.feed("combine_by", move |batch| {
             let mut combiner = node.combiner.borrow_mut();
-            node.shuffle.route(batch.drain(..).filter_map(|record| combiner.add(split(record), &merge)));
+            for (key, value) in batch.drain(..).map(&mut split) {
+                combiner.add(
+                    key,
+                    value,
+                    &merge,
+                    #[inline(always)]
+                    |token, key, value| node.shuffle.send(token, key, value),
+                );
+            }
         });
         keyed
     }

@@ -219,7 +219,7 @@ impl Share {
     fn deliver(&self, dataflow: &Dataflow, stage: Stage, helping: usize) -> Option<usize> {
         let delivery = self.exchange.borrow_mut().next_delivery(stage)?;
         let edge = dataflow.edges.get(delivery.edge.0).filter(|edge| edge.stage() == stage);
-        match edge.and_then(|edge| edge.feed(&delivery.records, helping).ok()) {
+        match edge.and_then(|edge| edge.feed(&delivery.records, helping)) {
             Some((records, bytes)) => {
                 dataflow.flush();
                 self.exchange.borrow_mut().drained(self.now(), &delivery, bytes);

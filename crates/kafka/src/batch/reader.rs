@@ -118,7 +118,7 @@ fn validate_header(batch: &Batch) -> Result<(), BatchError> {
 impl<'a> Iterator for Records<'a> {
     type Item = Result<Record<'a>, BatchError>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         while self.remaining > 0 {
             self.remaining -= 1;

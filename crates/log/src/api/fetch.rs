@@ -8,7 +8,7 @@ use weir_catalog::log::{PartitionId, Want};
 use weir_kafka::{Batch, DETOUR_RACK, ErrorCode};
 use weir_runtime::faults::{planted, reached};
 
-use crate::{broker::Broker, history, view::View};
+use crate::{broker::Broker, history, surplus::size, view::View};
 
 const LARGEST_RESPONSE: usize = 16 << 20;
 const LONGEST_WAIT_MS: i32 = 30_000;
@@ -45,7 +45,7 @@ pub(super) async fn fetch(broker: &Broker, request: FetchRequest) -> Result<Fetc
 
     let mut room = Room { bytes: max_bytes, is_untouched: true };
     let mut answers =
-        cursors.into_iter().zip(batches).map(|(cursor, batches)| answer(broker, cursor, &batches, &mut room));
+        cursors.into_iter().zip(batches).map(|(cursor, batches)| answer(broker, cursor, batches, &mut room));
     let topics = request.topics.into_iter().map(|topic| {
         let numbers = topic.partitions.iter().map(|asked| asked.partition);
         let answers = numbers.zip(answers.by_ref()).map(|(number, answer)| answer.with_partition_index(number));
@@ -110,13 +110,14 @@ impl Cursor {
     }
 }
 
-/// The batches for each cursor, from the tail or else from the stores.
+/// The batches for each cursor, from the tail, from an earlier read, or else from the stores.
 async fn gather(broker: &Broker, cursors: &mut Cursors, max_bytes: usize) -> Vec<Vec<Batch>> {
     let (mut batches, mut behind, mut room) = (vec![Vec::new(); cursors.len()], Vec::new(), max_bytes);
     for (index, cursor) in cursors.iter().enumerate() {
         // Partitions are served in the order asked, so none that comes after the response is full needs reading.
         let Some(cursor) = cursor.as_ref().ok().filter(|_| room > 0) else { continue };
-        let (found, is_all) = cursor.read_tail(broker);
+        let surplus = broker.surplus.borrow_mut().take(cursor.partition, cursor.offset);
+        let (found, is_all) = surplus.map_or_else(|| cursor.read_tail(broker), |found| (found, false));
         room = room.saturating_sub(size(&found));
         if found.is_empty() && !is_all {
             room = room.saturating_sub(SMALLEST_SHARE);
@@ -146,7 +147,8 @@ struct Room {
 }
 
 impl Room {
-    fn fill(&mut self, batches: &[Batch], partition_limit: usize) -> Bytes {
+    /// Takes those of `batches` that fit.
+    fn fill(&mut self, batches: &mut Vec<Batch>, partition_limit: usize) -> Bytes {
         let (mut pieces, mut bytes) = (Vec::new(), 0);
         for piece in batches.iter().map(|batch| &batch.bytes()[..]) {
             let fits = piece.len() <= self.bytes && (bytes == 0 || bytes + piece.len() <= partition_limit);
@@ -157,25 +159,35 @@ impl Room {
             bytes += piece.len();
             pieces.push(piece);
         }
-        if let [_] = pieces[..] { batches[0].bytes().clone() } else { pieces.concat().into() }
+        let records = if let [_] = pieces[..] { batches[0].bytes().clone() } else { pieces.concat().into() };
+        batches.drain(..pieces.len());
+        records
     }
 }
 
-fn answer(broker: &Broker, cursor: Result<Cursor, ErrorCode>, batches: &[Batch], room: &mut Room) -> PartitionData {
+fn answer(
+    broker: &Broker,
+    cursor: Result<Cursor, ErrorCode>,
+    mut batches: Vec<Batch>,
+    room: &mut Room,
+) -> PartitionData {
     let answered = cursor.and_then(|cursor| {
         let bounds = broker.view.borrow().bounds(cursor.partition);
         if cursor.offset < bounds.start {
             return Err(ErrorCode::OffsetOutOfRange);
         }
+        let records = room.fill(&mut batches, cursor.max_bytes);
+        if batches
+            .first()
+            .is_some_and(|next| broker.tail.borrow().read(cursor.partition, next.base_offset()).next().is_none())
+        {
+            broker.surplus.borrow_mut().keep(cursor.partition, batches);
+        }
         Ok(PartitionData::default()
             .with_high_watermark(bounds.end)
             .with_last_stable_offset(bounds.end)
             .with_log_start_offset(bounds.start)
-            .with_records(Some(room.fill(batches, cursor.max_bytes))))
+            .with_records(Some(records)))
     });
     answered.unwrap_or_else(|code| PartitionData::default().with_error_code(code.code()).with_high_watermark(-1))
-}
-
-fn size(batches: &[Batch]) -> usize {
-    batches.iter().map(|batch| batch.bytes().len()).sum()
 }

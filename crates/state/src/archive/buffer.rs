@@ -1,17 +1,25 @@
 //! Puts that are in no run yet.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use weir_catalog::Token;
 
 use super::position::Position;
 use crate::index::{Hash32, Index};
+use crate::prefetch::prefetch;
+use crate::table::LOOK_AHEAD_STRIDE;
+
+/// How many puts go by before one is indexed, by when its bucket has come into the cache.
+const UNINDEXED: usize = 8;
 
 /// The newest value of each position that was put, in no order.
 #[derive(Default)]
 pub struct Buffer {
     entries: Vec<Entry>,
     index: Index,
+    /// The latest puts, oldest first, with their hashes. They are not among `entries` yet.
+    unindexed: VecDeque<(u64, Entry)>,
     /// Keys and values. A value that is replaced stays, unused.
     bytes: Vec<u8>,
 }
@@ -25,7 +33,7 @@ struct Entry {
 
 impl Buffer {
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.entries.is_empty() && self.unindexed.is_empty()
     }
 
     #[inline]
@@ -36,30 +44,53 @@ impl Buffer {
     /// `hash` is the position's own.
     #[inline]
     pub fn get(&self, position: Position<'_>, hash: u64) -> Option<&[u8]> {
-        self.find(position, hash).map(|place| self.slice(&self.entries[place].value))
+        let latest = self.unindexed.iter().rfind(|(its, entry)| *its == hash && self.position(entry) == position);
+        let entry = latest.map(|(_, entry)| entry).or_else(|| Some(&self.entries[self.find(position, hash)?]))?;
+        Some(self.slice(&entry.value))
     }
 
     /// `hash` is the position's own.
     #[inline]
     pub fn put(&mut self, position: Position<'_>, hash: u64, value: &[u8]) {
-        if let Some(place) = self.find(position, hash) {
-            self.entries[place].value = self.append(value);
-            return;
-        }
-        self.index.insert(Hash32::of(hash), self.entries.len());
+        self.index.prefetch(Hash32::of(hash));
         let (key, value) = (self.append(position.key), self.append(value));
-        self.entries.push(Entry { token: position.token, slot: position.slot(), key, value });
+        self.unindexed.push_back((hash, Entry { token: position.token, slot: position.slot(), key, value }));
+        self.index_all_but(UNINDEXED);
     }
 
-    /// The entries in the order of a run.
+    /// Brings all but the `latest` puts into `entries`.
+    #[inline]
+    pub fn index_all_but(&mut self, latest: usize) {
+        while self.unindexed.len() > latest {
+            let (hash, entry) = self.unindexed.pop_front().expect("it is not empty");
+            if let Some(place) = self.find(self.position(&entry), hash) {
+                self.entries[place] = entry;
+            } else {
+                self.index.insert(Hash32::of(hash), self.entries.len());
+                self.entries.push(entry);
+            }
+        }
+    }
+
+    /// The entries in the order of a run. All must have been indexed.
     pub fn sorted(&self) -> impl Iterator<Item = (Position<'_>, &[u8])> {
+        assert!(self.unindexed.is_empty(), "the latest puts would be left out");
         let mut order: Vec<(Token, &Entry)> = self.entries.iter().map(|entry| (entry.token, entry)).collect();
         // Tokens alone settle nearly everything, and sorting by them touches no entry.
         order.sort_unstable_by_key(|&(token, _)| token);
         for same_token in order.chunk_by_mut(|left, right| left.0 == right.0) {
             same_token.sort_unstable_by_key(|(_, entry)| self.position(entry));
         }
-        order.into_iter().map(|(_, entry)| (self.position(entry), self.slice(&entry.value)))
+        // In this order, every entry is a cache miss, and its bytes are another.
+        (0..order.len()).map(move |place| {
+            order.get(place + 2 * LOOK_AHEAD_STRIDE).inspect(|(_, later)| prefetch(*later));
+            if let Some((_, soon)) = order.get(place + LOOK_AHEAD_STRIDE) {
+                self.slice(&soon.key).first().inspect(|&byte| prefetch(byte));
+                self.slice(&soon.value).last().inspect(|&byte| prefetch(byte));
+            }
+            let (_, entry) = order[place];
+            (self.position(entry), self.slice(&entry.value))
+        })
     }
 
     #[inline]

@@ -114,7 +114,9 @@ impl Tree {
 
     /// Hands the puts so far to the flusher.
     pub fn freeze(&self, snapshot: Option<oneshot::Sender<ArchiveSnapshot>>) {
-        self.frozen.borrow_mut().push_back(Frozen { buffer: Rc::new(self.active.take()), snapshot });
+        let mut buffer = self.active.take();
+        buffer.index_all_but(0);
+        self.frozen.borrow_mut().push_back(Frozen { buffer: Rc::new(buffer), snapshot });
         self.froze.notify_one();
         self.shrink_cache();
     }

@@ -160,6 +160,14 @@ impl<'de> de::SeqAccess<'de> for Parts<'_, 'de> {
         seed.deserialize(&mut *self.decoder).map(Some)
     }
 
+    /// Serde's own is not inlined, and so passes every field by way of the stack.
+    #[inline(always)]
+    fn next_element<T: de::Deserialize<'de>>(&mut self) -> Result<Option<T>> {
+        let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
+        self.left = left;
+        T::deserialize(&mut *self.decoder).map(Some)
+    }
+
     #[inline(always)]
     fn size_hint(&self) -> Option<usize> {
         Some(self.left.min(self.decoder.0.len()))

@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use self::decoder::Decoder;
 use self::encoder::Encoder;
 use crate::StateError;
+use crate::prefetch::prefetch_growth;
 
 /// Appends `value` to `out`.
 ///
@@ -22,6 +23,7 @@ use crate::StateError;
 /// If its type needs a format that describes itself, as `#[serde(flatten)]` does.
 #[inline]
 pub fn encode<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
+    prefetch_growth(out);
     if let Err(error) = value.serialize(&mut Encoder(out)) {
         panic!("{} cannot be encoded: {error}", std::any::type_name::<T>());
     }
@@ -36,6 +38,15 @@ pub fn decode<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, StateError> {
     Ok(value)
 }
 
+/// Like [`decode`], without the reason for a failure, and quicker for it: the value stays in registers.
+#[inline(always)]
+pub fn try_decode<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let mut decoder = Decoder(bytes);
+    let value = T::deserialize(&mut decoder).ok()?;
+    *bytes = decoder.0;
+    Some(value)
+}
+
 /// Checks that nothing was left over after values of type `T`, as it would be if they were written as another.
 pub fn expect_end<T>(rest: &[u8]) -> Result<(), StateError> {
     if rest.is_empty() { Ok(()) } else { Err(wrong_type::<T>(EncodingError::Invalid)) }
@@ -48,6 +59,8 @@ fn wrong_type<T>(cause: EncodingError) -> StateError {
 
 /// Why a value cannot be encoded or decoded. It has no text of its own, so that results stay in registers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+// As a single byte, it would make the compiler move the value that it overlaps in odd pieces, by way of the stack.
+#[repr(u64)]
 pub enum EncodingError {
     /// The bytes stop within a value.
     #[error("the bytes end too soon")]

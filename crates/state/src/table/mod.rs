@@ -6,6 +6,7 @@
 
 mod bitmap;
 mod chain;
+mod foresight;
 mod restore;
 mod snapshot;
 
@@ -16,6 +17,9 @@ use weir_catalog::{Key, TokenRange, Tokenizer};
 
 use self::bitmap::Bitmap;
 use self::chain::{Chain, Label};
+use self::foresight::Foresight;
+pub(crate) use self::foresight::LOOK_AHEAD_STRIDE;
+pub use self::foresight::Turn;
 use self::snapshot::Frozen;
 pub use self::snapshot::{TableManifest, TableSnapshot};
 use crate::Storage;
@@ -30,6 +34,7 @@ pub struct Table<K, V> {
     range: TokenRange,
     entries: Vec<(K, V)>,
     index: Index,
+    foresight: Foresight,
     changed: Bitmap,
     /// The snapshot that is being encoded, and the entries that it has not got to yet.
     frozen: Option<Frozen<K, V>>,
@@ -56,6 +61,7 @@ impl<K: Key, V> Table<K, V> {
             range,
             entries: Vec::new(),
             index: Index::default(),
+            foresight: Foresight::default(),
             changed: Bitmap::default(),
             frozen: None,
             unencoded: Bitmap::default(),
@@ -104,8 +110,7 @@ impl<K: Key, V> Table<K, V> {
     where
         V: Default,
     {
-        let hash = self.hash(key);
-        let place = self.find(hash, key).unwrap_or_else(|| self.add(hash, key.clone(), V::default()));
+        let place = self.find_or_add(key);
         self.entry_at(place)
     }
 
@@ -131,26 +136,11 @@ impl<K: Key, V> Table<K, V> {
         Some(value)
     }
 
-    /// Starts to load what finding `key` needs. Finding takes two cache misses, one after the other, and this is
-    /// for the first. Some dozens of keys later, call [`Table::prefetch_entry`]; as many later again, use the key.
-    #[inline]
-    pub fn prefetch_place(&self, key: &K) {
-        self.index.prefetch(self.hash(key));
-    }
-
-    /// Starts to load the entry of `key`. See [`Table::prefetch_place`].
-    #[inline]
-    pub fn prefetch_entry(&self, key: &K) {
-        if let Some(place) = self.index.find(self.hash(key), |_| true) {
-            prefetch(&self.entries[place]);
-        }
-    }
-
-    /// Both steps of prefetching, for up to a few hundred keys that are about to be used.
+    /// Starts to load the entries of up to a few hundred keys that are about to be used.
     pub fn prefetch<'a>(&self, keys: impl IntoIterator<Item = &'a K, IntoIter: Clone>) {
-        let keys = keys.into_iter();
-        keys.clone().for_each(|key| self.prefetch_place(key));
-        keys.for_each(|key| self.prefetch_entry(key));
+        let hashes = keys.into_iter().map(|key| self.hash(key));
+        hashes.clone().for_each(|hash| self.index.prefetch(hash));
+        hashes.filter_map(|hash| self.index.guess(hash)).for_each(|place| prefetch(&self.entries[place]));
     }
 
     /// Every entry, in no useful order.
@@ -194,7 +184,7 @@ impl<K: Key, V> Table<K, V> {
 
     #[inline]
     fn hash(&self, key: &K) -> Hash32 {
-        Hash32::of(key.whole_hash(key.token(&self.tokenizer), &self.tokenizer))
+        Hash32::of_key(key, &self.tokenizer)
     }
 
     #[inline]
@@ -202,7 +192,16 @@ impl<K: Key, V> Table<K, V> {
         self.index.find(hash, |place| self.entries[place].0 == *key)
     }
 
-    #[inline]
+    #[inline(never)]
+    fn find_or_add(&mut self, key: &K) -> usize
+    where
+        V: Default,
+    {
+        let hash = self.hash(key);
+        self.find(hash, key).unwrap_or_else(|| self.add(hash, key.clone(), V::default()))
+    }
+
+    #[inline(always)]
     fn entry_at(&mut self, place: usize) -> Entry<'_, V> {
         self.before_change(place);
         Entry { value: &mut self.entries[place].1, changed: &mut self.changed, place }

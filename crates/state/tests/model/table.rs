@@ -114,6 +114,7 @@ impl Job {
             let owner = self.world.owner(&key, self.tables.len());
             let table = &mut self.tables[owner];
             table.prefetch([&key]);
+            assert_eq!(table.get_in_turn(&key, weir_state::Turn(value as usize)), self.model.get(&key));
             assert_eq!(table.existing_entry(&key).as_deref(), self.model.get(&key));
             if self.world.simulation.chance(removal_chance) {
                 assert_eq!(table.remove(&key), self.model.remove(&key));

@@ -3,10 +3,12 @@
 //! It takes fields in any order and with any spacing, and declines all else: nesting, fractions, escapes, text
 //! beyond ASCII, and every mistake. It never gives the last word on a record, except to accept it.
 
-use serde::de::{DeserializeOwned, DeserializeSeed, Deserializer, MapAccess, Visitor};
+use std::marker::PhantomData;
+
+use serde::de::{Deserialize, DeserializeOwned, DeserializeSeed, Deserializer, MapAccess, Visitor};
 
 pub(super) fn object<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
-    let mut text = Text { rest: value, has_ended: false };
+    let mut text = Text { rest: value, last_word: u64::from_le_bytes(*value.last_chunk()?), has_ended: false };
     text.skip_to(b'{').ok()?;
     let object = T::deserialize(Object(&mut text)).ok()?;
     text.skip_space();
@@ -19,6 +21,8 @@ struct Declined;
 
 struct Text<'de> {
     rest: &'de [u8],
+    /// The text's last eight bytes.
+    last_word: u64,
     /// Whether the object's closing brace has been read.
     has_ended: bool,
 }
@@ -54,22 +58,50 @@ impl<'de> Text<'de> {
     /// Up to 19 digits, which cannot overflow. What follows them is checked with the next comma.
     #[inline(always)]
     fn magnitude(&mut self) -> Result<u64, Declined> {
-        let (digits, mut value) = (self.rest, 0u64);
-        while let Some((eight, rest)) = self.rest.split_first_chunk()
-            && let Some(number) = eight_digits(*eight)
-        {
-            (value, self.rest) = (value.wrapping_mul(100_000_000).wrapping_add(number), rest);
-        }
-        while let [digit @ b'0'..=b'9', rest @ ..] = self.rest {
-            (value, self.rest) = (value.wrapping_mul(10).wrapping_add(u64::from(digit & 15)), rest);
-        }
-        match digits.len() - self.rest.len() {
-            1 => Ok(value),
-            2..=19 if digits[0] != b'0' => Ok(value),
-            _ => Err(Declined),
-        }
+        let (value, length) = leading_number(self.rest, self.last_word);
+        self.rest = self.rest.get(length..).ok_or(Declined)?;
+        Ok(value)
     }
 }
+
+/// The number that `text` starts with and its length, which is more than the text's if there is none.
+///
+/// How many digits a field has varies from record to record, so there is a branch only for every eight.
+/// Apart, this leaves its callers small enough to be inlined, and their [`Text`] in registers.
+#[inline(never)]
+fn leading_number(text: &[u8], last_word: u64) -> (u64, usize) {
+    const POWERS: [u64; 8] = [1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000];
+    let mut value = 0u64;
+    for skipped in [0, 8, 16] {
+        let digits = word(text, skipped, last_word) ^ (EACH * 0x30);
+        let others = (digits | digits.wrapping_add(EACH * 6)) & (EACH * 0xf0);
+        if others == 0 {
+            value = value.wrapping_mul(100_000_000).wrapping_add(eight_digits(digits));
+            continue;
+        }
+        let count = others.trailing_zeros() as usize / 8;
+        let longest = if text.first() == Some(&b'0') { 1 } else { 19 };
+        if !(1..=longest).contains(&(skipped + count)) {
+            break;
+        }
+        let last = eight_digits(digits << 8 << (56 - 8 * count));
+        return (value.wrapping_mul(POWERS[count]).wrapping_add(last), skipped + count);
+    }
+    (0, usize::MAX)
+}
+
+/// The eight bytes of `text` after the first `skipped`, with zeros for those past its end.
+#[inline(always)]
+fn word(text: &[u8], skipped: usize, last_word: u64) -> u64 {
+    let rest = text.get(skipped..).unwrap_or_default();
+    match rest.first_chunk() {
+        Some(bytes) => u64::from_le_bytes(*bytes),
+        None => last_word >> 8 >> (56 - 8 * rest.len()),
+    }
+}
+
+/// A one in each byte of a word.
+const EACH: u64 = 0x0101_0101_0101_0101;
 
 const IS_PLAIN: [bool; 256] = {
     let (mut table, mut byte) = ([false; 256], b' ');
@@ -80,17 +112,12 @@ const IS_PLAIN: [bool; 256] = {
     table
 };
 
-/// Checks and converts all at once: digits are joined into pairs, the pairs into fours, and those into one.
+/// Converts all at once: digits are joined into pairs, the pairs into fours, and those into one.
 #[inline(always)]
-fn eight_digits(bytes: [u8; 8]) -> Option<u64> {
-    const EACH: u64 = 0x0101_0101_0101_0101;
-    let digits = u64::from_le_bytes(bytes) ^ (EACH * 0x30);
-    if (digits | digits.wrapping_add(EACH * 6)) & (EACH * 0xf0) != 0 {
-        return None;
-    }
+fn eight_digits(digits: u64) -> u64 {
     let pairs = digits.wrapping_mul(10 << 8 | 1) >> 8 & 0x00ff_00ff_00ff_00ff;
     let fours = pairs.wrapping_mul(100 << 16 | 1) >> 16 & 0x0000_ffff_0000_ffff;
-    Some(fours.wrapping_mul(10_000 << 32 | 1) >> 32)
+    fours.wrapping_mul(10_000 << 32 | 1) >> 32
 }
 
 struct Object<'a, 'de>(&'a mut Text<'de>);
@@ -124,16 +151,40 @@ impl<'de> MapAccess<'de> for Object<'_, 'de> {
         seed.deserialize(serde::de::value::BorrowedBytesDeserializer::new(self.0.string()?)).map(Some)
     }
 
+    // Serde's own versions of these two are the same, but are not inlined.
+    #[inline(always)]
+    fn next_key<K: Deserialize<'de>>(&mut self) -> Result<Option<K>, Declined> {
+        self.next_key_seed(PhantomData)
+    }
+
+    #[inline(always)]
+    fn next_value<V: Deserialize<'de>>(&mut self) -> Result<V, Declined> {
+        let value = V::deserialize(self.begin_value()?)?;
+        self.end_value().map(|()| value)
+    }
+
     #[inline(always)]
     fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, seed: V) -> Result<V::Value, Declined> {
+        let value = seed.deserialize(self.begin_value()?)?;
+        self.end_value().map(|()| value)
+    }
+}
+
+impl<'de> Object<'_, 'de> {
+    #[inline(always)]
+    fn begin_value(&mut self) -> Result<Scalar<'_, 'de>, Declined> {
         self.0.skip_to(b':')?;
         self.0.skip_space();
-        let value = seed.deserialize(Scalar(self.0))?;
+        Ok(Scalar(self.0))
+    }
+
+    #[inline(always)]
+    fn end_value(&mut self) -> Result<(), Declined> {
         if self.0.skip_to(b',').is_err() {
             self.0.skip_to(b'}')?;
             self.0.has_ended = true;
         }
-        Ok(value)
+        Ok(())
     }
 }
 
