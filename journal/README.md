@@ -34,3 +34,4 @@ ones to quote.
 | [cost](cost.md) | the workers' bottlenecks, in turn |
 | [cost-of-durability](cost-of-durability.md) | those of the log, the stores, the voters and the ledger |
 | [memory](memory.md) | three allocators by size, and what else was resident for nothing |
+| [cost-of-output](cost-of-output.md) | the sink, merges and readers, and where the other roles' CPU goes |
