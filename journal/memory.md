@@ -31,6 +31,7 @@ MiB, each role at its own peak. The 15 voters, coordinators and supervisors are 
 | and 2 | 78 s | 2,484 | 215 | 244 | 131 | 3,319 |
 | and 3, 4 and 5 | 90 s | 2,458 | 218 | 251 | 173 | 3,286 |
 | and 6 | 90 s | 2,360 | 188 | 253 | 172 | 3,157 |
+| and the sink's smaller buffers, with other work on CPU (`1d0abe5`) | 90 s | 2,034 | 219 | 259 | 174 | 2,879 |
 
 1. **A fixed address.** `crates/cli/build.rs` passes `-no-pie` to the linker, so no dependency is compiled differently.
    The price is that the program's own code is no longer at a random address, which would hinder an attack on a bug in
@@ -58,8 +59,8 @@ MiB, each role at its own peak. The 15 voters, coordinators and supervisors are 
 | worker | 14.5 | 1.1 | 35.6 and 13.0 |
 | supervisor | 9.7 | 0.8 | 29.0 and 11.0 |
 
-With `--workers 120 --seconds 40 --warmup 20` the total was 6,994 MiB with changes 1 and 2, and 5,750 with 3 and 4. A
-worker then has 25 MB of its own. Page faults were 2% of the workers' time in a run of 50 s. Stores peak at 430 to 500
+With `--workers 120 --seconds 40 --warmup 20` the total was 6,994 MiB with changes 1 and 2, 5,750 with 3 and 4, and 5,932
+at `1d0abe5`. A worker has 24 MB of its own. Page faults were 2% of the workers' time in a run of 50 s. Stores peak at 430 to 530
 MiB there, since all 120 upload at once.
 
 ## What is left
@@ -68,6 +69,7 @@ MiB there, since all 120 upload at once.
   There is one copy in the computer, but the sum counts it for each. The kernel maps 64 KB around each page that is used,
   and those are scattered over 120 MB of code. Unmapping them after the start would lower the figure and free nothing, so
   we did not.
+- **The peak** is when the interval and the month close. The workers then hold 2.0 GiB, and before it 1.4.
 - **Hot state** is about 170 MB a worker, by the sizes of its entries. Two of the three indexes are only 38% full, since
   their size is a power of two. A fuller one costs CPU.
 - **The heap gives back only its top.** A ledger node may keep much of what a large query took. While every bill was being
