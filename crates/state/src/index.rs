@@ -77,7 +77,7 @@ impl Index {
         let choose = |found, &bucket| select_unpredictable(hash_in(bucket).0 == hash.0, bucket as u32, found);
         let mut at = self.home(hash);
         loop {
-            let group: &[u64; GROUP] = self.buckets[at..].first_chunk().expect("groups are whole");
+            let group = self.group(at);
             match group.iter().rfold(0, choose) {
                 0 if group[GROUP - 1] == 0 => return None,
                 0 => at = self.after(at | (GROUP - 1)),
@@ -102,7 +102,7 @@ impl Index {
     /// Starts to bring the bucket of `hash` into the cache.
     #[inline]
     pub fn prefetch(&self, hash: Hash32) {
-        prefetch(&self.buckets[self.home(hash)]);
+        prefetch(self.group(self.home(hash)));
     }
 
     /// Adds an entry that is not in the index yet.
@@ -161,6 +161,11 @@ impl Index {
     fn grow(&mut self) {
         let old = std::mem::replace(self, Index::with_capacity(self.buckets.len()));
         old.buckets.into_iter().filter(|&bucket| bucket != 0).for_each(|bucket| self.put(bucket));
+    }
+
+    #[inline]
+    fn group(&self, start: usize) -> &[u64; GROUP] {
+        self.buckets[start..].first_chunk().expect("groups are whole")
     }
 
     #[inline]
