@@ -33,5 +33,6 @@ ones to quote.
 | [baseline](baseline.md) | the first version, beside Flink |
 | [cost](cost.md) | the workers' bottlenecks, in turn |
 | [cost-of-durability](cost-of-durability.md) | those of the log, the stores, the voters and the ledger |
+| [backlog](backlog.md) | catching up: finding state, JSON, and fresh pages |
 | [memory](memory.md) | three allocators by size, and what else was resident for nothing |
 | [cost-of-output](cost-of-output.md) | the sink, merges and readers, and where the other roles' CPU goes |
