@@ -59,9 +59,10 @@ On a second such machine: `skew` 981,000 readings per CPU-second, `backfill` 518
 385,000, with 10.7 GB of summed resident memory. With 1 s checkpoints (and change 5) it was 551,000, and the worst lag
 1.4 s. Catching up on 40 million readings, with five workers, ran at 5.1 million a second and 901,000 per CPU-second.
 
-## What is left
+## What was left
 
-By the last profile, in ns a reading: prefetching 85, JSON 70, combining and routing 64, looking up the terms 53,
+[backlog.md](backlog.md), [memory.md](memory.md) and [cost-of-output.md](cost-of-output.md) go on from here. Together they took
+the standard run from 1.42 times the baseline to 1.59 by the medians, and its memory from 4.9 GB to 3.0. By the last profile before them, in ns a reading: prefetching 85, JSON 70, combining and routing 64, looking up the terms 53,
 gathering the sink's rows into their order 39, lz4 33, the aggregate 30, decoding 26, encoding the snapshot 25 plus its
 serializers. None is over a tenth of the workers' time. The next real gain would be to do less: each bill is now written
 twice an epoch, once as state and once as a row.

@@ -48,6 +48,8 @@ The first three should differ by less than 20% or 100 ms. Each figure is the mea
 - A pause under 20 ms at the 99th percentile: **missed**. Of 24 checkpoints before the fault, two paused for 21 and 26 ms,
   and one after the fault for 70 ms. A checkpoint's pause is the longest of any worker, for the snapshot or for encoding
   the output, so this is stricter than a percentile of all snapshots' pauses, which we did not record.
+  Since the sink sorts in steps ([cost-of-output.md](cost-of-output.md)), the worst pause in six standard runs was 15 ms. Those
+  had no history.
 
 ## What else we saw, and did not
 
