@@ -11,7 +11,7 @@ use clap::Args;
 use weir_clients::Target;
 use weir_clients::load::{self, Plan, Town, Workload};
 use weir_cluster::{Config, LocalCluster, Role};
-use weir_oracle::{History, Oracle};
+use weir_oracle::{History, Oracle, Part};
 use weir_runtime::Address;
 
 /// Which cluster to talk to.
@@ -106,6 +106,9 @@ pub struct Verify {
     /// The ids of the meters that the history covers, one a line
     #[arg(long, value_name = "FILE", requires = "imported")]
     history_meters: Option<PathBuf>,
+    /// Check only one of N parts, counted from 0. If all N pass, on any computers, the whole ledger is right
+    #[arg(long, value_name = "I/N", default_value_t = Part::WHOLE)]
+    part: Part,
 }
 
 impl Verify {
@@ -117,7 +120,7 @@ impl Verify {
             _ => Oracle::default(),
         };
         let progress = |done, all| show_progress(&format!("{done} of {all} epochs"));
-        let verdict = weir_clients::verify::verify(&target, oracle, progress);
+        let verdict = weir_clients::verify::verify_part(&target, self.part, oracle, progress);
         show_progress("");
         println!("{}", verdict?.passed()?);
         Ok(())

@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
-use weir_cluster::{Layout, LocalCluster, Settings};
+use weir_cluster::{Layout, LocalCluster, Role, Settings};
 
 use command::{WEIR, fail, succeed};
 
@@ -44,6 +44,10 @@ fn verify_accepts_a_right_ledger_and_names_the_accounts_of_a_wrong_one() {
     let meters = lines.lines().filter_map(|line| line.strip_prefix("-1\tcontracts\t")?.split('\t').next());
     std::fs::write(cluster.dir().join("meters"), meters.collect::<Vec<_>>().join("\n")).unwrap();
     fail(cluster.dir(), "verify --dir . --imported 1,1796082300,30 --history-meters meters", "bill of account");
+    for part in ["0/2", "1/2"] {
+        let check = format!("verify --dir . --part {part} --imported 1,1796082300,30 --history-meters meters");
+        fail(cluster.dir(), &check, "the ledger differs from the log");
+    }
 }
 
 #[test]
@@ -65,11 +69,33 @@ fn one_meter_in_several_partitions_is_billed_by_some_interleaving() {
 }
 
 #[test]
+fn the_parts_of_a_check_add_up_to_the_whole_whichever_node_is_silent() {
+    let cluster = cluster(Settings::default());
+    let dir = cluster.dir().display();
+    succeed(".", &format!("load --dir {dir} --meters 3000 --seconds 40 --speed 20"));
+    let count = |verdict: &str, noun: &str| {
+        let words: Vec<_> = verdict.split([' ', ',']).collect();
+        words.windows(2).find(|pair| pair[1] == noun).unwrap()[0].parse::<usize>().unwrap()
+    };
+    let whole = succeed(".", &format!("verify --dir {dir}"));
+    cluster.process("m1", Role::Ledger).unwrap().pause();
+    cluster.process("m2", Role::Log).unwrap().kill();
+    let parts = [0, 1, 2].map(|index| succeed(".", &format!("verify --dir {dir} --part {index}/3")));
+    for noun in ["bills", "rejects"] {
+        let counts = parts.each_ref().map(|part| count(part, noun));
+        assert!(!counts.contains(&0) && counts.iter().sum::<usize>() == count(&whole, noun), "{whole}{parts:?}");
+    }
+    cluster.process("m1", Role::Ledger).unwrap().resume();
+}
+
+#[test]
 fn verify_says_when_changes_have_expired() {
     let cluster = cluster(Settings { kept_changes: Duration::from_secs(1), ..Settings::default() });
     let dir = cluster.dir().display();
     succeed(".", &format!("load --dir {dir} --meters 1000 --seconds 60 --speed 15"));
     let verdict = succeed(".", &format!("verify --dir {dir}"));
+    assert!(verdict.contains("had expired"), "{verdict}");
+    let verdict = succeed(".", &format!("verify --dir {dir} --part 1/2"));
     assert!(verdict.contains("had expired"), "{verdict}");
 }
 

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use tokio::time::{sleep, timeout};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage, SimpleQueryRow};
@@ -68,34 +68,68 @@ impl Ledger {
     ) -> Result<Vec<T>> {
         let started = Instant::now();
         loop {
-            let attempt = timeout(limit, self.attempt(sql, &read)).await;
-            let error = match attempt.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            let attempt = timeout(limit, self.attempt(limit, sql, &read)).await;
+            match attempt.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(rows) => return Ok(rows),
-                Err(error) => error.context(format!("{} failed at: {sql}", self.address())),
-            };
-            if !may_pass(&error) || started.elapsed() > self.patience {
-                return Err(error);
+                Err(error) => self.move_on(error, sql, started.elapsed()).await?,
             }
-            tracing::debug!("{error:#}");
-            self.connection = None;
-            self.node += 1;
-            sleep(RETRY_PAUSE).await;
         }
     }
 
-    async fn attempt<T>(&mut self, sql: &str, read: &impl Fn(&Row) -> Result<T>) -> Result<Vec<T>> {
+    /// Like [`Ledger::query`], for an answer of any size: the time in which rows keep coming is not counted.
+    pub(crate) async fn scan<T>(&mut self, sql: &str, read: impl Fn(&Row) -> Result<T>) -> Result<Vec<T>> {
+        let mut lost = Duration::ZERO;
+        let longest_silence = self.patience / 4;
+        loop {
+            let started = Instant::now();
+            match self.attempt(longest_silence, sql, &read).await {
+                Ok(rows) => return Ok(rows),
+                Err(error) => {
+                    // A try that broke off late was mostly progress, but counts a little, so that the tries end.
+                    lost += started.elapsed().min(longest_silence) + RETRY_PAUSE;
+                    self.move_on(error, sql, lost).await?;
+                }
+            }
+        }
+    }
+
+    /// Turns to the next node, unless that is no use or too much time is `lost`.
+    async fn move_on(&mut self, error: anyhow::Error, sql: &str, lost: Duration) -> Result<()> {
+        let error = error.context(format!("{} failed at: {sql}", self.address()));
+        if !may_pass(&error) || lost > self.patience {
+            return Err(error);
+        }
+        tracing::debug!("{error:#}");
+        self.connection = None;
+        self.node += 1;
+        sleep(RETRY_PAUSE).await;
+        Ok(())
+    }
+
+    async fn attempt<T>(
+        &mut self,
+        longest_silence: Duration,
+        sql: &str,
+        read: &impl Fn(&Row) -> Result<T>,
+    ) -> Result<Vec<T>> {
         let client = match self.connection.take() {
             Some(client) => client,
             None => timeout(QUICK_ANSWER, connect(self.address())).await??,
         };
         let mut messages = pin!(self.connection.insert(client).simple_query_raw(sql).await?);
         let mut rows = Vec::new();
-        while let Some(message) = messages.try_next().await? {
-            if let SimpleQueryMessage::Row(row) = message {
-                rows.push(read(&Row(row))?);
+        loop {
+            // A timer for each row would cost as much as reading it.
+            let message = match messages.try_next().now_or_never() {
+                Some(message) => message,
+                None => timeout(longest_silence, messages.try_next()).await?,
+            };
+            match message? {
+                Some(SimpleQueryMessage::Row(row)) => rows.push(read(&Row(row))?),
+                Some(_) => {}
+                None => return Ok(rows),
             }
         }
-        Ok(rows)
     }
 
     fn address(&self) -> &Address {

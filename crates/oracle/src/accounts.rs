@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 
 use crate::shards::{Shards, shard_of, share};
-use crate::{BillRow, DAY_SECONDS, Money};
+use crate::{BillRow, DAY_SECONDS, Money, Part};
 
 /// Every bill, by account and month.
 #[derive(Default)]
@@ -14,7 +14,7 @@ pub(crate) struct Accounts(Shards<BTreeMap<(i64, i64), BillRow>>);
 /// Priced readings, on their way to a bill.
 #[derive(Clone, Copy)]
 pub(crate) struct Charge {
-    account: i64,
+    pub account: i64,
     month: i64,
     readings: i64,
     milli_wh: i64,
@@ -42,8 +42,8 @@ impl Accounts {
         changed.concat()
     }
 
-    pub fn rows(&self) -> Vec<BillRow> {
-        self.0.iter().flat_map(BTreeMap::values).copied().collect()
+    pub fn rows(&self, part: Part) -> Vec<BillRow> {
+        self.0.iter().flat_map(BTreeMap::values).filter(|bill| part.has(bill.account)).copied().collect()
     }
 }
 

@@ -23,7 +23,9 @@ mod history;
 mod interleave;
 mod json;
 mod meters;
+mod part;
 mod periods;
+mod positions;
 mod rows;
 mod shards;
 mod validate;
@@ -32,6 +34,7 @@ use std::collections::BTreeMap;
 
 pub use compare::Differences;
 pub use history::History;
+pub use part::{Part, Share};
 pub use rows::{BillRow, HeldRow, IntervalRow, Money, Position, Reason, RejectRow, Rows, Topic};
 pub use validate::LogSlice;
 
@@ -46,6 +49,7 @@ const DAY_SECONDS: i64 = 86_400;
 /// Follows the log epoch by epoch, and knows what each must write.
 #[derive(Default)]
 pub struct Oracle {
+    part: Part,
     epoch: u64,
     tariffs: Tariffs,
     meters: Meters,
@@ -60,11 +64,21 @@ impl Oracle {
         Oracle { meters: Meters::imported(history, meters), ..Oracle::default() }
     }
 
+    /// Makes a new oracle answer for one part only.
+    ///
+    /// It then takes slices made by [`LogSlice::for_share`], the bills, intervals and held rows whose first key is in
+    /// the part, and all rejects.
+    pub fn for_share(mut self, share: &Share) -> Oracle {
+        assert_eq!(self.epoch, 0, "only a new oracle can be given a share");
+        self.meters.keep_only(share);
+        Oracle { part: share.part, ..self }
+    }
+
     /// Compares the rows that `epoch` wrote (its rows in the `_changes` tables and in `rejects`) with those it had to.
     ///
     /// `log` holds the records that this epoch covers and the one before did not.
     pub fn check_epoch(&mut self, epoch: u64, log: LogSlice, mut written: Rows) -> Differences {
-        let due = self.apply_epoch(epoch, log, &written.rejects);
+        let due = self.advance(epoch, log, &mut written.rejects);
         let mut differences = Differences::default();
         written.sort();
         differences.repeated_keys(&written.held);
@@ -80,7 +94,7 @@ impl Oracle {
 
     /// Like [`Oracle::check_epoch`], for an epoch that the `_changes` tables no longer hold.
     pub fn check_rejects(&mut self, epoch: u64, log: LogSlice, mut written: Vec<RejectRow>) -> Differences {
-        let due = self.apply_epoch(epoch, log, &written);
+        let due = self.advance(epoch, log, &mut written);
         let mut differences = Differences::default();
         written.sort_unstable();
         differences.between(&due.rejects, &written);
@@ -94,16 +108,24 @@ impl Oracle {
     ///
     /// # Panics
     /// If epochs do not come in order.
-    pub fn apply_epoch(&mut self, epoch: u64, mut log: LogSlice, claimed: &[RejectRow]) -> Rows {
+    pub fn apply_epoch(&mut self, epoch: u64, log: LogSlice, claimed: &[RejectRow]) -> Rows {
+        self.advance(epoch, log, &mut claimed.to_vec())
+    }
+
+    /// Also takes out of `claimed` what another part is sure to judge: rejects of valid records of its meters.
+    fn advance(&mut self, epoch: u64, mut log: LogSlice, claimed: &mut Vec<RejectRow>) -> Rows {
         assert!(epoch > self.epoch, "epoch {epoch} follows epoch {}", self.epoch);
         self.epoch = epoch;
         let claims = Claims::new(claimed);
         log.settle_open_values(&claims, &mut self.precedents);
+        let is_passed_over = log.passed_over.into_test();
+        claimed.retain(|row| !is_passed_over(row.position));
 
         // Totals do not depend on how topics interleave, so the terms may all come first.
         let mut rejects = log.rejects;
         let has_new_prices = self.tariffs.add(log.prices, &claims, &mut rejects);
-        let context = meters::Context { epoch, claims: &claims, tariffs: &self.tariffs, has_new_prices };
+        let context =
+            meters::Context { epoch, claims: &claims, tariffs: &self.tariffs, has_new_prices, part: self.part };
         let output = self.meters.apply(log.contracts, log.readings, &context);
         rejects.extend(output.rejects);
 
@@ -120,11 +142,16 @@ impl Oracle {
     /// Compares the tables `bills`, `intervals` and `held` with the totals so far. `tables.rejects` is ignored.
     ///
     /// The ledger may have moved on meanwhile: of a row that a later epoch wrote, only the presence counts.
-    pub fn check_tables(&self, mut tables: Rows) -> Differences {
+    pub fn check_tables(&self, tables: Rows) -> Differences {
+        self.check_piece_of_tables(self.part, tables)
+    }
+
+    /// Like [`Oracle::check_tables`], for the rows of one piece that was [split](Part::split) from this oracle's part.
+    pub fn check_piece_of_tables(&self, piece: Part, mut tables: Rows) -> Differences {
         let mut due = Rows {
-            bills: self.accounts.rows(),
-            intervals: self.meters.interval_rows(),
-            held: self.meters.held_rows(self.epoch),
+            bills: self.accounts.rows(piece),
+            intervals: self.meters.interval_rows(piece),
+            held: self.meters.held_rows(piece, self.epoch),
             rejects: Vec::new(),
         };
         tables.rejects.clear();

@@ -9,7 +9,7 @@ use crate::interleave::{self, Claims, Memory};
 use crate::periods::{Periods, Tariffs};
 use crate::shards::{Shards, shard_of, share};
 use crate::validate::{Contract, Reading};
-use crate::{DAY_SECONDS, HeldRow, History, INTERVAL_SECONDS, IntervalRow, Position, Reason};
+use crate::{DAY_SECONDS, HeldRow, History, INTERVAL_SECONDS, IntervalRow, Part, Position, Reason, Share};
 
 const MEMORY_SECONDS: i64 = 35 * DAY_SECONDS;
 
@@ -25,6 +25,7 @@ pub(crate) struct Context<'a> {
     pub claims: &'a Claims,
     pub tariffs: &'a Tariffs,
     pub has_new_prices: bool,
+    pub part: Part,
 }
 
 /// What one epoch's records come to.
@@ -44,6 +45,10 @@ impl Meters {
             meters.shards.of_mut(id).meters.insert(id, meter);
         }
         meters
+    }
+
+    pub fn keep_only(&mut self, share: &Share) {
+        self.shards.iter_mut().for_each(|shard| shard.meters.retain(|&id, _| share.follows(id)));
     }
 
     pub fn apply(
@@ -72,13 +77,13 @@ impl Meters {
         self.shards.of(meter).held_row(meter, epoch)
     }
 
-    pub fn held_rows(&self, epoch: u64) -> Vec<HeldRow> {
-        let meters = self.shards.iter().flat_map(|shard| shard.held.keys());
+    pub fn held_rows(&self, part: Part, epoch: u64) -> Vec<HeldRow> {
+        let meters = self.shards.iter().flat_map(|shard| shard.held.keys()).filter(|&&id| part.has(id));
         meters.map(|&meter| self.held_row(meter, epoch)).collect()
     }
 
-    pub fn interval_rows(&self) -> Vec<IntervalRow> {
-        let meters = self.shards.iter().flat_map(|shard| &shard.meters);
+    pub fn interval_rows(&self, part: Part) -> Vec<IntervalRow> {
+        let meters = self.shards.iter().flat_map(|shard| &shard.meters).filter(|(id, _)| part.has(**id));
         let intervals = meters.flat_map(|(&id, meter)| meter.intervals.iter().map(move |interval| (id, interval)));
         intervals.filter_map(|(id, interval)| interval.row(id)).collect()
     }
@@ -135,6 +140,9 @@ impl Shard {
         for (id, before) in held_before {
             output.held.extend(Some(self.held_row(id, context.epoch)).filter(|after| *after != before));
         }
+        output.charges.retain(|charge| context.part.has(charge.account));
+        output.intervals.retain(|row| context.part.has(row.meter));
+        output.held.retain(|row| context.part.has(row.meter));
         output
     }
 
@@ -260,8 +268,11 @@ impl Memory<Reading> for Turn<'_> {
         let index = self.meter.find(start).unwrap_or_else(|index| {
             let interval = self.imported(reading.meter, start);
             // Millions of meters have few intervals each, so room is made sparingly.
-            self.meter.intervals.reserve_exact(usize::from(self.meter.intervals.len() < 16));
-            self.meter.intervals.insert(index, interval);
+            let intervals = &mut self.meter.intervals;
+            if intervals.len() == intervals.capacity() {
+                intervals.reserve_exact(1 + intervals.len() / 8);
+            }
+            intervals.insert(index, interval);
             index
         });
         let interval = &mut self.meter.intervals[index];

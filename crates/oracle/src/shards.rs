@@ -29,6 +29,10 @@ impl<S: Send> Shards<S> {
         self.0.iter()
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut S> {
+        self.0.iter_mut()
+    }
+
     /// Calls `work` with each shard and its number. `items` is how much there is to do in all.
     pub fn map<R: Send>(&mut self, items: usize, work: impl Fn(usize, &mut S) -> R + Sync) -> Vec<R> {
         if items < PARALLEL_ITEMS {

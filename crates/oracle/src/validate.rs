@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 
 use crate::interleave::Claims;
-use crate::{INTERVAL_SECONDS, Position, Reason, Topic, json};
+use crate::positions::Positions;
+use crate::{INTERVAL_SECONDS, Position, Reason, Share, Topic, json};
 
 /// A stretch of the log, parsed. Records may be pushed in any order, and slices made on many threads and joined.
 #[derive(Default)]
@@ -16,9 +17,17 @@ pub struct LogSlice {
     pub(crate) rejects: Vec<(Position, Reason)>,
     /// Records that the job may either read or call malformed.
     left_open: Vec<(Position, Vec<u8>, Result<Fact, Reason>)>,
+    share: Share,
+    /// The valid records of meters that `share` does not follow.
+    pub(crate) passed_over: Positions,
 }
 
 impl LogSlice {
+    /// An empty slice, which will keep only what `share` needs. It must still be given every record.
+    pub fn for_share(share: &Share) -> LogSlice {
+        LogSlice { share: share.clone(), ..LogSlice::default() }
+    }
+
     /// Adds one record. Its key does not matter.
     pub fn push(&mut self, position: Position, timestamp_ms: i64, value: Option<&[u8]>) {
         let value = value.unwrap_or_default();
@@ -41,6 +50,7 @@ impl LogSlice {
         self.prices.append(&mut other.prices);
         self.rejects.append(&mut other.rejects);
         self.left_open.append(&mut other.left_open);
+        self.passed_over.append(other.passed_over);
     }
 
     /// The meters that have a valid contract here, in order.
@@ -62,6 +72,11 @@ impl LogSlice {
 
     fn file(&mut self, position: Position, verdict: Result<Fact, Reason>) {
         match verdict {
+            Ok(Fact::Reading(Reading { meter, .. }) | Fact::Contract(Contract { meter, .. }))
+                if !self.share.follows(meter) =>
+            {
+                self.passed_over.insert(position)
+            }
             Ok(Fact::Reading(reading)) => self.readings.push((position, reading)),
             Ok(Fact::Contract(contract)) => self.contracts.push((position, contract)),
             Ok(Fact::Price(price)) => self.prices.push((position, price)),

@@ -1,73 +1,130 @@
 //! Reads the log, one epoch's worth at a time.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use tokio::sync::mpsc::Sender;
 use weir_kafka::{Batch, BatchReader, Client, Consumer, ConsumerSettings, TopicPartition};
-use weir_oracle::{LogSlice, Position, Topic};
+use weir_oracle::{LogSlice, Part, Position, Share, Topic};
 use weir_runtime::Host;
 
 use crate::{Offsets, Target};
 
-/// Sends, for each epoch in turn, the records of `partitions` that it adds.
-pub(super) async fn read(
-    host: &Host,
-    target: &Target,
-    partitions: Vec<(Topic, i32)>,
-    epochs: &BTreeMap<u64, Offsets>,
-    output: &Sender<Result<LogSlice>>,
-) -> Result<()> {
-    let client = Client::new(host, target.kafka.clone());
-    let mut cursors: Vec<_> = partitions.into_iter().map(|partition| Cursor::new(&client, partition)).collect();
-    for offsets in epochs.values() {
-        let reads = cursors.iter_mut().map(|cursor| cursor.read_until(offsets[&cursor.partition], host, target));
-        let mut all = LogSlice::default();
-        try_join_all(reads).await?.into_iter().for_each(|slice| all.append(slice));
-        if output.send(Ok(all)).await.is_err() {
-            break;
+/// How much all partitions together ask for at once. More would only queue in the network, and look like silence.
+const ALL_FETCHES_BYTES: usize = 256 << 20;
+/// The network is kept full, so answers take long. And a partition that is read to its end should cost few messages.
+const SLOW_ANSWER: Duration = Duration::from_secs(5);
+
+/// One thread's share of the partitions.
+pub(super) struct Reader {
+    source: Source,
+    cursors: Vec<Cursor>,
+}
+
+struct Source {
+    host: Host,
+    client: Client,
+    settings: ConsumerSettings,
+    patience: Duration,
+}
+
+impl Reader {
+    /// `ends` says how far each partition of the log will be read in all.
+    pub fn new(host: &Host, target: &Target, partitions: Vec<(Topic, i32)>, ends: &Offsets) -> Reader {
+        let usual = ConsumerSettings::default();
+        let max_partition_bytes = usual.max_partition_bytes.min(ALL_FETCHES_BYTES / ends.len());
+        let settings = ConsumerSettings { max_partition_bytes, max_wait: SLOW_ANSWER, ..usual };
+        let client = Client::new(host, target.kafka.clone());
+        Reader {
+            source: Source { host: host.clone(), client, settings, patience: target.patience },
+            cursors: partitions.into_iter().map(|partition| Cursor::new(partition, ends[&partition])).collect(),
         }
     }
-    Ok(())
+
+    /// Sends, for each epoch in turn, the records that it adds.
+    pub async fn send_epochs(
+        mut self,
+        share: &Share,
+        epochs: &BTreeMap<u64, Offsets>,
+        output: &Sender<Result<LogSlice>>,
+    ) -> Result<()> {
+        for offsets in epochs.values() {
+            let mut slice = LogSlice::for_share(share);
+            let push = |position, timestamp, value: Option<&[u8]>| slice.push(position, timestamp, value);
+            self.read_until(|cursor| offsets[&cursor.partition], push).await?;
+            if output.send(Ok(slice)).await.is_err() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads partitions of `contracts` to their ends.
+    pub async fn billed_meters(mut self, part: Part) -> Result<Vec<i64>> {
+        let mut meters = Vec::new();
+        let note = |_, _, value: Option<&[u8]>| meters.extend(value.and_then(|value| part.billed_meter(value)));
+        self.read_until(|cursor| cursor.last_end, note).await?;
+        Ok(meters)
+    }
+
+    async fn read_until(&mut self, end: impl Fn(&Cursor) -> i64, sink: impl Sink) -> Result<()> {
+        let sink = RefCell::new(sink);
+        let reads = self.cursors.iter_mut().map(|cursor| cursor.read_until(end(cursor), &self.source, &sink));
+        try_join_all(reads).await.map(drop)
+    }
 }
+
+/// Takes a record's position, timestamp and value.
+trait Sink: FnMut(Position, i64, Option<&[u8]>) {}
+
+impl<F: FnMut(Position, i64, Option<&[u8]>)> Sink for F {}
 
 /// Each partition has a consumer of its own, so that none runs far ahead of the epoch that is being read.
 struct Cursor {
     partition: (Topic, i32),
-    consumer: Consumer,
+    /// Only from the first record that is wanted to the last.
+    consumer: Option<Consumer>,
     fetched: VecDeque<Batch>,
     next_offset: i64,
+    last_end: i64,
     reader: BatchReader,
 }
 
 impl Cursor {
-    fn new(client: &Client, partition: (Topic, i32)) -> Cursor {
-        let assignment = vec![(TopicPartition::new(partition.0.name(), partition.1), 0)];
-        let consumer = Consumer::new(client, ConsumerSettings::default(), assignment);
-        Cursor { partition, consumer, fetched: VecDeque::new(), next_offset: 0, reader: BatchReader::default() }
+    fn new(partition: (Topic, i32), last_end: i64) -> Cursor {
+        let (fetched, reader) = Default::default();
+        Cursor { partition, consumer: None, fetched, next_offset: 0, last_end, reader }
     }
 
-    async fn read_until(&mut self, end: i64, host: &Host, target: &Target) -> Result<LogSlice> {
-        let (topic, partition) = self.partition;
-        let mut slice = LogSlice::default();
+    async fn read_until(&mut self, end: i64, source: &Source, sink: &RefCell<impl Sink>) -> Result<()> {
         while self.next_offset < end {
             if self.fetched.is_empty() {
-                let fetched = host.timeout(target.patience, self.consumer.next()).await;
-                let fetched =
-                    fetched.map_err(anyhow::Error::from).and_then(|fetched| Ok(fetched?)).with_context(|| {
-                        format!("cannot read offset {} in partition {partition} of {}", self.next_offset, topic.name())
-                    })?;
-                self.fetched.extend(fetched.batches);
+                let (topic, partition) = self.partition;
+                self.fetch(source).await.with_context(|| {
+                    format!("cannot read offset {} in partition {partition} of {}", self.next_offset, topic.name())
+                })?;
             } else {
-                self.take_from_batch(end, &mut slice)?;
+                self.take_from_batch(end, &mut *sink.borrow_mut())?;
             }
         }
-        Ok(slice)
+        self.consumer.take_if(|_| end == self.last_end);
+        Ok(())
+    }
+
+    async fn fetch(&mut self, source: &Source) -> Result<()> {
+        let consumer = self.consumer.get_or_insert_with(|| {
+            let assignment = vec![(TopicPartition::new(self.partition.0.name(), self.partition.1), self.next_offset)];
+            Consumer::new(&source.client, source.settings.clone(), assignment)
+        });
+        self.fetched.extend(source.host.timeout(source.patience, consumer.next()).await??.batches);
+        Ok(())
     }
 
     /// Leaves the batch where it is if it reaches beyond `end`.
-    fn take_from_batch(&mut self, end: i64, slice: &mut LogSlice) -> Result<()> {
+    fn take_from_batch(&mut self, end: i64, sink: &mut impl Sink) -> Result<()> {
         let (topic, partition) = self.partition;
         for record in self.reader.records(&self.fetched[0], self.next_offset)? {
             let record = record?;
@@ -76,7 +133,7 @@ impl Cursor {
             if record.offset == end {
                 return Ok(());
             }
-            slice.push(position, record.timestamp, record.value);
+            sink(position, record.timestamp, record.value);
             self.next_offset += 1;
         }
         self.fetched.pop_front();

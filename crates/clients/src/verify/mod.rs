@@ -2,6 +2,8 @@
 //!
 //! Some threads read the log and others the ledger, each a little ahead of the oracle, which takes one epoch at a
 //! time. So memory grows with the meters' state and the largest epoch, and not with the log. The load need not stop.
+//!
+//! Several computers can each check a [`Part`]. All read the whole log and all rejects, but only their own other rows.
 
 mod log;
 mod tables;
@@ -14,17 +16,18 @@ use std::thread::{self, Scope};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tokio::sync::mpsc;
-use weir_oracle::{Differences, LogSlice, Oracle, Rows, Topic};
+use weir_oracle::{Differences, LogSlice, Oracle, Part, Share, Topic};
 use weir_runtime::Host;
 
 use crate::{Ledger, Offsets, Target, block_on, offsets_by_epoch};
-use tables::{Fetched, Part};
+use log::Reader;
+use tables::{Fetched, Portion};
 
 const MOST_LOG_READERS: usize = 8;
 /// Each holds a whole epoch's rows.
-const MOST_LEDGER_READERS: usize = 7;
+const MOST_LEDGER_READERS: u32 = 7;
 
-/// What was compared, and what differed.
+/// What was compared, and what differed. The three counts of rows add up over the parts of a check.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Verdict {
     /// How many epochs were checked.
@@ -41,6 +44,9 @@ pub struct Verdict {
     pub bills: usize,
     /// How many records were rejected.
     pub rejects: usize,
+    /// Which rows this is about.
+    #[serde(skip)]
+    pub part: Part,
     /// What is wrong.
     #[serde(skip)]
     pub differences: Differences,
@@ -50,31 +56,56 @@ pub struct Verdict {
 ///
 /// `oracle` must be new. `progress` hears how many epochs are done, and of how many. An error means that the check
 /// could not be finished, or that the epochs themselves make no sense.
-pub fn verify(target: &Target, mut oracle: Oracle, mut progress: impl FnMut(usize, usize)) -> Result<Verdict> {
-    let (epochs, rejects) = block_on(async |host| survey(&host, target).await)?;
+pub fn verify(target: &Target, oracle: Oracle, progress: impl FnMut(usize, usize)) -> Result<Verdict> {
+    verify_part(target, Part::WHOLE, oracle, progress)
+}
+
+/// Like [`verify`], for one part of the rows.
+///
+/// Parts need not run at the same time. If all pass, so would the whole, up to the earliest of their last epochs.
+pub fn verify_part(
+    target: &Target,
+    part: Part,
+    oracle: Oracle,
+    mut progress: impl FnMut(usize, usize),
+) -> Result<Verdict> {
+    let (epochs, all_rejects) = block_on(async |host| survey(&host, target).await)?;
     let covered = epochs.values().last().context("no epoch has committed")?;
     let mut verdict = Verdict {
         epochs: epochs.len(),
         records: covered.values().sum(),
         readings: covered.iter().filter(|((topic, _), _)| *topic == Topic::Readings).map(|(_, end)| end).sum(),
+        part,
         ..Verdict::default()
     };
     let cores = thread::available_parallelism().map_or(1, usize::from);
+    let (log_readers, ledger_readers) = (cores.min(MOST_LOG_READERS), (cores as u32).min(MOST_LEDGER_READERS));
+    let share = find_share(target, part, covered, log_readers)?;
+    let mut oracle = oracle.for_share(&share);
+    let portions = epochs.keys().map(|&epoch| Portion::Epoch(epoch, part));
+    let portions: Vec<_> = portions.chain(part.split(ledger_readers).map(Portion::Tables)).collect();
+    let mut rejects = 0;
     thread::scope(|scope| {
-        let mut next_slice = read_log(scope, target, &epochs, cores.min(MOST_LOG_READERS));
-        let mut parts = read_ledger(scope, target, &epochs, cores.min(MOST_LEDGER_READERS));
-        for (done, (&epoch, fetched)) in epochs.keys().zip(parts.by_ref()).enumerate() {
-            verdict.check_epoch(&mut oracle, epoch, next_slice()?, fetched?);
-            progress(done + 1, epochs.len());
+        let mut next_slice = read_log(scope, target, &share, &epochs, log_readers);
+        let fetched = read_ledger(scope, target, part, &portions, ledger_readers as usize);
+        for (done, (portion, fetched)) in portions.iter().zip(fetched).enumerate() {
+            let fetched = fetched?;
+            match *portion {
+                Portion::Epoch(epoch, _) => {
+                    rejects += fetched.rows.rejects.len();
+                    verdict.check_epoch(&mut oracle, epoch, next_slice()?, fetched);
+                    progress(done + 1, epochs.len());
+                }
+                Portion::Tables(piece) => {
+                    verdict.bills += fetched.rows.bills.len();
+                    verdict.differences.append(oracle.check_piece_of_tables(piece, fetched.rows));
+                }
+            }
         }
-        let mut tables = Rows::default();
-        parts.try_for_each(|fetched| fetched.map(|fetched| tables.append(fetched.rows)))?;
-        verdict.bills = tables.bills.len();
-        verdict.differences.append(oracle.check_tables(tables));
         anyhow::Ok(())
     })?;
-    if verdict.rejects != rejects {
-        verdict.differences.add(|| format!("rejects has {rejects} rows, but its epochs wrote {}", verdict.rejects));
+    if rejects != all_rejects {
+        verdict.differences.add(|| format!("rejects has {all_rejects} rows, but its epochs wrote {rejects}"));
     }
     Ok(verdict)
 }
@@ -84,11 +115,12 @@ impl fmt::Display for Verdict {
         if !self.differences.is_empty() {
             return self.differences.fmt(out);
         }
-        let Verdict { epochs, records, bills, rejects, .. } = self;
-        write!(
-            out,
-            "Every bill is right: {bills} bills and {rejects} rejects, from {records} records in {epochs} epochs."
-        )?;
+        let Verdict { epochs, records, bills, rejects, bill_changes, part, .. } = self;
+        match *part {
+            Part::WHOLE => write!(out, "Every bill is right: {bills} bills")?,
+            _ => write!(out, "Part {part} is right: {bills} bills, {bill_changes} changes to them,")?,
+        }
+        write!(out, " and {rejects} rejects, from {records} records in {epochs} epochs.")?;
         match self.expired_epochs {
             0 => Ok(()),
             expired => write!(out, " The changes of {expired} epochs had expired: only their totals were checked."),
@@ -105,7 +137,8 @@ impl Verdict {
 
     fn check_epoch(&mut self, oracle: &mut Oracle, epoch: u64, log: LogSlice, Fetched { rows, is_expired }: Fetched) {
         self.bill_changes += rows.bills.len();
-        self.rejects += rows.rejects.len();
+        // Several parts may judge one reject, so it is counted by its offset.
+        self.rejects += rows.rejects.iter().filter(|row| self.part.has(row.position.offset)).count();
         self.expired_epochs += usize::from(is_expired);
         self.differences.append(match is_expired {
             true => oracle.check_rejects(epoch, log, rows.rejects),
@@ -131,24 +164,48 @@ async fn survey(host: &Host, target: &Target) -> Result<(BTreeMap<u64, Offsets>,
         ensure!(is_prefix, "epoch {epoch} covers more than the next epoch does, or than the log holds");
         later = offsets;
     }
-    let rejects =
-        ledger.query(&format!("SELECT count(*) FROM rejects WHERE epoch <= {last}"), |row| row.get(0)).await?;
+    let rejects = ledger.scan(&format!("SELECT count(*) FROM rejects WHERE epoch <= {last}"), |row| row.get(0)).await?;
     Ok((epochs, rejects.first().copied().unwrap_or(0)))
+}
+
+/// Reads all contracts ahead of the check, because one may tie a meter to an account long after its readings.
+fn find_share(target: &Target, part: Part, ends: &Offsets, threads: usize) -> Result<Share> {
+    if part == Part::WHOLE {
+        return Ok(Share::default());
+    }
+    let meters = thread::scope(|scope| {
+        let start_reader = |index| {
+            let contracts = ends.keys().copied().filter(|(topic, _)| *topic == Topic::Contracts);
+            let partitions = contracts.skip(index).step_by(threads).collect();
+            scope.spawn(move || {
+                block_on(async |host| Reader::new(&host, target, partitions, ends).billed_meters(part).await)
+            })
+        };
+        let readers: Vec<_> = (0..threads).map(start_reader).collect();
+        readers
+            .into_iter()
+            .map(|reader| reader.join().expect("a reader of the log panicked"))
+            .collect::<Result<Vec<_>>>()
+    })?;
+    Ok(Share::new(part, meters.concat()))
 }
 
 /// Returns a function that gives each epoch's records in turn. The threads share the partitions.
 fn read_log<'scope>(
     scope: &'scope Scope<'scope, '_>,
     target: &'scope Target,
+    share: &'scope Share,
     epochs: &'scope BTreeMap<u64, Offsets>,
     threads: usize,
 ) -> impl FnMut() -> Result<LogSlice> {
+    let ends = epochs.values().last().expect("there is an epoch");
     let start_reader = |index| {
         let (output, slices) = mpsc::channel(1);
-        let all = epochs.values().next().into_iter().flat_map(Offsets::keys);
-        let partitions = all.copied().skip(index).step_by(threads).collect();
+        let partitions = ends.keys().copied().skip(index).step_by(threads).collect();
         scope.spawn(move || {
-            if let Err(error) = block_on(async |host| log::read(&host, target, partitions, epochs, &output).await) {
+            let read =
+                async |host| Reader::new(&host, target, partitions, ends).send_epochs(share, epochs, &output).await;
+            if let Err(error) = block_on(read) {
                 // If nobody listens, the check has failed already.
                 let _ = output.blocking_send(Err(error));
             }
@@ -157,7 +214,7 @@ fn read_log<'scope>(
     };
     let mut readers: Vec<_> = (0..threads).map(start_reader).collect();
     move || {
-        let mut all = LogSlice::default();
+        let mut all = LogSlice::for_share(share);
         for reader in &mut readers {
             all.append(reader.blocking_recv().context("a reader of the log panicked")??);
         }
@@ -165,23 +222,23 @@ fn read_log<'scope>(
     }
 }
 
-/// Gives each epoch's rows in turn, and then the tables in parts. The threads take turns.
+/// Gives the rows of each portion in turn. The threads take turns.
 fn read_ledger<'scope>(
     scope: &'scope Scope<'scope, '_>,
     target: &'scope Target,
-    epochs: &BTreeMap<u64, Offsets>,
+    part: Part,
+    portions: &[Portion],
     threads: usize,
 ) -> impl Iterator<Item = Result<Fetched>> {
-    let tables = (0..threads).map(|remainder| Part::Tables { divisor: threads, remainder });
-    let parts: Vec<_> = epochs.keys().map(|&epoch| Part::Epoch(epoch)).chain(tables).collect();
     let start_reader = |index| {
         let (output, fetched) = sync_channel(0);
-        let share: Vec<_> = parts.iter().copied().skip(index).step_by(threads).collect();
+        let turns: Vec<_> = portions.iter().copied().skip(index).step_by(threads).collect();
         scope.spawn(move || {
             block_on(async |_| {
-                let mut ledger = Ledger::new(target, index);
-                for part in share {
-                    if output.send(tables::fetch(&mut ledger, part).await).is_err() {
+                // The parts spread over the nodes.
+                let mut ledger = Ledger::new(target, part.index() as usize * threads + index);
+                for portion in turns {
+                    if output.send(tables::fetch(&mut ledger, portion).await).is_err() {
                         break;
                     }
                 }
@@ -190,5 +247,5 @@ fn read_ledger<'scope>(
         fetched
     };
     let readers: Vec<_> = (0..threads).map(start_reader).collect();
-    (0..parts.len()).map(move |turn| readers[turn % threads].recv().context("a reader of the ledger panicked")?)
+    (0..portions.len()).map(move |turn| readers[turn % threads].recv().context("a reader of the ledger panicked")?)
 }

@@ -1,17 +1,17 @@
 //! Reads the ledger's rows.
 
 use anyhow::Result;
-use weir_oracle::{BillRow, HeldRow, IntervalRow, Position, RejectRow, Rows};
+use weir_oracle::{BillRow, HeldRow, IntervalRow, Part, Position, RejectRow, Rows};
 
 use crate::ledger::{Ledger, Row, is_expired};
 
-/// A share of the ledger that one reader fetches.
+/// What one reader fetches in one turn.
 #[derive(Clone, Copy)]
-pub(super) enum Part {
-    /// What this epoch wrote.
-    Epoch(u64),
-    /// Of the tables as they stand, the keys that leave `remainder` when divided by `divisor`.
-    Tables { divisor: usize, remainder: usize },
+pub(super) enum Portion {
+    /// What this epoch wrote: one part of the keyed rows, and all rejects.
+    Epoch(u64, Part),
+    /// One part of the tables as they stand.
+    Tables(Part),
 }
 
 pub(super) struct Fetched {
@@ -20,32 +20,42 @@ pub(super) struct Fetched {
     pub is_expired: bool,
 }
 
-pub(super) async fn fetch(ledger: &mut Ledger, part: Part) -> Result<Fetched> {
-    let (mut rows, is_expired) = match keyed_rows(ledger, part).await {
-        Err(error) if is_expired(&error) && matches!(part, Part::Epoch(_)) => (Rows::default(), true),
+pub(super) async fn fetch(ledger: &mut Ledger, portion: Portion) -> Result<Fetched> {
+    let (mut rows, is_expired) = match keyed_rows(ledger, portion).await {
+        Err(error) if is_expired(&error) && matches!(portion, Portion::Epoch(..)) => (Rows::default(), true),
         rows => (rows?, false),
     };
-    if let Part::Epoch(epoch) = part {
+    if let Portion::Epoch(epoch, _) = portion {
         let sql = format!("SELECT epoch, topic, log_partition, log_offset, reason FROM rejects WHERE epoch = {epoch}");
-        rows.rejects = ledger.query(&sql, reject).await?;
+        rows.rejects = ledger.scan(&sql, reject).await?;
     }
     Ok(Fetched { rows, is_expired })
 }
 
-async fn keyed_rows(ledger: &mut Ledger, part: Part) -> Result<Rows> {
-    let select = |table: &str, key: &str, values: &str| match part {
-        Part::Epoch(epoch) => format!("SELECT epoch, {key}, {values} FROM {table}_changes WHERE epoch = {epoch}"),
-        // A wrong ledger might have a negative key, and it must not escape.
-        Part::Tables { divisor, remainder } => {
-            format!("SELECT epoch, {key}, {values} FROM {table} WHERE abs({key} % {divisor}) = {remainder}")
+async fn keyed_rows(ledger: &mut Ledger, portion: Portion) -> Result<Rows> {
+    let select = |table: &str, key: &str, values: &str| match portion {
+        Portion::Epoch(epoch, part) => {
+            format!(
+                "SELECT epoch, {key}, {values} FROM {table}_changes WHERE epoch = {epoch} AND {}",
+                within(part, key)
+            )
         }
+        Portion::Tables(part) => format!("SELECT epoch, {key}, {values} FROM {table} WHERE {}", within(part, key)),
     };
     Ok(Rows {
-        bills: ledger.query(&select("bills", "account", "month, readings, milli_wh, charge, posted"), bill).await?,
-        intervals: ledger.query(&select("intervals", "meter", "start, readings, milli_wh"), interval).await?,
-        held: ledger.query(&select("held", "meter", "readings, milli_wh"), held).await?,
+        bills: ledger.scan(&select("bills", "account", "month, readings, milli_wh, charge, posted"), bill).await?,
+        intervals: ledger.scan(&select("intervals", "meter", "start, readings, milli_wh"), interval).await?,
+        held: ledger.scan(&select("held", "meter", "readings, milli_wh"), held).await?,
         rejects: Vec::new(),
     })
+}
+
+/// [`Part::has`] in SQL. A wrong ledger might have a negative or null key, and it must not escape.
+fn within(part: Part, key: &str) -> String {
+    match part {
+        Part::WHOLE => "true".to_owned(),
+        _ => format!("(abs({key} % {}) = {} OR {key} IS NULL)", part.count(), part.index()),
+    }
 }
 
 fn bill(row: &Row) -> Result<BillRow> {
