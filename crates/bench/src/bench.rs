@@ -56,7 +56,7 @@ fn import(cluster: &LocalCluster, options: &Options, workload: &Workload) -> Res
     let Some(history) = options.history() else { return Ok(Oracle::default()) };
     let meters = block_on(async |_| workload.set_up_meters().await)?;
     eprintln!("Importing the history {history} of {} meters.", meters.len());
-    crate::import_history(cluster.config(), history, &meters, None)?;
+    crate::import_history(cluster.config(), history, &meters, weir::import::Options::default())?;
     cluster.up()?;
     Ok(Oracle::with_history(history, meters))
 }

@@ -135,6 +135,8 @@ commands! {
     job::BeginGeneration,
     job::CompleteCheckpoint,
     job::ImportCheckpoint,
+    job::StagePart,
+    job::DiscardParts,
 
     // Tests.
     counter::Increment,
@@ -168,7 +170,7 @@ queries! {
     // The job.
     job::CurrentCoordinator,
     job::JobState,
-    job::HasBegun,
+    job::ImportState,
 
     // Tests.
     counter::Count,

@@ -84,7 +84,7 @@ impl Up {
         let mut status = cluster.up()?;
         match input {
             Some(input) if status.awaits_import => {
-                input.import_into(cluster.config())?;
+                input.import_into(cluster.config(), None)?;
                 status = cluster.up()?;
             }
             Some(_) => println!("The job has its state already, so nothing was imported."),

@@ -1,6 +1,9 @@
 //! Starting a job from state that was built outside it.
 
 use std::env::current_exe;
+use std::fs::File;
+use std::hash::Hasher;
+use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -8,6 +11,9 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use siphasher::sip::SipHasher13;
+use weir::import::{ImportPart, ImportPlan, Options};
+use weir_clients::load::{Town, Workload};
 use weir_cluster::{Config, LocalCluster};
 use weir_oracle::History;
 
@@ -22,10 +28,35 @@ pub struct Import {
     #[arg(long, conflicts_with = "dir")]
     config: Option<PathBuf>,
     /// What to import. For billing it is CSV: meter,start,seen,milli_wh. See docs/import.md
-    #[arg(required_unless_present = "history", conflicts_with = "history")]
+    #[arg(required_unless_present_any = ["history", "discard_parts"], conflicts_with = "history")]
     files: Vec<PathBuf>,
     #[command(flatten)]
     origin: Origin,
+    /// Import only part I of N of the keys, from 0. Every part needs the whole input. The job starts when all are in
+    #[arg(long, value_name = "I/N")]
+    part: Option<Part>,
+    /// Forget the parts that are in, so as to start over with another input or another N
+    #[arg(long, conflicts_with_all = ["files", "history", "part"])]
+    discard_parts: bool,
+}
+
+/// What `--part` says.
+#[derive(Clone, Copy)]
+pub struct Part {
+    index: u32,
+    parts: u32,
+}
+
+impl std::str::FromStr for Part {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Part, String> {
+        let parse =
+            |(index, parts): (&str, &str)| Some(Part { index: index.parse().ok()?, parts: parts.parse().ok()? });
+        let part = text.split_once('/').and_then(parse);
+        part.filter(|part| part.index < part.parts && part.parts <= ImportPart::MOST)
+            .ok_or_else(|| format!("write I/N, with I from 0 to N - 1, and N at most {}", ImportPart::MOST))
+    }
 }
 
 impl Import {
@@ -34,8 +65,13 @@ impl Import {
             Some(dir) => LocalCluster::open(current_exe()?, &dir)?.config().clone(),
             None => Config::load(&self.config.context("give --dir or --config")?)?,
         };
+        if self.discard_parts {
+            return weir::import::discard_parts(&config.import_launch(None));
+        }
+        let is_awaited = config.settings.awaits_import;
+        ensure!(self.part.is_none() || is_awaited, "--part needs a cluster that was made with --awaits-import");
         let input = self.origin.input(&self.files, config.settings.job.as_deref())?;
-        input.context("give files, or --history and --history-meters")?.import_into(&config)
+        input.context("give files, or --history and --history-meters")?.import_into(&config, self.part)
     }
 }
 
@@ -83,24 +119,81 @@ impl Origin {
 }
 
 impl Input {
-    pub fn import_into(&self, config: &Config) -> Result<()> {
+    pub fn import_into(&self, config: &Config, part: Option<Part>) -> Result<()> {
         let began = Instant::now();
+        let identify = |Part { index, parts }| {
+            self.source.hash().map(|input| ImportPart { index, plan: ImportPlan { parts, input } })
+        };
+        let options = Options { threads: self.threads, part: part.map(identify).transpose()? };
         match (&self.source, &config.settings.job) {
-            (Source::MadeUp(history, meters), _) => weir_bench::import_history(config, *history, meters, self.threads)?,
+            (Source::MadeUp(history, meters), _) => weir_bench::import_history(config, *history, meters, options)?,
             (Source::Files(files), None) => {
                 let fill =
                     async |import: &weir::import::Import| weir_billing::history::import_files(import, files).await;
-                weir::import::run(&config.import_launch(), self.threads, weir_billing::billing, fill)?;
+                weir::import::run(&config.import_launch(options.part), options, weir_billing::billing, fill)?;
             }
             (Source::Files(files), Some(job)) => {
                 let mut command = Command::new(job);
-                command.args(["import", "--launch", &serde_json::to_string(&config.import_launch())?]);
-                command.args(self.threads.map(|threads| format!("--threads={threads}"))).arg("--").args(files);
+                command.args(["import", "--launch", &serde_json::to_string(&config.import_launch(options.part))?]);
+                command.args(["--options", &serde_json::to_string(&options)?, "--"]).args(files);
                 let status = command.status().with_context(|| format!("cannot run {}", job.display()))?;
                 ensure!(status.success(), "the job's import failed ({status})");
             }
         }
         println!("Imported in {:.1} s.", began.elapsed().as_secs_f64());
         Ok(())
+    }
+}
+
+impl Source {
+    /// The same on every computer that has the same input, whatever its files are called.
+    fn hash(&self) -> Result<u64> {
+        let mut hasher = SipHasher13::new();
+        match self {
+            Source::Files(files) => {
+                for path in files {
+                    hash_file(path, &mut hasher).with_context(|| format!("cannot read {}", path.display()))?;
+                }
+            }
+            Source::MadeUp(history, meters) => {
+                hasher.write(history.to_string().as_bytes());
+                meters.iter().for_each(|meter| hasher.write(&meter.to_le_bytes()));
+            }
+        }
+        Ok(hasher.finish())
+    }
+}
+
+fn hash_file(path: &Path, hasher: &mut impl Hasher) -> std::io::Result<()> {
+    let mut file = BufReader::with_capacity(1 << 20, File::open(path)?);
+    while let bytes @ [_, ..] = file.fill_buf()? {
+        let length = bytes.len();
+        hasher.write(bytes);
+        file.consume(length);
+    }
+    Ok(())
+}
+
+#[derive(Args)]
+pub struct Meters {
+    /// A command that prints a workload, like 'workloads/run kelvane --meters 1000 --seconds 60 --seed 1'
+    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["meters", "seed"])]
+    workload: Option<String>,
+    /// In place of a command, how many meters `weir load` is to simulate
+    #[arg(long, default_value_t = 10_000)]
+    meters: u32,
+    /// And its seed
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+impl Meters {
+    pub fn run(self) -> Result<()> {
+        let town = Town::starting_now(self.meters.into(), 0, self.seed);
+        let workload = self.workload.map_or(Workload::Town(town), Workload::Program);
+        let meters = weir_clients::block_on(async |_| workload.set_up_meters().await)?;
+        let mut out = BufWriter::new(std::io::stdout().lock());
+        meters.iter().try_for_each(|meter| writeln!(out, "{meter}"))?;
+        Ok(out.flush()?)
     }
 }

@@ -25,6 +25,8 @@ enum Command {
     Up(cluster::Up),
     /// Give the job of a cluster that was made with --awaits-import its first state, and so start it.
     Import(import::Import),
+    /// Print the ids of a workload's meters, one a line, as --history-meters takes them.
+    Meters(import::Meters),
     /// Show a cluster's processes, addresses and health.
     Status(cluster::Status),
     /// Stop a cluster on this computer, and keep its data.
@@ -72,6 +74,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Demo(options) => weir_bench::demo(&current_exe()?, &options),
         Command::Up(up) => up.run(),
         Command::Import(import) => import.run(),
+        Command::Meters(meters) => meters.run(),
         Command::Status(status) => status.run(),
         Command::Down(down) => down.run(),
         Command::Load(load) => load.run(),

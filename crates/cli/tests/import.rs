@@ -48,13 +48,53 @@ fn an_import_that_is_interrupted_can_be_run_again() {
     let dir = cluster.dir().display();
     let up = format!("up --dir {dir} --history {HISTORY} --history-meters {dir}/meters");
     for place in ["archive-after-write", "import-before-publishing"] {
-        let mut doomed = Command::new(WEIR);
-        doomed.args(up.split_whitespace()).env("WEIR_CRASH_AT", place).stderr(Stdio::null());
-        assert!(!doomed.status().unwrap().success());
+        crash_at(place, &up);
         assert!(cluster.status().awaits_import);
     }
     assert!(succeed(".", &up).contains("Imported in"));
     assert!(succeed(".", &up).contains("nothing was imported"));
+    load_and_verify(&cluster);
+}
+
+#[test]
+fn parts_outlive_their_tools_and_a_restart_and_the_last_starts_the_job() {
+    let cluster = waiting_cluster();
+    let dir = cluster.dir().display();
+    let import = format!("import --dir {dir} --history {HISTORY} --history-meters {dir}/meters");
+    succeed(".", &format!("{import} --part 2/4 --import-threads 3"));
+    crash_at("import-part-before-staging", &format!("{import} --part 0/4"));
+    crash_at("import-part-after-staging", &format!("{import} --part 1/4 --import-threads 2"));
+    cluster.down().unwrap();
+    let status = cluster.up().unwrap().to_string();
+    assert!(status.contains("2 of 4 parts are in. Missing: 0, 3."), "{status}");
+
+    succeed(".", &format!("{import} --part 2/4 --import-threads 1"));
+    succeed(".", &format!("{import} --part 0/4 --import-threads 5"));
+    assert!(cluster.status().awaits_import);
+    // So it is left to a coordinator to join them.
+    crash_at("import-part-after-staging", &format!("{import} --part 3/4"));
+    load_and_verify(&cluster);
+    fail(".", &format!("{import} --part 3/4"), "the job already has state");
+    fail(cluster.dir(), "import --dir . --discard-parts", "the job already has state");
+}
+
+#[test]
+fn parts_of_different_imports_are_never_mixed() {
+    let cluster = waiting_cluster();
+    let (older, newer) = history_files(&cluster);
+    for (name, text) in [("older", &older), ("newer", &newer), ("renamed", &newer)] {
+        std::fs::write(cluster.dir().join(name), text).unwrap();
+    }
+    succeed(cluster.dir(), "import --dir . --part 0/2 older");
+    for other in ["--part 1/2 older newer", "--part 1/3 older", "older"] {
+        fail(cluster.dir(), &format!("import --dir . {other}"), "start over with `weir import --discard-parts`");
+    }
+    fail(cluster.dir(), "import --dir . --part 2/2 older", "with I from 0 to N - 1");
+
+    succeed(cluster.dir(), "import --dir . --discard-parts");
+    succeed(cluster.dir(), "import --dir . --part 1/2 older newer");
+    succeed(cluster.dir(), "import --dir . --part 0/2 older renamed --import-threads 3");
+    assert!(!cluster.status().awaits_import);
     load_and_verify(&cluster);
 }
 
@@ -67,15 +107,20 @@ fn a_benchmark_with_history_and_little_memory_rides_out_a_destroyed_machine() {
     );
 }
 
+fn crash_at(place: &str, arguments: &str) {
+    let mut doomed = Command::new(WEIR);
+    doomed.args(arguments.split_whitespace()).env("WEIR_CRASH_AT", place).stderr(Stdio::null());
+    assert!(!doomed.status().unwrap().success());
+}
+
 /// A cluster whose folder lists the workload's meters.
 fn waiting_cluster() -> LocalCluster {
     let settings =
         Settings { interval: Duration::from_millis(500), partitions: 3, awaits_import: true, ..Settings::default() };
     let cluster = LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 2, settings }).unwrap();
-    let workload = weir_clients::load::Workload::Program(WORKLOAD.to_owned());
-    let meters = weir_clients::block_on(async |_| workload.set_up_meters().await).unwrap();
-    std::fs::write(cluster.dir().join("meters"), meters.iter().map(|meter| format!("{meter}\n")).collect::<String>())
-        .unwrap();
+    let meters = Command::new(WEIR).args(["meters", "--workload", WORKLOAD]).output().unwrap();
+    assert!(meters.status.success());
+    std::fs::write(cluster.dir().join("meters"), meters.stdout).unwrap();
     cluster
 }
 

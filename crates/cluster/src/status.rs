@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde::{Serialize, Serializer};
 use weir_catalog::changes::Rewound;
 use weir_catalog::extents::{Census, Health};
-use weir_catalog::job::HasBegun;
+use weir_catalog::job::{ImportProgress, ImportState};
 use weir_catalog::ledger::Head;
 use weir_catalog::log::{Layout, Survey};
 use weir_catalog::sessions::{ListSessions, Session};
@@ -61,7 +61,7 @@ struct Catalog {
     stores: Health,
     log: Layout,
     epoch: u64,
-    has_job_begun: bool,
+    import: ImportProgress,
 }
 
 impl Status {
@@ -109,7 +109,8 @@ impl Status {
             missing_copies: catalog.as_ref().map(|catalog| catalog.stores.missing_copies),
             catching_up: votes.iter().filter(|vote| vote.is_none_or(|vote| vote.is_catching_up)).count(),
             epoch: catalog.as_ref().map(|catalog| catalog.epoch),
-            awaits_import: config.settings.awaits_import && catalog.as_ref().is_some_and(|it| !it.has_job_begun),
+            awaits_import: config.settings.awaits_import
+                && catalog.as_ref().is_some_and(|it| it.import != ImportProgress::Over),
             problems: problem.into_iter().collect(),
             processes: lists.concat(),
             job: None,
@@ -129,9 +130,7 @@ impl Status {
             status.examine_stores(&catalog.stores);
         }
         if status.awaits_import {
-            status
-                .problems
-                .push("The job waits for its first state: run `weir import`, unless that is running.".into());
+            status.problems.extend(catalog.as_ref().map(|catalog| explain_waiting(&catalog.import)));
         } else if config.workers() > 0 {
             status.examine_job(job);
         }
@@ -219,14 +218,14 @@ async fn ask_coordinators<'a>(host: &Host, config: &'a Config) -> Option<(&'a Ma
 }
 
 async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
-    let (sessions, stores, log, epoch, begun) = tokio::join!(
+    let (sessions, stores, log, epoch, import) = tokio::join!(
         voters.query(ListSessions::default()),
         voters.query(Census),
         voters.query(Survey),
         voters.query(Head),
-        voters.query(HasBegun)
+        voters.query(ImportState)
     );
-    Ok(Catalog { sessions: sessions?, stores: stores?, log: log?.0, epoch: epoch?.0, has_job_begun: begun? })
+    Ok(Catalog { sessions: sessions?, stores: stores?, log: log?.0, epoch: epoch?.0, import: import? })
 }
 
 async fn processes_of(host: &Host, machine: &Machine, known: &[Process]) -> Vec<Process> {
@@ -236,6 +235,21 @@ async fn processes_of(host: &Host, machine: &Machine, known: &[Process]) -> Vec<
     }
     let page = host.timeout(PROBE_PATIENCE, http::get(&machine.address(Role::Machine), PROCESSES_PATH)).await;
     page.ok().flatten().and_then(|page| serde_json::from_str(&page).ok()).unwrap_or_default()
+}
+
+fn explain_waiting(import: &ImportProgress) -> String {
+    match import {
+        ImportProgress::Staged(parts) if parts.is_complete() => {
+            format!(
+                "The job waits for a coordinator to join its import: {parts}. If this lasts, see logs/coordinator.log."
+            )
+        }
+        ImportProgress::Staged(parts) => format!(
+            "The job waits for its first state: {parts}. Run `weir import --part I/{}` for each, unless that is running.",
+            parts.plan.parts
+        ),
+        _ => "The job waits for its first state: run `weir import`, unless that is running.".into(),
+    }
 }
 
 fn explain_no_quorum(votes: &[Option<VoterStatus>]) -> String {

@@ -28,4 +28,4 @@ pub use mangle::mangle;
 pub use output::Output;
 pub use planted::{PLANTED_BUGS, hunt};
 pub use shape::Shape;
-pub use trial::{Trial, story, story_with_import};
+pub use trial::{Trial, story, story_with_import, story_with_import_in_parts};

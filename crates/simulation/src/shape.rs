@@ -18,6 +18,8 @@ pub struct Shape {
     pub zones: usize,
     /// How the job is run, and on how many workers.
     pub job: weir_engine::Settings,
+    /// In how many parts the history is imported, if the job awaits it. Otherwise it comes in one piece.
+    pub import_parts: Option<u32>,
     /// How often a reader goes on from the list of epochs to the tables.
     pub curiosity: f64,
     /// How long the ledger keeps changes.
@@ -41,6 +43,7 @@ impl Shape {
             machines: 5,
             zones: 5,
             job: weir_engine::Settings { workers, ..weir_engine::Settings::default() },
+            import_parts: None,
             curiosity: 0.05,
             ledger_retention: Retention::default(),
             ledger_upkeep_period: weir_ledger::Settings::default().period,
@@ -74,6 +77,7 @@ impl Shape {
             machines,
             zones,
             job: draw_job(simulation, zones),
+            import_parts: None,
             curiosity: simulation.pick(&[0.02, 0.05, 0.2]),
             ledger_retention: Retention { epochs, ..Retention::default() },
             ledger_upkeep_period: SECOND * simulation.pick(&[1, 3, 10]),

@@ -31,6 +31,13 @@ pub async fn story_with_import(simulation: Simulation) {
     story_of(simulation, shape).await;
 }
 
+/// As [`story_with_import`], but several machines each import a part.
+pub async fn story_with_import_in_parts(simulation: Simulation) {
+    let mut shape = Shape::draw(&simulation);
+    (shape.job.awaits_import, shape.import_parts) = (true, Some(simulation.pick(&[1, 2, 3, 5])));
+    story_of(simulation, shape).await;
+}
+
 async fn story_of(simulation: Simulation, shape: Shape) {
     let trial = Trial::start(&simulation, shape).await;
     let storm = Storm::draw(&simulation, &trial.cluster);

@@ -1,6 +1,6 @@
 //! Whole-system seeds: they pass, they replay, and they notice bugs.
 
-use weir_simulation::{PLANTED_BUGS, hunt, story, story_with_import};
+use weir_simulation::{PLANTED_BUGS, hunt, story, story_with_import, story_with_import_in_parts};
 use weir_simulator::{check_seeds, simulate};
 
 #[global_allocator]
@@ -18,6 +18,14 @@ fn seeds_that_import_history_pass() {
     let summary = check_seeds(0..SEEDS / 2, story_with_import);
     let is_one_replay = summary.passed == 1;
     assert!(is_one_replay || summary.reached.contains_key("import-is-refused"));
+}
+
+#[test]
+fn seeds_that_import_history_in_parts_pass() {
+    let summary = check_seeds(0..SEEDS / 4, story_with_import_in_parts);
+    for case in ["import-part-is-replaced", "import-starts-over", "import-parts-change-while-joined"] {
+        assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
+    }
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! How a job's program becomes a worker or a coordinator.
 
 use std::convert::Infallible;
-use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -46,9 +45,9 @@ struct Arguments {
     /// What the machine tells this process, as JSON.
     #[arg(long, value_parser = |text: &str| serde_json::from_str::<Launch>(text))]
     launch: Launch,
-    /// How many threads import.
-    #[arg(long)]
-    threads: Option<NonZero<usize>>,
+    /// How to import, as JSON.
+    #[arg(long, value_parser = |text: &str| serde_json::from_str::<import::Options>(text))]
+    options: Option<import::Options>,
     /// What to import.
     files: Vec<PathBuf>,
 }
@@ -72,8 +71,10 @@ pub fn main_with_import(
     if arguments.role != "import" {
         return serve(arguments, Job::new(lay_out));
     }
-    let Arguments { launch, threads, files, .. } = arguments;
-    let Err(error) = import::run(&launch, threads, lay_out, async |import| fill(import, &files).await) else {
+    let Arguments { launch, options, files, .. } = arguments;
+    let Err(error) =
+        import::run(&launch, options.unwrap_or_default(), lay_out, async |import| fill(import, &files).await)
+    else {
         return ExitCode::SUCCESS;
     };
     eprintln!("error: {error:#}");

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use weir_catalog::job::ImportPart;
 use weir_catalog::sessions::ClusterId;
 use weir_engine::QueueBound;
 use weir_meta::Identity;
@@ -224,10 +225,24 @@ impl Config {
         Some(weir_meta::Settings::new(self.id, self.addresses(Role::Meta), slot))
     }
 
-    /// What an import is told.
-    pub fn import_launch(&self) -> weir::Launch {
-        let identity = Identity::tool(self.id, self.addresses(Role::Meta));
+    /// What an import on this computer is told, or a `part` of one.
+    pub fn import_launch(&self, part: Option<ImportPart>) -> weir::Launch {
+        let mut identity = Identity::tool(self.id, self.addresses(Role::Meta));
+        if let Some(home) = part.and_then(|part| self.home_of(part)) {
+            (identity.machine, identity.zone) = (home.name.clone(), home.zone().to_owned());
+        }
         weir::Launch { identity, kafka: self.addresses(Role::Log), settings: self.job_settings() }
+    }
+
+    /// The machine that this computer is, whose store can take the first copy of `part` without the network.
+    fn home_of(&self, part: ImportPart) -> Option<&Machine> {
+        // With fewer parts, a whole part would fill that store far beyond the others.
+        if 2 * (part.plan.parts as usize) < self.machines_with(Role::Store).count() {
+            return None;
+        }
+        let is_here = |machine: &&Machine| std::net::UdpSocket::bind((machine.host.as_str(), 0)).is_ok();
+        let here: Vec<_> = self.machines_with(Role::Store).filter(is_here).collect();
+        here.get(part.index as usize % here.len().max(1)).copied()
     }
 
     /// What the job's processes are told.

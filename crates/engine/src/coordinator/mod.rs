@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use tokio::sync::mpsc;
-use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation, HasBegun};
+use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation, ImportProgress, ImportState};
 use weir_runtime::{Moment, Task, rpc};
 
 use self::commit::Committer;
@@ -54,10 +54,10 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
 
 async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leading: &Leading) -> Infallible {
     let Environment { host, meta, settings, .. } = environment;
-    if settings.awaits_import && !meta.query(HasBegun).await {
+    if settings.awaits_import && meta.query(ImportState).await != ImportProgress::Over {
         tracing::info!("the job waits for its state to be imported");
         // An import may take longer than the input is kept.
-        futures::join!(committer.hold_input(), meta.watch(HasBegun, &false));
+        futures::join!(committer.hold_input(), crate::import::await_import(environment));
     }
     loop {
         let mut current = meta.query(CurrentCoordinator).await;

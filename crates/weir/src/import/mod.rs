@@ -26,6 +26,7 @@
 //! ```
 //!
 //! The job starts only once all of it has succeeded. An import that fails or is interrupted can be run again.
+//! With `weir import --part I/N`, several computers share the work, and the function needs no change.
 
 mod lines;
 mod progress;
@@ -38,7 +39,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot};
-use weir_engine::import::{BuiltShare, build_share, check_not_begun, publish};
+use weir_catalog::TokenRange;
+use weir_catalog::job::{DiscardParts, ImportProgress};
+pub use weir_catalog::job::{ImportPart, ImportPlan};
+use weir_engine::import::{BuiltShare, build_share, check_admitted, join_parts, publish, shares_of, stage};
 pub use weir_engine::import::{Import, ImportedArchive, ImportedState};
 use weir_engine::{Environment, Job, Pipeline};
 use weir_meta::Meta;
@@ -53,51 +57,89 @@ const MOST_THREADS_BY_DEFAULT: usize = 8;
 const JOINING_PATIENCE: Duration = Duration::from_secs(30);
 const LEAVING_PATIENCE: Duration = Duration::from_secs(3);
 
+/// How much of an import a computer does, and with how many threads.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Options {
+    /// By default one a core, and at most 8.
+    pub threads: Option<NonZero<usize>>,
+    /// By default all of it.
+    pub part: Option<ImportPart>,
+}
+
 /// Builds the first state of the job that `lay_out` describes with `fill`, and lets the job start from it.
 ///
 /// `launch` has the identity of a tool. This blocks, and shows its progress on standard error.
 pub fn run(
     launch: &Launch,
-    threads: Option<NonZero<usize>>,
+    Options { threads, part }: Options,
     lay_out: impl Fn(&Pipeline) + Clone + Sync + 'static,
     fill: impl AsyncFn(&Import) -> Result<()> + Sync,
 ) -> Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let shares = threads.map_or(cores.min(MOST_THREADS_BY_DEFAULT), NonZero::get);
     anyhow::ensure!(shares <= 1024, "an import can use at most 1,024 threads");
+    let shares = shares.min(TokenRange::KEY_GROUPS / part.map_or(1, |part| part.plan.parts.max(1) as usize));
     let (progress, (results, mut built)) = (Progress::new(shares), mpsc::channel(shares));
-    let builder = &Builder { launch, shares, progress: &progress, lay_out, fill };
+    let builder = &Builder { launch, progress: &progress, lay_out, fill };
     std::thread::scope(|scope| {
         in_session(launch, async |environment| {
-            check_not_begun(environment).await?;
+            check_admitted(environment, part).await?;
             // Dropping the senders tells the threads to let go of what they wrote, or to stop writing it.
             let (_endings, ended): (Vec<_>, Vec<_>) = (0..shares).map(|_| oneshot::channel()).unzip();
-            for (share, ended) in ended.into_iter().enumerate() {
+            for (thread, (share, ended)) in shares_of(part, shares).zip(ended).enumerate() {
                 let results = results.clone();
-                scope.spawn(move || builder.build_and_hold(share, &results, ended));
+                scope.spawn(move || builder.build_and_hold(thread, share, &results, ended));
             }
             let all = progress.show_during(&environment.host, gather(&mut built, shares)).await;
-            Ok(publish(environment, all.context("nothing was imported, and the job has not started")?).await?)
+            match part {
+                Some(part) => hand_in(environment, part, all.context("this part was not imported")?).await,
+                None => {
+                    Ok(publish(environment, all.context("nothing was imported, and the job has not started")?).await?)
+                }
+            }
         })
     })
+}
+
+/// Forgets the parts of an unfinished import, so that another can be made, and says so on standard error.
+pub fn discard_parts(launch: &Launch) -> Result<()> {
+    in_session(launch, async |environment| {
+        eprintln!("Discarded {} parts.", environment.meta.execute(DiscardParts).await?);
+        Ok(())
+    })
+}
+
+async fn hand_in(environment: &Environment, part: ImportPart, shares: Vec<BuiltShare>) -> Result<()> {
+    stage(environment, part, shares).await?;
+    match join_parts(environment).await? {
+        ImportProgress::Over => eprintln!("All parts are in, and the job can start."),
+        ImportProgress::Staged(parts) if parts.plan == part.plan => eprintln!("{parts}."),
+        _ => anyhow::bail!("somebody has just discarded this part"),
+    }
+    Ok(())
 }
 
 /// What all of an import's threads have in common.
 struct Builder<'a, LayOut, Fill> {
     launch: &'a Launch,
-    shares: usize,
     progress: &'a Progress,
     lay_out: LayOut,
     fill: Fill,
 }
 
 impl<LayOut: Fn(&Pipeline) + Clone + 'static, Fill: AsyncFn(&Import) -> Result<()>> Builder<'_, LayOut, Fill> {
-    fn build_and_hold(&self, share: usize, results: &mpsc::Sender<Result<BuiltShare>>, ended: oneshot::Receiver<()>) {
+    fn build_and_hold(
+        &self,
+        thread: usize,
+        share: (usize, usize),
+        results: &mpsc::Sender<Result<BuiltShare>>,
+        ended: oneshot::Receiver<()>,
+    ) {
         // After the first failure, nobody listens.
         let send = |result| _ = results.try_send(result);
         let build = async |environment: &Environment| {
-            let (job, progress) = (Job::new(self.lay_out.clone()), self.progress.reporter(share));
-            let (built, _holds) = build_share(environment, &job, (share, self.shares), progress, &self.fill).await?;
+            let (job, progress) = (Job::new(self.lay_out.clone()), self.progress.reporter(thread));
+            let (built, _holds) = build_share(environment, &job, share, progress, &self.fill).await?;
             send(Ok(built));
             std::future::pending().await
         };

@@ -3,6 +3,11 @@
 //! The keys are cut into any number of shares, which are built side by side, each by its own session. [`publish`] then
 //! makes them the checkpoint of epoch 0, in one command. Until then nothing references what was written, so an import
 //! that fails or is interrupted leaves nothing behind, and can simply be run again.
+//!
+//! Several computers can each build a *part*: a run of shares, which [`stage`] keeps safe. Once all are in,
+//! [`join_parts`] makes them the checkpoint, again in one command.
+
+mod publishing;
 
 use std::any::{Any, type_name};
 use std::cell::RefCell;
@@ -12,12 +17,13 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use weir_catalog::Key;
-use weir_catalog::job::{HasBegun, ImportCheckpoint, Refusal};
-use weir_runtime::faults;
+use weir_catalog::job::ImportPart;
 use weir_state::{ArchiveOptions, BulkWriter, Holds};
 use weir_store::AppenderOptions;
 
-use crate::checkpoint::{Manifest, StatePart};
+pub(crate) use self::publishing::await_import;
+pub use self::publishing::{check_admitted, join_parts, publish, stage};
+use crate::checkpoint::StatePart;
 use crate::dataflow::{Cold, Context, Dataflow, Hot, SavedState, save};
 use crate::protocol::WorkerIndex;
 use crate::{Data, Environment, Job};
@@ -151,9 +157,12 @@ impl<K: Key, V: Data> ImportedArchive<K, V> {
     }
 }
 
-/// Fails if it is too late to import, to save building what would be refused.
-pub async fn check_not_begun(environment: &Environment) -> Result<(), Refusal> {
-    if environment.meta.query(HasBegun).await { Err(Refusal::Begun) } else { Ok(()) }
+/// The shares that make up `part`, or else the whole, if it is cut into `pieces`: each as a number, and out of how many.
+///
+/// A part has the same keys for any number of pieces, so each computer may choose its own.
+pub fn shares_of(part: Option<ImportPart>, pieces: usize) -> impl Iterator<Item = (usize, usize)> {
+    let (index, parts) = part.map_or((0, 1), |part| (part.index as usize, part.plan.parts as usize));
+    (0..pieces).map(move |piece| (index * pieces + piece, parts * pieces))
 }
 
 /// Builds share number `share` of `shares` with `fill`, and tells `progress` what fraction is done.
@@ -175,14 +184,4 @@ pub async fn build_share(
     holds.add(&import.holds.borrow());
     (import.progress)(1.0);
     Ok((BuiltShare(parts), holds))
-}
-
-/// Makes all of an import's `shares` the state that the job starts from.
-pub async fn publish(environment: &Environment, shares: impl IntoIterator<Item = BuiltShare>) -> Result<(), Refusal> {
-    let manifest = Manifest { state: shares.into_iter().flat_map(|share| share.0).collect(), ..Manifest::default() };
-    let written = environment.store.appender(AppenderOptions::default()).write(manifest.encode()).await;
-    faults::crash_point("import-before-publishing");
-    environment.meta.execute(ImportCheckpoint { manifest: written.span, extents: manifest.extents() }).await?;
-    faults::crash_point("import-after-publishing");
-    Ok(())
 }

@@ -4,11 +4,16 @@
 //! same step. So once [`BeginGeneration`] has returned, the checkpoint that it named stays the latest until
 //! the new generation completes another.
 
+mod import;
+
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
+pub use self::import::{
+    DiscardParts, ImportCheckpoint, ImportPart, ImportPlan, ImportProgress, ImportState, StagePart, StagedParts,
+};
 use crate::extents::{self, ExtentId, Extents, Span};
 use crate::sessions::{Session, SessionId};
 use crate::{Catalog, Command, Context, Query};
@@ -24,11 +29,13 @@ pub struct Job {
     pub latest: Option<Checkpoint>,
     /// The extents that the latest checkpoint references.
     extents: BTreeSet<ExtentId>,
+    /// The parts of an import that wait for the rest.
+    staging: Option<import::Staging>,
 }
 
 impl Job {
     pub(crate) fn references(&self) -> impl Iterator<Item = ExtentId> {
-        self.extents.iter().copied()
+        self.extents.iter().copied().chain(self.staging.iter().flat_map(import::Staging::references))
     }
 }
 
@@ -85,6 +92,18 @@ pub enum Refusal {
         "the job already has state, and nothing was imported. Only a new cluster that awaits an import can take one"
     )]
     Begun,
+    /// Parts of another import are staged.
+    #[error(
+        "the cluster holds parts of {0}, and this is not one of them. Give every part the same input and the same \
+         number of parts, or start over with `weir import --discard-parts`"
+    )]
+    OtherImport(ImportPlan),
+    /// The part's index is not below the number of parts, or that is too high.
+    #[error("there is no such part: they count from 0, and there are at most {}", ImportPart::MOST)]
+    NoSuchPart,
+    /// A part was replaced or discarded while the parts were being joined.
+    #[error("the staged parts have changed")]
+    PartsChanged,
     /// The checkpoint names bytes that are not safely stored.
     #[error("the checkpoint cannot be completed: {0}")]
     Extent(#[from] extents::Refusal),
@@ -104,6 +123,8 @@ impl Command for ClaimJob {
             return Err(Refusal::NotCoordinator);
         }
         job.coordinator = Some(context.session);
+        // There are some only if the job was told to wait for them no longer.
+        job.discard_parts(&mut catalog.extents);
         job.generation.0 += 1;
         Ok(job.generation)
     }
@@ -152,31 +173,7 @@ impl Command for CompleteCheckpoint {
     }
 }
 
-/// Gives a job that has not begun the state to start from, as the checkpoint of epoch 0.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ImportCheckpoint {
-    /// Where its state is listed.
-    pub manifest: Span,
-    /// Where its state lies.
-    pub extents: BTreeSet<ExtentId>,
-}
-
-impl Command for ImportCheckpoint {
-    type Reply = Result<(), Refusal>;
-
-    fn apply(self, Catalog { job, extents, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
-        if job.has_begun() {
-            return Err(Refusal::Begun);
-        }
-        job.adopt(Checkpoint { epoch: Epoch(0), manifest: self.manifest }, self.extents, extents)
-    }
-}
-
 impl Job {
-    fn has_begun(&self) -> bool {
-        self.generation > Generation(0) || self.latest.is_some()
-    }
-
     /// Makes `checkpoint` the latest, and moves the references to the extents that it needs.
     fn adopt(
         &mut self,
@@ -197,18 +194,6 @@ impl Job {
         self.extents.difference(&needed).for_each(|&extent| extents.release(extent));
         (self.latest, self.extents) = (Some(checkpoint), needed);
         Ok(())
-    }
-}
-
-/// Asks whether the job has been imported or claimed, after which it is too late to import.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HasBegun;
-
-impl Query for HasBegun {
-    type Reply = bool;
-
-    fn answer(&self, catalog: &Catalog) -> bool {
-        catalog.job.has_begun()
     }
 }
 
