@@ -6,10 +6,10 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use weir_clients::load::{Acknowledged, Load, Workload};
 use weir_clients::verify::verify;
-use weir_clients::{Ledger, Offsets, Target, block_on, offsets_by_epoch};
+use weir_clients::{Ledger, Target, block_on, offsets_by_epoch};
 use weir_cluster::{LocalCluster, Process, Role, Usage, UsageMeter};
 use weir_engine::report::{CheckpointReport, RecoveryReport};
 use weir_oracle::Oracle;
@@ -17,6 +17,7 @@ use weir_oracle::Oracle;
 use crate::fault::{Fault, victim};
 use crate::lag::Sighting;
 use crate::readers::{Readers, StopOnDrop};
+use crate::tiling::Tiling;
 use crate::{Options, Report};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,7 +40,9 @@ pub fn bench(weir: &Path, options: &Options) -> Result<Report> {
         let mut record = Run::new(&cluster, &target, options)?.measure(load)?;
         let receipts = std::mem::take(&mut *receipts.lock().expect("no holder panics"));
         record.batches = receipts.into_iter().map(|(batch, at)| (batch, at - record.start)).collect();
-        check_log(&record.batches, &block_on(async |host| target.log_ends(&host).await)?)?;
+        let mut tiling = Tiling::default();
+        record.batches.iter().try_for_each(|(batch, _)| tiling.add(batch))?;
+        tiling.check_fills(&block_on(async |host| target.log_ends(&host).await)?)?;
 
         let started = Instant::now();
         let verdict = options.has_job().then(|| {
@@ -130,7 +133,12 @@ impl<'a> Run<'a> {
         }
         let sightings = thread::scope(|scope| {
             let stopper = StopOnDrop(readers);
-            let light = async |_| tokio::try_join!(readers.poll(target), readers.look_up(target, options.lookups));
+            let light = async |_| {
+                let mut sightings = Vec::new();
+                let polling = readers.poll(target, |epoch, at| sightings.push((epoch, at)));
+                let ((), lookups) = tokio::try_join!(polling, readers.look_up(target, options.lookups))?;
+                Ok((sightings, lookups))
+            };
             let light = scope.spawn(move || block_on(light));
             let tail = options.tail.then(|| scope.spawn(|| block_on(async |_| readers.tail(target).await)));
             if options.backlog { self.catch_up(load) } else { self.keep_pace(load) }?;
@@ -146,8 +154,8 @@ impl<'a> Run<'a> {
     fn keep_pace(&mut self, load: Load) -> Result<()> {
         eprintln!(
             "Sending {:?} of readings, and measuring after {:?}.",
-            self.options.duration(),
-            self.options.warmup()
+            self.options.traffic.duration(),
+            self.options.traffic.warmup()
         );
         let running = load.start(self.record.start);
         for (time, step) in schedule(self.options) {
@@ -236,7 +244,7 @@ impl<'a> Run<'a> {
 }
 
 fn schedule(options: &Options) -> Vec<(Duration, Step)> {
-    let seconds = options.warmup().as_secs()..=options.duration().as_secs();
+    let seconds = options.traffic.warmup().as_secs()..=options.traffic.duration().as_secs();
     let mut steps: Vec<_> = seconds.map(|second| (Duration::from_secs(second), Step::Sample)).collect();
     if let Some(fault) = options.fault {
         steps.push((options.fault_time(), Step::Strike(fault)));
@@ -246,25 +254,12 @@ fn schedule(options: &Options) -> Vec<(Duration, Step)> {
     steps
 }
 
-/// The acknowledged batches must fill each partition, with no gap and no overlap.
-fn check_log(batches: &[(Acknowledged, Duration)], ends: &Offsets) -> Result<()> {
-    let mut ranges: Vec<_> = batches.iter().map(|(batch, _)| (batch.partition, batch.offsets.clone())).collect();
-    ranges.sort_unstable_by_key(|(partition, offsets)| (*partition, offsets.start));
-    let mut filled: Offsets = ends.keys().map(|&partition| (partition, 0)).collect();
-    for (partition, offsets) in ranges {
-        let end = filled.insert(partition, offsets.end).unwrap_or(0);
-        ensure!(end == offsets.start, "in {partition:?} the log acknowledged up to {end}, and next {offsets:?}");
-    }
-    ensure!(filled == *ends, "the log acknowledged up to {filled:?}, but ends at {ends:?}");
-    Ok(())
-}
-
 /// What all of this computer's processes have sent each other.
 fn loopback_bytes() -> Option<u64> {
     let devices = std::fs::read_to_string("/proc/net/dev").ok()?;
     devices.lines().find_map(|line| line.trim().strip_prefix("lo:"))?.split_whitespace().next()?.parse().ok()
 }
 
-fn joined<T>(thread: ScopedJoinHandle<Result<T>>) -> Result<T> {
+pub(crate) fn joined<T>(thread: ScopedJoinHandle<Result<T>>) -> Result<T> {
     thread.join().map_err(|_| anyhow!("a reader panicked"))?
 }

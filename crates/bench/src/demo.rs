@@ -11,6 +11,7 @@ use weir_clients::load::{Load, Plan, Town, Workload};
 use weir_clients::verify::verify;
 use weir_clients::{Ledger, Target, block_on};
 use weir_cluster::{Layout, LocalCluster, Process, Role, Settings};
+use weir_oracle::Part;
 use weir_oracle::{Money, Oracle};
 
 use crate::PATIENCE;
@@ -44,7 +45,11 @@ pub fn demo(weir: &Path, options: &DemoOptions) -> Result<()> {
 
     println!("A town of {} meters reports every 10 s. Some readings are repeated, late or invalid.", options.meters);
     let town = Town::starting_now(options.meters.into(), options.seconds.into(), 1);
-    let load = Load::set_up(&target, &Plan { workload: Workload::Town(town), producers: 1, speed: 1.0 }, drop)?;
+    let load = Load::set_up(
+        &target,
+        &Plan { workload: Workload::Town(town), part: Part::WHOLE, producers: 1, speed: 1.0 },
+        drop,
+    )?;
     let mut show = Show { target: &target, start: Instant::now(), epoch: 0 };
     let running = load.start(show.start);
     let third = Duration::from_secs(options.seconds.into()) / 3;

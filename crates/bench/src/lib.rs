@@ -1,13 +1,16 @@
-//! The benchmark and the demo: a local cluster under load, measured and checked.
+//! The benchmark and the demo: a local cluster under load, measured and checked. Also the measuring of a real one.
 
 mod bench;
 mod demo;
 mod fault;
 mod history;
 mod lag;
+mod measure;
 mod options;
 mod readers;
 mod report;
+mod tiling;
+mod traffic;
 
 use std::path::Path;
 use std::time::Duration;
@@ -19,6 +22,7 @@ use weir_cluster::{Layout, LocalCluster};
 pub use bench::bench;
 pub use demo::{DemoOptions, demo};
 pub use history::import_history;
+pub use measure::{MeasureOptions, Measurement, measure};
 pub use options::Options;
 pub use report::Report;
 

@@ -1,41 +1,24 @@
 //! What `weir bench` can vary. Later versions are measured against earlier ones, so options and defaults never change.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use clap::{Args, ValueEnum, value_parser};
+use clap::{Args, value_parser};
 use serde::Serialize;
-use weir_clients::load::{Plan, Town, Workload};
+use weir_clients::load::Plan;
 use weir_cluster::{Layout, Settings};
-use weir_oracle::History;
+use weir_oracle::{History, Part};
 
 use crate::fault::Fault;
-
-/// Where the simulated time of every workload starts: a minute before an interval and a month end.
-const WORKLOAD_START: u32 = 1_796_083_140;
+use crate::traffic::{Traffic, WORKLOAD_START};
 
 /// The options of a benchmark. The defaults are the standard run.
 #[derive(Args, Clone, Debug, Serialize)]
 pub struct Options {
-    /// What to send. See workloads/README.md; `town` is the simulator of `weir load`
-    #[arg(long, default_value = "kelvane")]
-    pub(crate) workload: Shape,
-    /// How many meters. Each reports every 10 s
-    #[arg(long, default_value_t = 4_000_000, value_parser = value_parser!(u32).range(1..))]
-    pub(crate) meters: u32,
-    /// For how long they report
-    #[arg(long, default_value_t = 150, value_parser = value_parser!(u32).range(1..))]
-    pub(crate) seconds: u32,
-    /// How many of those seconds are not measured [default: a fifth, and at most 30]
-    #[arg(long)]
-    pub(crate) warmup: Option<u32>,
-    /// The workload's seed. For a result to publish, take one that you have not tuned on
-    #[arg(long, default_value_t = 1)]
-    pub(crate) seed: u64,
-    /// How many producers [default: 2, or 8 for a backlog]
-    #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
-    pub(crate) producers: Option<u16>,
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub(crate) traffic: Traffic,
     /// Start from this many days of made-up history. On disk, three copies take 5 kB for each meter and day
     #[arg(long, value_name = "DAYS", default_value_t = 0)]
     pub(crate) history_days: u32,
@@ -86,25 +69,15 @@ pub struct Options {
     #[arg(long)]
     #[serde(skip)]
     pub(crate) dir: Option<PathBuf>,
-    /// The program that prints the workloads [default: workloads/run, here or in Weir's source]
-    #[arg(long, value_name = "PATH")]
-    #[serde(skip)]
-    pub(crate) workloads: Option<PathBuf>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, ValueEnum)]
-#[serde(rename_all = "lowercase")]
-pub(crate) enum Shape {
-    Kelvane,
-    Skew,
-    Backfill,
-    Town,
 }
 
 impl Options {
     pub(crate) fn check(&self) -> Result<()> {
-        ensure!(self.warmup() < self.duration(), "--warmup leaves nothing to measure: make it less than --seconds");
-        ensure!(self.fault_time() < self.duration(), "--fault-at is after the load: make it less than --seconds");
+        self.traffic.check()?;
+        ensure!(
+            self.fault_time() < self.traffic.duration(),
+            "--fault-at is after the load: make it less than --seconds"
+        );
         let needs_job = self.backlog || self.tail || self.lookups > 0 || self.history_days > 0;
         ensure!(
             self.has_job() || !needs_job,
@@ -124,7 +97,7 @@ impl Options {
     /// It ends where the workload's first interval starts.
     pub(crate) fn history(&self) -> Option<History> {
         (self.history_days > 0).then_some(History {
-            seed: self.seed,
+            seed: self.traffic.seed,
             end: WORKLOAD_START / 900 * 900,
             days: self.history_days,
         })
@@ -134,16 +107,8 @@ impl Options {
         self.workers > 0
     }
 
-    pub(crate) fn duration(&self) -> Duration {
-        Duration::from_secs(self.seconds.into())
-    }
-
-    pub(crate) fn warmup(&self) -> Duration {
-        Duration::from_secs(self.warmup.unwrap_or((self.seconds / 5).min(30)).into())
-    }
-
     pub(crate) fn fault_time(&self) -> Duration {
-        self.fault_at.unwrap_or(self.duration() / 2)
+        self.fault_at.unwrap_or(self.traffic.duration() / 2)
     }
 
     pub(crate) fn layout(&self) -> Layout {
@@ -162,26 +127,6 @@ impl Options {
     }
 
     pub(crate) fn plan(&self) -> Result<Plan> {
-        let (producers, speed) = if self.backlog { (8, 0.0) } else { (2, 1.0) };
-        Ok(Plan { workload: self.workload()?, producers: self.producers.unwrap_or(producers).into(), speed })
-    }
-
-    fn workload(&self) -> Result<Workload> {
-        let Options { meters, seconds, seed, .. } = *self;
-        let name = match self.workload {
-            Shape::Kelvane => "kelvane",
-            Shape::Skew => "skew",
-            Shape::Backfill => "backfill",
-            Shape::Town => {
-                let town = Town { meters: meters.into(), seconds: seconds.into(), seed, start: WORKLOAD_START.into() };
-                return Ok(Workload::Town(town));
-            }
-        };
-        let here = Some(PathBuf::from("workloads/run")).filter(|path| path.exists());
-        let in_source = || Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/run");
-        let program = std::path::absolute(self.workloads.clone().or(here).unwrap_or_else(in_source))?;
-        ensure!(program.exists(), "cannot find workloads/run: give its path with --workloads, or use --workload town");
-        let quoted = program.to_string_lossy().replace('\'', r"'\''");
-        Ok(Workload::Program(format!("'{quoted}' {name} --meters {meters} --seconds {seconds} --seed {seed}")))
+        self.traffic.plan(Part::WHOLE, self.backlog)
     }
 }

@@ -20,9 +20,9 @@ pub(crate) struct Readers {
 }
 
 impl Readers {
-    /// Polls for the newest epoch ten times a second. Returns each that it saw, and when it first did.
-    pub async fn poll(&self, target: &Target) -> Result<Vec<(u64, Instant)>> {
-        let (mut ledger, mut sightings) = (Ledger::new(target, 0), Vec::new());
+    /// Polls for the newest epoch ten times a second. Tells `note` of each that it sees, and when it first does.
+    pub async fn poll(&self, target: &Target, mut note: impl FnMut(u64, Instant)) -> Result<()> {
+        let mut ledger = Ledger::new(target, 0);
         let mut ticks = interval(POLL_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -31,9 +31,11 @@ impl Readers {
             let epoch = ledger.newest_epoch().await?;
             let before = self.newest.swap(epoch, Relaxed);
             anyhow::ensure!(epoch >= before, "a reader saw epoch {before}, and then epoch {epoch}");
-            sightings.extend((epoch > before).then(|| (epoch, Instant::now())));
+            if epoch > before {
+                note(epoch, Instant::now());
+            }
             if is_last {
-                return Ok(sightings);
+                return Ok(());
             }
         }
     }

@@ -12,7 +12,7 @@ use weir_engine::report::{CheckpointReport, RecoveryReport};
 use weir_oracle::Topic;
 
 use crate::Options;
-use crate::bench::{Record, Sample};
+use crate::bench::Record;
 use crate::lag::{Spread, lags, timeline};
 
 /// The result of a benchmark, to be printed as JSON. Unless a field says otherwise, it is of the measured time.
@@ -38,12 +38,12 @@ pub struct Report {
 }
 
 #[derive(Serialize)]
-struct Cost {
+pub(crate) struct Cost {
     /// The highest sum of resident sizes at one time.
-    memory_mib: u64,
+    pub memory_mib: u64,
     disk_read_bytes_per_reading: f64,
     disk_written_bytes_per_reading: f64,
-    cores: f64,
+    pub cores: f64,
     readings_per_cpu_second: u64,
 }
 
@@ -69,7 +69,7 @@ struct JobFigures {
 
 /// The phases of [`CheckpointReport`].
 #[derive(Serialize)]
-struct Checkpoints {
+pub(crate) struct Checkpoints {
     count: usize,
     alignment_seconds: Spread,
     pause_seconds: Spread,
@@ -81,7 +81,7 @@ struct Checkpoints {
 }
 
 #[derive(Serialize)]
-struct Recovery {
+pub(crate) struct Recovery {
     cause: String,
     seconds: Option<f64>,
 }
@@ -95,7 +95,8 @@ struct Reads {
 impl Report {
     pub(crate) fn new(options: &Options, record: &Record, verdict: Option<Verdict>, took: Duration) -> Result<Report> {
         let (first, last) = record.samples.first().zip(record.samples.last()).context("nothing was measured")?;
-        let is_measured = |due: &Duration| options.backlog || (options.warmup()..options.duration()).contains(due);
+        let is_measured =
+            |due: &Duration| options.backlog || (options.traffic.warmup()..options.traffic.duration()).contains(due);
         let timed = || record.batches.iter().filter_map(|(batch, at)| Some((batch, *batch.due.as_ref()?.start(), *at)));
         let measured = || timed().filter(|(_, due, _)| is_measured(due));
         let of_readings = measured().filter(|(batch, ..)| batch.partition.0 == Topic::Readings);
@@ -123,7 +124,7 @@ impl Report {
             options: options.clone(),
             measured_seconds: rounded(scale.time.as_secs_f64()),
             readings: scale.readings,
-            readings_per_second: (scale.readings as f64 / scale.time.as_secs_f64()) as u64,
+            readings_per_second: scale.readings_per_second(),
             roles: last.usage.keys().map(|&role| (role, of_role(role))).collect(),
             acknowledgement_seconds: Spread::of_weighted(waits.collect()),
             fault_machine: record.victim.clone(),
@@ -135,13 +136,14 @@ impl Report {
 }
 
 /// What costs are divided by.
-struct Scale {
-    readings: u64,
-    time: Duration,
+pub(crate) struct Scale {
+    pub readings: u64,
+    pub time: Duration,
 }
 
 impl Scale {
-    fn cost(&self, samples: &[Sample], usage: impl Fn(&Sample) -> Usage) -> Cost {
+    /// `samples` go from the start of the measured time to its end.
+    pub fn cost<S>(&self, samples: &[S], usage: impl Fn(&S) -> Usage) -> Cost {
         /// What Linux counts CPU time in. A role that used less must not seem infinitely fast.
         const CLOCK_TICK_SECONDS: f64 = 0.01;
         let usages: Vec<_> = samples.iter().map(usage).collect();
@@ -155,13 +157,17 @@ impl Scale {
         }
     }
 
+    pub fn readings_per_second(&self) -> u64 {
+        (self.readings as f64 / self.time.as_secs_f64()) as u64
+    }
+
     fn per_reading(&self, bytes: u64) -> f64 {
         rounded(bytes as f64 / self.readings as f64)
     }
 }
 
 impl Checkpoints {
-    fn of(reports: &BTreeMap<u64, CheckpointReport>) -> Checkpoints {
+    pub fn of(reports: &BTreeMap<u64, CheckpointReport>) -> Checkpoints {
         let phase = |time: fn(&CheckpointReport) -> Duration| Spread::of(reports.values().map(time));
         let state_bytes: u64 = reports.values().map(|report| report.state_bytes).sum();
         Checkpoints {
@@ -178,7 +184,7 @@ impl Checkpoints {
 }
 
 impl Recovery {
-    fn of(report: &RecoveryReport) -> Recovery {
+    pub fn of(report: &RecoveryReport) -> Recovery {
         Recovery { cause: report.cause.clone(), seconds: report.took.map(|took| rounded(took.as_secs_f64())) }
     }
 }
@@ -189,10 +195,10 @@ impl Reads {
     }
 }
 
-fn size(batch: &Acknowledged) -> u64 {
+pub(crate) fn size(batch: &Acknowledged) -> u64 {
     batch.offsets.end.abs_diff(batch.offsets.start)
 }
 
-fn rounded(number: f64) -> f64 {
+pub(crate) fn rounded(number: f64) -> f64 {
     (number * 1000.0).round() / 1000.0
 }

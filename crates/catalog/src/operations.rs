@@ -165,6 +165,7 @@ queries! {
     ledger::Head,
     ledger::ListPrepared,
     ledger::ReadView,
+    ledger::CountRuns,
     ledger::Claims,
 
     // The job.

@@ -75,7 +75,7 @@ impl Load {
         ensure!(self.speed == 0.0 || self.speed >= 0.001, "--speed must be 0, or at least 0.001");
         let town = Town::starting_now(self.meters.into(), self.seconds.into(), self.seed);
         let workload = self.workload.map_or(Workload::Town(town), Workload::Program);
-        let plan = Plan { workload, producers: self.producers.into(), speed: self.speed };
+        let plan = Plan { workload, part: Part::WHOLE, producers: self.producers.into(), speed: self.speed };
 
         let acknowledged = Arc::new(AtomicI64::new(0));
         let counter = acknowledged.clone();

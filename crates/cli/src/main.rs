@@ -3,6 +3,7 @@
 mod clients;
 mod cluster;
 mod import;
+mod measure;
 mod roles;
 
 use std::env::current_exe;
@@ -37,6 +38,8 @@ enum Command {
     Verify(clients::Verify),
     /// Measure a new cluster under load, check every bill, and print JSON. The defaults are the standard run.
     Bench(weir_bench::Options),
+    /// Load and measure a cluster that is already running, perhaps from several computers, and print JSON.
+    Measure(measure::Measure),
     /// Strike a new cluster under load with faults, record what its clients see, and judge each promise.
     Chaos(weir_chaos::Options),
     /// Write a cluster.toml for real machines.
@@ -83,6 +86,7 @@ fn run(command: Command) -> anyhow::Result<()> {
             println!("{}", serde_json::to_string_pretty(&weir_bench::bench(&current_exe()?, &options)?)?);
             Ok(())
         }
+        Command::Measure(measure) => measure.run(),
         Command::Chaos(options) => weir_chaos::run(&current_exe()?, &options),
         Command::Configure(configure) => configure.run(),
         Command::Format(format) => format.run(),

@@ -20,6 +20,7 @@ mod config;
 mod http;
 mod local;
 pub mod machine;
+mod monitor;
 mod process;
 mod status;
 mod usage;
@@ -29,6 +30,7 @@ use std::time::{Duration, Instant};
 
 pub use config::{Config, Machine, Node, Ports, Role, Settings};
 pub use local::{Backup, Layout, LocalCluster};
+pub use monitor::{MachineUsage, Monitor, Observation};
 pub use process::Process;
 pub use status::Status;
 pub use usage::{Usage, UsageMeter};

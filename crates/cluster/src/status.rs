@@ -21,7 +21,7 @@ use crate::{Config, Machine, Node, Process, Role, http};
 /// How long a process may take to say how it is.
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 /// Long enough for an election.
-const QUORUM_PATIENCE: Duration = Duration::from_secs(3);
+pub(crate) const QUORUM_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A report on a cluster. Its `Display` is a table, and its JSON is what `weir status --json` prints.
 #[derive(Clone, Debug, Serialize)]
@@ -208,7 +208,7 @@ fn leading_voter<'a>(config: &'a Config, votes: &[Option<VoterStatus>]) -> Optio
 }
 
 /// Likewise, the highest generation wins.
-async fn ask_coordinators<'a>(host: &Host, config: &'a Config) -> Option<(&'a Machine, JobReport)> {
+pub(crate) async fn ask_coordinators<'a>(host: &Host, config: &'a Config) -> Option<(&'a Machine, JobReport)> {
     let ask = async |machine: &'a Machine| {
         let address = machine.address(Role::Coordinator);
         Some((machine, inspect(host, config.id.realm(), address, PROBE_PATIENCE).await?))

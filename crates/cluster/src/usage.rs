@@ -1,8 +1,8 @@
-//! What a local cluster's processes use of this computer.
+//! What a cluster's processes use of this computer.
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::process::Stat;
 use crate::{LocalCluster, Process, Role};
@@ -18,7 +18,7 @@ pub struct UsageMeter {
 }
 
 /// Resources used. All but memory count from the start of the processes.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     /// User and system time.
     pub cpu_seconds: f64,
@@ -40,8 +40,13 @@ struct Seen {
 impl UsageMeter {
     /// Looks at the cluster's processes, and returns the totals so far.
     pub fn sample(&mut self, cluster: &LocalCluster) -> BTreeMap<Role, Usage> {
+        self.sample_processes(&cluster.processes())
+    }
+
+    /// `processes` come machine by machine, with each machine's own first.
+    pub(crate) fn sample_processes(&mut self, processes: &[Process]) -> BTreeMap<Role, Usage> {
         self.seen.values_mut().for_each(|seen| (seen.is_running, seen.usage.memory_bytes) = (false, 0));
-        for family in cluster.processes().chunk_by(|a, b| a.machine == b.machine) {
+        for family in processes.chunk_by(|a, b| a.machine == b.machine) {
             let supervisor = (family[0].pid, family[0].started);
             // The machine's own process comes last, when it is known which of its children are gone.
             for process in family.iter().rev() {

@@ -11,6 +11,7 @@ use weir_runtime::Address;
 
 use crate::checkpoint::{Offsets, StatePart, WorkerSnapshot};
 use crate::exchange::{Routes, Shipment};
+use crate::report::ArchiveReport;
 
 /// A worker's place among those of one generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -120,6 +121,7 @@ pub(crate) enum Failure {
 pub(crate) struct Activity {
     pub records_read: u64,
     pub backlog: Option<u64>,
+    pub archives: ArchiveReport,
     /// The stage whose barriers it waits for.
     pub aligning: Option<Stage>,
     pub is_uploading: bool,

@@ -37,6 +37,29 @@ pub struct WorkerReport {
     pub records_read: u64,
     /// How many records wait for it in the log, if it knows.
     pub backlog: Option<u64>,
+    /// Its cold state.
+    pub archives: ArchiveReport,
+}
+
+/// The size of some archives, and how far their compaction has to go.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ArchiveReport {
+    /// How many runs they have.
+    pub runs: u64,
+    /// The size of those, before replication.
+    pub bytes: u64,
+    /// How much of that lies on top of older runs, and has yet to be merged with them.
+    pub unmerged_bytes: u64,
+}
+
+impl std::iter::Sum for ArchiveReport {
+    fn sum<I: Iterator<Item = ArchiveReport>>(parts: I) -> ArchiveReport {
+        parts.fold(ArchiveReport::default(), |a, b| ArchiveReport {
+            runs: a.runs + b.runs,
+            bytes: a.bytes + b.bytes,
+            unmerged_bytes: a.unmerged_bytes + b.unmerged_bytes,
+        })
+    }
 }
 
 /// How long one checkpoint took. The workers' phases are each the longest of any worker.

@@ -39,7 +39,7 @@ pub(crate) fn timeline<'a>(
 }
 
 /// Tells `note` of a sighting, a lag that it ended, and how many records had that lag.
-fn each_lag<'a>(
+pub(crate) fn each_lag<'a>(
     batches: impl Iterator<Item = &'a Acknowledged>,
     sightings: &[Sighting],
     mut note: impl FnMut(&Sighting, Duration, u64),
@@ -68,6 +68,20 @@ fn due(batch: &Acknowledged, offset: i64) -> Duration {
     let (first, last) = batch.due.clone().unwrap_or(Duration::ZERO..=Duration::ZERO).into_inner();
     let steps = (batch.offsets.end - batch.offsets.start - 1).max(1);
     first + last.saturating_sub(first) * (offset - batch.offsets.start) as u32 / steps as u32
+}
+
+/// Counts times by the millisecond, rounded up, so that its size does not depend on how many there are.
+#[derive(Default)]
+pub(crate) struct Histogram(BTreeMap<u64, u64>);
+
+impl Histogram {
+    pub fn add(&mut self, time: Duration, weight: u64) {
+        *self.0.entry(time.as_micros().div_ceil(1000) as u64).or_default() += weight;
+    }
+
+    pub fn spread(&self) -> Spread {
+        Spread::of_weighted(self.0.iter().map(|(&millis, &weight)| (Duration::from_millis(millis), weight)).collect())
+    }
 }
 
 /// How some times are distributed, in seconds. All are 0 if there were none.

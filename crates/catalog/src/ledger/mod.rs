@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use commit::{Commit, EpochDescription, EpochRecord, Head, Offset, Progress};
 pub use maintenance::{Abandon, Claim, Claims, InstallArchive, InstallMerge, Retention, SetRetention};
 pub use prepare::{Abort, Declare, Fence, ListPrepared, Prepare, TableFiles, TransactionId};
-pub use reading::{Pin, ReadView, TableUpdate, Unpin, Version, ViewUpdate};
+pub use reading::{CountRuns, Pin, ReadView, TableUpdate, Unpin, Version, ViewUpdate};
 pub use refusal::Refusal;
 pub use runs::{Bounds, File, Run, RunId, cover};
 pub use schema::{ColumnSchema, ColumnType, EPOCH_OFFSETS, EPOCHS, TableSchema};

@@ -1,10 +1,11 @@
 //! What readers learn from the catalog, and how they keep it valid.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{EpochRecord, Run, RunId, Table, TableSchema, release_retired};
+use super::{EpochRecord, Run, RunId, Table, TableSchema, cover, release_retired};
 use crate::job::Epoch;
 use crate::{Catalog, Command, Context, Query};
 
@@ -79,6 +80,19 @@ impl ReadView {
             unchanged: table.runs.iter().filter(|run| run.changed <= self.version).map(|run| run.id).collect(),
             changed: table.runs.iter().filter(|run| run.changed > self.version).cloned().collect(),
         }
+    }
+}
+
+/// Asks how many runs a reader of each table's newest rows has to merge. Compaction keeps them few.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountRuns;
+
+impl Query for CountRuns {
+    type Reply = BTreeMap<String, usize>;
+
+    fn answer(&self, catalog: &Catalog) -> Self::Reply {
+        let ledger = &catalog.ledger;
+        ledger.tables.iter().map(|(name, table)| (name.clone(), cover(&table.runs, ledger.head()).len())).collect()
     }
 }
 

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, anyhow};
 use futures::FutureExt;
 use tokio::sync::oneshot;
 use weir_kafka::{Client, Producer, ProducerSettings, Receipt};
-use weir_oracle::Topic;
+use weir_oracle::{Part, Topic};
 use weir_runtime::Host;
 
 pub use line::Line;
@@ -34,7 +34,9 @@ const SET_UP: u64 = u64::MAX;
 pub struct Plan {
     /// What to send.
     pub workload: Workload,
-    /// How many shards to split it into. Each has a thread and a producer.
+    /// Which share of it, if other computers send the rest. All must have the same number of producers.
+    pub part: Part,
+    /// How many shards to split that share into. Each has a thread and a producer.
     pub producers: usize,
     /// How many times faster than scheduled. At 0 it goes flat out, and a record is due when it is sent.
     pub speed: f64,
@@ -124,7 +126,9 @@ impl Shard {
         let topics = Topic::ALL.map(Topic::name);
         let producer =
             self.patiently(Producer::new(&client, ProducerSettings::default(), &topics, on_receipt)).await??;
-        let mut lines = Lines::open(&self.plan.workload, self.index, self.plan.producers)?;
+        let Plan { workload, part, producers, .. } = &self.plan;
+        let (shard, shards) = (part.index() as usize * producers + self.index, part.count() as usize * producers);
+        let mut lines = Lines::open(workload, shard, shards)?;
 
         self.send(&producer, &mut lines, None).await?;
         ready.send(())?;

@@ -4,6 +4,7 @@
 
 mod console;
 mod folder;
+mod gauge;
 mod supervisor;
 
 use std::path::Path;
@@ -15,9 +16,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use weir_runtime::real;
 
-pub(crate) use console::PROCESSES_PATH;
+pub(crate) use console::{PROCESSES_PATH, USAGE_PATH};
 use folder::Folder;
 pub(crate) use folder::{log_path, open_log};
+pub(crate) use gauge::Reading;
 use supervisor::Program;
 
 use crate::{Config, Machine, Node, Role};

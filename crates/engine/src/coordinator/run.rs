@@ -151,6 +151,7 @@ impl Run {
             name: member.node.to_string(),
             records_read: activity.records_read,
             backlog: activity.backlog,
+            archives: activity.archives,
         };
         self.members.iter().zip(&self.activities).map(report).collect()
     }

@@ -18,6 +18,7 @@ use super::Context;
 use crate::checkpoint::StatePart;
 use crate::pipeline::contain_panics;
 use crate::protocol::Failure;
+use crate::report::ArchiveReport;
 
 /// One named piece of state.
 #[async_trait(?Send)]
@@ -39,6 +40,11 @@ pub(crate) trait Saved: Any {
     /// Whether it shares the memory budget.
     fn is_archive(&self) -> bool {
         false
+    }
+
+    /// What it keeps in an archive.
+    fn archived(&self) -> ArchiveReport {
+        ArchiveReport::default()
     }
 
     /// A wait, if writes are too far ahead of the store.
@@ -198,6 +204,11 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Saved for Cold<K, V> {
 
     fn is_archive(&self) -> bool {
         true
+    }
+
+    fn archived(&self) -> ArchiveReport {
+        let usage = self.archive.borrow().usage();
+        ArchiveReport { runs: usage.runs as u64, bytes: usage.stored_bytes, unmerged_bytes: usage.unmerged_bytes }
     }
 
     fn congestion(&self) -> Option<LocalBoxFuture<'static, ()>> {

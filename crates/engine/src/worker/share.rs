@@ -321,6 +321,7 @@ impl Share {
         Activity {
             records_read: self.records_read.get(),
             backlog: backlog(&dataflow),
+            archives: dataflow.states.values().map(|state| state.archived()).sum(),
             aligning: self.aligning(),
             is_uploading: self.snapshots.is_uploading(),
             awaited: self.aligning().and_then(|stage| exchange.silent_peers(stage).next()),

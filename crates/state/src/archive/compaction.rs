@@ -63,6 +63,11 @@ fn plan(tree: &Tree) -> Option<Plan> {
     Some(Plan { includes_oldest: first_free == 0 && chosen.start == 0, layers: layers[chosen].to_vec() })
 }
 
+/// The size of all layers but the oldest.
+pub fn unmerged_bytes(runs: &[Rc<Run>]) -> u64 {
+    layers(runs).iter().skip(1).map(|layer| bytes_of(layer)).sum()
+}
+
 fn layers(runs: &[Rc<Run>]) -> Vec<Vec<Rc<Run>>> {
     let mut layers: Vec<Vec<Rc<Run>>> = Vec::new();
     for run in runs {

@@ -92,6 +92,8 @@ pub struct ArchiveUsage {
     pub stored_bytes: u64,
     /// The number of runs.
     pub runs: usize,
+    /// The bytes of the runs that lie on top of older ones, and have yet to be merged with them.
+    pub unmerged_bytes: u64,
     /// Whether any are being merged.
     pub is_compacting: bool,
     /// The slots that had to be fetched.

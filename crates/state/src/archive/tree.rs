@@ -12,7 +12,7 @@ use super::cache::Cache;
 use super::fetch::Pins;
 use super::position::Position;
 use super::run::{Piece, Probe, Run, SavedRun};
-use super::{ArchiveOptions, ArchiveSnapshot, ArchiveUsage, Lookup, block};
+use super::{ArchiveOptions, ArchiveSnapshot, ArchiveUsage, Lookup, block, compaction};
 use crate::{Holds, Storage};
 
 /// A buffer is sorted in one go, which must not hold the worker up for more than a few milliseconds.
@@ -148,6 +148,7 @@ impl Tree {
             memory_bytes: buffered + self.directory_bytes() + self.cache.borrow().memory_bytes(),
             stored_bytes: self.runs.borrow().iter().map(|run| run.saved.bytes).sum(),
             runs: self.runs.borrow().len(),
+            unmerged_bytes: compaction::unmerged_bytes(&self.runs.borrow()),
             is_compacting: self.runs.borrow().iter().any(|run| run.is_being_merged.get()),
             ..self.counters.get()
         }
