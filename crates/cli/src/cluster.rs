@@ -1,13 +1,15 @@
 //! The commands that describe, start, show and stop clusters.
 
+use std::collections::BTreeSet;
 use std::env::current_exe;
 use std::io::Write;
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use weir_cluster::{Config, Layout, LocalCluster, Role, Settings, machine};
+use weir_cluster::{Config, Layout, LocalCluster, Role, Settings, Spread, machine};
 
 use crate::import::Origin;
 
@@ -34,6 +36,18 @@ struct Options {
     /// How many workers in all. With 0 there is no job, only the log and the ledger [default: one a machine]
     #[arg(long)]
     workers: Option<u16>,
+    /// Deal the machines to this many zones in turn. Five let any one zone fail [default: each is its own zone]
+    #[arg(long, value_name = "N")]
+    zones: Option<NonZero<usize>>,
+    /// How many machines run a broker [default: all, up to 10, and then a quarter, up to 30]
+    #[arg(long, value_name = "N")]
+    brokers: Option<NonZero<usize>>,
+    /// How many machines run a ledger node [default: all, up to 10]
+    #[arg(long, value_name = "N")]
+    ledgers: Option<NonZero<usize>>,
+    /// Keep workers off the five machines that run the voters and coordinators
+    #[arg(long)]
+    no_workers_on_voters: bool,
     /// How many partitions each topic has [default: 16]
     #[arg(long)]
     partitions: Option<u32>,
@@ -58,6 +72,15 @@ struct Options {
 }
 
 impl Options {
+    fn spread(&self) -> Spread {
+        Spread {
+            zones: self.zones,
+            brokers: self.brokers,
+            ledgers: self.ledgers,
+            spares_voters: self.no_workers_on_voters,
+        }
+    }
+
     /// Takes from `base` what was not chosen.
     fn settings(&self, base: Settings) -> Result<Settings> {
         Ok(Settings {
@@ -103,14 +126,19 @@ impl Up {
         let machines = self.machines.unwrap_or(Layout::default().machines);
         let workers = self.options.workers.unwrap_or(machines);
         let layout = Layout { machines, workers, settings: self.options.settings(Settings::default())? };
-        LocalCluster::create(current_exe()?, &self.dir, &layout)
+        LocalCluster::create_spread(current_exe()?, &self.dir, &layout, self.options.spread())
     }
 
     fn reopen(&self) -> Result<LocalCluster> {
         let cluster = LocalCluster::open(current_exe()?, &self.dir)?;
         let config = cluster.config();
+        let is = |chosen: Option<NonZero<usize>>, count| chosen.is_none_or(|chosen| chosen.get() == count);
         let agrees = self.machines.is_none_or(|machines| usize::from(machines) == config.machines.len())
             && self.options.workers.is_none_or(|workers| u32::from(workers) == config.workers())
+            && is(self.options.zones, zones_of(config))
+            && is(self.options.brokers, config.addresses(Role::Log).len())
+            && is(self.options.ledgers, config.addresses(Role::Ledger).len())
+            && !(self.options.no_workers_on_voters && config.machines_with(Role::Meta).any(|it| it.workers > 0))
             && self.options.settings(config.settings.clone())? == config.settings;
         ensure!(
             agrees,
@@ -166,7 +194,7 @@ pub struct Configure {
     /// The file to write
     #[arg(long, default_value = "cluster.toml")]
     config: PathBuf,
-    /// The machines' names or IP addresses. They are called m1, m2 and so on, in this order
+    /// The machines' names or IP addresses, each perhaps with @zone. They are called m1, m2 and so on, in this order
     #[arg(long, required = true, value_delimiter = ',')]
     hosts: Vec<String>,
     #[command(flatten)]
@@ -176,14 +204,27 @@ pub struct Configure {
 impl Configure {
     pub fn run(self) -> Result<()> {
         let workers = self.options.workers.unwrap_or(self.hosts.len().try_into()?);
-        let config = Config::spread(&self.hosts, workers, self.options.settings(Settings::default())?);
+        let config =
+            Config::spread(&self.hosts, workers, self.options.spread(), self.options.settings(Settings::default())?)?;
         config.save(&self.config)?;
-        let (path, voters) = (self.config.display(), config.addresses(Role::Meta).len());
-        println!("Wrote {path}, with {} machines and {voters} voters. Copy it to each, and there:", self.hosts.len());
+        let (path, machines, zones) = (self.config.display(), self.hosts.len(), zones_of(&config));
+        let [voters, brokers, ledgers] = [Role::Meta, Role::Log, Role::Ledger].map(|role| config.addresses(role).len());
+        println!(
+            "Wrote {path}: {machines} machines in {zones} zones, with {voters} voters, {brokers} brokers, \
+             {ledgers} ledger nodes and {workers} workers."
+        );
+        if zones < 5 {
+            println!("With fewer than five zones, the loss of one may stop the cluster: see docs/guarantees.md.");
+        }
+        println!("Copy it to each machine, and there:");
         println!("  weir format  --config {path} --name mN --dir DATA    # once, to found the cluster");
         println!("  weir machine --config {path} --name mN --dir DATA    # at every boot");
         Ok(())
     }
+}
+
+fn zones_of(config: &Config) -> usize {
+    config.machines.iter().map(|machine| machine.zone()).collect::<BTreeSet<_>>().len()
 }
 
 #[derive(Args)]

@@ -28,7 +28,7 @@ mod usage;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-pub use config::{Config, Machine, Node, Ports, Role, Settings};
+pub use config::{Config, Machine, Node, Ports, Role, Settings, Spread};
 pub use local::{Backup, Layout, LocalCluster};
 pub use monitor::{MachineUsage, Monitor, Observation};
 pub use process::Process;

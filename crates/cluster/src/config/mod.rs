@@ -2,6 +2,7 @@
 
 mod check;
 mod role;
+mod spread;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use weir_meta::Identity;
 use weir_runtime::Address;
 
 pub use role::{Node, Role};
+pub use spread::Spread;
 
 /// The description of a cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -146,29 +148,6 @@ impl Default for Ports {
 }
 
 impl Config {
-    /// A new cluster with one machine on each of `hosts`, named `m1`, `m2` and so on, and with a new id.
-    pub fn spread(hosts: &[String], workers: u16, settings: Settings) -> Config {
-        let voters = [5, 3, 1].into_iter().find(|&voters| voters <= hosts.len()).unwrap_or(0);
-        let machines = hosts.iter().enumerate().map(|(index, host)| {
-            let roles = [
-                (index < voters).then_some(Role::Meta),
-                Some(Role::Store),
-                Some(Role::Log),
-                Some(Role::Ledger),
-                (index < 5 && workers > 0).then_some(Role::Coordinator),
-            ];
-            Machine {
-                name: format!("m{}", index + 1),
-                zone: None,
-                host: host.clone(),
-                roles: roles.into_iter().flatten().collect(),
-                workers: (index..workers.into()).step_by(hosts.len()).count() as u16,
-                ports: Ports::default(),
-            }
-        });
-        Config { id: ClusterId(rand::random()), settings, machines: machines.collect() }
-    }
-
     /// Reads and checks a file.
     pub fn load(path: &Path) -> Result<Config> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;

@@ -1,8 +1,11 @@
+use std::collections::BTreeMap;
+use std::num::NonZero;
+
 use super::*;
 
 fn five_machines() -> Config {
     let hosts: Vec<_> = (1..=5).map(|number| format!("10.0.0.{number}")).collect();
-    Config::spread(&hosts, 7, Settings::default())
+    Config::spread(&hosts, 7, Spread::default(), Settings::default()).unwrap()
 }
 
 #[test]
@@ -18,10 +21,83 @@ fn a_description_survives_its_file_and_never_replaces_one() {
 fn roles_and_workers_are_spread_over_the_machines() {
     for (machines, voters) in [(1, 1), (2, 1), (4, 3), (5, 5), (9, 5)] {
         let hosts: Vec<_> = (0..machines).map(|number| format!("host{number}")).collect();
-        let config = Config::spread(&hosts, 7, Settings::default());
+        let config = Config::spread(&hosts, 7, Spread::default(), Settings::default()).unwrap();
         config.check().unwrap();
         assert_eq!((config.addresses(Role::Meta).len(), config.workers()), (voters, 7));
     }
+}
+
+#[test]
+fn every_role_is_spread_evenly_over_zones_in_whatever_order_the_hosts_come() {
+    let dealt: Vec<_> = (0..45).map(|number| format!("host{number}")).collect();
+    let grouped: Vec<_> = (0..45).map(|number| format!("host{number}@rack{}", number / 9)).collect();
+    for (hosts, zones) in [(&dealt, NonZero::new(5)), (&grouped, None)] {
+        let spread = Spread { zones, brokers: NonZero::new(15), ledgers: NonZero::new(10), spares_voters: false };
+        let config = Config::spread(hosts, 120, spread, Settings::default()).unwrap();
+        config.check().unwrap();
+        let each_zone_has = [
+            (Role::Meta, 1),
+            (Role::Coordinator, 1),
+            (Role::Store, 9),
+            (Role::Log, 3),
+            (Role::Ledger, 2),
+            (Role::Worker, 24),
+        ];
+        for (role, each) in each_zone_has {
+            let mut counts = BTreeMap::new();
+            for machine in &config.machines {
+                *counts.entry(machine.zone()).or_insert(0) += machine.nodes().filter(|node| node.role == role).count();
+            }
+            assert_eq!(Vec::from_iter(counts.into_values()), [each; 5], "{role}");
+        }
+        assert!(config.machines_with(Role::Meta).all(|machine| machine.workers == 2 && machine.roles.len() == 4));
+    }
+}
+
+#[test]
+fn a_large_cluster_has_brokers_and_ledger_nodes_on_only_some_machines() {
+    for (machines, servers) in [(3, [3, 3]), (10, [10, 10]), (45, [11, 10]), (125, [30, 10])] {
+        let hosts: Vec<_> = (0..machines).map(|number| format!("host{number}")).collect();
+        let config = Config::spread(&hosts, 7, Spread::default(), Settings::default()).unwrap();
+        assert_eq!([Role::Log, Role::Ledger].map(|role| config.addresses(role).len()), servers);
+    }
+}
+
+#[test]
+fn the_voters_can_be_spared_all_workers() {
+    let hosts: Vec<_> = (0..45).map(|number| format!("host{number}")).collect();
+    let spread = Spread { spares_voters: true, ..Spread::default() };
+    for machine in Config::spread(&hosts, 120, spread, Settings::default()).unwrap().machines {
+        assert_eq!(machine.workers, if machine.roles.contains(&Role::Meta) { 0 } else { 3 });
+    }
+}
+
+#[test]
+fn a_spread_that_cannot_be_had_is_refused() {
+    let (hosts, two) = (["host@east".to_owned()], NonZero::new(2));
+    for (spread, message) in [
+        (Spread { zones: two, ..Spread::default() }, "not both"),
+        (Spread { brokers: two, ..Spread::default() }, "--brokers can be at most 1"),
+        (Spread { spares_voters: true, ..Spread::default() }, "needs more than 5 machines"),
+        (Spread { ledgers: two, ..Spread::default() }, "--ledgers can be at most 1"),
+    ] {
+        let error = Config::spread(&hosts, 1, spread, Settings::default()).unwrap_err().to_string();
+        assert!(error.contains(message), "{error}");
+    }
+}
+
+#[test]
+fn a_part_of_an_import_keeps_its_first_copy_at_home_unless_that_would_swamp_the_store() {
+    let mut config = five_machines();
+    // No computer has these addresses: they are set aside for examples.
+    (1..).zip(&mut config.machines).for_each(|(number, machine)| machine.host = format!("203.0.113.{number}"));
+    let home = |config: &Config, parts: Option<u32>| {
+        let part = parts.map(|parts| ImportPart { index: 0, plan: weir_catalog::job::ImportPlan { parts, input: 0 } });
+        config.import_launch(part).identity.machine
+    };
+    assert_eq!(home(&config, Some(5)), "");
+    config.machines[3].host = "127.0.0.1".to_owned();
+    assert_eq!([Some(5), Some(2), None].map(|parts| home(&config, parts)), ["m4", "", ""]);
 }
 
 #[test]

@@ -18,7 +18,7 @@ use weir_runtime::Address;
 pub use levers::Backup;
 
 use crate::process::ProcessTable;
-use crate::{Config, Ports, Process, Role, Settings, Status, machine};
+use crate::{Config, Ports, Process, Role, Settings, Spread, Status, machine};
 
 const CONFIG_FILE: &str = "cluster.toml";
 
@@ -78,13 +78,18 @@ impl LocalCluster {
 
     /// Describes and formats a new cluster in `dir`, on ports that are free. It starts nothing.
     pub fn create(weir: impl AsRef<Path>, dir: &Path, layout: &Layout) -> Result<LocalCluster> {
+        LocalCluster::create_spread(weir, dir, layout, Spread::default())
+    }
+
+    /// Like [`LocalCluster::create`], with a choice of zones, brokers and ledger nodes.
+    pub fn create_spread(weir: impl AsRef<Path>, dir: &Path, layout: &Layout, spread: Spread) -> Result<LocalCluster> {
         ensure!(!LocalCluster::exists(dir), "{} already holds a cluster: choose another folder", dir.display());
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let dir = dir.canonicalize()?;
         crate::sync_parent(&dir)?;
 
         let hosts = vec!["127.0.0.1".to_owned(); layout.machines.into()];
-        let mut config = Config::spread(&hosts, layout.workers, layout.settings.clone());
+        let mut config = Config::spread(&hosts, layout.workers, spread, layout.settings.clone())?;
         let count = config.machines.iter().map(|machine| Ports::count(machine.workers)).sum();
         let mut next_port = ports::claim(&dir, count)?;
         for machine in &mut config.machines {
