@@ -17,6 +17,10 @@ pub(crate) fn parse<T: DeserializeOwned>(value: &[u8]) -> Option<(T, bool)> {
 /// Rewrites `-0` and lone surrogates, which serde would refuse, and tells whether there were any, or deep nesting.
 fn without_oddities(value: &[u8]) -> (Cow<'_, [u8]>, bool) {
     let mut plain = Cow::Borrowed(value);
+    // Each oddity needs one of these bytes, or the room to open and close many brackets.
+    if value.len() <= 2 * SAFE_DEPTH && !value.iter().fold(false, |any, byte| any | matches!(byte, b'-' | b'\\')) {
+        return (plain, false);
+    }
     let (mut in_string, mut depth, mut is_deep) = (false, 0usize, false);
     let mut at = 0;
     while let Some(&byte) = value.get(at) {

@@ -9,6 +9,8 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use foldhash::fast::FixedState;
+
 use crate::json;
 use crate::validate::Contract;
 
@@ -57,7 +59,7 @@ impl Part {
 pub struct Share {
     pub(crate) part: Part,
     /// Asked about every record, and never iterated.
-    billed_meters: Arc<HashSet<i64>>,
+    billed_meters: Arc<HashSet<i64, FixedState>>,
 }
 
 impl Share {

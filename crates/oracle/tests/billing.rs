@@ -109,6 +109,16 @@ fn a_value_that_is_left_open_must_always_get_the_same_verdict() {
 }
 
 #[test]
+fn nesting_is_left_open_only_beyond_64() {
+    for (depth, expected) in [(64, &[][..]), (65, &[(0, Malformed)])] {
+        let (open, close) = ("[".repeat(depth - 1), "]".repeat(depth - 1));
+        let record = (Readings, 0, format!(r#"{{"meter":1,"at":0,"milli_wh":1,"":{open}{close}}}"#));
+        let rows = Oracle::default().apply_epoch(1, log(&[record]), &[reject(0, 0, Malformed)]);
+        assert_eq!(reasons(&rows), expected);
+    }
+}
+
+#[test]
 fn any_interleaving_of_partitions_is_right_but_no_reordering_of_one() {
     let check = |second_partition, loser: RejectRow, milli_wh| {
         let records = [reading(0, NOVEMBER, 10), reading(second_partition, NOVEMBER, 20)];

@@ -164,7 +164,8 @@ async fn survey(host: &Host, target: &Target) -> Result<(BTreeMap<u64, Offsets>,
         ensure!(is_prefix, "epoch {epoch} covers more than the next epoch does, or than the log holds");
         later = offsets;
     }
-    let rejects = ledger.scan(&format!("SELECT count(*) FROM rejects WHERE epoch <= {last}"), |row| row.get(0)).await?;
+    let rejects =
+        ledger.query(&format!("SELECT count(*) FROM rejects WHERE epoch <= {last}"), |row| row.get(0)).await?;
     Ok((epochs, rejects.first().copied().unwrap_or(0)))
 }
 

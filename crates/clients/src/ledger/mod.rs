@@ -1,5 +1,8 @@
 //! A reader of the ledger that rides out failures.
 
+#[cfg(test)]
+mod tests;
+
 use std::fmt::Display;
 use std::pin::pin;
 use std::str::FromStr;
