@@ -16,10 +16,43 @@ all again. We did not build it.
 keys, fills the job's own tables and archives, and snapshots them as a worker would. One command then makes all shares the
 checkpoint of epoch 0, and is refused if the job has begun. Coordinators wait for it. Starting is then an ordinary restore,
 onto any number of workers. Until that command only the tool's sessions hold the bytes, so there is nothing to clean up.
-The price is that one computer does the work, and that an interrupted import starts from the beginning.
+The price is that one computer does the work, and that an interrupted import starts from the beginning. [Parts](#parts)
+lifted both later.
 
 Every thread reads every line, and skips those of other shares after parsing the meter. Routing rows between threads would
 read less, but would lose their order, and order is how a repeated interval is caught without a lookup.
+
+## Parts
+
+Kelvane's history is about 200 GB, and the tool sends all three copies. A small cloud machine sends about 150 MB/s, so that
+is over an hour, all lost if it is interrupted. We did not run that; the sum was enough.
+
+So `--part I/N` builds the shares of one Nth of the keys, and *stages* them: one command makes the catalog reference the
+part's extents and a list of its state. When all are in, the lists are joined, and the same command as before makes them epoch
+0. It names the lists that were joined, and is refused if a part was replaced or discarded meanwhile.
+
+- **Who joins.** The last tool can die between staging and joining. We could have asked the user to run a part again, but
+  `weir status` would show none missing. So the waiting coordinators watch for a full set too. They all race, and one wins. The
+  other way was a manifest of manifests, which needs no second step, but every restore would have had to know of it.
+- **Threads.** Thread `t` of `T` in part `I` builds share `I T + t` of `N T`. A part's borders then do not depend on `T`, so
+  computers of different sizes can mix.
+- **Mixing inputs.** Each part carries N and a hash of the input's bytes. Names and sizes would be cheaper, but mending one digit
+  changes neither. It costs one more reading of the files, and mending a row means starting over. Two parts that disagree and
+  start together are found out only when the second has been built.
+- **The first copy** goes to the store of the machine that imports, which saves a third of the traffic. The tool finds its machine
+  by trying to bind each host's address. With few parts that would be a trap: one of two parts is 100 GB on one disk. So it is
+  done only with at least half as many parts as stores, and never without `--part`.
+
+It does not make reading files cheaper: every thread of every part still reads every line. For 45 parts of a CSV export that
+may well be the limit, rather than the network. We have not measured it. The made-up history has no such cost.
+
+The simulator runs it through its storms: tools on three machines stage parts, repeat them and exit, and in some seeds one
+stages a part of another history, which no bill may show. It also crashes them before and after staging and joining. None of
+this found a bug.
+
+One run on one computer, at a load average of about 80: 12 machines on loopback, 98,000 meters, 4 days. One part alone took
+0.6 s, and put one whole copy, 53 MB, on its own machine. The other 11 together took 1.9 s. `weir verify` passed. That shows
+that it works, and nothing about real networks.
 
 ## Numbers
 
