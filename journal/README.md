@@ -31,6 +31,7 @@ ones to quote.
 | [independent-check](independent-check.md) | the promises, checked on separate machines by somebody else |
 | **What does it cost?** | |
 | [baseline](baseline.md) | the first version, beside Flink |
+| [measuring](measuring.md) | counting lag and CPU on machines that are elsewhere, and that die |
 | [cost](cost.md) | the workers' bottlenecks, in turn |
 | [cost-of-durability](cost-of-durability.md) | those of the log, the stores, the voters and the ledger |
 | [backlog](backlog.md) | catching up: finding state, JSON, and fresh pages |

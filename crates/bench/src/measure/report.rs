@@ -46,6 +46,8 @@ struct ClusterFigures {
     machines: BTreeMap<String, MachineCost>,
     roles: BTreeMap<Role, Cost>,
     checkpoints: Checkpoints,
+    /// How many more there were between those, whose coordinator died before it was asked.
+    unreported_checkpoints: u64,
     /// Of the whole run.
     recoveries: Vec<TimedRecovery>,
     measured_seconds: f64,
@@ -118,6 +120,7 @@ impl ClusterFigures {
             machines: series.machines.iter().enumerate().map(of_machine).collect(),
             roles: last.roles.keys().map(|&role| (role, scale.cost(samples, |it| it.of_role(role)))).collect(),
             checkpoints: Checkpoints::of(&checkpoints),
+            unreported_checkpoints: checkpoints.keys().zip(checkpoints.keys().skip(1)).map(|(a, b)| b - a - 1).sum(),
             recoveries: recoveries.filter(|recovery| recovery.second >= 0.0).collect(),
             measured_seconds: rounded(scale.time.as_secs_f64()),
             readings,

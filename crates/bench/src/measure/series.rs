@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use serde::Serialize;
@@ -39,6 +40,9 @@ pub(super) struct Series {
     latest: Option<Observation>,
     /// What the next point's rates count from.
     previous: Option<Sample>,
+    /// Of those that no point has shown.
+    slowest_checkpoint: Option<Duration>,
+    lags_shown_until: Duration,
 }
 
 /// What the cluster had used by some time.
@@ -93,12 +97,14 @@ impl Series {
             recoveries: BTreeMap::new(),
             latest: None,
             previous: None,
+            slowest_checkpoint: None,
+            lags_shown_until: Duration::ZERO,
         }
     }
 
     pub fn observe(&mut self, at: Duration, mut observation: Observation, is_measured: bool) {
         if let Some(job) = &mut observation.job {
-            self.checkpoints.extend(job.checkpoints.drain(..).map(|report| (report.epoch.0, report)));
+            job.checkpoints.drain(..).for_each(|report| self.note_checkpoint(report));
             self.recoveries.extend(job.recoveries.drain(..).map(|report| (report.began_at_ms, report)));
         }
         self.samples.extend(is_measured.then(|| Sample::of(at, &observation)));
@@ -107,17 +113,15 @@ impl Series {
     }
 
     pub fn add_point(&mut self, at: Duration, tally: &Tally) -> &Point {
-        let (since, epoch) = self.points.last().map_or((0.0, 0), |point| (point.second, point.epoch));
         let seen_at = tally.sightings.last().map(|last| last.at).unwrap_or_default();
-        // The tally may have heard of an epoch only after the point that it belongs to.
-        let seen_before = self.points.last().map_or(0.0, |point| since - point.seconds_since_epoch + 0.01);
-        let lags = tally.timeline.range(Duration::from_secs_f64(seen_before.max(0.0))..).map(|(_, lag)| *lag);
+        let lags = tally.timeline.range((Excluded(self.lags_shown_until), Unbounded)).map(|(_, lag)| *lag);
+        self.lags_shown_until = seen_at;
         let point = Point {
             second: rounded(at.as_secs_f64()),
             epoch: tally.epoch,
-            seconds_since_epoch: rounded(at.as_secs_f64() - seen_at.as_secs_f64()),
+            seconds_since_epoch: rounded(at.saturating_sub(seen_at).as_secs_f64()),
             lag_seconds: lags.max().map(|lag| rounded(lag.as_secs_f64())),
-            cluster: self.latest.take().map(|observation| self.cluster_point(at, observation, epoch)),
+            cluster: self.latest.take().map(|observation| self.cluster_point(at, observation)),
         };
         self.points.push(point);
         &self.points[self.points.len() - 1]
@@ -128,19 +132,24 @@ impl Series {
         rounded(unix_ms as f64 / 1000.0 - self.began.as_secs_f64())
     }
 
-    fn cluster_point(&mut self, at: Duration, observation: Observation, after_epoch: u64) -> ClusterPoint {
+    fn note_checkpoint(&mut self, report: CheckpointReport) {
+        let (total, is_of_this_run) = (report.total, self.second_of(report.committed_at_ms) >= 0.0);
+        if is_of_this_run && self.checkpoints.insert(report.epoch.0, report).is_none() {
+            self.slowest_checkpoint = self.slowest_checkpoint.max(Some(total));
+        }
+    }
+
+    fn cluster_point(&mut self, at: Duration, observation: Observation) -> ClusterPoint {
         let now = Sample::of(at, &observation);
         let before = self.previous.replace(Sample::of(at, &observation)).expect("every observation leaves one");
         let cores = |now: Usage, then| rounded(now.since(then).cpu_seconds / (at - before.at).as_secs_f64());
         let of_machines = now.machines.iter().zip(&before.machines).map(|(now, then)| cores(now.0, then.0));
-        let checkpoints = self.checkpoints.range(after_epoch + 1..).map(|(_, report)| report);
-        let checkpoints = checkpoints.filter(|report| self.second_of(report.committed_at_ms) >= 0.0);
         let Observation { machines, stores, ledger_runs, job } = observation;
         let workers = job.as_ref().map(|job| &job.workers).filter(|workers| !workers.is_empty());
         ClusterPoint {
             machines: machines.iter().filter(|machine| machine.is_up).count(),
             workers: workers.map_or(0, Vec::len),
-            checkpoint_seconds: checkpoints.map(|report| report.total).max().map(|it| rounded(it.as_secs_f64())),
+            checkpoint_seconds: self.slowest_checkpoint.take().map(|total| rounded(total.as_secs_f64())),
             cores: now.roles.iter().map(|(&role, &usage)| (role, cores(usage, before.of_role(role)))).collect(),
             busiest_machine_cores: of_machines.fold(0.0, f64::max),
             memory_mib: now.roles.iter().map(|(&role, usage)| (role, usage.memory_bytes >> 20)).collect(),
