@@ -23,6 +23,7 @@ ones to quote.
 | [cold-state](cold-state.md) | our own LSM tree. SlateDB and fjall lost: they are in `9a3f45f` |
 | [state-size](state-size.md) | whether checkpoints and recovery feel the size of the state |
 | [import](import.md) | a tool writes the checkpoint of epoch 0, or many each write a part |
+| [scale](scale.md) | what broke between 120 workers and 1,000 |
 | **Is it right?** | |
 | [verifier](verifier.md) | a second checker, which shares no code with the job |
 | [simulator](simulator.md) | seeded faults on the real code, and the bugs that they found |

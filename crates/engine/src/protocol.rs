@@ -42,7 +42,7 @@ pub(crate) enum Order {
     Ping,
     /// Drop whatever is running, restore, and run as part of this generation.
     Deploy(Box<Deployment>),
-    /// Drop this generation.
+    /// Drop this generation, and answer as to a ping.
     Stop(Generation),
     /// Put the barrier of this epoch behind what the sources have read.
     Inject(Generation, Epoch),

@@ -2,6 +2,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{Notify, Semaphore};
@@ -15,7 +16,7 @@ use weir_runtime::{Host, Moment, Task};
 use crate::protocol::{Ask, beat_interval, digest, encode};
 use crate::reach::{Reach, near};
 use crate::voters::decode;
-use crate::{Identity, Urgency, Voters};
+use crate::{Crowd, Identity, Urgency, Voters};
 
 /// How many commands a session may have under way. This bounds the replies that the catalog keeps for it.
 const MOST_COMMANDS: usize = 64;
@@ -54,12 +55,21 @@ struct Shared {
     ended: OnceCell<Ended>,
     on_end: Notify,
     reach: Reach,
+    crowd: Crowd,
 }
 
 impl Meta {
     /// Begins a session, which ends any earlier one of the same node.
     pub async fn join(host: &Host, identity: Identity) -> Meta {
-        let voters = Voters::new(host, identity.cluster, &identity.voters);
+        Meta::join_among(host, identity, Crowd::NONE).await
+    }
+
+    /// Like [`Meta::join`], for one of many processes that act together.
+    pub async fn join_among(host: &Host, identity: Identity, crowd: Crowd) -> Meta {
+        if let Some(time) = crowd.joining_time() {
+            host.sleep(Duration::from_micros(host.random() % time.as_micros() as u64)).await;
+        }
+        let voters = Voters::new(host, identity.cluster, &identity.voters).among(crowd);
         let registered = register(&voters, &identity, host.random()).await;
         let shared = Rc::new(Shared {
             host: host.clone(),
@@ -73,6 +83,7 @@ impl Meta {
             ended: registered.err().map_or_else(OnceCell::new, |rewound| Ended::Rewound(rewound).into()),
             on_end: Notify::new(),
             reach: Reach::default(),
+            crowd,
         });
         Meta { _beats: Rc::new(host.spawn(shared.clone().keep_in_touch())), shared }
     }
@@ -158,6 +169,11 @@ impl Meta {
         self.shared.session
     }
 
+    /// How many processes act together with this one.
+    pub fn crowd(&self) -> Crowd {
+        self.shared.crowd
+    }
+
     /// Who this process is.
     pub fn identity(&self) -> &Identity {
         &self.shared.identity
@@ -207,7 +223,7 @@ impl Shared {
                 Outcome::Halted(rewound) => self.end(Ended::Rewound(rewound)),
                 outcome => {
                     self.last_sign_of_life.set(self.last_sign_of_life.get().max(started));
-                    if !matches!(ask, Ask::Watch { .. }) && self.host.now() - started > near(self.identity.role) {
+                    if !matches!(ask, Ask::Watch { .. }) && self.host.now() - started > self.near() {
                         self.reach.doubt();
                     }
                     return outcome;
@@ -215,6 +231,10 @@ impl Shared {
             }
         }
         std::future::pending().await
+    }
+
+    fn near(&self) -> Duration {
+        self.crowd.stretch(near(self.identity.role))
     }
 
     fn end(&self, ended: Ended) {
@@ -235,7 +255,7 @@ impl Shared {
                 self.host.sleep_until(due).await;
             } else {
                 let mut beat = pin!(self.ask(Ask::Beat, Bytes::new()));
-                if self.host.timeout(near(self.identity.role), &mut beat).await.is_err() {
+                if self.host.timeout(self.near(), &mut beat).await.is_err() {
                     self.reach.doubt();
                     beat.await;
                 }

@@ -4,6 +4,7 @@
 //! through which it changes the catalog exactly once, reads it, and waits for it to change.
 
 mod client;
+mod crowd;
 mod identity;
 mod protocol;
 mod reach;
@@ -13,6 +14,7 @@ mod simulated;
 mod voters;
 
 pub use client::{Ended, Meta};
+pub use crowd::Crowd;
 pub use identity::Identity;
 pub use protocol::{Urgency, VoterStatus};
 pub use server::{ServeError, Settings, format, serve};

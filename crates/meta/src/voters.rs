@@ -12,8 +12,8 @@ use weir_catalog::sessions::{ClusterId, SessionId};
 use weir_runtime::rpc::Client;
 use weir_runtime::{Address, Backoff, Host};
 
-use crate::VoterStatus;
 use crate::protocol::{Ask, Caller, LONGEST_WATCH, MetaService, Reply, Request, encode};
+use crate::{Crowd, VoterStatus};
 
 /// After a request has waited this long, the other voters are asked whether one of them has taken over.
 const SUSPICION: Duration = Duration::from_millis(400);
@@ -32,6 +32,7 @@ pub struct Voters {
     /// Held by the one request that searches on behalf of all.
     searching: Mutex<()>,
     seen: Cell<u64>,
+    crowd: Crowd,
 }
 
 impl Voters {
@@ -46,7 +47,12 @@ impl Voters {
             leader_moved: Notify::new(),
             searching: Mutex::new(()),
             seen: Cell::new(0),
+            crowd: Crowd::NONE,
         }
+    }
+
+    pub(crate) fn among(self, crowd: Crowd) -> Voters {
+        Voters { crowd, ..self }
     }
 
     /// Each voter's status, in the order of their slots. `None` is a voter that did not answer within `limit`.
@@ -81,9 +87,10 @@ impl Voters {
     }
 
     async fn ask_in_turn(&self, session: Option<SessionId>, ask: Ask, payload: Bytes) -> Outcome {
-        let mut pauses = Backoff::new(Duration::from_millis(2), Duration::from_millis(200));
+        let stretched = |milliseconds| self.crowd.stretch(Duration::from_millis(milliseconds));
+        let mut pauses = Backoff::new(stretched(2), stretched(200));
         // A leader with a slow disk must be given time, or retries would only add to its work.
-        let mut patience = Backoff::new(Duration::from_secs(1), Duration::from_secs(3));
+        let mut patience = Backoff::new(stretched(1000), stretched(3000));
         let mut limit = patience.next_pause();
         let held = if matches!(ask, Ask::Watch { .. }) { 2 * LONGEST_WATCH } else { Duration::ZERO };
         loop {
@@ -117,7 +124,7 @@ impl Voters {
     /// sessions only a second to find it.
     async fn keep_searching(&self) -> Infallible {
         loop {
-            self.host.sleep(SUSPICION).await;
+            self.host.sleep(self.crowd.stretch(SUSPICION)).await;
             let _turn = self.searching.lock().await;
             let former = self.leader.get();
             let others = (0..self.clients.len()).filter(|&slot| slot != former);
@@ -134,7 +141,7 @@ impl Voters {
         loop {
             match self.clients[slot].call(&Request::Status, Vec::new(), SEARCH_LIMIT).await {
                 Ok((Reply::Status(status), _)) if status.is_leader => return slot,
-                _ => self.host.sleep(SEARCH_PAUSE).await,
+                _ => self.host.sleep(self.crowd.stretch(SEARCH_PAUSE)).await,
             }
         }
     }

@@ -41,7 +41,7 @@ mod world;
 
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
 pub use machine::{Machine, MachineImage};
-pub use network::NetworkFaults;
+pub use network::{NetworkFaults, Traffic};
 pub use probes::Counts;
 pub use process::Process;
 pub use runner::{Campaign, Failure, Report, Summary, check_seeds, simulate, try_simulate};

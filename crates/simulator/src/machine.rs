@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use weir_runtime::{Address, Host};
 
-use crate::network::Port;
+use crate::network::{Interface, Port};
 use crate::process::{Main, ProcessState};
 use crate::world::World;
-use crate::{DiskFaults, DiskImage, Process};
+use crate::{DiskFaults, DiskImage, Process, Traffic};
 
 /// A computer: the unit of power, of the network, and of the wall clock. Its name is its address.
 #[derive(Clone)]
@@ -23,6 +23,7 @@ pub(crate) struct MachineState {
     pub(crate) has_power: Cell<bool>,
     pub(crate) clock_error_ms: Cell<i64>,
     pub(crate) link_delay: Cell<Duration>,
+    pub(crate) interface: Interface,
     pub(crate) ports: RefCell<BTreeMap<u16, Rc<Port>>>,
     processes: RefCell<Vec<Rc<ProcessState>>>,
 }
@@ -42,6 +43,7 @@ impl Machine {
                 has_power: Cell::new(true),
                 clock_error_ms: Cell::new(0),
                 link_delay: Cell::default(),
+                interface: Interface::default(),
                 ports: RefCell::default(),
                 processes: RefCell::default(),
             }));
@@ -157,6 +159,16 @@ impl Machine {
     /// Adds `delay` to everything that it exchanges with other machines.
     pub fn set_link_delay(&self, delay: Duration) {
         self.state.link_delay.set(delay);
+    }
+
+    /// Makes each packet that it sends or receives take `cost`, one after another. By default they take no time.
+    pub fn set_message_cost(&self, cost: Duration) {
+        self.state.interface.cost.set(cost);
+    }
+
+    /// What it has sent and received so far.
+    pub fn traffic(&self) -> Traffic {
+        self.state.interface.traffic.get()
     }
 
     /// Moves its wall clock. Steady clocks do not notice.

@@ -8,7 +8,7 @@ use clap::Parser;
 use serde::{Deserialize, Serialize};
 use weir_catalog::sessions::Role;
 use weir_engine::{Environment, Job, Pipeline, Settings};
-use weir_meta::{Identity, Meta};
+use weir_meta::{Crowd, Identity, Meta};
 use weir_runtime::{Address, Host};
 
 use crate::import::{self, Import};
@@ -28,7 +28,9 @@ impl Launch {
     /// Joins the cluster and plays the part. Returns only if the process has to start again.
     pub async fn run(self, host: Host, job: Job) -> anyhow::Result<Infallible> {
         let role = self.identity.role;
-        let environment = Environment::new(&host, Meta::join(&host, self.identity).await, self.kafka, self.settings);
+        let crowd = if role == Role::Worker { Crowd(self.settings.workers) } else { Crowd::NONE };
+        let meta = Meta::join_among(&host, self.identity, crowd).await;
+        let environment = Environment::new(&host, meta, self.kafka, self.settings);
         match role {
             Role::Worker => weir_engine::work(environment, job).await,
             Role::Coordinator => weir_engine::coordinate(environment, job).await,

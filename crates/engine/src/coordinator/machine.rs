@@ -188,6 +188,7 @@ impl Coordinator {
     }
 
     fn handle_notice(&mut self, now: Moment, session: SessionId, notice: Notice) {
+        self.roster.hear(session);
         // Notices outlive their generations, so stale ones are routine.
         let Phase::Running(run) = &mut self.phase else { return };
         let Some(worker) = run.place_of(session) else { return };
@@ -296,6 +297,7 @@ impl Coordinator {
         let preparing = Phase::Preparing { recovered: None, not_before: now + pause };
         match std::mem::replace(&mut self.phase, preparing) {
             Phase::Running(run) => {
+                self.roster.call_roll(now, &run.members, self.patience());
                 tell_all(&mut self.effects, &run, Order::Stop(run.generation));
                 self.effects.push_back(Effect::Recover { after: Duration::ZERO });
             }

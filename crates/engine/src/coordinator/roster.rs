@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::sessions::{NodeId, SessionId};
@@ -8,6 +8,8 @@ use weir_runtime::{Address, Moment};
 const SETTLING: Duration = Duration::from_millis(400);
 /// When a cluster starts, its processes take longer to appear.
 const FIRST_SETTLING: Duration = Duration::from_millis(1500);
+/// How long workers have to answer a roll call. It is as long as a small cluster's heartbeats allow them.
+const ROLL_CALL: Duration = Duration::from_millis(1600);
 /// How long a machine's workers are left out for being unreachable to their peers, at first and at most.
 const SHORTEST_BENCH: Duration = Duration::from_secs(40);
 const LONGEST_BENCH: Duration = Duration::from_secs(320);
@@ -19,6 +21,9 @@ pub(super) struct Roster {
     workers: BTreeMap<SessionId, Member>,
     /// By machine.
     benches: BTreeMap<String, Bench>,
+    /// Those that have said nothing since they were called.
+    silent: BTreeSet<SessionId>,
+    roll_call_ends: Moment,
     settled_at: Moment,
     has_deployed: bool,
 }
@@ -39,8 +44,8 @@ pub(super) struct Member {
 
 impl Roster {
     pub fn new(expected: usize, is_first_start: bool) -> Roster {
-        let (workers, benches) = Default::default();
-        Roster { expected, workers, benches, settled_at: Moment::default(), has_deployed: !is_first_start }
+        let (workers, benches, silent, roll_call_ends, settled_at) = Default::default();
+        Roster { expected, workers, benches, silent, roll_call_ends, settled_at, has_deployed: !is_first_start }
     }
 
     pub fn join(&mut self, now: Moment, member: Member) {
@@ -50,7 +55,22 @@ impl Roster {
 
     pub fn leave(&mut self, now: Moment, session: SessionId) {
         self.workers.remove(&session);
-        self.settled_at = now + SETTLING;
+        if !self.silent.remove(&session) || now < self.roll_call_ends {
+            self.settled_at = now + SETTLING;
+        }
+    }
+
+    /// Leaves `members` out until they are [heard](Roster::hear), and waits a little for that.
+    ///
+    /// A failure is often the first sign of a larger one. Among many workers heartbeats are slow, and without this
+    /// the next generation would begin on machines that are already gone.
+    pub fn call_roll(&mut self, now: Moment, members: &[Member], patience: u32) {
+        self.silent.extend(members.iter().map(|member| member.session).filter(|it| self.workers.contains_key(it)));
+        self.roll_call_ends = now + ROLL_CALL * patience;
+    }
+
+    pub fn hear(&mut self, session: SessionId) {
+        self.silent.remove(&session);
     }
 
     /// Two workers answer the coordinator, but not each other. Links fail between machines, there is no telling at
@@ -68,8 +88,9 @@ impl Roster {
 
     /// When a generation may start without waiting for more workers. `None` while there are none.
     pub fn ready_at(&self) -> Option<Moment> {
-        match self.workers.len() {
+        match self.workers.len() - self.silent.len() {
             0 => None,
+            _ if !self.silent.is_empty() => Some(self.settled_at.max(self.roll_call_ends)),
             count if count >= self.expected => Some(Moment::default()),
             _ => Some(self.settled_at),
         }
@@ -81,8 +102,9 @@ impl Roster {
         let free_at =
             |member: &Member| self.benches.get(&member.node.machine).map_or(now, |bench| now.max(bench.until));
         // If all are benched, the machine that would be back first runs alone.
-        let soonest = self.workers.values().map(free_at).min();
-        let mut members: Vec<_> = self.workers.values().filter(|it| Some(free_at(it)) == soonest).cloned().collect();
+        let present = || self.workers.values().filter(|member| !self.silent.contains(&member.session));
+        let soonest = present().map(free_at).min();
+        let mut members: Vec<_> = present().filter(|it| Some(free_at(it)) == soonest).cloned().collect();
         members.sort_by(|one, other| one.node.cmp(&other.node));
         members
     }

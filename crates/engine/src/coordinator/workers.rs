@@ -19,6 +19,10 @@ const SHORTEST_BEAT: Duration = Duration::from_millis(400);
 /// Keeps the coordinator to a few hundred heartbeats a second, however many workers there are.
 const BEAT_PER_WORKER: Duration = Duration::from_millis(2);
 const MISSED_BEATS: u32 = 4;
+/// This many heartbeats share a wake-up. More at once would hold up barriers, and the coordinator's own session.
+const WORKERS_PER_WAKE_UP: usize = 32;
+/// A new coordinator calls its workers one after another, for the same reason.
+const TIME_PER_CALL: Duration = Duration::from_millis(3);
 
 pub(super) struct Workers {
     environment: Environment,
@@ -48,10 +52,15 @@ impl Workers {
         let mut sessions = meta.query(query.clone()).await;
         loop {
             let mut before = std::mem::take(&mut attending);
+            let mut calls = 0;
             // A worker that has lost the catalog may still answer here, but can finish no checkpoint.
             for Session { id: session, node, address, .. } in sessions.iter().filter(|it| it.is_up).cloned() {
                 let Some(address) = address else { continue };
-                let attend = || host.spawn(self.clone().attend(Member { session, node, address }));
+                let attend = || {
+                    let delay = TIME_PER_CALL * (calls - calls % WORKERS_PER_WAKE_UP) as u32;
+                    calls += 1;
+                    host.spawn(self.clone().attend(Member { session, node, address }, delay))
+                };
                 attending.insert(session, before.remove(&session).unwrap_or_else(attend));
             }
             for (session, task) in before {
@@ -62,7 +71,10 @@ impl Workers {
         }
     }
 
-    async fn attend(self: Rc<Self>, member: Member) -> Infallible {
+    async fn attend(self: Rc<Self>, member: Member, delay: Duration) -> Infallible {
+        if !delay.is_zero() {
+            self.environment.host.sleep(delay).await;
+        }
         let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
         loop {
             let Err(why) = self.converse(&member, &mut backoff).await;
@@ -75,6 +87,8 @@ impl Workers {
     async fn converse(&self, member: &Member, backoff: &mut Backoff) -> anyhow::Result<Infallible> {
         let Environment { host, meta, settings, .. } = &self.environment;
         let beat = SHORTEST_BEAT.max(BEAT_PER_WORKER * settings.workers as u32);
+        let wake_ups = settings.workers.div_ceil(WORKERS_PER_WAKE_UP).max(1) as u32;
+        let phase = beat / wake_ups * (member.session.0 % u64::from(wake_ups)) as u32;
         let greet = async {
             let (sender, mut receiver) =
                 link::open(host, meta.realm(), host.connect(&member.address, link::LARGEST_MESSAGE).await?);
@@ -90,7 +104,7 @@ impl Workers {
 
         // Silence is counted in beats, not by the clock, so that a coordinator that was paused blames nobody.
         let mut missed = 0;
-        let mut next_beat = next_multiple(host.now(), beat);
+        let mut next_beat = next_multiple(host.now(), beat, phase);
         loop {
             tokio::select! {
                 biased;
@@ -101,7 +115,7 @@ impl Workers {
                 () = host.sleep_until(next_beat) => {
                     anyhow::ensure!(missed < MISSED_BEATS * self.patience.get(), "it has stopped answering");
                     missed += 1;
-                    next_beat = next_multiple(host.now(), beat);
+                    next_beat = next_multiple(host.now(), beat, phase);
                     sender.send(&Order::Ping);
                 }
             }
@@ -117,8 +131,8 @@ impl Workers {
     }
 }
 
-/// All heartbeats fall on the same moments, so they share one wake-up.
-fn next_multiple(now: Moment, period: Duration) -> Moment {
-    let periods = now.since_start().as_nanos() / period.as_nanos() + 1;
-    Moment::after_start(Duration::from_nanos((periods * period.as_nanos()) as u64))
+/// The next moment that lies `phase` before a multiple of `period`. Heartbeats of one phase share a wake-up.
+fn next_multiple(now: Moment, period: Duration, phase: Duration) -> Moment {
+    let periods = (now.since_start() + phase).as_nanos() / period.as_nanos() + 1;
+    Moment::after_start(Duration::from_nanos((periods * period.as_nanos()) as u64) - phase)
 }

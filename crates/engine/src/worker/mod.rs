@@ -100,7 +100,10 @@ impl Worker {
         match order {
             Order::Ping => coordinator.send(&Notice::Pong(running.as_ref().map(|share| Box::new(share.activity())))),
             Order::Deploy(deployment) => self.deploy(*deployment, Rc::downgrade(coordinator)),
-            Order::Stop(generation) => _ = self.deployed.borrow_mut().take_if(|_| share_of(generation).is_some()),
+            Order::Stop(generation) => {
+                self.deployed.borrow_mut().take_if(|_| share_of(generation).is_some());
+                coordinator.send(&Notice::Pong(None));
+            }
             Order::Inject(generation, epoch) => _ = share_of(generation).inspect(|share| share.inject(epoch)),
             Order::Completed(generation, epoch) => _ = share_of(generation).inspect(|share| share.completed(epoch)),
         }

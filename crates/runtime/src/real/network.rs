@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::{Buf, BufMut, Bytes};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use super::file::{LEAST_DIRECT_BYTES, ending_on_page};
 use crate::{Address, Connection, Frame, FrameReceiver, FrameSender, Listener};
@@ -14,15 +14,31 @@ use crate::{Address, Connection, Frame, FrameReceiver, FrameSender, Listener};
 /// Small frames arrive several to a read. What does not fit here is read straight into its own buffer.
 const READ_AHEAD: usize = 8 << 10;
 const LENGTH_BYTES: usize = 4;
+/// All workers may call one process at once. Those that the kernel has no room for try again only after a second.
+const WAITING_CALLS: u32 = 4096;
 
 pub(super) async fn listen(address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
     // A machine's own name often resolves to loopback on the machine itself, where nobody else could reach it.
     let is_literal = address.host == "localhost" || address.host.parse::<std::net::IpAddr>().is_ok();
     let interface = if is_literal { address.host.as_str() } else { "0.0.0.0" };
-    let listener = TcpListener::bind((interface, address.port))
+    let listener = bind(interface, address.port)
         .await
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
     Ok(Box::new(Port { listener, largest_frame }))
+}
+
+/// Listens on the first address of `interface` that can be had.
+async fn bind(interface: &str, port: u16) -> io::Result<TcpListener> {
+    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in tokio::net::lookup_host((interface, port)).await? {
+        outcome = outcome.or_else(|_| {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            socket.listen(WAITING_CALLS)
+        });
+    }
+    outcome
 }
 
 pub(super) async fn connect(address: &Address, largest_frame: usize) -> io::Result<Connection> {

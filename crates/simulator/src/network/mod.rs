@@ -3,6 +3,7 @@
 //! One connection never reorders or skips a frame, because TCP does not. Everything else happens: a frame
 //! stalls for longer than any timeout, vanishes with all that follow it, or comes again on a new connection.
 
+mod interface;
 mod wire;
 
 use std::cell::{Cell, RefCell};
@@ -20,6 +21,8 @@ use weir_runtime::{Address, Connection, Listener};
 use crate::machine::MachineState;
 use crate::process::Life;
 use crate::world::World;
+pub(crate) use interface::Interface;
+pub use interface::Traffic;
 use wire::{Socket, Wire};
 
 const LOOPBACK_LATENCY: Range<Duration> = Duration::from_micros(10)..Duration::from_micros(100);
@@ -149,7 +152,7 @@ pub(crate) async fn connect(life: &Rc<Life>, address: &Address, largest_frame: u
     let (world, client) = (&life.world, &life.process.machine);
     let server = world.machines.borrow().iter().find(|machine| machine.name == address.host).cloned();
     let server = server.ok_or(io::ErrorKind::ConnectionRefused)?;
-    world.sleep(latency(world, client, &server)).await;
+    world.sleep(client.interface.connect(world.now()) + latency(world, client, &server)).await;
     while !(life.is_alive() && world.network.can_pass(client, &server) && world.network.can_pass(&server, client)) {
         world.sleep(RETRANSMISSION).await;
     }
@@ -159,7 +162,7 @@ pub(crate) async fn connect(life: &Rc<Life>, address: &Address, largest_frame: u
         life.sockets.add(&socket);
         socket.into_connection()
     });
-    world.sleep(latency(world, &server, client)).await;
+    world.sleep(server.interface.connect(world.now()) + latency(world, &server, client)).await;
     Ok(connection.ok_or(io::ErrorKind::ConnectionRefused)?)
 }
 

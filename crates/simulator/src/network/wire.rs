@@ -51,6 +51,12 @@ enum Packet {
     Reset,
 }
 
+impl Packet {
+    fn bytes(&self) -> usize {
+        if let Packet::Frame(frame) = self { frame.len() } else { 0 }
+    }
+}
+
 impl Wire {
     /// The client's socket and the server's.
     pub(super) fn open(
@@ -137,7 +143,7 @@ impl Socket {
 
     fn transmit(&self, packet: Packet, stall: Duration) {
         let (world, (from, to)) = (&self.wire.world, self.route());
-        let delay = super::latency(world, from, to) + stall;
+        let delay = from.interface.pass(world.now(), packet.bytes()) + super::latency(world, from, to) + stall;
         let mut end = self.end();
         end.outgoing.push_back((world.now() + delay, packet));
         if end.outgoing.len() == 1 {
@@ -152,10 +158,13 @@ impl Socket {
         if !world.network.can_pass(from, to) {
             return world.network.held.borrow_mut().push(self.clone());
         }
-        let peer = self.peer();
         let next_due = || self.end().outgoing.pop_front_if(|(due, _)| *due <= world.now());
         while let Some((_, packet)) = next_due() {
-            peer.take(packet);
+            let peer = self.peer();
+            match to.interface.pass(world.now(), packet.bytes()) {
+                Duration::ZERO => peer.take(packet),
+                wait => _ = world.after(wait, move || peer.take(packet)),
+            }
         }
         if let Some((due, _)) = self.end().outgoing.front() {
             let socket = self.clone();

@@ -60,6 +60,11 @@ impl Directory {
     }
 
     pub(super) fn learn(&self, Location { extent, sealed_bytes, mut replicas }: Location) -> Rc<Copies> {
+        if self.meta.crowd().is_large() && !replicas.is_empty() {
+            // Most of what a crowd reads is each member's own. The rest, like broadcast state, they all want at once.
+            let first = self.meta.session().0 as usize % replicas.len();
+            replicas.rotate_left(first);
+        }
         replicas.sort_by_key(|replica| (replica.is_doubtful, replica.machine != self.meta.identity().machine));
         let sources = replicas.into_iter().map(|replica| self.source(replica)).collect();
         let copies = Rc::new(Copies { sealed_bytes, sources });
@@ -84,7 +89,7 @@ impl Directory {
     }
 
     fn source(&self, Replica { copy, store, session, address, .. }: Replica) -> Source {
-        let new_peer = || Rc::new(Peer::new(&self.host, self.meta.realm(), address.clone()));
+        let new_peer = || Rc::new(Peer::new(&self.host, self.meta.realm(), self.meta.crowd(), address.clone()));
         let peer = self.peers.borrow_mut().entry(store).or_insert_with(new_peer).clone();
         peer.move_to(address);
         Source { copy, store, session, peer }

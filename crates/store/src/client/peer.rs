@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Semaphore;
+use weir_meta::Crowd;
 use weir_runtime::faults::reached;
 use weir_runtime::rpc::{Client, Realm};
 use weir_runtime::{Address, Host, Moment};
@@ -18,6 +19,8 @@ use crate::protocol::{Refusal, Reply, Request, StoreService};
 pub(super) const TICK: Duration = Duration::from_millis(250);
 /// How long a store may answer nothing at all, not even a ping.
 const SILENT_TICKS: u32 = 4;
+/// All workers write at one moment, and a ping waits behind their bytes. So a crowd allows up to this many times more.
+const MOST_CROWDING: u32 = 4;
 /// How long a store that answers pings may take over one request, as when its disk is stuck.
 const STALLED: Duration = Duration::from_secs(4);
 /// The seconds between probes of a suspect. After the last it is forgiven, and the catalog's word on it stands.
@@ -61,6 +64,7 @@ pub(super) enum Failure {
 pub(super) struct Peer {
     host: Host,
     realm: Realm,
+    crowding: u32,
     client: RefCell<Rc<Client<StoreService>>>,
     replies: Cell<u64>,
     is_suspect: Cell<bool>,
@@ -70,10 +74,11 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub(super) fn new(host: &Host, realm: Realm, address: Address) -> Peer {
+    pub(super) fn new(host: &Host, realm: Realm, crowd: Crowd, address: Address) -> Peer {
         Peer {
             host: host.clone(),
             realm,
+            crowding: crowd.patience().min(MOST_CROWDING),
             client: RefCell::new(Rc::new(Client::new(host, realm, address))),
             replies: Cell::new(0),
             is_suspect: Cell::new(false),
@@ -116,6 +121,7 @@ impl Peer {
         let started = self.host.now();
         // Patience is for a store that had to be used although it is slow. Any other is better left at once.
         let patience = if self.is_disliked(started) { patience } else { Patience::LEAST };
+        let patience = Patience(patience.0.max(self.crowding));
         let outcome = tokio::select! {
             biased;
             outcome = client.call(&request, payload, STALLED * patience.0) => outcome.ok(),
@@ -208,7 +214,7 @@ pub(super) async fn call_all(
         let others_took = host.now() - started;
         let reply = match waiting[..] {
             [last] if count > 2 || count == 2 && !last.is_suspect() => {
-                let limit = STALLED + others_took / 4;
+                let limit = STALLED * last.crowding.div_ceil(2) + others_took / 4;
                 host.timeout(limit, replies.next()).await.map_err(|_| last.leave_behind())?
             }
             _ => replies.next().await,

@@ -19,6 +19,9 @@ const PARALLEL_CHECKS: usize = 8;
 const DAMAGE_PER_COMMAND: usize = 1024;
 /// How often free space is looked at, and removals that failed are tried again.
 const ROUNDS: Duration = Duration::from_secs(5);
+/// Among many, a store rests after each piece of news, so that all together ask the catalog only so often.
+const FEW_STORES: usize = 10;
+const REST_PER_STORE: Duration = Duration::from_millis(15);
 
 impl Server {
     /// Acts on each piece of news. Waiting for it sends no messages.
@@ -30,6 +33,9 @@ impl Server {
             self.wake_repairer.notify_one();
             if Some(news.revision) > self.inventory.borrow().revision() {
                 self.reconcile().await?;
+            }
+            if self.settings.layout.machines > FEW_STORES {
+                self.host.sleep(REST_PER_STORE * self.settings.layout.machines as u32).await;
             }
             news = self.meta.watch(NewsFor(self.id), &news).await;
         }

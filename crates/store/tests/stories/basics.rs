@@ -208,3 +208,19 @@ fn a_store_stops_if_it_has_a_copy_that_was_never_allocated() {
         assert_eq!(cluster.health().await.ready_stores, 2);
     });
 }
+
+#[test]
+fn a_crowd_does_not_leave_a_store_that_is_busy_for_two_seconds() {
+    check_seeds(0..3, async |simulation| {
+        let cluster = SimulatedCluster::start(&simulation, 3).await;
+        let (machine, busy) = (&cluster.machines[0], cluster.machines[1].process("store"));
+        let (host, identity) =
+            (machine.client("client").host(), cluster.voters.identity(machine, Role::Worker, 0, None));
+        let store = Store::new(host.clone(), Meta::join_among(&host, identity, weir_meta::Crowd(1000)).await);
+        let appender = store.appender(AppenderOptions::default());
+        appender.write(pattern(1, 100)).await;
+        busy.pause();
+        futures::join!(appender.write(pattern(2, 100)), async { (simulation.sleep(2 * SECOND).await, busy.resume()) });
+        assert_eq!(simulation.times_reached("append-failed"), 0);
+    });
+}

@@ -1,0 +1,69 @@
+# Scale: from 120 workers to 1,000
+
+## How we looked
+
+`weir up --machines 25 --workers 1000 --partitions 128` worked the first time, on one 32-core computer. It was up in 3.7 s,
+with 76,000 TCP sockets. Barriers alone took 0.3 to 1.4 s, and 2 to 3 s under a million meters, while others compiled. But
+loopback hides what a message costs, so the simulator now charges for it (`Machine::set_message_cost`).
+
+In `crates/testing/tests/scale`, a packet takes 0.3 ms at each end, one after another. The voters and the coordinator have
+one core each. Eight workers and a store share a machine of four. The job has billing's shape, and reads a clock rather
+than the log. Work takes no time, and bandwidth is free. **All figures below are single simulated runs, unless marked.**
+
+    WEIR_WORKERS=1000 WEIR_RATE=0 cargo test --release -p weir-testing --test scale survey -- --nocapture
+
+We expected the exchange's barriers to break first. They grow as they should: with no load a worker sends and receives
+145, 175, 207 and 271 messages an epoch at 120, 250, 500 and 1,000 workers, and makes 22 to 65 connections.
+
+## The workers trampled the voters' leader
+
+All workers end an epoch together, and each sends the leader a command, or three under load. The last waited over 400 ms,
+and so searched for another leader, asked again, and probed all five voters over new connections. That made the wait
+longer. The leader lost its office, the coordinator lost its session, and the next generation did the same.
+
+The model is harsher than the first real machines were. There, 1,000 workers on 45 machines took 0.4 s for a barrier alone,
+and the leader used 0.02 to 0.1 cores. But the computer above showed the start of it: processes stood aside nine times.
+
+What changed, all only in large clusters:
+
+- A worker's patience with the voters grows with the crowd, up to eightfold (`meta/src/crowd.rs`). Workers spread their
+  registrations, and so their beats, over 3 ms each.
+- The coordinator's heartbeats fell on one moment. They now go 32 at a time, and so do a new coordinator's first calls.
+- Each new extent woke three stores, and each asked the leader twice. Among many, a store rests after each piece of news.
+- Listeners had room for 128 waiting connections, and now have 4,096. We found that by reading, and it has no test.
+
+Barrier to visible epoch, in the second and third epochs. "None" means no first commit in 90 s, or in 60 s after the change.
+
+| workers | idle, before | after | loaded, before | after |
+| --- | --- | --- | --- | --- |
+| 120 | 0.4 s | | 0.7 s | |
+| 250 | 1.3 to 1.4 s | | none | commits, with no election |
+| 500 | 3.8 to 6.6 s, with elections | | none | 2.2 s |
+| 1,000 | none | 2.5 s | none | **none** |
+
+The load was 100 records a second for each worker before, and 2 after. The voters see the same commands from either.
+
+## A lost zone cost two generations
+
+On real machines, cutting off a zone of a 1,000-worker cluster took 23 s. Peers notice silence in 4 s, but at that size
+the coordinator's heartbeats take 8 s. So the next generation was deployed onto the dead zone, and failed too.
+
+Quicker heartbeats would cost messages all the time. Instead a worker now answers the order to stop, and only those who
+answer within 1.6 s are deployed. One that was merely slow is taken in after the next commit.
+
+## Stores were blamed for the crowd
+
+On real machines, 22 or more workers wrote to one store at the barrier, some heard nothing for 1 s, and wrote everything again
+elsewhere: uploads took 2 to 4 s. A ping waits behind the bytes. Workers now allow 2 s above 64 workers, and 4 s above 192.
+The cost: a store that really dies delays one checkpoint by that much.
+
+All workers also restore broadcast state from one copy, the first. A crowd now spreads over the three. That is unmeasured.
+
+## Still open
+
+- The leader still gets messages from every worker in every epoch, and in the model 1,000 loaded workers are too many.
+- A broker asks the leader for every partition's bounds at each metadata request, so a start costs workers times partitions.
+- Each commit of 128 transactions names all of the epoch's. That is eight commands at 1,000 workers.
+- A worker never closes a connection to a store, and every ledger node fetches every epoch's list of files.
+- A broker whose links take about 190 ms there and back keeps its partitions. A producer that sends 75 records a second in
+  batches of 200 bytes then falls behind for good. This is the grey zone of [real-faults](real-faults.md), met again.
