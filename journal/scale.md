@@ -41,7 +41,7 @@ Barrier to visible epoch, in the second and third epochs. "None" means no first 
 | 500 | 3.8 to 6.6 s, with elections | | none | 2.2 s |
 | 1,000 | none | 2.5 s | none | **none** |
 
-The load was 100 records a second for each worker before, and 2 after. The voters see the same commands from either.
+The load was 100 records a second for each worker before, and 2 after. Both make every worker write in every epoch.
 
 ## A lost zone cost two generations
 
@@ -62,6 +62,7 @@ All workers also restore broadcast state from one copy, the first. A crowd now s
 ## Still open
 
 - The leader still gets messages from every worker in every epoch, and in the model 1,000 loaded workers are too many.
+  With 1,000 idle ones, losing the leader took 40 s, the coordinator 7 s, a zone 14 s, and every process 20 s.
 - A broker asks the leader for every partition's bounds at each metadata request, so a start costs workers times partitions.
 - Each commit of 128 transactions names all of the epoch's. That is eight commands at 1,000 workers.
 - A worker never closes a connection to a store, and every ledger node fetches every epoch's list of files.

@@ -163,7 +163,7 @@ impl Socket {
             let peer = self.peer();
             match to.interface.pass(world.now(), packet.bytes()) {
                 Duration::ZERO => peer.take(packet),
-                wait => _ = world.after(wait, move || peer.take(packet)),
+                wait => world.after(wait, move || peer.take(packet)),
             }
         }
         if let Some((due, _)) = self.end().outgoing.front() {
