@@ -26,8 +26,6 @@ pub(super) struct Outgoing {
     bytes_before_epoch: u64,
     /// Whether the last epoch was several windows' worth, and so kept the receiver busy for some time.
     pub was_heavy: bool,
-    /// What its latest credit said.
-    pub leads_to_saturation: bool,
 }
 
 impl Outgoing {
@@ -45,7 +43,6 @@ impl Outgoing {
             is_flushing: false,
             bytes_before_epoch: 0,
             was_heavy: false,
-            leads_to_saturation: false,
         }
     }
 
@@ -69,7 +66,6 @@ impl Outgoing {
         self.has_waited |= self.is_out_of_credit() && self.queued_bytes >= self.shipment_bytes();
         self.allowed_bytes = self.allowed_bytes.max(credit.allowed_bytes);
         self.window = credit.window.max(1);
-        self.leads_to_saturation = credit.leads_to_saturation;
     }
 
     pub fn has_room(&self) -> bool {
@@ -127,7 +123,6 @@ pub(super) struct Incoming {
     allowed_bytes: u64,
     /// The window that the sender last heard of.
     announced_window: u64,
-    announced_saturation: bool,
     /// How many even shares of the lane's window it has beyond its own.
     pub borrowed_shares: u64,
 }
@@ -142,7 +137,6 @@ impl Incoming {
             drained_bytes: 0,
             allowed_bytes: window,
             announced_window: window,
-            announced_saturation: false,
             borrowed_shares: 0,
         }
     }
@@ -209,13 +203,12 @@ impl Incoming {
     }
 
     /// Credit to send, if there is anything new to say.
-    pub fn grant(&mut self, lane: Lane, share: u64, leads_to_saturation: bool) -> Option<Credit> {
+    pub fn grant(&mut self, lane: Lane, share: u64) -> Option<Credit> {
         let window = self.window(share);
         let allowed_bytes = self.allowed_bytes.max(self.drained_bytes + window);
-        let news = (allowed_bytes, window, leads_to_saturation);
-        let is_new = news != (self.allowed_bytes, self.announced_window, self.announced_saturation);
-        (self.allowed_bytes, self.announced_window, self.announced_saturation) = news;
-        is_new.then_some(Credit { lane, allowed_bytes, window, leads_to_saturation })
+        let is_news = (allowed_bytes, window) != (self.allowed_bytes, self.announced_window);
+        (self.allowed_bytes, self.announced_window) = (allowed_bytes, window);
+        is_news.then_some(Credit { lane, allowed_bytes, window })
     }
 
     fn window(&self, share: u64) -> u64 {

@@ -7,7 +7,6 @@
 
 mod channel;
 mod routes;
-mod saturation;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -23,7 +22,6 @@ use weir_runtime::{Moment, faults};
 use self::channel::{Incoming, Outgoing};
 use self::routes::Hop;
 pub(crate) use self::routes::Routes;
-use self::saturation::Saturation;
 pub use self::window::QueueBound;
 use self::window::Window;
 use crate::protocol::{EdgeId, Stage, WorkerIndex};
@@ -36,7 +34,6 @@ pub(crate) struct Exchange {
     lanes: BTreeMap<Lane, Channels>,
     /// Peers for which something may be due.
     stirred: BTreeSet<WorkerIndex>,
-    saturation: Saturation,
 }
 
 /// One hop into one stage. Lanes never wait for each other's credit, and only ever for later lanes' room,
@@ -82,7 +79,6 @@ pub(crate) struct Credit {
     lane: Lane,
     allowed_bytes: u64,
     window: u64,
-    leads_to_saturation: bool,
 }
 
 /// One message from a worker to a peer.
@@ -121,7 +117,7 @@ impl Exchange {
         };
         let lanes = (1..=last_stage.0).flat_map(|stage| Lane::both(Stage(stage)));
         let lanes = lanes.map(|lane| (lane, channels(lane.hop))).collect();
-        Exchange { here, routes, lanes, stirred: routes.peers(here).collect(), saturation: Saturation::default() }
+        Exchange { here, routes, lanes, stirred: routes.peers(here).collect() }
     }
 
     /// Queues `parcel` for its addressee's `stage`. Callers stay in bounds by asking [`Exchange::has_room_after`].
@@ -193,7 +189,6 @@ impl Exchange {
             channels.from(peer).ok_or(UNKNOWN)?.push(item)?;
             channels.observe(now, 0);
         }
-        self.observe_saturation(now);
         Ok(())
     }
 
@@ -217,7 +212,6 @@ impl Exchange {
                 self.push_barrier(column, epoch);
             }
         }
-        self.observe_saturation(now);
     }
 
     /// The next parcel of the open epoch for this worker's `stage`. Channels take turns.
@@ -275,10 +269,8 @@ impl Exchange {
             }
             let mut shipment = Shipment::default();
             for (&lane, channels) in &mut self.lanes {
-                let (window, is_saturated) = (channels.window.channel_bytes(), channels.window.leads_to_saturation);
-                shipment
-                    .credits
-                    .extend(channels.from(peer).and_then(|channel| channel.grant(lane, window, is_saturated)));
+                let window = channels.window.channel_bytes();
+                shipment.credits.extend(channels.from(peer).and_then(|channel| channel.grant(lane, window)));
                 if let Some(channel) = channels.to(peer) {
                     shipment.waited.extend(std::mem::take(&mut channel.has_waited).then_some(lane));
                     shipment.items.extend(std::iter::from_fn(|| channel.pop()).map(|item| (lane, item)));
@@ -309,18 +301,6 @@ impl Exchange {
             Some((channel.peer, parcel.edge, channel.queued_bytes()))
         });
         waiting.max_by_key(|&(.., bytes)| bytes)
-    }
-
-    /// Tells each lane whether a saturated worker lies ahead. The news only travels to earlier lanes, so it cannot circle.
-    fn observe_saturation(&mut self, now: Moment) {
-        let is_for_here = |channel: &Incoming| channel.front().is_some_and(|parcel| parcel.addressee == self.here);
-        let has_work = (self.lanes.iter())
-            .any(|(lane, channels)| channels.incoming.iter().any(is_for_here) && self.has_room_after(lane.stage));
-        let mut is_ahead = self.saturation.observe(now, has_work);
-        for channels in self.lanes.values_mut().rev() {
-            channels.window.leads_to_saturation = is_ahead;
-            is_ahead |= channels.outgoing.iter().any(|channel| channel.leads_to_saturation);
-        }
     }
 
     fn incoming(&self, stage: Stage) -> impl Iterator<Item = &Incoming> {

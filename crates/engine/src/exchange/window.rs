@@ -7,10 +7,6 @@ use weir_runtime::Moment;
 /// A barrier waits behind everything that was sent before it, so queues are bounded in time rather than in
 /// bytes: the window is what the receiver has lately drained in [`QueueBound::Time`]. The time that counts is
 /// all in which work was waiting, since being held up by a later stage delays a barrier just as working does.
-///
-/// That feeds on itself if no worker is slow, and lanes only wait for each other's credit: smaller windows make
-/// smaller messages, and those a slower job. So unless a saturated worker lies ahead, a window grows until its
-/// messages are worth sending.
 #[derive(Debug)]
 pub(super) struct Window {
     bound: QueueBound,
@@ -19,8 +15,6 @@ pub(super) struct Window {
     bytes: u64,
     /// The part of the bound that is used, which is less than all while barriers take too long.
     pub trim: f64,
-    /// Whether this worker, or one that the lane's records go on to, is saturated.
-    pub leads_to_saturation: bool,
     backlogged_since: Option<Moment>,
     backlogged_for: Duration,
     drained_bytes: u64,
@@ -47,8 +41,6 @@ const BOUNDS_IN_AN_ALIGNMENT: f64 = 4.0;
 const LEAST_TRIM: f64 = 0.1;
 const MOST_LANE_BYTES: u64 = 4 << 20;
 const FIRST_CHANNEL_BYTES: u64 = 256;
-/// With less than this for a channel, its messages cost more than their records.
-const EFFICIENT_CHANNEL_BYTES: u64 = 16 << 10;
 
 impl Window {
     pub fn new(bound: QueueBound, channels: usize) -> Window {
@@ -57,7 +49,6 @@ impl Window {
             channels: channels.max(1) as u64,
             bytes: FIRST_LANE_BYTES,
             trim: 1.0,
-            leads_to_saturation: true,
             backlogged_since: None,
             backlogged_for: Duration::ZERO,
             drained_bytes: 0,
@@ -95,9 +86,7 @@ impl Window {
     pub fn note_alignment(&mut self, took: Duration) {
         let QueueBound::Time(bound) = self.bound else { return };
         let change = BOUNDS_IN_AN_ALIGNMENT * bound.div_duration_f64(took);
-        // With nobody saturated, it was not queues that took the time.
-        let change = if self.leads_to_saturation { change.min(1.1) } else { 1.1 };
-        self.trim = (self.trim * change).clamp(LEAST_TRIM, 1.0);
+        self.trim = (self.trim * change.min(1.1)).clamp(LEAST_TRIM, 1.0);
     }
 
     /// Notes that `drained_bytes` more are done, and whether work is waiting from `now` on.
@@ -111,10 +100,8 @@ impl Window {
 
         if drained_bytes > 0 && (self.backlogged_for >= target || self.drained_bytes >= self.bytes) {
             let in_target_time = self.drained_bytes as f64 * self.trim * target.div_duration_f64(self.backlogged_for);
-            let least = if self.leads_to_saturation { 0 } else { self.channels * EFFICIENT_CHANNEL_BYTES };
             // One hiccup must not shut the window, or the senders would all stumble over it.
-            self.bytes =
-                least.max(in_target_time as u64).clamp(self.bytes.div_ceil(2), (2 * self.bytes).min(MOST_LANE_BYTES));
+            self.bytes = (in_target_time as u64).clamp(self.bytes.div_ceil(2), (2 * self.bytes).min(MOST_LANE_BYTES));
             (self.backlogged_for, self.drained_bytes) = (Duration::ZERO, 0);
         }
     }
