@@ -29,12 +29,24 @@ pub enum QueueBound {
     Bytes(u64),
 }
 
-impl Default for QueueBound {
-    fn default() -> QueueBound {
-        QueueBound::Time(Duration::from_millis(400))
+impl QueueBound {
+    /// The bound that suits a job of so many `workers`.
+    ///
+    /// What a sender has on its way is shared among all the others, so more of them need more time. With too little,
+    /// messages get so small that the job slows down, and that shrinks the windows further.
+    pub fn for_workers(workers: u32) -> QueueBound {
+        QueueBound::Time(SHORTEST_BOUND.max(BOUND_PER_WORKER * workers))
     }
 }
 
+impl Default for QueueBound {
+    fn default() -> QueueBound {
+        QueueBound::Time(SHORTEST_BOUND)
+    }
+}
+
+const SHORTEST_BOUND: Duration = Duration::from_millis(400);
+const BOUND_PER_WORKER: Duration = Duration::from_millis(3);
 const FIRST_LANE_BYTES: u64 = 64 << 10;
 /// How many times the bound it should take, at most, to close an epoch.
 const BOUNDS_IN_AN_ALIGNMENT: f64 = 4.0;
