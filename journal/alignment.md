@@ -21,7 +21,8 @@ window of 64 KiB on each of 64 inputs, and a barrier every 10 s, successive chec
   then takes one snapshot of everything. A barrier is never cancelled, and one checkpoint is under way at a time.
 - **Above 24 workers, routes take two hops** through a grid. With 1,000 workers a stage's barriers are under 64,000
   messages, where direct routes would need a million.
-- **A receiver gives credit for 400 ms of its work,** as it measures it, split among its channels. A sender may queue as
+- **A receiver gives credit for 400 ms of its work** ([more in a large job](real-machines.md)), as it measures it, split among
+  its channels. A sender may queue as
   much again. The rest waits in the log. While closing an epoch takes over 1.6 s, all windows are trimmed, to a tenth at
   most.
 - **A small combiner merges hot keys** before they are sent. A key keeps its slot only while it is seen more often than

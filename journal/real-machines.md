@@ -1,0 +1,65 @@
+# The first runs on many machines
+
+All were on 45 virtual machines of 2 cores and 8 GB, called five zones, with clients on 8-core machines beside them. Their
+network goes through tunnels, which took about as much CPU as Weir did. Ten machines had a broker and ten a ledger node, and
+voters shared theirs with workers. **Each figure is from one run.**
+
+## Kelvane's size gave no trouble
+
+120 workers, 64 partitions, 4 million meters, 400,000 readings a second, and 30 days of history. All 45 machines imported it
+together, which took about 80 s. Commit `e778327`. Without a fault, an epoch was visible 0.15 to 0.54 s after its barrier.
+
+Then, under that load, in turn, each after the cluster was whole or had had 45 s:
+
+| | longest time between commits, s (10 is usual) |
+| --- | --- |
+| a machine of workers is destroyed | 12.3 |
+| the coordinator's machine | 12.4 |
+| that of the voters' leader | 11.0 |
+| a zone is cut off for 100 s | 11.2 |
+| a leading broker's machine is paused for two minutes | 10.7 |
+| every process is killed, and started 3 s later | under 10.6 |
+
+`weir verify` then passed on all 293 million records, in 99 s. This was a rehearsal: the faults fell where they fell in the
+interval, and we recorded commits but not lag.
+
+**We had feared the wrong thing.** We expected restores and cold reads across the network to make recovery slow. A new
+generation was running within 1.6 s each time, since it reads only hot tables, 1 to 2 MB for each worker.
+
+**What it did show is that copies never move back.** Repair emptied the zone that was cut off, and the paused machine. Afterwards 32
+machines held 19 GB each, the three replacements 5 to 6 GB, and the other ten about 1 GB. Only new extents go to them, so the
+next loss finds less room than the first did. That is not solved.
+
+## At 1,000 workers, the windows shut
+
+Barriers alone took 0.3 to 0.4 s. But with 20 million meters and 2 million readings a second, the job fell behind for good, on
+machines that were half idle. Workers used 0.3 to 0.6 cores a machine, and the tunnels as much again, which said that messages
+were small. Its backlog passed 200 million records.
+
+A [window](alignment.md) is what its receiver drains in 400 ms, shared among its channels. On a grid of 1,000 that is 200 ms for
+each hop and 32 channels a lane, and a sender fills a parcel for each of 999 others. Time spent waiting for another lane's credit counts as
+backlog. And an alignment of over 0.8 s trims every window, down to a tenth, while at this size it takes 1 s whatever the queues. So
+small windows slow the job, and a slow job gets small windows. That is our reading of the code: we did not record the windows.
+
+| | keeps up | cores of Weir | barrier to visible epoch, s | worst lag, s |
+| --- | --- | --- | --- | --- |
+| 400 ms | no | not counted | 1.8 to 3.5 | |
+| 400 ms, and news of saturation (`4744b79`) | no | 19 to 23 | 1.9 to 3.8 | 66 after 80 s |
+| the same with `queue_time = "4s"` | yes | 6.1 | 1.3 to 2.2 | 12.4 |
+| **3 ms for each worker, so 3 s, without that news** | **yes** | **5.7** | **1.0 to 2.2** | **12.5** |
+
+`weir verify` passed on the last run's 260 million records. The others were not verified.
+
+The design that lost had each worker note whether it was busy for most of the time, and credits carry that news upstream. With
+nobody saturated ahead, a window could grow to 16 KB a channel whatever it drained. It would have kept barriers quick behind a slow
+task at any size. But to stop windows growing before a slow task is noticed, 150 ms of work in a second had to count as saturation. We
+suspect that among 1,000 workers on 90 cores somebody always had that. It was taken out in `ad5449e`.
+
+So the bound now grows with the workers, from 400 ms at 133 or fewer. **The price** is that a slow task in a large job holds a barrier
+longer, in proportion: up to 7.5 times at 1,000 workers, by arithmetic. We have not measured that.
+
+**This break has no test yet.** Two models of the exchange alone, with 36 and 100 workers and late messages, kept their windows
+open or did not finish. Neither charged for messages.
+
+In the run with the news of saturation, workers also began to lose their sessions after 90 s, and four generations
+followed each other. That was before the changes of [scale.md](scale.md), and it did not recur in the two later runs.
