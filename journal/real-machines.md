@@ -30,6 +30,11 @@ generation was running within 1.6 s each time, since it reads only hot tables, 1
 machines held 19 GB each, the three replacements 5 to 6 GB, and the other ten about 1 GB. Only new extents go to them, so the
 next loss finds less room than the first did. That is not solved.
 
+A second run, of `e4051df` and with lag recorded, is in [docs/performance.md](../docs/performance.md). It showed what the changes of
+[scale.md](scale.md) cost at 120 workers. After a silent machine, a restart took about 2.6 s and not 1.5, and the next checkpoint 2.2
+to 4.3 s, which we put down to the roll call and the longer patience with stores. Two checkpoints also took 2.3 and 2.6 s about 100 s
+into the pause, with no new fault. We do not know why.
+
 ## At 1,000 workers, the windows shut
 
 Barriers alone took 0.3 to 0.4 s. But with 20 million meters and 2 million readings a second, the job fell behind for good, on
