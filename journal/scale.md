@@ -59,6 +59,17 @@ The cost: a store that really dies delays one checkpoint by that much.
 
 All workers also restore broadcast state from one copy, the first. A crowd now spreads over the three. That is unmeasured.
 
+## A relay for commands, built and held back
+
+One worker in each row of the grid can bundle its row's requests to the voters (`96da521`, on the branch `relay`). In the model an
+epoch then takes 0.55 s at 500 loaded workers, and 0.95 s at 1,000, where without it none commits. It is not merged, since it
+shifts the simulator's random draws, and two fault tests then fail. Neither has been changed.
+
+- `half_connected`, slow links, seed 64: the slow broker that is last in the list below. That weakness is here too, unmended.
+- `crash_points`, seed 7: its 243 records never close an interval, so `archive-before-write` is never reached.
+
+The model's queues have the plain bound of 400 ms, and not [the longer one](real-machines.md) that a real cluster of its size gets.
+
 ## Still open
 
 - The leader still gets messages from every worker in every epoch, and in the model 1,000 loaded workers are too many.
