@@ -44,7 +44,8 @@ were small. Its backlog passed 200 million records.
 A [window](alignment.md) is what its receiver drains in 400 ms, shared among its channels. On a grid of 1,000 that is 200 ms for
 each hop and 32 channels a lane, and a sender fills a parcel for each of 999 others. Time spent waiting for another lane's credit counts as
 backlog. And an alignment of over 0.8 s trims every window, down to a tenth, while at this size it takes 1 s whatever the queues. So
-small windows slow the job, and a slow job gets small windows. That is our reading of the code: we did not record the windows.
+small windows slow the job, and a slow job gets small windows. That was our reading of the code, since we did not record the windows
+on those machines. The model below bears out the trimming, and adds a cause that we had missed.
 
 | | keeps up | cores of Weir | barrier to visible epoch, s | worst lag, s |
 | --- | --- | --- | --- | --- |
@@ -60,11 +61,50 @@ nobody saturated ahead, a window could grow to 16 KB a channel whatever it drain
 task at any size. But to stop windows growing before a slow task is noticed, 150 ms of work in a second had to count as saturation. We
 suspect that among 1,000 workers on 90 cores somebody always had that. It was taken out in `ad5449e`.
 
-So the bound now grows with the workers, from 400 ms at 133 or fewer. **The price** is that a slow task in a large job holds a barrier
-longer, in proportion: up to 7.5 times at 1,000 workers, by arithmetic. We have not measured that.
+So the bound now grows with the workers, from 400 ms at 133 or fewer. The engine works it out for each generation.
 
-**This break has no test yet.** Two models of the exchange alone, with 36 and 100 workers and late messages, kept their windows
-open or did not finish. Neither charged for messages.
+**The same collapse in the simulator.** Two models of the exchange alone had kept their windows open, or did not finish. The
+whole engine kept them open too, when we charged up to 0.6 ms for each message or added 100 ms to each link. Work takes no time
+there, so the last stage never has a backlog, and we take it that this frees every lane before it. What was missing is that a
+worker waits for a core (`Machine::set_yield_time`). A record that lies in its queue meanwhile counts as backlog, so an idle
+receiver measures itself as slow. We chose a wait of 15 ms because it shows the collapse. The real wait was not measured.
+
+Each row is the third epoch of one simulated run, with 100 records of 1 KB a second for each worker. A message costs its machine of
+eight workers 0.5 ms, or 0.3 ms at 1,000. Windows and trims are medians, of the first stage's first hop. Trimming was switched off by hand.
+
+| workers | bound | | trim | a channel's window, KB | mean message, KB | share of the input read |
+| --- | --- | --- | --- | --- | --- | --- |
+| 256 | 400 ms | no wait for a core | 0.64 | 98 | 10.4 | all |
+| 256 | 400 ms | | 0.28 | 1.2 | 0.6 | 26% |
+| 256 | 400 ms | no trimming | 1 | 8.4 | 2.2 | all |
+| 256 | **768 ms** | | 1 | 17 | 3.8 | all |
+| 1,000 | 400 ms | | 0.23 | 0.3 | 0.4 | 26% |
+| 1,000 | 400 ms | no trimming | 1 | 1.1 | 0.5 | 35% |
+| 1,000 | **3 s** | | 1 | 34 | 3.9 | 98% |
+
+At 256 workers it is the spiral that we had guessed. Over five epochs the trim fell from 0.76 to 0.16, and the window from 7.2 to
+0.5 KB, while alignment stayed above 1.1 s: trimming cannot shorten an alignment that is spent on messages. At 1,000, trimming
+only deepens the fall, and 400 ms is too little without it. Neither is cured at the root. The longer bound keeps away from both,
+and at 256 workers it still kept up with twice the wait.
+
+The tests are the second and fourth rows, in `crates/testing/tests/scale/windows.rs`:
+`the_bound_of_a_small_job_shuts_the_windows_of_a_large_one` and `a_large_job_keeps_up_with_the_bound_that_it_gets_by_default`.
+The latter fails if the engine goes back to 400 ms.
+
+**The price** is that a slow task holds a barrier longer. We measured that on one computer, with the 65 real workers of
+[the alignment benchmark](alignment.md) and the bounds of larger jobs. One worker becomes ten times slower, and the job cannot
+keep up. These are single runs, at load averages of 20 to 90. It was not measured with 1,000 workers.
+
+    scripts/alignment-benchmark --cases slow-receiver --designs combined --grid --duration 150s --verbose --queue-time 3s
+
+| bound | as for | barrier to visible in the first three checkpoints after the slowdown, s | in the later ones, s |
+| --- | --- | --- | --- |
+| 400 ms | 133 workers or fewer | 5.8, 1.9, 1.2 | 0.8 to 1.1 |
+| 1.5 s | 500 | 12.0, 16.1, 4.0 | 1.7 to 2.5 |
+| 3 s | 1,000 | 12.7, **32.3**, 13.0 | 2.3 to 5.2 |
+
+We had expected 7.5 times at 3 s, by arithmetic. Once settled it is three to four times. But the windows take several checkpoints
+to settle, and meanwhile one took longer than the 20 s of lag that are promised to a job that keeps up.
 
 In the run with the news of saturation, workers also began to lose their sessions after 90 s, and four generations
 followed each other. That was before the changes of [scale.md](scale.md), and it did not recur in the two later runs.

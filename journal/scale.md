@@ -30,7 +30,10 @@ What changed, all only in large clusters:
   registrations, and so their beats, over 3 ms each.
 - The coordinator's heartbeats fell on one moment. They now go 32 at a time, and so do a new coordinator's first calls.
 - Each new extent woke three stores, and each asked the leader twice. Among many, a store rests after each piece of news.
-- Listeners had room for 128 waiting connections, and now have 4,096. We found that by reading, and it has no test.
+- Listeners had room for 128 waiting connections, and now have 4,096. We found that by reading. Its test, on real sockets, is
+  `thousands_of_callers_can_wait_for_a_busy_listener` in `crates/runtime/tests/sockets.rs`.
+
+The test of the trampling is `a_crowd_of_workers_costs_the_leader_no_election_and_the_job_no_generation`, in the model.
 
 Barrier to visible epoch, in the second and third epochs. "None" means no first commit in 90 s, or in 60 s after the change.
 
@@ -49,7 +52,8 @@ On real machines, cutting off a zone of a 1,000-worker cluster took 23 s. Peers 
 the coordinator's heartbeats take 8 s. So the next generation was deployed onto the dead zone, and failed too.
 
 Quicker heartbeats would cost messages all the time. Instead a worker now answers the order to stop, and only those who
-answer within 1.6 s are deployed. One that was merely slow is taken in after the next commit.
+answer within 1.6 s are deployed. One that was merely slow is taken in after the next commit. The test is
+`a_lost_zone_costs_one_generation_though_heartbeats_are_slow`, in the model. Without the roll call it sees a generation more.
 
 ## Stores were blamed for the crowd
 
@@ -57,7 +61,11 @@ On real machines, 22 or more workers wrote to one store at the barrier, some hea
 elsewhere: uploads took 2 to 4 s. A ping waits behind the bytes. Workers now allow 2 s above 64 workers, and 4 s above 192.
 The cost: a store that really dies delays one checkpoint by that much.
 
-All workers also restore broadcast state from one copy, the first. A crowd now spreads over the three. That is unmeasured.
+All workers also restore broadcast state from one copy, the first. A crowd now spreads over the three. What time that
+saves is unmeasured.
+
+The tests are in `crates/store/tests/stories/basics.rs`, and each fails without its change:
+`a_crowd_does_not_leave_a_store_that_is_busy_for_two_seconds` and `a_crowd_that_wants_the_same_bytes_reads_from_all_three_copies`.
 
 ## A relay for commands, built and held back
 
@@ -68,7 +76,8 @@ shifts the simulator's random draws, and two fault tests then fail. Neither has 
 - `half_connected`, slow links, seed 64: the slow broker that is last in the list below. That weakness is here too, unmended.
 - `crash_points`, seed 7: its 243 records never close an interval, so `archive-before-write` is never reached.
 
-The model's queues have the plain bound of 400 ms, and not [the longer one](real-machines.md) that a real cluster of its size gets.
+The model's figures above were taken with queues bounded at 400 ms. It now gets [the longer bound](real-machines.md), as a real
+cluster of its size does.
 
 ## Still open
 

@@ -19,8 +19,9 @@ pub struct Settings {
     pub partitions: u32,
     /// What each worker may spend on cold state and on output that waits for a barrier, in bytes.
     pub memory_budget: u64,
-    /// What limits the records that wait between two stages.
-    pub queue_bound: QueueBound,
+    /// What limits the records that wait between two stages. Without it, each generation takes
+    /// [the bound for as many workers as it has](QueueBound::for_workers).
+    pub queue_bound: Option<QueueBound>,
     /// Up to how many workers all talk to each other directly, rather than through a grid of relays.
     pub most_direct_workers: Option<usize>,
     /// How many records move through the operators at a time.
@@ -38,7 +39,7 @@ impl Default for Settings {
             interval: Duration::from_secs(10),
             partitions: 16,
             memory_budget: 1 << 30,
-            queue_bound: QueueBound::default(),
+            queue_bound: None,
             most_direct_workers: None,
             batch_records: 512,
             batch_transactions: 128,

@@ -108,7 +108,7 @@ fn draw_job(simulation: &Simulation, zones: usize) -> weir_engine::Settings {
         interval: Duration::from_millis(simulation.pick(&[300, 1000, 1000, 2000, 2000, 3000, 3000, 10_000])),
         partitions: simulation.pick(&[1, 2, 3, 8]),
         memory_budget: simulation.pick(&[4 << 10, 64 << 10, usual.memory_budget]),
-        queue_bound: simulation.pick(&[QueueBound::Bytes(1), QueueBound::Bytes(200), usual.queue_bound]),
+        queue_bound: simulation.pick(&[Some(QueueBound::Bytes(1)), Some(QueueBound::Bytes(200)), usual.queue_bound]),
         most_direct_workers: simulation.pick(&[None, Some(1)]),
         batch_records: simulation.pick(&[1, 3, usual.batch_records]),
         batch_transactions: simulation.pick(&[1, 2, usual.batch_transactions]),

@@ -23,6 +23,7 @@ pub(crate) struct MachineState {
     pub(crate) has_power: Cell<bool>,
     pub(crate) clock_error_ms: Cell<i64>,
     pub(crate) link_delay: Cell<Duration>,
+    pub(crate) yield_time: Cell<Duration>,
     pub(crate) interface: Interface,
     pub(crate) ports: RefCell<BTreeMap<u16, Rc<Port>>>,
     processes: RefCell<Vec<Rc<ProcessState>>>,
@@ -43,6 +44,7 @@ impl Machine {
                 has_power: Cell::new(true),
                 clock_error_ms: Cell::new(0),
                 link_delay: Cell::default(),
+                yield_time: Cell::default(),
                 interface: Interface::default(),
                 ports: RefCell::default(),
                 processes: RefCell::default(),
@@ -164,6 +166,11 @@ impl Machine {
     /// Makes each packet that it sends or receives take `cost`, one after another. By default they take no time.
     pub fn set_message_cost(&self, cost: Duration) {
         self.state.interface.cost.set(cost);
+    }
+
+    /// Makes a task that yields wait `time` for its next turn, as on a core that has much else to do.
+    pub fn set_yield_time(&self, time: Duration) {
+        self.state.yield_time.set(time);
     }
 
     /// What it has sent and received so far.

@@ -38,7 +38,7 @@ impl Platform for SimulatedPlatform {
     }
 
     fn yield_now(&self) -> LocalBoxFuture<'static, ()> {
-        self.sleep_until(self.now())
+        self.sleep_until(self.now() + self.0.process.machine.yield_time.get())
     }
 
     fn spawn(&self, future: LocalBoxFuture<'static, ()>) {

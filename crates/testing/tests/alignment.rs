@@ -171,17 +171,21 @@ fn while_a_sink_stalls_for_five_minutes_no_barriers_pile_up_and_the_input_waits_
 #[test]
 fn a_barrier_that_falls_inside_a_read_leaves_the_rest_for_the_next_epoch() {
     let tap = Rc::new(Tap::default());
-    run_with(Settings { queue_bound: QueueBound::Bytes(16), ..settings() }, copying(&tap), async move |cluster| {
-        cluster.commit().await;
-        cluster.machines()[4].set_link_delay(SECOND / 20);
-        send(cluster, 0..8000).await;
-        for _ in 0..2 {
-            cluster.simulation().sleep(3 * SECOND).await;
-            assert!(cluster.simulation().times_reached("barrier-falls-inside-a-read") > 0);
-            cluster.machines()[0].process("worker-0").crash();
-        }
-        expect_each_once(cluster, 8000).await;
-    });
+    run_with(
+        Settings { queue_bound: Some(QueueBound::Bytes(16)), ..settings() },
+        copying(&tap),
+        async move |cluster| {
+            cluster.commit().await;
+            cluster.machines()[4].set_link_delay(SECOND / 20);
+            send(cluster, 0..8000).await;
+            for _ in 0..2 {
+                cluster.simulation().sleep(3 * SECOND).await;
+                assert!(cluster.simulation().times_reached("barrier-falls-inside-a-read") > 0);
+                cluster.machines()[0].process("worker-0").crash();
+            }
+            expect_each_once(cluster, 8000).await;
+        },
+    );
 }
 
 #[test]

@@ -1,10 +1,13 @@
 //! What the engine does when a job, a worker or a checkpoint misbehaves.
 
+mod counted;
+
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
+use counted::Counted;
+use weir::ledger::Ledger;
 use weir::{Archive, Current, Interrupt, Operator, Output, Pipeline, Settings, State};
 use weir_catalog::sessions::Role;
 use weir_testing::{TestCluster, run, run_with};
@@ -31,18 +34,6 @@ impl Operator for Count {
         assert_eq!(self.hot.get(key).as_deref(), Some(&count));
         output.emit(key, count);
         Ok(())
-    }
-}
-
-struct Counted(u64, i64);
-
-impl Row for Counted {
-    fn schema() -> TableSchema {
-        TableSchema::new("counts").key("number", ColumnType::BigInt).column("count", ColumnType::BigInt)
-    }
-
-    fn write(&self, cells: &mut Cells<'_>) {
-        cells.integer(self.0 as i64).integer(self.1);
     }
 }
 

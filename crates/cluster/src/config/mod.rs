@@ -62,7 +62,7 @@ pub struct Settings {
     /// How much memory each worker may use for state.
     pub worker_memory_mib: u64,
     /// How much of a stage's work may wait in front of it, and so in front of a barrier.
-    /// Without it, 400 ms, or 3 ms for each worker if that is more.
+    /// Without it, 400 ms, or 3 ms for each running worker if that is more.
     #[serde(with = "humantime_serde")]
     pub queue_time: Option<Duration>,
     /// In place of `queue_time`, a fixed limit for each channel. It is for comparisons: skew then stalls checkpoints.
@@ -233,10 +233,7 @@ impl Config {
             interval,
             partitions,
             memory_budget: worker_memory_mib << 20,
-            queue_bound: queue_time
-                .map(QueueBound::Time)
-                .or(queue_bytes.map(QueueBound::Bytes))
-                .unwrap_or(QueueBound::for_workers(self.workers())),
+            queue_bound: queue_time.map(QueueBound::Time).or(queue_bytes.map(QueueBound::Bytes)),
             most_direct_workers: self.settings.most_direct_workers,
             awaits_import: self.settings.awaits_import,
             ..weir_engine::Settings::default()

@@ -258,7 +258,11 @@ impl Exchange {
 
     /// Narrows the windows if closing the last epoch `took` too long, or widens them again.
     pub fn note_alignment(&mut self, took: Duration) {
-        self.lanes.values_mut().for_each(|channels| channels.window.note_alignment(took));
+        for (Lane { stage, hop }, Channels { window, .. }) in &mut self.lanes {
+            window.note_alignment(took);
+            let (trim, channel_bytes) = (window.trim, window.channel_bytes());
+            tracing::debug!(?took, stage = stage.0, ?hop, trim, channel_bytes, "the window after an alignment");
+        }
     }
 
     /// The next message to send. Whatever else is waiting for the same peer rides along.

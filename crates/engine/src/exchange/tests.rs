@@ -9,6 +9,8 @@ use super::*;
 
 const STAGE: Stage = Stage(1);
 const RECORD_BYTES: usize = 16;
+/// That of a job of up to 133 workers.
+const USUAL_BOUND: QueueBound = QueueBound::Time(Duration::from_millis(400));
 
 struct Job {
     now: Moment,
@@ -71,7 +73,7 @@ fn every_record_arrives_once_in_order_and_in_its_own_epoch() {
     for seed in 0..200 {
         let mut random = StdRng::seed_from_u64(seed);
         let workers = random.random_range(2..14);
-        let bound = if random.random() { QueueBound::Bytes(random.random_range(1..99)) } else { QueueBound::default() };
+        let bound = if random.random() { QueueBound::Bytes(random.random_range(1..99)) } else { USUAL_BOUND };
         let mut job = Job::new(workers, Some(random.random_range(1..9)), bound);
         let (mut epochs, mut is_closing) = (vec![Epoch(1); workers], vec![false; workers]);
         let (mut sent, mut taken) = (vec![vec![0; workers]; workers], vec![vec![0; workers]; workers]);
@@ -128,12 +130,12 @@ fn barrier_delay_behind_a_slow_receiver(bound: QueueBound) -> Duration {
 #[test]
 fn queues_bounded_in_time_keep_a_barrier_quick_where_fixed_ones_do_not() {
     assert!(barrier_delay_behind_a_slow_receiver(QueueBound::Bytes(64 << 10)) > Duration::from_secs(60));
-    assert!(barrier_delay_behind_a_slow_receiver(QueueBound::default()) < Duration::from_secs(2));
+    assert!(barrier_delay_behind_a_slow_receiver(USUAL_BOUND) < Duration::from_secs(2));
 }
 
 #[test]
 fn barriers_do_not_grow_with_the_square_of_the_workers() {
-    let mut job = Job::new(1000, None, QueueBound::default());
+    let mut job = Job::new(1000, None, USUAL_BOUND);
     job.carry(|| true);
     job.messages = 0;
     job.exchanges.iter_mut().for_each(|exchange| exchange.send_barrier(STAGE, Epoch(1)));
@@ -165,7 +167,7 @@ fn a_barrier_exposes_a_repeated_parcel() {
 
 #[test]
 fn records_that_share_a_message_with_a_barrier_wait_behind_it() {
-    let mut job = Job::new(2, None, QueueBound::default());
+    let mut job = Job::new(2, None, USUAL_BOUND);
     job.send(0, 1, Epoch(1), 0);
     job.exchanges[0].send_barrier(STAGE, Epoch(1));
     job.send(0, 1, Epoch(2), 1);
@@ -182,7 +184,7 @@ fn records_that_share_a_message_with_a_barrier_wait_behind_it() {
 
 #[test]
 fn the_last_of_64_senders_still_gets_credit_and_the_others_cannot_fill_memory_meanwhile() {
-    for bound in [QueueBound::Bytes(1), QueueBound::default()] {
+    for bound in [QueueBound::Bytes(1), USUAL_BOUND] {
         let mut job = Job::new(65, Some(65), bound);
         (0..64).for_each(|worker| job.exchanges[worker].send_barrier(STAGE, Epoch(1)));
         (0..1000).for_each(|number| job.send(64, 0, Epoch(1), number));
@@ -203,7 +205,7 @@ fn the_last_of_64_senders_still_gets_credit_and_the_others_cannot_fill_memory_me
 #[test]
 fn a_blocked_stage_does_not_hold_up_another_on_the_same_connection() {
     let exchange = |here| Exchange::new(WorkerIndex(here), Routes::new(2, None), Stage(2), QueueBound::Bytes(1));
-    let mut job = Job { exchanges: vec![exchange(0), exchange(1)], ..Job::new(2, None, QueueBound::default()) };
+    let mut job = Job { exchanges: vec![exchange(0), exchange(1)], ..Job::new(2, None, USUAL_BOUND) };
     (0..10).for_each(|number| job.send(0, 1, Epoch(1), number));
     for _ in 0..100 {
         let parcel = Parcel { edge: EdgeId(1), addressee: WorkerIndex(1), records: Bytes::from_static(b"record") };
@@ -217,7 +219,7 @@ fn a_blocked_stage_does_not_hold_up_another_on_the_same_connection() {
 #[test]
 fn one_busy_channel_among_64_can_keep_its_receiver_at_work_across_a_long_link() {
     const RECORDS_A_STEP: usize = 100;
-    let mut job = Job::new(65, Some(65), QueueBound::default());
+    let mut job = Job::new(65, Some(65), USUAL_BOUND);
     let mut taken = 0;
     for _ in 0..1000 {
         job.fill(1, Epoch(1));

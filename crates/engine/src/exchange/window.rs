@@ -34,14 +34,8 @@ impl QueueBound {
     ///
     /// What a sender has on its way is shared among all the others, so more of them need more time. With too little,
     /// messages get so small that the job slows down, and that shrinks the windows further.
-    pub fn for_workers(workers: u32) -> QueueBound {
-        QueueBound::Time(SHORTEST_BOUND.max(BOUND_PER_WORKER * workers))
-    }
-}
-
-impl Default for QueueBound {
-    fn default() -> QueueBound {
-        QueueBound::Time(SHORTEST_BOUND)
+    pub fn for_workers(workers: usize) -> QueueBound {
+        QueueBound::Time(SHORTEST_BOUND.max(BOUND_PER_WORKER * workers as u32))
     }
 }
 

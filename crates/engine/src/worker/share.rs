@@ -20,7 +20,7 @@ use super::pace::Pace;
 use super::peers::{Peers, Switchboard};
 use super::snapshot::{Snapshots, restore};
 use crate::dataflow::{Context, Dataflow};
-use crate::exchange::{Exchange, Parcel};
+use crate::exchange::{Exchange, Parcel, QueueBound};
 use crate::pipeline::contain_panics;
 use crate::protocol::{Activity, Deployment, EdgeId, Failure, Progress, Queue, Stage};
 use crate::{Environment, Job};
@@ -68,7 +68,8 @@ impl Share {
         if let Some(part) = dataflow.outline.parts().symmetric_difference(&deployment.parts).next() {
             return Err(Failure::OtherBuild(part.clone()));
         }
-        let exchange = Exchange::new(index, routes, dataflow.last_stage(), environment.settings.queue_bound);
+        let bound = environment.settings.queue_bound.unwrap_or(QueueBound::for_workers(routes.workers()));
+        let exchange = Exchange::new(index, routes, dataflow.last_stage(), bound);
         Ok(Rc::new(Share {
             peers: OnceCell::new(),
             snapshots: Snapshots::new(&context, reporter.clone()),

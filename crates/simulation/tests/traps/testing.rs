@@ -36,7 +36,7 @@ fn a_run_that_commits_nothing_fails() {
 fn a_healthy_cluster_with_every_limit_tiny_is_right_and_never_rolls_back() {
     check_seeds(0..20, async |simulation| {
         let mut shape = Shape::restless();
-        (shape.job.queue_bound, shape.job.batch_records) = (QueueBound::Bytes(1), 1);
+        (shape.job.queue_bound, shape.job.batch_records) = (Some(QueueBound::Bytes(1)), 1);
         (shape.log.flush_bytes, shape.log.tail_bytes, shape.log.extents.roll_bytes) = (500, 0, 1);
         (shape.socket_buffer_bytes, shape.voter_log_bytes) = (100, 2 << 10);
         let trial = running(&simulation, shape).await;

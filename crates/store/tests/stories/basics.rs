@@ -224,3 +224,26 @@ fn a_crowd_does_not_leave_a_store_that_is_busy_for_two_seconds() {
         assert_eq!(simulation.times_reached("append-failed"), 0);
     });
 }
+
+#[test]
+fn a_crowd_that_wants_the_same_bytes_reads_from_all_three_copies() {
+    const READERS: u32 = 90;
+    const BYTES: usize = 256 << 10;
+    check_seeds(0..3, async |simulation| {
+        let cluster = SimulatedCluster::start(&simulation, 3).await;
+        let written = write_alone(&cluster.store, pattern(1, BYTES)).await;
+        let traffic = || cluster.machines.iter().map(Machine::traffic);
+        let before: Vec<_> = traffic().collect();
+        // A reader prefers a copy on its own machine, so these have none.
+        let machine = simulation.machine("readers");
+        let read = async |index| {
+            let host = machine.client(&format!("reader-{index}")).host();
+            let identity = cluster.voters.identity(&machine, Role::Worker, index, None);
+            let store = Store::new(host.clone(), Meta::join_among(&host, identity, weir_meta::Crowd(1000)).await);
+            assert_eq!(store.read(written.span).await.unwrap(), pattern(1, BYTES));
+        };
+        futures::future::join_all((0..READERS).map(read)).await;
+        let served: Vec<_> = traffic().zip(before).map(|(now, before)| (now - before).bytes / BYTES as u64).collect();
+        assert!(served.iter().all(|&reads| reads >= u64::from(READERS) / 6), "the copies served {served:?} reads");
+    });
+}

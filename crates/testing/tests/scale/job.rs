@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
-use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
+use weir::ledger::Ledger;
 use weir::{Archive, Current, Interrupt, Operator, Output, Partitions, Pipeline, Reader, Source, State};
 use weir_runtime::Host;
+
+use crate::counted::Counted;
 
 const KEYS_PER_WORKER: u64 = 200;
 const READ_PERIOD: Duration = Duration::from_millis(500);
@@ -50,18 +52,6 @@ impl Operator for Count {
         }
         output.emit(key, *count);
         Ok(())
-    }
-}
-
-struct Counted(u64, i64);
-
-impl Row for Counted {
-    fn schema() -> TableSchema {
-        TableSchema::new("counts").key("number", ColumnType::BigInt).column("count", ColumnType::BigInt)
-    }
-
-    fn write(&self, cells: &mut Cells<'_>) {
-        cells.integer(self.0 as i64).integer(self.1);
     }
 }
 

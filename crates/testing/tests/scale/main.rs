@@ -4,7 +4,10 @@
 //! prints the counts at any size.
 
 mod cluster;
+#[path = "../counted/mod.rs"]
+mod counted;
 mod job;
+mod windows;
 
 use std::time::Duration;
 
