@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tokio::sync::Notify;
 use weir_kafka::{
     BatchReader, Client, Compression, Consumer, ConsumerSettings, Producer, ProducerSettings, Receipt, TopicPartition,
 };
@@ -25,6 +26,7 @@ pub struct Input {
     pub(crate) history: Rc<RefCell<History>>,
     pub(crate) meters: Vec<i64>,
     is_sending: Rc<Cell<bool>>,
+    quickening: Rc<Notify>,
     _tasks: Task,
 }
 
@@ -61,9 +63,16 @@ impl Input {
             history: history.clone(),
             output: output.clone(),
             is_sending: is_sending.clone(),
+            quickening: Rc::default(),
         };
-        let meters = clients.workload.borrow().meters();
-        Input { history, meters, is_sending, _tasks: simulation.host().spawn(async move { clients.run().await }) }
+        let (meters, quickening) = (clients.workload.borrow().meters(), clients.quickening.clone());
+        let tasks = simulation.host().spawn(async move { clients.run().await });
+        Input { history, meters, is_sending, quickening, _tasks: tasks }
+    }
+
+    /// Adds a producer whose records close intervals on every worker each second, however little the drawn ones do.
+    pub fn quicken(&self) {
+        self.quickening.notify_one();
     }
 
     /// Sends no new records. Those under way are still retried.
@@ -162,6 +171,7 @@ struct Clients {
     output: Rc<Output>,
     history: Rc<RefCell<History>>,
     is_sending: Rc<Cell<bool>>,
+    quickening: Rc<Notify>,
 }
 
 impl Clients {
@@ -171,8 +181,9 @@ impl Clients {
             assert_eq!(partitions.expect("cannot create a topic"), self.partitions);
         }
         self.hold(&self.all_partitions()).await;
-        let producers = (0..self.simulation.pick(&[1, 1, 2, 3])).map(|number| self.produce(number));
-        futures::join!(futures::future::join_all(producers), self.consume(), self.keep_holding());
+        let count = self.simulation.pick(&[1, 1, 2, 3]);
+        let producers = futures::future::join_all((0..count).map(|number| self.produce(number)));
+        futures::join!(producers, self.consume(), self.keep_holding(), self.produce_briskly(count));
     }
 
     fn all_partitions(&self) -> Vec<(TopicPartition, i64)> {
@@ -193,15 +204,13 @@ impl Clients {
             compression: simulation.pick(&[Compression::None, Compression::None, Lz4, Lz4, Lz4, Gzip, Snappy, Zstd]),
             ..ProducerSettings::default()
         };
-        let (history, topics) = (self.history.clone(), Topic::ALL.map(Topic::name));
-        let on_receipt = move |receipt: Receipt<'_>| history.borrow_mut().note_receipt(receipt);
-        let producer =
-            Producer::new(&self.client, settings, &topics, on_receipt).await.expect("cannot start a producer");
+        let producer = self.producer(settings).await;
         let (longest_gap, largest_burst) = (simulation.pick(&[400, 1500, 4000]), simulation.pick(&[2, 8, 30]));
         while self.is_sending.get() {
             let burst = self.workload.borrow().burst(largest_burst);
             for _ in 0..burst {
-                self.send(&producer, producer_number).await;
+                let message = self.workload.borrow_mut().next();
+                self.send(&producer, producer_number, message).await;
             }
             simulation.sleep(Duration::from_millis(simulation.number(1..=longest_gap))).await;
         }
@@ -209,8 +218,26 @@ impl Clients {
         let _ = producer.flush().await;
     }
 
-    async fn send(&self, producer: &Producer, producer_number: usize) {
-        let message = self.workload.borrow_mut().next();
+    async fn produce_briskly(&self, producer_number: usize) {
+        self.quickening.notified().await;
+        let producer = self.producer(ProducerSettings::default()).await;
+        for round in (0..).take_while(|_| self.is_sending.get()) {
+            let messages = self.workload.borrow().brisk_round(round);
+            for message in messages {
+                self.send(&producer, producer_number, message).await;
+            }
+            self.simulation.sleep(Duration::from_secs(1)).await;
+        }
+        let _ = producer.flush().await;
+    }
+
+    async fn producer(&self, settings: ProducerSettings) -> Producer {
+        let (history, topics) = (self.history.clone(), Topic::ALL.map(Topic::name));
+        let on_receipt = move |receipt: Receipt<'_>| history.borrow_mut().note_receipt(receipt);
+        Producer::new(&self.client, settings, &topics, on_receipt).await.expect("cannot start a producer")
+    }
+
+    async fn send(&self, producer: &Producer, producer_number: usize, message: Message) {
         let number = self.history.borrow().sent.len();
         let sent = Sent { message: message.clone(), producer: producer_number, position: None, is_refused: false };
         self.history.borrow_mut().sent.push(sent);

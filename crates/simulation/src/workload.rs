@@ -1,5 +1,7 @@
 //! Made-up records for the billing job, from orderly to hostile.
 
+use std::ops::Range;
+
 use weir_oracle::Topic;
 use weir_simulator::Simulation;
 
@@ -7,6 +9,9 @@ const INTERVAL: i64 = 900;
 const DAY: i64 = 86_400;
 /// Half an hour before February 2027, so that bills fall in two months.
 pub(crate) const START: i64 = 1_801_440_000 - 2 * INTERVAL;
+
+/// Enough to give every worker some. No drawn id is likely to be among them, and it does no harm if one is.
+const BRISK_METERS: Range<i64> = 2000..2040;
 
 /// One record that a producer sends.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,6 +85,14 @@ impl Workload {
             self.spoil(&mut message);
         }
         message
+    }
+
+    /// A sound reading from each of some further meters. Each round closes the intervals that the one before opened.
+    pub(crate) fn brisk_round(&self, round: i64) -> Vec<Message> {
+        let at = START + round * INTERVAL;
+        let reading =
+            |meter| self.message(Topic::Readings, meter, at, format!(r#"{{"meter":{meter},"at":{at},"milli_wh":1}}"#));
+        BRISK_METERS.map(reading).collect()
     }
 
     fn reading(&mut self) -> Message {

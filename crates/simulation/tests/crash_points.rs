@@ -14,6 +14,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SECOND: Duration = Duration::from_secs(1);
 const SEEDS_PER_POINT: u64 = 6;
+/// A drawn workload may be too thin ever to reach a point: it may close no interval. After this, a sure one joins it.
+const DRAWN_WORKLOAD_ALONE: Duration = Duration::from_secs(60);
 /// The crates that the simulation runs.
 const CRATES: &[&str] = &["catalog", "consensus", "engine", "kafka", "ledger", "log", "meta", "state", "store", "weir"];
 
@@ -60,6 +62,7 @@ async fn crash_at(simulation: &Simulation, name: &str) {
     });
     // Some points lie on the paths of recovery and repair, so one machine keeps losing its disks.
     let provoke = async {
+        let began = simulation.elapsed();
         while !has_struck.get() {
             let _ =
                 simulation.host().timeout(SECOND * 10, simulation.until(Duration::MAX, "", || has_struck.get())).await;
@@ -67,6 +70,9 @@ async fn crash_at(simulation: &Simulation, name: &str) {
                 trial.cluster.machines[0].wipe();
                 trial.cluster.machines[0].start();
                 simulation.crash_at("coordinator-before-decision");
+                if simulation.elapsed() - began >= DRAWN_WORKLOAD_ALONE {
+                    trial.input.quicken();
+                }
             }
         }
     };
