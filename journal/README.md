@@ -29,6 +29,7 @@ ones to quote.
 | [verifier](verifier.md) | a second checker, which shares no code with the job |
 | [simulator](simulator.md) | seeded faults on the real code, and the bugs that they found |
 | [real-faults](real-faults.md) | `weir chaos`, and the bugs that it found |
+| [slow-links](slow-links.md) | four ways in which one slightly slow machine set the log's pace |
 | [traps](traps.md) | other systems' bugs, as our tests |
 | [independent-check](independent-check.md) | the promises, checked on separate machines by somebody else |
 | **What does it cost?** | |

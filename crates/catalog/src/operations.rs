@@ -114,6 +114,7 @@ commands! {
     log::DeleteGroup,
     log::LogPolicy,
     log::NewProducer,
+    log::SetFar,
     log::SpreadLeaders,
 
     // The ledger.

@@ -2,7 +2,7 @@
 //!
 //! A commit needs only a majority, and a message and a sync cost the same for one entry as for ten. So a
 //! leader writes at once to just enough followers, the *eager* ones, and to the others once a tick. A follower
-//! that falls behind loses its place to one that has not. Raft sees only a slow network.
+//! that falls behind, or that a lazy one overtakes, loses its place. Raft sees only a slow network.
 
 use bytes::Bytes;
 use protobuf::Message as _;
@@ -52,6 +52,8 @@ struct Peer {
     letters: Vec<Letter>,
     is_lazy: bool,
     is_due: bool,
+    /// Since the last tick, a lazy follower has been ahead of it. This shows a delay that is shorter than a tick.
+    was_overtaken: bool,
     silent_ticks: u64,
 }
 
@@ -74,6 +76,15 @@ impl Outbox {
         self.peers[to] = Peer::default();
     }
 
+    pub fn note_overtaking(&mut self, raft: &Raft<Log>) {
+        let matched = |slot| raft.prs().get(raft_id(slot)).expect("the voters never change").matched;
+        let lazy = (0..self.peers.len()).filter(|&slot| self.peers[slot].is_lazy);
+        let Some(furthest) = lazy.map(matched).max() else { return };
+        for (slot, peer) in self.peers.iter_mut().enumerate() {
+            peer.was_overtaken |= !peer.is_lazy && matched(slot) < furthest;
+        }
+    }
+
     /// Makes all letters due, and chooses who is lazy until the next tick.
     pub fn tick(&mut self, raft: &Raft<Log>) {
         let mut prompt = Vec::new();
@@ -81,12 +92,13 @@ impl Outbox {
             let progress = raft.prs().get(raft_id(slot)).expect("the voters never change");
             let keeps_up = progress.state == ProgressState::Replicate && progress.matched >= self.mark;
             if raft.leader_id == raft.id && keeps_up && peer.silent_ticks < SILENT_TICKS {
-                prompt.push((peer.is_lazy, slot));
+                prompt.push((peer.was_overtaken, peer.is_lazy, slot));
             }
+            peer.was_overtaken = false;
             (peer.is_lazy, peer.is_due, peer.silent_ticks) = (false, true, peer.silent_ticks + 1);
         }
         prompt.sort_unstable();
-        for (_, slot) in prompt.into_iter().skip(self.peers.len() / 2) {
+        for (.., slot) in prompt.into_iter().skip(self.peers.len() / 2) {
             self.peers[slot].is_lazy = true;
         }
         self.mark = raft.raft_log.last_index();

@@ -10,6 +10,7 @@ use weir_runtime::faults::reached;
 use weir_runtime::{Host, TimedOut};
 use weir_store::Store;
 
+use crate::remedy::Strain;
 use crate::{Settings, group::Group, load::Load, staging::Staging, surplus::Surplus, tail::Tail, view::View};
 
 pub(crate) struct Broker {
@@ -22,6 +23,7 @@ pub(crate) struct Broker {
     pub surplus: RefCell<Surplus>,
     pub staging: Staging,
     pub load: Load,
+    pub strain: Strain,
     /// Tells waiting fetches that the view or the tail has changed.
     pub news: Notify,
     /// The consumer groups that this broker coordinates, by id.
@@ -44,6 +46,7 @@ impl Broker {
             surplus: RefCell::default(),
             staging: Staging::new(settings.flush_bytes),
             load: Load::default(),
+            strain: Strain::default(),
             news: Notify::new(),
             groups: RefCell::default(),
             group_news: Notify::new(),

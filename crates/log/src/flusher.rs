@@ -15,6 +15,8 @@ use crate::staging::Request;
 
 /// A smaller flush takes the time of its syncs, which more brokers would not shorten.
 const LARGE_FLUSH_BYTES: usize = 128 << 10;
+/// A small flush that takes longer than this may have crossed a slow link.
+const SLOW_FLUSH: Duration = Duration::from_millis(50);
 
 pub(crate) async fn run(broker: Rc<Broker>) {
     let Broker { host, staging, settings, .. } = &*broker;
@@ -23,9 +25,14 @@ pub(crate) async fn run(broker: Rc<Broker>) {
     loop {
         staging.wait_for_any().await;
         let next_flush = host.now() + until_next_beat(host.wall_clock_ms(), settings.flush_interval);
-        staging.flushing_since.set(Some(host.now()));
+        let (began, is_hurried) = (host.now(), staging.is_urgent_below(LARGE_FLUSH_BYTES));
+        appender.set_hurried(is_hurried);
+        staging.flushing_since.set(Some(began));
         pages = flush(&broker, &appender, staging.take(), &pages, urgency).await;
         staging.flushing_since.set(None);
+        if is_hurried && host.now() - began > SLOW_FLUSH {
+            broker.strain.note();
+        }
         // A flush costs about the same whatever its size, so gather for as long as nobody is held up.
         let woken = host.timeout(next_flush - host.now(), staging.wait_for_urgency()).await;
         // The other leaders flush on this beat too, and one round of the voters can serve all.

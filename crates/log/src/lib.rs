@@ -17,6 +17,7 @@ mod group;
 mod history;
 mod load;
 mod pace;
+mod remedy;
 #[cfg(feature = "simulator")]
 mod simulated;
 mod staging;
@@ -97,6 +98,7 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     let _guarding = host.spawn(broker.clone().guard_against_isolation());
     let _flushing = host.spawn(flusher::run(broker.clone()));
     let _measuring = host.spawn(load::watch(broker.clone()));
+    let _remedying = host.spawn(remedy::run(broker.clone()));
     let _dismissal = broker::Dismissal(broker.clone());
     let seats = Arc::new(Semaphore::new(broker.settings.max_connections));
     loop {

@@ -60,6 +60,11 @@ impl Staging {
         self.bytes.get() == 0
     }
 
+    /// Whether a flush is due before its time, although fewer than `bytes` wait. Then a client is held up.
+    pub fn is_urgent_below(&self, bytes: usize) -> bool {
+        self.is_urgent.get() && self.bytes.get() < bytes
+    }
+
     pub async fn wait_for_any(&self) {
         while self.is_empty() {
             self.changed.notified().await;

@@ -5,6 +5,7 @@
 
 mod client;
 mod crowd;
+mod distance;
 mod identity;
 mod protocol;
 mod reach;
@@ -15,6 +16,7 @@ mod voters;
 
 pub use client::{Ended, Meta};
 pub use crowd::Crowd;
+pub use distance::Comparison;
 pub use identity::Identity;
 pub use protocol::{Urgency, VoterStatus};
 pub use server::{ServeError, Settings, format, serve};

@@ -27,6 +27,10 @@ pub(crate) enum Request {
     Status,
     /// Only the leader answers this.
     Leader(Caller, Ask),
+    /// Any voter answers this, once a majority has answered it.
+    Distance,
+    /// The leader of this term is to let another be elected.
+    MakeWay { term: u64 },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -70,6 +74,7 @@ pub(crate) enum Reply {
     Retry(Option<usize>),
     /// What came of it, as of this index of the log.
     Outcome(u64, Outcome),
+    Distance(VoterStatus, Duration),
 }
 
 /// How one voter is doing, by its own account.

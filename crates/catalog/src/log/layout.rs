@@ -38,6 +38,8 @@ pub struct Broker {
     pub address: Address,
     /// Whether it has been heard from lately.
     pub is_up: bool,
+    /// Whether it has [said](SetFar) that its links are slow. It then leads only if no other can.
+    pub is_far: bool,
 }
 
 /// A broker's number, as Kafka clients see it.
@@ -68,10 +70,12 @@ impl Layout {
     /// The leader of every partition, indexed by [`PartitionId`]. There is none only while no broker is up.
     ///
     /// Each of the first [`Layout::homes`] brokers is home to an equal, contiguous range of each topic, so that a reader
-    /// of neighbouring partitions needs few brokers. While one is down, its range is split among all the others, and no
-    /// other partition moves.
+    /// of neighbouring partitions needs few brokers. While one is down or far, its range is split among all the others,
+    /// and no other partition moves.
     pub fn leaders(&self) -> Vec<Option<BrokerId>> {
-        let up: Vec<_> = self.brokers.iter().filter(|broker| broker.is_up).collect();
+        let has_near = self.brokers.iter().any(|broker| broker.is_up && !broker.is_far);
+        let can_lead = |broker: &Broker| broker.is_up && !(broker.is_far && has_near);
+        let up: Vec<_> = self.brokers.iter().filter(|broker| can_lead(broker)).collect();
         let mut leaders = vec![None; self.topics.values().map(|topic| topic.partitions as usize).sum()];
         if up.is_empty() {
             return leaders;
@@ -81,7 +85,7 @@ impl Layout {
             for number in 0..count {
                 // Small topics take turns, or all would start at the first broker.
                 let home = &self.brokers[if count < homes { (first + number) % homes } else { number * homes / count }];
-                let leader = if home.is_up { home } else { up[number * homes * up.len() / count % up.len()] };
+                let leader = if can_lead(home) { home } else { up[number * homes * up.len() / count % up.len()] };
                 leaders[first + number] = Some(leader.id);
             }
         }
@@ -104,11 +108,12 @@ impl Log {
         let Some(address) = session.address.clone() else { return };
         let unused = BrokerId(self.broker_ids.len() as i32 + 1);
         let id = *self.broker_ids.entry(session.node.clone()).or_insert(unused);
+        let is_far = self.layout.broker_of(session.id).is_some_and(|broker| broker.is_far);
         let brokers = &mut self.layout.brokers;
         brokers.retain(|broker| broker.id != id);
         if !matches!(event, Event::SessionEnded(_)) {
             let is_up = !matches!(event, Event::SessionDown(_));
-            brokers.push(Broker { id, session: session.id, address, is_up });
+            brokers.push(Broker { id, session: session.id, address, is_up, is_far });
             brokers.sort_by_key(|broker| broker.id);
         }
         self.layout_changed();
@@ -118,6 +123,21 @@ impl Log {
         self.layout.version += 1;
         for (partition, leader) in self.partitions.iter_mut().zip(self.layout.leaders()) {
             partition.leader = leader;
+        }
+    }
+}
+
+/// A broker says whether its links are much slower than the others'. That holds until its session ends.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SetFar(pub bool);
+
+impl Command for SetFar {
+    type Reply = ();
+
+    fn apply(self, Catalog { log, .. }: &mut Catalog, context: &Context) {
+        if let Some(broker) = log.layout.brokers.iter_mut().find(|broker| broker.session == context.session) {
+            broker.is_far = self.0;
+            log.layout_changed();
         }
     }
 }

@@ -23,7 +23,9 @@ use crate::{Catalog, Command, Context, Event};
 pub use append::{Append, Appended, Fate, StagedBatch, StagedPage};
 pub use groups::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, HOLD_PREFIX, TooManyGroups};
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
-pub use layout::{Broker, BrokerId, CreateTopic, Layout, LayoutVersion, PartitionId, Survey, Topic, TopicRefusal};
+pub use layout::{
+    Broker, BrokerId, CreateTopic, Layout, LayoutVersion, PartitionId, SetFar, Survey, Topic, TopicRefusal,
+};
 pub use producers::{NewProducer, ProducerId, Sequence};
 pub use retention::Retention;
 pub use spread::SpreadLeaders;

@@ -143,6 +143,7 @@ impl Replica {
     /// What to send, and to which slots.
     pub fn take_envelopes(&mut self) -> Vec<(usize, Envelope)> {
         // Stamping late is safe: letters are discarded when either end's incarnation changes.
+        self.outbox.note_overtaking(&self.node.raft);
         self.outbox.take(&self.gate.memory().incarnations)
     }
 

@@ -52,14 +52,19 @@ impl Replica {
             reached("leader-disk-stalls");
             self.step_down();
         } else if is_far || is_disk_slow {
-            reached("leader-is-too-slow");
             tracing::warn!("making way, because this voter's {} slow", if is_far { "links are" } else { "disk is" });
-            self.step_down();
-            self.patience = RETIREMENT_TICKS;
+            self.make_way();
         } else if !self.read_pace.is_timing() && (is_commit_late || !self.read_pace.is_prompt()) {
             // Nobody reads, so this round serves only to be timed.
             self.begin_read();
         }
+    }
+
+    /// Stops leading, and gives the others time to elect one of themselves.
+    pub fn make_way(&mut self) {
+        reached("leader-is-too-slow");
+        self.step_down();
+        self.patience = RETIREMENT_TICKS;
     }
 
     pub(super) fn probe(&mut self) {

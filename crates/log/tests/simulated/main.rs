@@ -4,4 +4,5 @@ mod bad_input;
 mod chaos;
 mod failover;
 mod reading;
+mod slow_links;
 mod world;

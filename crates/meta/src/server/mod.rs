@@ -19,7 +19,8 @@ use weir_runtime::{Address, Host, rpc};
 
 use self::journal::Journal;
 use self::presence::ConnectionId;
-use self::voter::{Call, Voter};
+use self::voter::{Call, Responder, Voter};
+use crate::Voters;
 use crate::protocol::{GATHERING, MetaService, Reply, Request, encode};
 
 /// How often a link that is in use is tried, and how long that may take besides the bytes that are ahead of it.
@@ -102,6 +103,8 @@ struct Server {
     host: Host,
     voter: RefCell<Voter>,
     links: Vec<Link>,
+    /// Connections on which no envelopes queue, for measuring this voter's distance.
+    peers: Voters,
     has_input: Notify,
     gathering_changed: Notify,
     write: Cell<Option<weir_consensus::Write>>,
@@ -130,6 +133,7 @@ impl Server {
             host: host.clone(),
             voter: RefCell::new(Voter::new(replica, compact_after_bytes)),
             links: settings.voters.iter().map(link).collect(),
+            peers: Voters::new(host, settings.cluster, &settings.voters),
             has_input: Notify::new(),
             gathering_changed: Notify::new(),
             write: Cell::new(None),
@@ -198,6 +202,12 @@ impl Server {
         }
     }
 
+    async fn tell_distance(&self, responder: Responder) {
+        if let Some(distance) = self.peers.distance().await {
+            let _ = responder.send(Reply::Distance(self.voter.borrow().status(), distance));
+        }
+    }
+
     /// Envelopes get no reply, so only a call that times out can show that a connection needs replacing.
     async fn check_link(self: Rc<Self>, slot: usize) {
         let link = &self.links[slot];
@@ -223,6 +233,11 @@ impl Visitor {
         self.server.feed(|voter| match request {
             Request::Peer => voter.receive(&payload),
             Request::Status => drop(responder.send(Reply::Status(voter.status()))),
+            Request::Distance => {
+                let server = self.server.clone();
+                self.server.host.spawn(async move { server.tell_distance(responder).await }).detach();
+            }
+            Request::MakeWay { term } => voter.make_way(term),
             Request::Leader(caller, ask) => {
                 let call = Call { connection: self.connection, caller, ask, payload, responder };
                 voter.handle(call, self.server.host.wall_clock_ms());

@@ -82,6 +82,14 @@ impl Voter {
         }
     }
 
+    pub fn make_way(&mut self, term: u64) {
+        if self.state.replica.leading() == Some(term) {
+            tracing::warn!("making way, because this voter's links are much slower than the others'");
+            self.state.replica.make_way();
+            self.notice_deposal();
+        }
+    }
+
     pub fn written(&mut self) {
         self.state.replica.written();
     }

@@ -13,7 +13,7 @@ use weir_runtime::faults::{crash_point, planted, reached};
 use weir_runtime::{Backoff, Task};
 
 use super::directory::Copies;
-use super::peer::{Failure, Patience, TICK, call_all};
+use super::peer::{Failure, HURRIED_LAG, LAG, Patience, TICK, call_all};
 use super::{Hold, Store};
 use crate::blocks;
 use crate::protocol::{Append, Request};
@@ -34,6 +34,7 @@ pub struct Appender {
     open: Rc<RefCell<Option<OpenExtent>>>,
     abandoned: Cell<Option<ExtentId>>,
     patience: Cell<Patience>,
+    lag: Cell<Duration>,
 }
 
 /// When an [`Appender`] moves to a new extent. No write is split between two.
@@ -71,7 +72,15 @@ struct OpenExtent {
 impl Appender {
     pub(super) fn new(store: Store, options: AppenderOptions) -> Appender {
         let (turn, patience) = (Mutex::new(()), Cell::new(Patience::LEAST));
-        Appender { store, options, turn, open: Rc::default(), abandoned: Cell::new(None), patience }
+        Appender {
+            store,
+            options,
+            turn,
+            open: Rc::default(),
+            abandoned: Cell::new(None),
+            patience,
+            lag: Cell::new(LAG),
+        }
     }
 
     /// Makes `bytes` durable, and confirms them in the catalog.
@@ -110,7 +119,7 @@ impl Appender {
                 None => self.allocate().await,
             };
             let started = self.store.host.now();
-            match extent.append(parts, self.store.meta.cluster(), self.patience.get()).await {
+            match extent.append(parts, self.store.meta.cluster(), self.patience.get(), self.lag.get()).await {
                 Ok(written) => {
                     if self.store.host.now() - started < TICK {
                         self.patience.set(self.patience.get().less());
@@ -130,6 +139,11 @@ impl Appender {
             drop(extent);
             self.store.host.sleep(retries.next_pause()).await;
         }
+    }
+
+    /// Says whether the time of each write limits somebody's rate. A store is then left for a much smaller lag.
+    pub fn set_hurried(&self, is_hurried: bool) {
+        self.lag.set(if is_hurried { HURRIED_LAG } else { LAG });
     }
 
     /// Starts no more writes in `extent`.
@@ -199,7 +213,13 @@ async fn allocate_in_background(store: Store, command: AllocateExtent) -> Result
 }
 
 impl OpenExtent {
-    async fn append(&mut self, parts: &[Bytes], cluster: ClusterId, patience: Patience) -> Result<Written, Failure> {
+    async fn append(
+        &mut self,
+        parts: &[Bytes],
+        cluster: ClusterId,
+        patience: Patience,
+        lag: Duration,
+    ) -> Result<Written, Failure> {
         let mut data = Parts::new(parts);
         let extent = self.hold.extent();
         let length = data.remaining() as u64;
@@ -215,7 +235,7 @@ impl OpenExtent {
                 let request = Request::Append { append, signature: append.signature(cluster) };
                 (&source.peer, request, vec![stored.clone()])
             });
-            call_all(calls.collect(), patience)
+            call_all(calls.collect(), patience, lag)
         });
         if stream::iter(sends).buffered(WINDOW).try_fold(false, async |any, lags| Ok(any | lags)).await? {
             reached("store-lags");

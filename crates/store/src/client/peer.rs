@@ -28,7 +28,9 @@ const PROBE_PAUSES: [u64; 8] = [1, 1, 2, 4, 8, 15, 15, 15];
 /// How long others are preferred to a store that failed. One probe says little of its disk.
 const DISLIKED_FOR: Duration = Duration::from_secs(60);
 /// A copy lags if it takes this much longer over a write than the others, and twice as long.
-const LAG: Duration = Duration::from_millis(150);
+pub(super) const LAG: Duration = Duration::from_millis(150);
+/// The same, for a writer that is in a hurry.
+pub(super) const HURRIED_LAG: Duration = Duration::from_millis(30);
 /// By how many its lagging writes must lately outnumber its prompt ones for a store to be disliked.
 const MOST_LAGS: u32 = 3;
 /// How many reads may be under way at one store. Each has a reply of up to a mebibyte.
@@ -202,6 +204,7 @@ impl Peer {
 pub(super) async fn call_all(
     calls: Vec<(&Rc<Peer>, Request, Vec<Bytes>)>,
     patience: Patience,
+    lag: Duration,
 ) -> Result<bool, Failure> {
     let mut waiting: Vec<&Rc<Peer>> = calls.iter().map(|(peer, ..)| *peer).collect();
     let Some(host) = waiting.first().map(|peer| &peer.host) else { return Ok(false) };
@@ -222,7 +225,7 @@ pub(super) async fn call_all(
         let Some(done) = reply.transpose()? else { return Ok(has_laggard) };
         waiting.retain(|peer| !Rc::ptr_eq(peer, done));
         let is_last = waiting.is_empty() && count > 2;
-        has_laggard = done.note_lag(is_last && host.now() - started > others_took + others_took.max(LAG));
+        has_laggard = done.note_lag(is_last && host.now() - started > others_took + others_took.max(lag));
     }
 }
 
