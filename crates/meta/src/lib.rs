@@ -9,6 +9,7 @@ mod distance;
 mod identity;
 mod protocol;
 mod reach;
+mod relay;
 mod server;
 #[cfg(feature = "simulator")]
 mod simulated;
@@ -19,6 +20,7 @@ pub use crowd::Crowd;
 pub use distance::Comparison;
 pub use identity::Identity;
 pub use protocol::{Urgency, VoterStatus};
+pub use relay::Relay;
 pub use server::{ServeError, Settings, format, serve};
 #[cfg(feature = "simulator")]
 pub use simulated::SimulatedVoters;

@@ -24,7 +24,8 @@ pub(super) struct State {
 
 /// A request for the leader.
 pub(super) struct Call {
-    pub connection: ConnectionId,
+    /// `None` if it came by way of a relay.
+    pub connection: Option<ConnectionId>,
     pub caller: Caller,
     pub ask: Ask,
     pub payload: Bytes,
