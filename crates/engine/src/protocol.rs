@@ -59,8 +59,6 @@ pub(crate) struct Deployment {
     /// By how much to stretch timeouts, after generations that failed.
     pub patience: u32,
     pub peers: BTreeMap<WorkerIndex, Address>,
-    /// The worker that takes this one's requests to the catalog, if there are too many for each to go itself.
-    pub relay: Option<Address>,
     /// The checkpoint to restore.
     pub epoch: Epoch,
     /// The partitions to read, and from where.

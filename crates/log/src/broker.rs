@@ -1,13 +1,8 @@
 //! What a broker's tasks share, and how it keeps in touch with the catalog.
 
-use std::{
-    cell::{Cell, RefCell},
-    collections::BTreeMap,
-    rc::Rc,
-    time::Duration,
-};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::Notify;
 use weir_catalog::log::{LayoutVersion, Survey};
 use weir_kafka::BatchReader;
 use weir_meta::Meta;
@@ -38,9 +33,6 @@ pub(crate) struct Broker {
     /// Closes every connection.
     pub dismissal: Notify,
     reader: RefCell<BatchReader>,
-    surveys_begun: Cell<u64>,
-    /// The number of the last survey that was finished. It is locked while one is under way.
-    surveyed: Mutex<u64>,
 }
 
 /// Closes the broker's connections when it is dropped.
@@ -60,8 +52,6 @@ impl Broker {
             group_news: Notify::new(),
             dismissal: Notify::new(),
             reader: RefCell::new(BatchReader::with_limit(settings.max_batch_bytes)),
-            surveys_begun: Cell::new(0),
-            surveyed: Mutex::new(0),
             host,
             meta,
             store,
@@ -70,17 +60,8 @@ impl Broker {
     }
 
     /// Makes the view at least as new as the catalog was when this was called.
-    ///
-    /// A survey lists every partition, and every reader wants one when a job starts. So those who wait share the next.
     pub async fn survey(&self) {
-        let too_old = self.surveys_begun.get();
-        let mut surveyed = self.surveyed.lock().await;
-        if *surveyed > too_old {
-            return;
-        }
-        self.surveys_begun.update(|begun| begun + 1);
         let (layout, bounds) = self.meta.query(Survey).await;
-        *surveyed = self.surveys_begun.get();
         let mut view = self.view.borrow_mut();
         view.update(layout, bounds);
         let share = if view.leads_any() { self.settings.tail_bytes / view.layout.homes() } else { 0 };

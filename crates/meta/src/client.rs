@@ -11,11 +11,10 @@ use weir_catalog::sessions::{ClusterId, SessionId};
 use weir_catalog::{Command, Query, Tokenizer};
 use weir_consensus::TICK;
 use weir_runtime::rpc::Realm;
-use weir_runtime::{Address, Host, Moment, Task};
+use weir_runtime::{Host, Moment, Task};
 
-use crate::protocol::{Ask, Relayed, beat_interval, digest, encode};
+use crate::protocol::{Ask, beat_interval, digest, encode};
 use crate::reach::{Reach, near};
-use crate::relay::Route;
 use crate::voters::decode;
 use crate::{Crowd, Identity, Urgency, Voters};
 
@@ -57,7 +56,6 @@ struct Shared {
     on_end: Notify,
     reach: Reach,
     crowd: Crowd,
-    route: Route,
 }
 
 impl Meta {
@@ -86,7 +84,6 @@ impl Meta {
             on_end: Notify::new(),
             reach: Reach::default(),
             crowd,
-            route: Route::default(),
         });
         Meta { _beats: Rc::new(host.spawn(shared.clone().keep_in_touch())), shared }
     }
@@ -132,11 +129,6 @@ impl Meta {
                 outcome => return decode(outcome),
             }
         }
-    }
-
-    /// Sends commands and queries by way of the [`Relay`](crate::Relay) at an address from now on, or by none.
-    pub fn ask_through(&self, relay: Option<&Address>) {
-        self.shared.route.set(&self.shared.host, self.realm(), relay);
     }
 
     /// Waits until the session is found to be over. A role's main returns when this does.
@@ -225,41 +217,20 @@ impl Shared {
     async fn ask(&self, ask: Ask, payload: Bytes) -> Outcome {
         if self.ended.get().is_none() {
             self.reach.permit().await;
-            let outcome = match self.ask_relay(ask, &payload).await {
-                Some(outcome) => outcome,
-                None => self.ask_leader(ask, payload).await,
-            };
-            match outcome {
+            let started = self.host.now();
+            match self.voters.ask(Some(self.session), ask, payload).await {
                 Outcome::SessionEnded => self.end(Ended::Expired(self.session)),
                 Outcome::Halted(rewound) => self.end(Ended::Rewound(rewound)),
-                outcome => return outcome,
+                outcome => {
+                    self.last_sign_of_life.set(self.last_sign_of_life.get().max(started));
+                    if !matches!(ask, Ask::Watch { .. }) && self.host.now() - started > self.near() {
+                        self.reach.doubt();
+                    }
+                    return outcome;
+                }
             }
         }
         std::future::pending().await
-    }
-
-    async fn ask_relay(&self, ask: Ask, payload: &Bytes) -> Option<Outcome> {
-        let is_change = match ask {
-            Ask::Change(_) => true,
-            Ask::Query => false,
-            Ask::Beat | Ask::Watch { .. } | Ask::Bundle => return None,
-        };
-        let request = Relayed { caller: self.voters.caller(Some(self.session)), is_change, payload: payload.clone() };
-        let (index, outcome) = self.route.ask(&request).await?;
-        self.voters.note_seen(index);
-        Some(outcome)
-    }
-
-    async fn ask_leader(&self, ask: Ask, payload: Bytes) -> Outcome {
-        let started = self.host.now();
-        let outcome = self.voters.ask(Some(self.session), ask, payload).await;
-        if !matches!(outcome, Outcome::SessionEnded | Outcome::Halted(_)) {
-            self.last_sign_of_life.set(self.last_sign_of_life.get().max(started));
-            if !matches!(ask, Ask::Watch { .. }) && self.host.now() - started > self.near() {
-                self.reach.doubt();
-            }
-        }
-        outcome
     }
 
     fn near(&self) -> Duration {

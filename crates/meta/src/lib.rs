@@ -9,7 +9,6 @@ mod distance;
 mod identity;
 mod protocol;
 mod reach;
-mod relay;
 mod server;
 #[cfg(feature = "simulator")]
 mod simulated;
@@ -20,7 +19,6 @@ pub use crowd::Crowd;
 pub use distance::Comparison;
 pub use identity::Identity;
 pub use protocol::{Urgency, VoterStatus};
-pub use relay::Relay;
 pub use server::{ServeError, Settings, format, serve};
 #[cfg(feature = "simulator")]
 pub use simulated::SimulatedVoters;

@@ -35,7 +35,7 @@ pub(crate) enum Request {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Caller {
-    /// Every request that it sends itself is a sign of this session's life.
+    /// Every request is a sign of this session's life.
     pub session: Option<SessionId>,
     /// The highest index of the log that the caller has been told of.
     pub seen: u64,
@@ -51,16 +51,6 @@ pub(crate) enum Ask {
     Query,
     /// The payload is a query, to be answered once the answer has another digest.
     Watch { unlike: u128 },
-    /// The payload is a list of [`Relayed`] requests, and the answer is a [`Reply`] to each.
-    Bundle,
-}
-
-/// A change or a query that comes by way of a relay. It is no sign of life: its caller may not reach the voters.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Relayed {
-    pub caller: Caller,
-    pub is_change: bool,
-    pub payload: Bytes,
 }
 
 /// How soon a command is wanted.

@@ -55,14 +55,6 @@ impl Voters {
         Voters { crowd, ..self }
     }
 
-    pub(crate) fn caller(&self, session: Option<SessionId>) -> Caller {
-        Caller { session, seen: self.seen.get() }
-    }
-
-    pub(crate) fn note_seen(&self, index: u64) {
-        self.seen.set(self.seen.get().max(index));
-    }
-
     /// Each voter's status, in the order of their slots. `None` is a voter that did not answer within `limit`.
     pub async fn status(&self, limit: Duration) -> Vec<Option<VoterStatus>> {
         futures::future::join_all(self.clients.iter().map(|client| status_of(client, limit))).await
@@ -113,7 +105,7 @@ impl Voters {
         let held = if matches!(ask, Ask::Watch { .. }) { 2 * LONGEST_WATCH } else { Duration::ZERO };
         loop {
             let (slot, started) = (self.guess.get(), self.host.now());
-            let request = Request::Leader(self.caller(session), ask);
+            let request = Request::Leader(Caller { session, seen: self.seen.get() }, ask);
             let reply = tokio::select! {
                 biased;
                 reply = self.clients[slot].call(&request, vec![payload.clone()], held + limit) => reply.ok(),
@@ -121,7 +113,7 @@ impl Voters {
             };
             let hint = match reply {
                 Some((Reply::Outcome(index, outcome), _)) => {
-                    self.note_seen(index);
+                    self.seen.set(self.seen.get().max(index));
                     self.note_leader(slot);
                     return outcome;
                 }

@@ -101,7 +101,6 @@ impl Run {
             routes,
             patience,
             peers: routes.peers(index).map(|peer| (peer, self.members[peer.0].address.clone())).collect(),
-            relay: routes.spokesman(index).map(|worker| self.members[worker.0].address.clone()),
             epoch: checkpoint.epoch,
             offsets,
             state: checkpoint.state.iter().filter(|part| part.tokens.intersection(tokens).is_some()).cloned().collect(),

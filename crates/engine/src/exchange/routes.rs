@@ -61,11 +61,6 @@ impl Routes {
         (0..self.workers).map(WorkerIndex).filter(move |&peer| joined(worker, peer) || joined(peer, worker))
     }
 
-    /// On a grid, the worker that speaks to the catalog for the row of `worker`.
-    pub fn spokesman(self, worker: WorkerIndex) -> Option<WorkerIndex> {
-        (self.rows() > 1).then(|| self.relay(worker, 0))
-    }
-
     fn relay(self, from: WorkerIndex, column: usize) -> WorkerIndex {
         let in_own_row = from.0 - from.0 % self.columns + column;
         // The last row may be short, and then borrows from the row above.

@@ -14,7 +14,6 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use weir_catalog::job::Generation;
-use weir_meta::Relay;
 use weir_runtime::{Connection, Task};
 
 use self::peers::Switchboard;
@@ -33,8 +32,7 @@ pub async fn work(environment: Environment, job: Job) -> anyhow::Result<Infallib
     let address = meta.identity().address.as_ref().expect("a worker has an address");
     let mut listener = host.listen(address, link::LARGEST_MESSAGE).await?;
     let (newest, deployed, switchboard) = Default::default();
-    let relay = Relay::new(&host, meta.identity());
-    let worker = Rc::new(Worker { environment, job, newest, deployed, switchboard, relay });
+    let worker = Rc::new(Worker { environment, job, newest, deployed, switchboard });
     loop {
         tokio::select! {
             biased;
@@ -50,7 +48,6 @@ struct Worker {
     newest: Cell<Generation>,
     deployed: RefCell<Option<Deployed>>,
     switchboard: Rc<Switchboard>,
-    relay: Relay,
 }
 
 struct Deployed {
@@ -78,7 +75,6 @@ impl Reporter {
 impl Worker {
     async fn answer(self: Rc<Self>, connection: Connection) {
         let Environment { host, meta, .. } = &self.environment;
-        let Ok(Some(connection)) = host.timeout(SILENCE, self.relay.intercept(connection)).await else { return };
         let (sender, mut receiver) = link::open(host, meta.realm(), connection);
         match host.timeout(SILENCE, receiver.receive()).await {
             Ok(Ok((Hello::Coordinator(session), _))) if session == meta.session() => {
@@ -119,7 +115,6 @@ impl Worker {
             return;
         }
         self.newest.set(generation);
-        self.environment.meta.ask_through(deployment.relay.as_ref());
         self.deployed.take();
         self.switchboard.hang_up_before(generation);
 

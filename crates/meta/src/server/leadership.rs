@@ -80,14 +80,12 @@ impl Leadership {
             if state.catalog.sessions.has_ended(session) {
                 return respond(responder, state.applied, Outcome::SessionEnded);
             }
-            connection.inspect(|&connection| self.presence.heard(session, connection));
+            self.presence.heard(session, connection);
         }
         match ask {
             Ask::Beat => respond(responder, state.applied, Outcome::Done),
             // An entry that cannot be read would stop every voter.
             Ask::Change(_) if postcard::from_bytes::<Change>(&payload).is_err() => {}
-            // It was unpacked on arrival.
-            Ask::Bundle => {}
             Ask::Change(urgency) => {
                 self.gathered.push((payload, responder));
                 let is_due = match urgency {
@@ -103,7 +101,7 @@ impl Leadership {
                 self.next_reads.extend(postcard::from_bytes(&payload).map(|query| Read::Query(query, responder)));
             }
             Ask::Watch { unlike } => {
-                let (Ok(query), Some(connection)) = (postcard::from_bytes(&payload), connection) else { return };
+                let Ok(query) = postcard::from_bytes(&payload) else { return };
                 let expires_at_tick = self.ticks + WATCH_TICKS;
                 let watch =
                     Watch { query, unlike, responder, expires_at_tick, checked_at_index: 0, check_from_tick: 0 };

@@ -3,7 +3,6 @@
 mod journal;
 mod leadership;
 mod presence;
-mod visitor;
 mod voter;
 
 use std::cell::{Cell, RefCell};
@@ -11,16 +10,16 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use weir_catalog::sessions::ClusterId;
 use weir_consensus::{Owner, Replica, TICK, founding_journal};
 use weir_runtime::{Address, Host, rpc};
 
 use self::journal::Journal;
 use self::presence::ConnectionId;
-use self::visitor::Visitor;
-use self::voter::{Responder, Voter};
+use self::voter::{Call, Responder, Voter};
 use crate::Voters;
 use crate::protocol::{GATHERING, MetaService, Reply, Request, encode};
 
@@ -218,6 +217,42 @@ impl Server {
             let pause = self.host.sleep(LINK_CHECK);
             let _ = link.client.call(&Request::Status, Vec::new(), LINK_CHECK + backlog).await;
             pause.await;
+        }
+    }
+}
+
+/// The far end of one connection, until it closes.
+struct Visitor {
+    server: Rc<Server>,
+    connection: ConnectionId,
+}
+
+impl Visitor {
+    fn handle(&self, request: Request, payload: Bytes) -> impl Future<Output = (Reply, Vec<Bytes>)> + use<> {
+        let (responder, reply) = oneshot::channel();
+        self.server.feed(|voter| match request {
+            Request::Peer => voter.receive(&payload),
+            Request::Status => drop(responder.send(Reply::Status(voter.status()))),
+            Request::Distance => {
+                let server = self.server.clone();
+                self.server.host.spawn(async move { server.tell_distance(responder).await }).detach();
+            }
+            Request::MakeWay { term } => voter.make_way(term),
+            Request::Leader(caller, ask) => {
+                let call = Call { connection: self.connection, caller, ask, payload, responder };
+                voter.handle(call, self.server.host.wall_clock_ms());
+            }
+        });
+        // Whatever a leader leaves unanswered, such as all that it holds when it is deposed, is asked again.
+        async { (reply.await.unwrap_or(Reply::Retry(None)), Vec::new()) }
+    }
+}
+
+impl Drop for Visitor {
+    fn drop(&mut self) {
+        // A crash in the middle of a step drops connections too, and then nobody needs to know.
+        if let Ok(mut voter) = self.server.voter.try_borrow_mut() {
+            voter.disconnected(self.connection);
         }
     }
 }

@@ -24,8 +24,7 @@ pub(super) struct State {
 
 /// A request for the leader.
 pub(super) struct Call {
-    /// `None` if it came by way of a relay.
-    pub connection: Option<ConnectionId>,
+    pub connection: ConnectionId,
     pub caller: Caller,
     pub ask: Ask,
     pub payload: Bytes,

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
 pub use client::{CallError, Client};
-pub use server::{converse, peek, serve};
+pub use server::serve;
 
 use crate::{Frame, FrameSender};
 

@@ -1,12 +1,11 @@
 use std::io;
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::{NO_REPLY, Realm, SEND_QUEUE, Service, decode, drain, encode};
-use crate::{Address, Connection, FrameReceiver, Host};
+use crate::{Address, Connection, Host};
 
 /// A connection with this many requests under way is not read until one ends.
 const MOST_REQUESTS: usize = 256;
@@ -37,8 +36,7 @@ where
     }
 }
 
-/// Serves `S` on one connection, as [`serve`] does, until it closes.
-pub async fn converse<S, Answer>(
+async fn converse<S, Answer>(
     host: Host,
     realm: Realm,
     Connection { sender, mut receiver }: Connection,
@@ -69,27 +67,5 @@ pub async fn converse<S, Answer>(
         biased;
         _ = drain(queued, sender) => {}
         None::<()> = take_requests => {}
-    }
-}
-
-/// Waits for the first message of `connection`, and says whether it is for `S`, without taking it.
-pub async fn peek<S: Service>(Connection { sender, mut receiver }: Connection) -> io::Result<(bool, Connection)> {
-    let first = receiver.receive().await?;
-    let is_for_service = first.starts_with(&S::TAG);
-    Ok((is_for_service, Connection { sender, receiver: Box::new(Peeked { first: Some(first), rest: receiver }) }))
-}
-
-struct Peeked {
-    first: Option<Bytes>,
-    rest: Box<dyn FrameReceiver>,
-}
-
-#[async_trait(?Send)]
-impl FrameReceiver for Peeked {
-    async fn receive(&mut self) -> io::Result<Bytes> {
-        match self.first.take() {
-            Some(first) => Ok(first),
-            None => self.rest.receive().await,
-        }
     }
 }

@@ -30,32 +30,6 @@ fn a_crowd_of_workers_costs_the_leader_no_election_and_the_job_no_generation() {
     });
 }
 
-/// What one epoch adds to [`Cluster::traffic`], once the job has settled.
-fn traffic_of_an_epoch(workers: usize) -> [Traffic; 3] {
-    let (sender, traffic) = std::sync::mpsc::channel();
-    simulate(0, async move |simulation| {
-        let cluster = Cluster::start(&simulation, workers, LIGHT_LOAD).await;
-        cluster.next_commit(workers).await;
-        cluster.next_commit(workers).await;
-        let before = cluster.traffic();
-        let report = cluster.next_commit(workers).await;
-        sender.send(cluster.traffic_since(before)).unwrap();
-        assert_eq!((report.recoveries.len(), cluster.leader().await.1), (1, 1), "something failed with no fault");
-    });
-    traffic.recv().unwrap()
-}
-
-#[test]
-fn four_times_the_workers_cost_the_voters_and_the_coordinator_at_most_four_times_as_much() {
-    let ([voters, coordinator, workers], large) = (traffic_of_an_epoch(80), traffic_of_an_epoch(320));
-    for (small, large) in [(voters, large[0]), (coordinator, large[1])] {
-        assert!(large.messages <= 4 * small.messages && large.bytes <= 5 * small.bytes, "{small:?}, {large:?}");
-    }
-    assert_eq!(large[0].connections, 0, "somebody lost patience with the leader");
-    // The grid gives each of four times the workers twice the peers.
-    assert!(large[2].messages <= 9 * workers.messages, "{workers:?}, {:?}", large[2]);
-}
-
 #[test]
 fn a_lost_zone_costs_one_generation_though_heartbeats_are_slow() {
     simulate(0, async |simulation| {
