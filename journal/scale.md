@@ -67,14 +67,18 @@ saves is unmeasured.
 The tests are in `crates/store/tests/stories/basics.rs`, and each fails without its change:
 `a_crowd_does_not_leave_a_store_that_is_busy_for_two_seconds` and `a_crowd_that_wants_the_same_bytes_reads_from_all_three_copies`.
 
-## A relay for commands, built and held back
+## A relay for commands, built and taken out
 
-One worker in each row of the grid can bundle its row's requests to the voters (`96da521`, on the branch `relay`). In the model an
-epoch then takes 0.55 s at 500 loaded workers, and 0.95 s at 1,000, where without it none commits. It is not merged, since it
-shifts the simulator's random draws, and two fault tests then fail. Neither has been changed.
+One worker in each row of the grid can bundle its row's requests to the voters. In the model an epoch then takes 0.55 s at 500
+loaded workers, and 0.95 s at 1,000, where without it none commits. But real machines did not need it: without it, 1,000 workers at
+4 million readings a second took 1.1 to 1.9 s for a checkpoint. So it is in `7480400`, and `184526c` takes it out.
 
-- `half_connected`, slow links, seed 64: the slow broker that is last in the list below. That weakness is here too, unmended.
-- `crash_points`, seed 7: its 243 records never close an interval, so `archive-before-write` is never reached.
+It shifted the simulator's random draws, and two fault tests then failed. Neither cause lay in the relay, and both pass in `7480400`.
+
+- `half_connected`, slow links, seed 64: a real weakness, mended in `2ed2d4a`. We had blamed a slow broker, but it was the voters'
+  leader ([slow-links](slow-links.md)). The test is unchanged.
+- `crash_points`, seed 7: its 243 records never closed an interval, so `archive-before-write` was never reached. The test was wrong,
+  and failed so in 4 of 400 seeds for that point. Since `82b8562` a sure workload joins the drawn one after 60 s, and all 400 pass.
 
 The model's figures above were taken with queues bounded at 400 ms. It now gets [the longer bound](real-machines.md), as a real
 cluster of its size does.
@@ -86,5 +90,5 @@ cluster of its size does.
 - A broker asks the leader for every partition's bounds at each metadata request, so a start costs workers times partitions.
 - Each commit of 128 transactions names all of the epoch's. That is eight commands at 1,000 workers.
 - A worker never closes a connection to a store, and every ledger node fetches every epoch's list of files.
-- A broker whose links take about 190 ms there and back keeps its partitions. A producer that sends 75 records a second in
-  batches of 200 bytes then falls behind for good. This is the grey zone of [real-faults](real-faults.md), met again.
+- The log avoids a machine with slightly slow links only when it holds up a producer of small batches. Otherwise the grey zone of
+  [real-faults](real-faults.md) remains: see [slow-links](slow-links.md).
