@@ -98,6 +98,11 @@ impl Process {
         self.life().is_some()
     }
 
+    /// How many connections it has made or been offered, and has not closed.
+    pub fn open_connections(&self) -> usize {
+        self.life().map_or(0, |life| life.sockets.count_open())
+    }
+
     /// How many times it has been started.
     pub fn starts(&self) -> u64 {
         self.state.starts.get()

@@ -120,6 +120,12 @@ impl Sockets {
         connections.push((Rc::downgrade(&socket.wire), socket.side));
     }
 
+    pub(crate) fn count_open(&self) -> usize {
+        let connections = self.connections.borrow();
+        let sockets = connections.iter().filter_map(|(wire, side)| Some(Socket { wire: wire.upgrade()?, side: *side }));
+        sockets.filter(Socket::is_open).count()
+    }
+
     pub(crate) fn close_all(&self, machine: &MachineState) {
         for (wire, side) in self.connections.take() {
             match wire.upgrade().map(|wire| Socket { wire, side }) {

@@ -84,6 +84,10 @@ impl Socket {
         }
     }
 
+    pub(super) fn is_open(&self) -> bool {
+        !self.end().is_closed
+    }
+
     fn end(&self) -> RefMut<'_, End> {
         self.wire.ends[self.side].borrow_mut()
     }

@@ -35,6 +35,9 @@ pub(super) const HURRIED_LAG: Duration = Duration::from_millis(30);
 const MOST_LAGS: u32 = 3;
 /// How many reads may be under way at one store. Each has a reply of up to a mebibyte.
 const MOST_READS: usize = 32;
+/// A connection is closed after one to two times this without use. Extents lie anywhere, so a process would otherwise
+/// end up connected to every store. It is several epochs, so that one which is written to in each stays open.
+const IDLE: Duration = Duration::from_secs(30);
 
 /// A multiple of the time limits. It grows with each failure, so that a slow cluster still makes progress.
 #[derive(Clone, Copy, Debug)]
@@ -68,11 +71,20 @@ pub(super) struct Peer {
     realm: Realm,
     crowding: u32,
     client: RefCell<Rc<Client<StoreService>>>,
+    usage: Cell<Usage>,
     replies: Cell<u64>,
     is_suspect: Cell<bool>,
     lags: Cell<u32>,
     disliked_until: Cell<Moment>,
     pub(super) reads: Semaphore,
+}
+
+/// Of the connection, since [`close_when_idle`] last looked.
+#[derive(Clone, Copy, PartialEq)]
+enum Usage {
+    Closed,
+    Idle,
+    Used,
 }
 
 impl Peer {
@@ -82,6 +94,7 @@ impl Peer {
             realm,
             crowding: crowd.patience().min(MOST_CROWDING),
             client: RefCell::new(Rc::new(Client::new(host, realm, address))),
+            usage: Cell::new(Usage::Closed),
             replies: Cell::new(0),
             is_suspect: Cell::new(false),
             lags: Cell::new(0),
@@ -119,7 +132,7 @@ impl Peer {
         payload: Vec<Bytes>,
         patience: Patience,
     ) -> Result<(Reply, Bytes), Failure> {
-        let client = self.client.borrow().clone();
+        let client = self.use_client();
         let started = self.host.now();
         // Patience is for a store that had to be used although it is slow. Any other is better left at once.
         let patience = if self.is_disliked(started) { patience } else { Patience::LEAST };
@@ -171,6 +184,14 @@ impl Peer {
         }
     }
 
+    fn use_client(self: &Rc<Self>) -> Rc<Client<StoreService>> {
+        if self.usage.replace(Usage::Used) == Usage::Closed {
+            self.host.spawn(close_when_idle(self.host.clone(), Rc::downgrade(self))).detach();
+        }
+        self.client.borrow().clone()
+    }
+
+    /// Lets go of the connection. The next call makes a new one.
     fn reconnect(&self, address: Address) {
         self.client.replace(Rc::new(Client::new(&self.host, self.realm, address)));
     }
@@ -229,11 +250,24 @@ pub(super) async fn call_all(
     }
 }
 
+async fn close_when_idle(host: Host, peer: Weak<Peer>) {
+    loop {
+        host.sleep(IDLE).await;
+        let Some(peer) = peer.upgrade() else { return };
+        let has_calls = Rc::strong_count(&peer.client.borrow()) > 1;
+        if peer.usage.replace(Usage::Idle) == Usage::Idle && !has_calls {
+            let address = peer.client.borrow().address().clone();
+            peer.reconnect(address);
+            return peer.usage.set(Usage::Closed);
+        }
+    }
+}
+
 /// Clears a suspect once it answers, so that no real request has to find out.
 async fn probe(host: Host, peer: Weak<Peer>) {
     for seconds in PROBE_PAUSES {
         host.sleep(Duration::from_secs(seconds)).await;
-        let Some(client) = peer.upgrade().map(|peer| peer.client.borrow().clone()) else { return };
+        let Some(client) = peer.upgrade().map(|peer| peer.use_client()) else { return };
         if let Ok((Reply::Done, _)) = client.call(&Request::Probe, Vec::new(), STALLED).await {
             break;
         }

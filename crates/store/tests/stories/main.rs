@@ -2,6 +2,7 @@
 
 mod basics;
 mod chaos;
+mod connections;
 mod damage;
 mod traps;
 
