@@ -123,6 +123,7 @@ commands! {
     ledger::Fence,
     ledger::Abort,
     ledger::Commit,
+    ledger::CommitMore,
     ledger::Pin,
     ledger::Unpin,
     ledger::SetRetention,

@@ -129,8 +129,11 @@ impl Sink for Tables {
         let description =
             EpochDescription { epoch, previous: Epoch(epoch.0 - 1), transactions, offsets: offsets.collect() };
         let mut progress = Progress::Pending;
-        for some in description.transactions.chunks(self.batch_transactions) {
-            progress = self.ledger.commit(&description, some).await?;
+        for (batch, some) in description.transactions.chunks(self.batch_transactions).enumerate() {
+            progress = match batch {
+                0 => self.ledger.commit(&description, some).await?,
+                _ => self.ledger.commit_more(epoch, some).await?,
+            };
             faults::crash_point("sink-between-commits");
         }
         ensure!(progress == Progress::Visible, "the ledger lacks the epoch before it; is this another job's ledger?");

@@ -25,6 +25,17 @@ pub struct Commit {
     pub transactions: Vec<TransactionId>,
 }
 
+/// Commits more transactions of an epoch whose description a [`Commit`] has had accepted. Repeating it is harmless.
+///
+/// That description can never change, so it need not be sent again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitMore {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// Those of its transactions to commit now.
+    pub transactions: Vec<TransactionId>,
+}
+
 /// All that an epoch consists of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochDescription {
@@ -89,16 +100,44 @@ impl Command for Commit {
             reached("ledger-commit-repeated");
             return Ok(Progress::Visible);
         }
-        for id in &self.transactions {
-            ledger.transactions.entry(*id).and_modify(|transaction| transaction.committed = true);
-        }
         ledger.committing.insert(epoch, self.description);
-        while let Some(description) = ledger.take_ready_epoch() {
-            ledger.show(description, context, &mut catalog.extents);
+        Ok(commit(catalog, epoch, &self.transactions, context))
+    }
+}
+
+impl Command for CommitMore {
+    type Reply = Result<Progress, Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let (CommitMore { epoch, transactions }, ledger) = (self, &catalog.ledger);
+        let conflict = |problem: &str| Err(Refusal::Conflict { epoch, problem: problem.into() });
+        match ledger.committing.get(&epoch) {
+            Some(begun) if begun.has_all(&transactions) => Ok(commit(catalog, epoch, &transactions, context)),
+            Some(_) => conflict("a transaction to commit is not in its description"),
+            None if ledger.visible.iter().rev().any(|visible| visible.epoch == epoch) => Ok(Progress::Visible),
+            None => conflict("its commit has not begun, or it is too old to tell"),
         }
-        let progress = if ledger.head() >= epoch { Progress::Visible } else { Progress::Pending };
-        release_retired(catalog);
-        Ok(progress)
+    }
+}
+
+/// Commits transactions that have been checked, and shows every epoch that is then ready.
+fn commit(catalog: &mut Catalog, epoch: Epoch, transactions: &[TransactionId], context: &Context) -> Progress {
+    let ledger = &mut catalog.ledger;
+    for id in transactions {
+        ledger.transactions.entry(*id).and_modify(|transaction| transaction.committed = true);
+    }
+    while let Some(description) = ledger.take_ready_epoch() {
+        ledger.show(description, context, &mut catalog.extents);
+    }
+    let progress = if ledger.head() >= epoch { Progress::Visible } else { Progress::Pending };
+    release_retired(catalog);
+    progress
+}
+
+impl EpochDescription {
+    /// Its own transactions must be sorted.
+    fn has_all(&self, transactions: &[TransactionId]) -> bool {
+        transactions.iter().all(|id| self.transactions.binary_search(id).is_ok())
     }
 }
 
@@ -110,7 +149,7 @@ impl Ledger {
     /// Checks a commit, and says how far its epoch had come before it.
     fn check_commit(&self, Commit { description, transactions }: &Commit) -> Result<Progress, Refusal> {
         let conflict = |problem: &str| Err(Refusal::Conflict { epoch: description.epoch, problem: problem.into() });
-        if transactions.iter().any(|id| description.transactions.binary_search(id).is_err()) {
+        if !description.has_all(transactions) {
             return conflict("a transaction to commit is not in its description");
         }
         if description.epoch <= self.head() {
@@ -141,7 +180,8 @@ impl Ledger {
 
     fn take_ready_epoch(&mut self) -> Option<EpochDescription> {
         let (&epoch, next) = self.committing.first_key_value()?;
-        let whole = next.transactions.iter().all(|id| self.transactions[id].committed);
+        // They are committed in order as a rule, so from the back the search ends at once.
+        let whole = next.transactions.iter().rev().all(|id| self.transactions[id].committed);
         let in_order = next.previous == self.head() || planted("ledger-shows-epochs-out-of-order");
         (in_order && (whole || planted("ledger-shows-partial-epoch"))).then(|| self.committing.remove(&epoch))?
     }

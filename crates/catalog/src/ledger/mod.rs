@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub use commit::{Commit, EpochDescription, EpochRecord, Head, Offset, Progress};
+pub use commit::{Commit, CommitMore, EpochDescription, EpochRecord, Head, Offset, Progress};
 pub use maintenance::{Abandon, Claim, Claims, InstallArchive, InstallMerge, Retention, SetRetention};
 pub use prepare::{Abort, Declare, Fence, ListPrepared, Prepare, TableFiles, TransactionId};
 pub use reading::{CountRuns, Pin, ReadView, TableUpdate, Unpin, Version, ViewUpdate};

@@ -164,8 +164,8 @@ impl Coordinator {
                 let (generation, checkpoint) = recovered.take().expect("there is no deadline before recovery");
                 let run = Run::new(generation, self.roster.choose(now), checkpoint.epoch);
                 let routes = Routes::new(run.members.len(), self.settings.most_direct_workers);
-                for (index, member) in run.members.iter().enumerate() {
-                    let deployment = run.deployment(WorkerIndex(index), routes, patience, &checkpoint, &self.parts);
+                let deployments = run.deployments(routes, patience, &checkpoint, &self.parts);
+                for (member, deployment) in run.members.iter().zip(deployments) {
                     self.effects.push_back(Effect::Send(member.session, Order::Deploy(Box::new(deployment))));
                 }
                 tracing::info!("{generation} starts from {} on {} workers", checkpoint.epoch, run.members.len());

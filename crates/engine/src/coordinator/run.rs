@@ -1,7 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use weir_catalog::TokenRange;
 use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
@@ -78,34 +77,43 @@ impl Run {
         self.members.get(worker.0).map_or_else(|| worker.to_string(), |member| member.node.to_string())
     }
 
-    /// The share of the worker at `index`: a run of key groups, and a run of each source's partitions.
-    pub fn deployment(
+    /// Each worker's share: a run of key groups, and a run of each source's partitions.
+    ///
+    /// The checkpoint grows with the workers, so it is dealt out in one pass, and not searched once for each.
+    pub fn deployments(
         &self,
-        index: WorkerIndex,
         routes: Routes,
         patience: u32,
         checkpoint: &Manifest,
         parts: &BTreeSet<String>,
-    ) -> Deployment {
+    ) -> Vec<Deployment> {
         let workers = self.members.len();
-        let tokens = TokenRange::share(index.0, workers);
-        let offsets: Offsets = (checkpoint.offsets.iter())
-            .map(|(source, offsets)| {
-                let own = offsets.iter().enumerate().filter(|(place, _)| place * workers / offsets.len() == index.0);
-                (source.clone(), own.map(|(_, (&partition, &offset))| (partition, offset)).collect())
-            })
-            .collect();
-        Deployment {
+        let without_shares = |index| Deployment {
             generation: self.generation,
             index,
             routes,
             patience,
             peers: routes.peers(index).map(|peer| (peer, self.members[peer.0].address.clone())).collect(),
             epoch: checkpoint.epoch,
-            offsets,
-            state: checkpoint.state.iter().filter(|part| part.tokens.intersection(tokens).is_some()).cloned().collect(),
+            offsets: Offsets::new(),
+            state: Vec::new(),
             parts: parts.clone(),
+        };
+        let mut deployments: Vec<_> = (0..workers).map(WorkerIndex).map(without_shares).collect();
+        for (source, offsets) in &checkpoint.offsets {
+            let mut shares = vec![BTreeMap::new(); workers];
+            for (place, (&partition, &offset)) in offsets.iter().enumerate() {
+                shares[place * workers / offsets.len()].insert(partition, offset);
+            }
+            for (deployment, share) in deployments.iter_mut().zip(shares) {
+                deployment.offsets.insert(source.clone(), share);
+            }
         }
+        for part in &checkpoint.state {
+            let heirs = part.tokens.first.share(workers)..=part.tokens.last.share(workers);
+            deployments[heirs].iter_mut().for_each(|deployment| deployment.state.push(part.clone()));
+        }
+        deployments
     }
 
     pub fn begin_checkpoint(&mut self, now: Moment) {

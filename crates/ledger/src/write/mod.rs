@@ -12,8 +12,8 @@ pub(crate) use extents::EXTENTS;
 use extents::Extents;
 use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::ledger::{
-    Abort, Commit, Declare, EpochDescription, Fence, Head, ListPrepared, Prepare, Progress, Refusal, TableFiles,
-    TableSchema, TransactionId,
+    Abort, Commit, CommitMore, Declare, EpochDescription, Fence, Head, ListPrepared, Prepare, Progress, Refusal,
+    TableFiles, TableSchema, TransactionId,
 };
 use weir_meta::Meta;
 use weir_runtime::Host;
@@ -88,6 +88,14 @@ impl Ledger {
         crash_point("ledger-before-commit");
         let commit = Commit { description: description.clone(), transactions: transactions.to_vec() };
         let progress = self.meta.execute(commit).await?;
+        crash_point("ledger-after-commit");
+        Ok(progress)
+    }
+
+    /// Like [`Ledger::commit`], after that has accepted the description of `epoch`. It does not send that again.
+    pub async fn commit_more(&self, epoch: Epoch, transactions: &[TransactionId]) -> Result<Progress, Refusal> {
+        crash_point("ledger-before-commit");
+        let progress = self.meta.execute(CommitMore { epoch, transactions: transactions.to_vec() }).await?;
         crash_point("ledger-after-commit");
         Ok(progress)
     }

@@ -69,6 +69,24 @@ pub async fn later_epoch_first(simulation: Simulation) {
 
 /// Flink's Kafka sink logs this and carries on.
 #[test]
+fn more_can_be_committed_only_of_an_epoch_that_was_described() {
+    check(async |simulation| {
+        let (_, client) = start(&simulation).await;
+        let (epoch, rival) = (client.prepare(1, 1, 0, 3).await, client.prepare(2, 1, 0, 1).await);
+        let more = async |transactions| client.ledger.commit_more(Epoch(1), transactions).await;
+        assert!(matches!(more(&epoch.transactions).await, Err(Refusal::Conflict { .. })));
+        assert_eq!(client.ledger.commit(&epoch, &epoch.transactions[..1]).await, Ok(Progress::Pending));
+        assert!(matches!(more(&rival.transactions).await, Err(Refusal::Conflict { .. })));
+        assert_eq!(more(&epoch.transactions[2..]).await, Ok(Progress::Pending));
+        assert_eq!(client.ledger.head().await, Epoch(0));
+        for _ in 0..2 {
+            assert_eq!(more(&epoch.transactions[1..2]).await, Ok(Progress::Visible));
+        }
+        check_job(&client.reader.snapshot().await, std::slice::from_ref(&epoch)).await;
+    });
+}
+
+#[test]
 fn committing_what_was_aborted_or_never_prepared_is_refused() {
     check(async |simulation| {
         let (_, client) = start(&simulation).await;

@@ -10,7 +10,7 @@ use weir_store::SimulatedCluster;
 
 const WORKERS_PER_MACHINE: usize = 8;
 const CORES: u32 = 4;
-const VOTERS: usize = 5;
+pub const VOTERS: usize = 5;
 const ZONES: usize = 5;
 const MESSAGE_COST: Duration = Duration::from_micros(300);
 const LINK_DELAY: Duration = Duration::from_micros(250);

@@ -6,6 +6,7 @@
 mod cluster;
 #[path = "../counted/mod.rs"]
 mod counted;
+mod growth;
 mod job;
 mod windows;
 

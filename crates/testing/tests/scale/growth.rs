@@ -1,0 +1,49 @@
+//! What an epoch costs for each worker must not grow with their number.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use weir_simulator::simulate;
+
+use crate::cluster::{Cluster, VOTERS};
+
+/// The source's name, which an epoch's description has once for each partition.
+const SOURCE: &[u8] = b"clock";
+
+/// Each is for one worker and one epoch.
+#[derive(Debug)]
+struct Cost {
+    /// How often the epoch's description goes to a voter.
+    descriptions: usize,
+    voters_bytes: u64,
+    coordinator_bytes: u64,
+}
+
+#[test]
+fn an_epoch_is_described_once_and_costs_voters_and_coordinator_the_same_for_each_worker() {
+    let [few, many] = [72, 264].map(cost_of_an_epoch);
+    println!("{few:?}, and then {many:?}");
+    assert!([&few, &many].iter().all(|cost| (1..=VOTERS).contains(&cost.descriptions)), "a voter heard it twice");
+    assert!(many.voters_bytes < few.voters_bytes * 5 / 4);
+    assert!(many.coordinator_bytes < few.coordinator_bytes * 5 / 4);
+}
+
+fn cost_of_an_epoch(workers: usize) -> Cost {
+    simulate(0, async move |simulation| {
+        let cluster = Cluster::start(&simulation, workers, 0).await;
+        cluster.next_commit(workers).await;
+        let mentions = Rc::new(Cell::new(0));
+        let tally = mentions.clone();
+        let voters = cluster.base.voters.tool().voters;
+        simulation.tap_requests(move |to, frame| {
+            if voters.contains(&to) {
+                tally.update(|count| count + frame.windows(SOURCE.len()).filter(|bytes| *bytes == SOURCE).count());
+            }
+        });
+        let before = cluster.traffic();
+        cluster.next_commit(workers).await;
+        let [voters, coordinator, _] = cluster.traffic_since(before).map(|traffic| traffic.bytes / workers as u64);
+        Cost { descriptions: mentions.get() / workers, voters_bytes: voters, coordinator_bytes: coordinator }
+    })
+    .value
+}
