@@ -146,6 +146,7 @@ commands! {
 
 queries! {
     // Sessions.
+    sessions::HasStandIn,
     sessions::ListSessions,
 
     // Extents.

@@ -130,6 +130,28 @@ impl Query for ListSessions {
     }
 }
 
+/// Asks whether a process of `role` is up that listens on one of `hosts`, and is not on the machine `other_than`.
+///
+/// A whole zone may ask again and again, so the answer is not a list.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HasStandIn {
+    /// What it must do.
+    pub role: Role,
+    /// The name of the machine that it would stand in for.
+    pub other_than: String,
+    /// Where it may be.
+    pub hosts: Vec<String>,
+}
+
+impl Query for HasStandIn {
+    type Reply = bool;
+
+    fn answer(&self, catalog: &Catalog) -> bool {
+        let elsewhere = catalog.sessions.up(self.role).filter(|session| session.node.machine != self.other_than);
+        elsewhere.filter_map(|session| session.address.as_ref()).any(|address| self.hosts.contains(&address.host))
+    }
+}
+
 impl fmt::Display for SessionId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "session {}", self.0)

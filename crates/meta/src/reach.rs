@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::sync::Notify;
-use weir_catalog::sessions::{ListSessions, Role, Session};
+use weir_catalog::sessions::{HasStandIn, Role};
+use weir_runtime::Host;
 use weir_runtime::faults::reached;
-use weir_runtime::{Address, Host};
 
 use crate::{Identity, Voters};
 
@@ -109,12 +109,10 @@ impl Reach {
 
 /// Whether another machine, one with a voter, could take over. If a whole role lies far away, slow is better than never.
 async fn has_stand_in(host: &Host, voters: &Voters, identity: &Identity) -> bool {
-    let is_by_voter = |address: &Address| identity.voters.iter().any(|voter| voter.host == address.host);
-    let can_stand_in = |session: &Session| {
-        session.is_up && session.node.machine != identity.machine && session.address.as_ref().is_some_and(is_by_voter)
-    };
-    match host.timeout(LONGEST_PROBE, voters.query(ListSessions { role: Some(identity.role) })).await {
-        Ok(Ok(sessions)) => sessions.iter().any(can_stand_in),
+    let hosts = identity.voters.iter().map(|voter| voter.host.clone()).collect();
+    let question = HasStandIn { role: identity.role, other_than: identity.machine.clone(), hosts };
+    match host.timeout(LONGEST_PROBE, voters.query(question)).await {
+        Ok(Ok(answer)) => answer,
         // A process that cannot even ask is of no use to anybody.
         _ => true,
     }
