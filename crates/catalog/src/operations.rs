@@ -161,6 +161,7 @@ queries! {
     // The log.
     log::CommittedOffsets,
     log::FindRecords,
+    log::Glance,
     log::LayoutVersion,
     log::Survey,
 

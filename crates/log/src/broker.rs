@@ -1,9 +1,10 @@
 //! What a broker's tasks share, and how it keeps in touch with the catalog.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
-use tokio::sync::Notify;
-use weir_catalog::log::{LayoutVersion, Survey};
+use tokio::sync::{Mutex, Notify};
+use weir_catalog::log::{Glance, LayoutVersion, Survey};
 use weir_kafka::BatchReader;
 use weir_meta::Meta;
 use weir_runtime::faults::reached;
@@ -32,6 +33,7 @@ pub(crate) struct Broker {
     pub group_news: Notify,
     /// Closes every connection.
     pub dismissal: Notify,
+    surveying: Mutex<()>,
     reader: RefCell<BatchReader>,
 }
 
@@ -51,6 +53,7 @@ impl Broker {
             groups: RefCell::default(),
             group_news: Notify::new(),
             dismissal: Notify::new(),
+            surveying: Mutex::new(()),
             reader: RefCell::new(BatchReader::with_limit(settings.max_batch_bytes)),
             host,
             meta,
@@ -69,9 +72,45 @@ impl Broker {
         self.news.notify_waiters();
     }
 
-    /// Like [`Broker::survey`], for a client that is waiting.
-    pub async fn try_survey(&self) -> Result<(), TimedOut> {
-        self.patiently(self.survey()).await
+    /// Makes the layout at least as new as the catalog's was when this was called, for a client that is waiting.
+    pub async fn refresh_layout(&self) -> Result<(), TimedOut> {
+        self.refresh(&[]).await
+    }
+
+    /// Does the same for the bounds of `partitions` too, which are given by topic and number.
+    ///
+    /// Every consumer causes this, so it asks nothing about other partitions unless the layout has changed.
+    pub async fn refresh(&self, partitions: &[(&str, i32)]) -> Result<(), TimedOut> {
+        let known = || -> BTreeSet<_> {
+            partitions.iter().filter_map(|&(topic, number)| self.view.borrow().find(topic, number).ok()).collect()
+        };
+        self.patiently(async {
+            loop {
+                let asked = known();
+                let (version, bounds) = self.meta.query(Glance(asked.clone())).await;
+                self.catch_up(version).await;
+                for (partition, bounds) in bounds {
+                    self.view.borrow_mut().advance(partition, bounds);
+                    self.news.notify_waiters();
+                }
+                // Otherwise a topic is new to this broker, and was not asked about.
+                if known() == asked {
+                    return;
+                }
+            }
+        })
+        .await
+    }
+
+    /// Brings the layout up to `version`. All who hear of one change share one survey.
+    async fn catch_up(&self, version: u64) {
+        let is_behind = || self.view.borrow().layout.version < version;
+        if is_behind() {
+            let _turn = self.surveying.lock().await;
+            if is_behind() {
+                self.survey().await;
+            }
+        }
     }
 
     /// Waits for the catalog for as long as a client should.
@@ -93,8 +132,7 @@ impl Broker {
     pub async fn follow_layout(self: Rc<Self>) {
         loop {
             let version = self.view.borrow().layout.version;
-            self.meta.watch(LayoutVersion, &version).await;
-            self.survey().await;
+            self.catch_up(self.meta.watch(LayoutVersion, &version).await).await;
         }
     }
 

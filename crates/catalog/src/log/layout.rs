@@ -1,6 +1,6 @@
 //! Topics, brokers, and which broker leads which partition.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
@@ -197,6 +197,21 @@ impl Query for LayoutVersion {
 
     fn answer(&self, catalog: &Catalog) -> u64 {
         catalog.log.layout.version
+    }
+}
+
+/// Asks for [`Layout::version`], and for the bounds of those of these partitions that exist.
+///
+/// Unlike a [`Survey`], it costs the same however many others there are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Glance(pub BTreeSet<PartitionId>);
+
+impl Query for Glance {
+    type Reply = (u64, Vec<(PartitionId, Bounds)>);
+
+    fn answer(&self, Catalog { log, .. }: &Catalog) -> Self::Reply {
+        let with_bounds = |&id: &PartitionId| Some((id, log.partitions.get(id.0 as usize)?.bounds));
+        (log.layout.version, self.0.iter().filter_map(with_bounds).collect())
     }
 }
 

@@ -24,7 +24,7 @@ pub use append::{Append, Appended, Fate, StagedBatch, StagedPage};
 pub use groups::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, HOLD_PREFIX, TooManyGroups};
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use layout::{
-    Broker, BrokerId, CreateTopic, Layout, LayoutVersion, PartitionId, SetFar, Survey, Topic, TopicRefusal,
+    Broker, BrokerId, CreateTopic, Glance, Layout, LayoutVersion, PartitionId, SetFar, Survey, Topic, TopicRefusal,
 };
 pub use producers::{NewProducer, ProducerId, Sequence};
 pub use retention::Retention;

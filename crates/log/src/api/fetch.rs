@@ -31,13 +31,13 @@ pub(super) async fn fetch(broker: &Broker, request: FetchRequest) -> Result<Fetc
     if is_detour(&request) {
         // Nothing tells a broker of records in partitions that it does not lead.
         reached("log-serves-detour");
-        broker.try_survey().await?;
+        broker.refresh(&named_in(&request)).await?;
     }
 
     let mut cursors = resolve(broker, &request);
     if cursors.iter().any(Result::is_err) && !planted("log-trusts-stale-view") {
         // A consumer acts on "out of range" by jumping, so that must not come from a view that lags.
-        broker.try_survey().await?;
+        broker.refresh(&named_in(&request)).await?;
         cursors = resolve(broker, &request);
     }
     let max_bytes = (request.max_bytes.max(1) as usize).min(LARGEST_RESPONSE);
@@ -54,6 +54,11 @@ pub(super) async fn fetch(broker: &Broker, request: FetchRequest) -> Result<Fetc
     let response = FetchResponse::default().with_responses(topics.collect());
     broker.load.add_bytes(max_bytes - room.bytes);
     Ok(response)
+}
+
+fn named_in(request: &FetchRequest) -> Vec<(&str, i32)> {
+    let topics = request.topics.iter();
+    topics.flat_map(|topic| topic.partitions.iter().map(|asked| (topic.topic.as_str(), asked.partition))).collect()
 }
 
 fn is_detour(request: &FetchRequest) -> bool {

@@ -15,7 +15,9 @@ const NONE: i64 = -1;
 /// Every answer is as new as the catalog, so any broker can give it, leader or not.
 pub(super) async fn list(broker: &Broker, request: ListOffsetsRequest) -> Result<ListOffsetsResponse> {
     if !planted("log-trusts-stale-view") {
-        broker.try_survey().await?;
+        let asked = (request.topics.iter())
+            .flat_map(|topic| topic.partitions.iter().map(|asked| (topic.name.as_str(), asked.partition_index)));
+        broker.refresh(&Vec::from_iter(asked)).await?;
     }
     let mut topics = Vec::new();
     for topic in request.topics {

@@ -34,7 +34,7 @@ pub(super) fn find_coordinator(broker: &Broker, request: FindCoordinatorRequest)
 
 pub(super) async fn commit(broker: &Broker, request: OffsetCommitRequest) -> Result<OffsetCommitResponse> {
     if request.topics.iter().any(|topic| broker.view.borrow().find(&topic.name, 0).is_err()) {
-        broker.try_survey().await?;
+        broker.refresh_layout().await?;
     }
     let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.name, asked)));
     let checks: Vec<_> = asked.map(|(topic, asked)| check(broker, topic, asked)).collect();
@@ -86,7 +86,7 @@ fn check(
 pub(super) async fn fetch(broker: &Broker, request: OffsetFetchRequest) -> Result<OffsetFetchResponse> {
     let committed = broker.patiently(broker.meta.query(CommittedOffsets(request.group_id.to_string()))).await?;
     // A view that lacked a topic would pass its offsets off as never committed.
-    broker.try_survey().await?;
+    broker.refresh_layout().await?;
     let view = broker.view.borrow();
     let find = |topic: &str, number| committed.get(&view.find(topic, number).ok()?);
     let asked: Vec<(TopicName, Vec<i32>)> = match request.topics {

@@ -68,7 +68,7 @@ async fn admit(broker: &Broker, request: &ProduceRequest) -> Result<(), Failure>
     });
     if !is_all_led {
         // The client may know better than this broker.
-        broker.try_survey().await.map_err(|_| ErrorCode::NotLeaderOrFollower)?;
+        broker.refresh_layout().await.map_err(|_| ErrorCode::NotLeaderOrFollower)?;
     }
     let is_stuck = broker.staging.flushing_since.get().is_some_and(|since| broker.host.now() - since > STUCK);
     if is_stuck || broker.host.timeout(STUCK, broker.staging.wait_for_room()).await.is_err() {

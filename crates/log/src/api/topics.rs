@@ -18,7 +18,7 @@ const COPIES: i16 = 3;
 
 /// A broker that cannot reach the catalog closes the connection rather than name leaders that may be out of date.
 pub(super) async fn describe(broker: &Broker, request: MetadataRequest, version: i16) -> Result<MetadataResponse> {
-    broker.try_survey().await?;
+    broker.refresh_layout().await?;
     let view = broker.view.borrow();
     let names: BTreeSet<_> = match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
         Some(topics) => topics.into_iter().map(|topic| topic.name).collect(),

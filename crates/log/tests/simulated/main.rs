@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod chaos;
+mod crowd;
 mod failover;
 mod reading;
 mod slow_links;
