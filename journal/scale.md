@@ -87,8 +87,29 @@ cluster of its size does.
 
 - The leader still gets messages from every worker in every epoch, and in the model 1,000 loaded workers are too many.
   With 1,000 idle ones, losing the leader took 40 s, the coordinator 7 s, a zone 14 s, and every process 20 s.
-- A broker asks the leader for every partition's bounds at each metadata request, so a start costs workers times partitions.
-- Each commit of 128 transactions names all of the epoch's. That is eight commands at 1,000 workers.
-- A worker never closes a connection to a store, and every ledger node fetches every epoch's list of files.
+- Mended: a broker asked the leader for every partition's bounds at each metadata request, so a start cost workers times
+  partitions. It now asks only about the partitions that a request names, and for all only once when the layout has changed.
+  One consumer's start cost the voters 2.7, 5.0 and 14.2 kB at 128, 512 and 2,048 partitions, and now costs 1.8 kB at each
+  (`a_consumer_of_one_partition_costs_the_voters_the_same_however_many_there_are`). Still open: Kafka's metadata reply
+  names every partition of a topic, so the brokers send each worker that list whenever it looks for its leaders.
+- Mended: each commit of 128 transactions described the whole epoch. Now only the first does. At 264 workers the voters got
+  15 copies of the description, and now get 5, one each
+  (`an_epoch_is_described_once_and_costs_voters_and_coordinator_the_same_for_each_worker`). At 1,000 idle workers an epoch
+  moved 2.2 MB at the voters, and now 1.4 MB. We first tried one command for all. Ten tests of the commit gap then
+  found no half-committed epoch, so the batches stay.
+- Mended: no process closed a connection to a store. One that is unused for 30 to 60 s is now closed. A writer that had had
+  60 extents kept 10, 20 and 40 connections among as many stores, and now keeps 3
+  (`a_writer_stays_connected_only_to_the_stores_that_it_still_uses`).
+- Mended: a worker that stood aside fetched every worker's session again and again, as might a whole zone. It now asks for
+  a yes or a no. Ten seconds of that cost 12 and 44 kB among 100 and 400 workers, and now 2.4 and 2.5 kB
+  (`standing_aside_costs_the_same_among_any_number_of_workers`).
+- Mended: the coordinator searched the whole manifest once for each worker that it deployed, and now deals it out in one
+  pass. That sends the same bytes, so no test counts it. A worker gets only its own state, offsets and peers' addresses.
+- The coordinator fetches all workers' sessions when one changes, up to ten times a second. A larger crowd takes longer to
+  join, so a start moves 0.4, 1.1 and 2.6 MB at the coordinator, all told, at 250, 500 and 1,000 workers. In memory, the
+  voters scan all sessions at a registration and for a stand-in, and all stores for a new extent.
+- Near 1,000 idle workers, single runs of a lost zone vary widely. At five sizes from 976 to 1,008 it took 14 to 35 s before
+  these mends, and 12 to 27 s after. Five runs each do not show a gain.
+- Every ledger node fetches every epoch's list of files.
 - The log avoids a machine with slightly slow links only when it holds up a producer of small batches. Otherwise the grey zone of
   [real-faults](real-faults.md) remains: see [slow-links](slow-links.md).
