@@ -25,7 +25,7 @@ see the measurements.
   nothing fails in a second, and one that answers only pings in four. Both limits double while attempts keep failing.
 
 With 100,000 extents from 1,000 writers on 128 stores, each store had 2,309 to 2,424 copies, and the catalog's part
-was 5.1 MB (`crates/catalog/src/extents/tests.rs`).
+was 5.1 MB (`crates/catalog/src/extents/tests/mod.rs`).
 
 ## What a byte costs
 

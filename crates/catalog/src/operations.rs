@@ -106,6 +106,7 @@ commands! {
     extents::ClaimRepairs,
     extents::FinishRepair,
     extents::AbandonRepair,
+    extents::ClaimMoves,
 
     // The log.
     log::Append,
@@ -156,6 +157,7 @@ queries! {
     extents::NewsFor,
     extents::DutiesSince,
     extents::CanRepair,
+    extents::CanMove,
     references::Miscounted,
 
     // The log.

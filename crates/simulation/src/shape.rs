@@ -5,7 +5,7 @@ use weir_engine::QueueBound;
 use weir_ledger::Retention;
 use weir_runtime::Address;
 use weir_simulator::Simulation;
-use weir_store::AppenderOptions;
+use weir_store::{AppenderOptions, Balancing};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -86,6 +86,11 @@ impl Shape {
             store: weir_store::Settings {
                 give_up_after: SECOND * simulation.pick(&[2, 15]),
                 scrub_pause: SECOND * simulation.pick(&[5, 60]),
+                balancing: Balancing {
+                    slack_bytes: simulation.pick(&[0, 0, 2000, Balancing::default().slack_bytes]),
+                    bytes_per_second: simulation.pick(&[20_000, Balancing::default().bytes_per_second]),
+                    period: SECOND * simulation.pick(&[1, 4]),
+                },
                 ..weir_store::Settings::new(machines, zones)
             },
             log: draw_log(simulation),

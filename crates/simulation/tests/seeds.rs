@@ -10,7 +10,10 @@ const SEEDS: u64 = 1000;
 
 #[test]
 fn a_thousand_seeds_pass() {
-    check_seeds(0..SEEDS, story);
+    let summary = check_seeds(0..SEEDS, story);
+    for case in ["copy-moved", "move-called-off", "reader-found-copy-gone"] {
+        assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! The log, the ledger and snapshots all keep their bytes in *extents*: append-only files with one writer
 //! and three copies in different zones. The catalog ([`weir_catalog::extents`]) says which extents exist,
 //! how long they are and where they lie. This crate moves the bytes: [`Store`] writes and reads them from
-//! any process, and [`serve`] keeps one machine's copies, and repairs, scrubs and deletes them.
+//! any process, and [`serve`] keeps one machine's copies, and repairs, moves, scrubs and deletes them.
 //!
 //! ```no_run
 //! # async fn example(host: weir_runtime::Host, meta: weir_meta::Meta) -> Result<(), weir_store::ReadError> {
@@ -23,7 +23,7 @@ mod server;
 mod simulated;
 
 pub use client::{Appender, AppenderOptions, Hold, ReadError, Store, Written};
-pub use server::{ServeError, Settings, copy_of_file, file_name, serve};
+pub use server::{Balancing, ServeError, Settings, copy_of_file, file_name, serve};
 #[cfg(feature = "simulator")]
 pub use simulated::SimulatedCluster;
 pub use weir_catalog::extents::{BLOCK_BYTES, ExtentId, Layout, Span};

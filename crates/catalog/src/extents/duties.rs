@@ -29,12 +29,11 @@ impl Query for NewsFor {
     type Reply = News;
 
     fn answer(&self, Catalog { extents, sessions, .. }: &Catalog) -> News {
-        let absent = extents.each_store().filter(|(_, store)| !store.is_given_up && !store.is_ready(sessions));
         extents.stores.get(self.0.index()).map_or_else(News::default, |store| News {
             revision: store.revision,
             is_trusted: store.is_trusted(),
             is_full: store.is_full,
-            absent: absent.map(|(id, _)| id).collect(),
+            absent: extents.absent_stores(sessions).collect(),
             has_repairs: !extents.repair_queue.is_empty(),
         })
     }

@@ -16,6 +16,7 @@
 //! }
 //! ```
 
+mod balance;
 mod duties;
 mod placement;
 mod reading;
@@ -31,6 +32,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
+pub use balance::{Appetite, CanMove, ClaimMoves, Prospect};
 pub use duties::{Duties, DutiesSince, Duty, News, NewsFor};
 pub use placement::Layout;
 pub use reading::{Census, Health, ListCopies, Locate, Location, Replica};
@@ -41,6 +43,7 @@ pub use writing::{AllocateExtent, ConfirmSpan, DropHold, TooFewStores};
 
 use crate::sessions::SessionId;
 use crate::{Catalog, Context, Event};
+use balance::Move;
 use repair::Urgency;
 use stores::Store;
 
@@ -57,6 +60,8 @@ pub struct Extents {
     holds: BTreeSet<(SessionId, ExtentId)>,
     /// The extents that need another copy, most urgent first.
     repair_queue: BTreeSet<(Urgency, ExtentId)>,
+    /// The extents that are getting another copy only to even out the stores.
+    moves: BTreeMap<ExtentId, Move>,
     last_extent: ExtentId,
     last_copy: CopyId,
 }
@@ -162,6 +167,7 @@ impl Extents {
         if extent.references == 0 {
             self.drop_copies(id, |_| true);
             self.enqueue(id, None);
+            self.moves.remove(&id);
             self.extents.remove(&id);
         }
     }

@@ -69,7 +69,7 @@ impl Extents {
         kept
     }
 
-    fn share_zone(&self, one: StoreId, other: StoreId) -> bool {
+    pub(super) fn share_zone(&self, one: StoreId, other: StoreId) -> bool {
         self.stores[one.index()].zone == self.stores[other.index()].zone
     }
 }

@@ -14,8 +14,8 @@ use crate::{Catalog, Command, Context, Query};
 /// A store looks at this many extents at the head of the queue, and as many again somewhere further on.
 const SEARCH_LENGTH: usize = 256;
 /// A claim ends at this many extents, or once it has this many bytes.
-const CLAIM_EXTENTS: usize = 32;
-const CLAIM_BYTES: u64 = 64 << 20;
+pub(super) const CLAIM_EXTENTS: usize = 32;
+pub(super) const CLAIM_BYTES: u64 = 64 << 20;
 
 /// The order of repair. Extents that cannot be repaired sink, so that they never hold up the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,6 +27,7 @@ pub(super) struct Urgency {
 impl Extents {
     /// Drops the extent's spare copies, or queues it for repair, as its copies and their stores now stand.
     pub(super) fn review(&mut self, id: ExtentId) {
+        self.call_off_move(id);
         let wanted = self.layout.copies();
         let extent = &self.extents[&id];
         let is_safe = |copy: &&Placement| {
@@ -50,6 +51,13 @@ impl Extents {
             self.repair_queue.remove(&(old, id));
         }
         self.repair_queue.extend(urgency.map(|urgency| (urgency, id)));
+    }
+
+    /// Gives `store` a copy of a sealed extent to fetch.
+    pub(super) fn begin_fetch(&mut self, sessions: &Sessions, id: ExtentId, store: StoreId) -> Repair {
+        let span = Span { extent: id, offset: 0, length: self.extents[&id].confirmed_bytes };
+        let sources = self.locate(sessions, id).expect("only a live extent is fetched");
+        Repair { copy: self.add_copy(id, store, CopyState::Wanted), span, sources }
     }
 
     /// Some queued extents that `store` could take a copy of. The search is short however long the queue.
@@ -127,11 +135,10 @@ impl Command for ClaimRepairs {
                 continue;
             }
             extents.seal(id);
-            let span = Span { extent: id, offset: 0, length: extents.extents[&id].confirmed_bytes };
-            let sources = extents.locate(sessions, id).expect("a queued extent is alive");
-            repairs.push(Repair { copy: extents.add_copy(id, store, CopyState::Wanted), span, sources });
+            let repair = extents.begin_fetch(sessions, id, store);
             extents.review(id);
-            bytes = bytes.saturating_add(span.length);
+            bytes = bytes.saturating_add(repair.span.length);
+            repairs.push(repair);
         }
         repairs
     }
@@ -147,7 +154,7 @@ impl Command for FinishRepair {
     fn apply(self, catalog: &mut Catalog, _context: &Context) {
         for (extent, copy) in self.0 {
             if catalog.extents.change_state(extent, copy, CopyState::Wanted, CopyState::Sound) {
-                reached("copy-repaired");
+                reached(if catalog.extents.finish_move(extent) { "copy-moved" } else { "copy-repaired" });
                 catalog.extents.extent_mut(extent).failed_repairs = 0;
                 catalog.extents.review(extent);
             }
@@ -155,7 +162,7 @@ impl Command for FinishRepair {
     }
 }
 
-/// The sender could not fetch these copies. Their extents go to the back of the queue.
+/// The sender could not fetch these copies. Extents that needed them go to the back of the queue.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AbandonRepair(pub Vec<(ExtentId, CopyId)>);
 
@@ -166,9 +173,15 @@ impl Command for AbandonRepair {
         let extents = &mut catalog.extents;
         for (id, copy) in self.0 {
             let Some(extent) = extents.extents.get_mut(&id) else { continue };
-            reached("repair-abandoned");
-            extent.failed_repairs = extent.failed_repairs.saturating_add(1);
-            extents.drop_copies(id, |placement| placement.id == copy && placement.state == CopyState::Wanted);
+            let is_abandoned = |placement: &Placement| placement.id == copy && placement.state == CopyState::Wanted;
+            if !extent.copies.iter().any(is_abandoned) {
+                continue;
+            }
+            if !extents.moves.contains_key(&id) {
+                reached("repair-abandoned");
+                extent.failed_repairs = extent.failed_repairs.saturating_add(1);
+            }
+            extents.drop_copies(id, is_abandoned);
             extents.review(id);
         }
     }

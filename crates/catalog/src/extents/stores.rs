@@ -65,6 +65,11 @@ impl Extents {
         (0..).map(StoreId).zip(&self.stores)
     }
 
+    /// The stores that are not ready, but have not been given up on.
+    pub(super) fn absent_stores(&self, sessions: &Sessions) -> impl Iterator<Item = StoreId> {
+        self.each_store().filter(|(_, store)| !store.is_given_up && !store.is_ready(sessions)).map(|(id, _)| id)
+    }
+
     pub(super) fn store_of(&self, session: SessionId) -> Option<StoreId> {
         self.each_store().find_map(|(id, store)| (store.session == session).then_some(id))
     }

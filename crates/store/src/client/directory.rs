@@ -76,10 +76,15 @@ impl Directory {
         copies
     }
 
+    /// Makes the next read ask the catalog.
+    pub(super) fn forget(&self, extent: ExtentId) {
+        self.extents.borrow_mut().remove(&extent);
+    }
+
     /// Has a copy replaced, without making the reader wait.
     pub(super) fn report_damage(&self, extent: ExtentId, copy: CopyId) {
         tracing::warn!("{copy} of {extent} fails its checksum, and will be replaced");
-        self.extents.borrow_mut().remove(&extent);
+        self.forget(extent);
         let meta = self.meta.clone();
         self.host.spawn(async move { meta.execute(ReportDamage(vec![(extent, copy)])).await }).detach();
     }

@@ -205,6 +205,11 @@ impl Batch {
                 }
                 corrupt.push((piece.extent, copy));
             }
+            if found.get(index) == Some(&Err(Unread::Absent)) {
+                // It may have moved. This read goes on to the next copy, but later ones should not come here first.
+                reached("reader-found-copy-gone");
+                store.directory.forget(piece.extent);
+            }
             piece.tried.push(copy);
             piece.was_answered |= index < found.len();
             piece.lacking.extend(found.get(index).filter(|outcome| **outcome != Err(Unread::Failed)).map(|_| copy));

@@ -3,6 +3,7 @@
 //! It keeps nothing but the copies themselves, each in a file named by its id. All else it learns from the
 //! catalog, so a disk that comes back empty or old needs no special case: it just lacks some copies.
 
+mod balance;
 mod files;
 mod inventory;
 mod repair;
@@ -23,6 +24,7 @@ use weir_runtime::{Host, rpc};
 
 use crate::Store;
 use crate::protocol::StoreService;
+pub use balance::Balancing;
 use files::Files;
 pub use files::{copy_of_file, file_name};
 use inventory::Inventory;
@@ -36,6 +38,8 @@ pub struct Settings {
     pub give_up_after: Duration,
     /// The most that this store fetches for repairs.
     pub repair_bytes_per_second: u64,
+    /// How it takes copies over from fuller stores.
+    pub balancing: Balancing,
     /// How fast it verifies its copies. It goes faster if a pass would take over a week.
     pub scrub_bytes_per_second: u64,
     /// The rest before each pass of verification.
@@ -51,6 +55,7 @@ impl Settings {
             layout: Layout { machines, zones },
             give_up_after: Duration::from_secs(15),
             repair_bytes_per_second: 100 << 20,
+            balancing: Balancing::default(),
             scrub_bytes_per_second: 1 << 20,
             scrub_pause: Duration::from_secs(60),
             reserve_bytes: 1 << 30,
@@ -138,6 +143,7 @@ async fn run(host: &Host, meta: &Meta, settings: Settings) -> Result<std::conver
         server.reconcile().await?;
         let _reporter = host.spawn(server.clone().report());
         let _repairer = host.spawn(server.clone().repair());
+        let _balancer = host.spawn(server.clone().balance());
         let _scrubber = host.spawn(server.clone().scrub());
         let _remover = host.spawn(server.clone().remove_doomed());
         server.follow_catalog().await

@@ -1,4 +1,4 @@
-//! Fetching copies that other stores have lost.
+//! Fetching copies that other stores have lost, or are to give up.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -19,8 +19,19 @@ const READ_AHEAD: usize = 2;
 /// A read waits for ever for sources that are away, but other extents need repair too.
 const LONGEST_READ: Duration = Duration::from_secs(10);
 
+/// Why a copy is fetched.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// Its extent is short of one.
+    Repair,
+    /// To even out the stores. That goes slowly, and stops at any sign of trouble.
+    Move,
+}
+
 #[derive(Debug, thiserror::Error)]
 enum RepairError {
+    #[error("a store is away or a repair is due, which matters more than moving it")]
+    GaveWay,
     #[error("no store that has it answers")]
     NoSource,
     #[error(transparent)]
@@ -40,7 +51,7 @@ impl Server {
             }
             let seed = self.host.random();
             let can_repair = self.meta.query(CanRepair { store: self.id, seed }).await;
-            if can_repair && self.fetch_all(self.meta.execute(ClaimRepairs { seed }).await).await {
+            if can_repair && self.fetch_all(self.meta.execute(ClaimRepairs { seed }).await, Purpose::Repair).await {
                 pauses.reset();
             } else {
                 self.host.sleep(pauses.next_pause()).await;
@@ -49,11 +60,11 @@ impl Server {
     }
 
     /// Whether any of them succeeded.
-    async fn fetch_all(&self, repairs: Vec<Repair>) -> bool {
+    pub(super) async fn fetch_all(&self, repairs: Vec<Repair>, purpose: Purpose) -> bool {
         let next_turn = Cell::new(self.host.now());
         let fetch = async |repair: Repair| {
             let names = (repair.span.extent, repair.copy);
-            let outcome = self.fetch(repair, &next_turn).await;
+            let outcome = self.fetch(repair, purpose, &next_turn).await;
             (names, outcome.inspect_err(|error| tracing::warn!("cannot copy {} for now: {error}", names.0)).is_ok())
         };
         let outcomes: Vec<_> = stream::iter(repairs).map(fetch).buffer_unordered(PARALLEL_REPAIRS).collect().await;
@@ -73,12 +84,20 @@ impl Server {
     }
 
     /// Reads as any client does, so each block is verified, and comes from whichever copy still has it.
-    async fn fetch(&self, Repair { copy, span, sources }: Repair, next_turn: &Cell<Moment>) -> Result<(), RepairError> {
+    async fn fetch(&self, repair: Repair, purpose: Purpose, next_turn: &Cell<Moment>) -> Result<(), RepairError> {
+        let Repair { copy, span, sources } = repair;
+        let bytes_per_second = match purpose {
+            Purpose::Repair => self.settings.repair_bytes_per_second,
+            Purpose::Move => self.settings.balancing.bytes_per_second,
+        };
         self.client.learn(sources);
         let extent = span.extent;
         let reads = stream::iter(blocks::pieces(span.blocks())).map(async |piece| {
+            if purpose == Purpose::Move && !self.is_calm() {
+                return Err(RepairError::GaveWay);
+            }
             let (offset, length) = (piece.start * BLOCK_BYTES, (piece.end - piece.start) * BLOCK_BYTES);
-            let cost = Duration::from_secs_f64(length as f64 / self.settings.repair_bytes_per_second.max(1) as f64);
+            let cost = Duration::from_secs_f64(length as f64 / bytes_per_second.max(1) as f64);
             self.host.sleep_until(next_turn.replace(next_turn.get().max(self.host.now()) + cost)).await;
             let client: Store = self.client.clone();
             // A task of its own, so that it makes progress while the piece before it is written.
@@ -92,5 +111,10 @@ impl Server {
             self.write(copy, piece.start, stored, piece.end == span.blocks().end).await?;
         }
         Ok(())
+    }
+
+    fn is_calm(&self) -> bool {
+        let news = self.news.borrow();
+        !news.has_repairs && news.absent.is_empty()
     }
 }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use weir_simulator::{DiskFaults, MachineImage, NetworkFaults, check_seeds};
-use weir_store::Settings;
+use weir_store::{Balancing, Settings};
 
 use super::*;
 
@@ -22,6 +22,7 @@ async fn chaos(simulation: Simulation) {
     let settings = Settings {
         give_up_after: simulation.pick(&[SECOND, 15 * SECOND]),
         scrub_pause: simulation.pick(&[SECOND, MINUTE]),
+        balancing: Balancing { slack_bytes: 0, period: 2 * SECOND, ..Balancing::default() },
         ..Settings::new(machines, machines)
     };
     let cluster = SimulatedCluster::start_with(&simulation, settings).await;

@@ -1,3 +1,5 @@
+mod balance;
+
 use weir_runtime::Address;
 
 use super::*;
