@@ -12,6 +12,7 @@ ones to quote.
 | [metadata](metadata.md) | one Raft group, and commands that apply exactly once |
 | [boot-gate](boot-gate.md) | voters that come back with an old or an empty disk |
 | [extents](extents.md) | bulk storage, and what a byte costs |
+| [balance](balance.md) | moving copies back to an emptied store |
 | **The log and the ledger** | |
 | [log](log.md) | a sequencer in the catalog, and an index that leaves it |
 | [ledger](ledger.md) | whole epochs, and what a row costs |

@@ -81,6 +81,6 @@ all nine bugs that can be planted in the store and its part of the catalog.
 
 ## Not done
 
-- Copies are not moved to fill a new or emptied store. Only new extents and repairs go to it.
+- A store cannot be drained. A new or emptied one does [fill up](balance.md).
 - A damaged copy is replaced whole, even if one block is bad.
 - An extent is deleted whole, so one live span keeps all of it.

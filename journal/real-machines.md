@@ -26,9 +26,9 @@ interval, and we recorded commits but not lag.
 **We had feared the wrong thing.** We expected restores and cold reads across the network to make recovery slow. A new
 generation was running within 1.6 s each time, since it reads only hot tables, 1 to 2 MB for each worker.
 
-**What it did show is that copies never move back.** Repair emptied the zone that was cut off, and the paused machine. Afterwards 32
-machines held 19 GB each, the three replacements 5 to 6 GB, and the other ten about 1 GB. Only new extents go to them, so the
-next loss finds less room than the first did. That is not solved.
+**What it did show is that copies never moved back.** Repair emptied the zone that was cut off, and the paused machine. Afterwards 32
+machines held 19 GB each, the three replacements 5 to 6 GB, and the other ten about 1 GB. Only new extents went to them, so the
+next loss would find less room than the first did. They now [fill up again](balance.md), which has not run on these machines.
 
 A second run, of `e4051df` and with lag recorded, is in [docs/performance.md](../docs/performance.md). It showed what the changes of
 [scale.md](scale.md) cost at 120 workers. After a silent machine, a restart took about 2.6 s and not 1.5, and the next checkpoint 2.2
