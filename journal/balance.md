@@ -45,13 +45,17 @@ record lag, and **it has not run on many machines**.
 
 In the catalog alone, with 100,000 extents on 125 stores of which 25 were empty, 56,693 moves left each with 2,254 to 2,454 copies. None
 moved twice. The stories crash a process or cut the power at eight steps of a move. In the whole-system simulation, with
-the 1 GiB drawn tiny, SEEDLINE
+the 1 GiB drawn tiny, copies moved in 860 of 2,000 new seeds, and a move was called off in 284. All passed
+(`weir-simulation run --from 3000000 --seeds 2000`).
 
 ## What testing found
 
 - At first a giver could give half of the difference in one claim. It fell well under its own share, and filled up again: 45 moves
   where 36 would do.
 - With two zones, we first refused any move into a zone that had a copy. A store then stuck at 79% of its share.
+- One story stopped at 32 copies of 36. Its writer still held every extent, and only 35 of the 60 were sealed. It now seals them all first.
+- The new random draws shifted every seed, and seed 15 of `half_connected` then met the slow broker of [scale.md](scale.md). Nothing moves in
+  that test, and without this change its seed 1201 failed in the same way. It passes, unchanged, with the cure for that broker.
 
 ## Not done
 
