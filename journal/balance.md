@@ -56,6 +56,9 @@ the 1 GiB drawn tiny, copies moved in 860 of 2,000 new seeds, and a move was cal
 - One story stopped at 32 copies of 36. Its writer still held every extent, and only 35 of the 60 were sealed. It now seals them all first.
 - The new random draws shifted every seed, and seed 15 of `half_connected` then met the slow broker of [scale.md](scale.md). Nothing moves in
   that test, and without this change its seed 1201 failed in the same way. It passes, unchanged, with the cure for that broker.
+- The shift also made `busy_collector` miss its planted bug in its 50 seeds. It caught it in 32 of 400 seeds without the new task and 26
+  with it, so it had passed by luck. It still runs as it was. The bug is now planted in a second run with ten times the writes, which
+  catches it in 269 of 400.
 
 ## Not done
 

@@ -96,8 +96,11 @@ fn a_late_deletion_spares_the_new_copy_of_the_same_extent_on_the_same_store() {
 
 #[test]
 fn a_file_that_arrives_before_its_store_hears_of_it_is_not_deleted() {
-    check_seeds(0..30, busy_collector);
-    assert_caught("store-deletes-live-file", busy_collector);
+    check_seeds(0..30, async |simulation| busy_collector(simulation, 100).await);
+    // A hundred writes catch the bug in only one seed of fifteen, so fifty seeds can miss it by chance.
+    let busier_collector = async |simulation| busy_collector(simulation, 1000).await;
+    check_seeds(0..30, busier_collector);
+    assert_caught("store-deletes-live-file", busier_collector);
     check_seeds(0..30, stale_duties);
     assert_caught("store-deletes-live-file", stale_duties);
 }
@@ -126,7 +129,7 @@ async fn stale_duties(simulation: Simulation) {
     }
 }
 
-async fn busy_collector(simulation: Simulation) {
+async fn busy_collector(simulation: Simulation, writes: u64) {
     let cluster = SimulatedCluster::start(&simulation, 6).await;
     // The sixth machine has no voter, so this makes its news stale without slowing the catalog.
     cluster.machines[5].set_link_delay(SECOND / 10);
@@ -135,7 +138,7 @@ async fn busy_collector(simulation: Simulation) {
         simulation.sleep(simulation.duration(Duration::ZERO..5 * SECOND)).await;
         write_alone(if tag % 2 == 0 { &store } else { &cluster.store }, pattern(tag, 100)).await
     };
-    let all = futures::future::join_all((0..100).map(write)).await;
+    let all = futures::future::join_all((0..writes).map(write)).await;
     cluster.whole().await;
     assert_eq!(simulation.times_reached("copy-damaged"), 0, "a live file was deleted");
     for written in &all {
