@@ -34,6 +34,8 @@ pub(crate) enum Hello {
         generation: Generation,
         from: WorkerIndex,
     },
+    /// Only asks for a [`PeerMessage::Pong`].
+    Probe,
 }
 
 /// From the coordinator to a worker.
@@ -48,6 +50,15 @@ pub(crate) enum Order {
     Inject(Generation, Epoch),
     /// The checkpoint is complete, so the catalog now keeps its files.
     Completed(Generation, Epoch),
+    Probe(Probe),
+}
+
+/// Asks a worker which of some machines it can reach.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    /// With the address of a worker on each.
+    pub machines: Vec<(String, Address)>,
+    pub timeout: Duration,
 }
 
 /// A worker's share of a generation.
@@ -74,6 +85,8 @@ pub(crate) struct Deployment {
 pub(crate) enum Notice {
     Pong(Option<Box<Activity>>),
     About(Generation, Progress),
+    /// Whether each machine of a [`Probe`] answered.
+    Probed(Vec<(String, bool)>),
 }
 
 /// How a worker's generation is getting on.

@@ -53,6 +53,20 @@ impl Extents {
         chosen
     }
 
+    /// The stores, but for that of machine `home`, in the zones of those `suspects` that seem well from here.
+    ///
+    /// Whoever cannot reach such a store may have lost its whole zone, and would pay a timeout for each store in it.
+    pub(super) fn neighbours(&self, sessions: &Sessions, home: Option<&str>, suspects: &[StoreId]) -> Vec<StoreId> {
+        if self.layout.zones <= self.layout.copies() {
+            return Vec::new();
+        }
+        let suspects = suspects.iter().filter_map(|id| self.stores.get(id.index()));
+        let unexplained = suspects.filter(|store| store.is_ready(sessions) && !store.is_full);
+        let zones: Vec<_> = unexplained.map(|store| &store.zone).collect();
+        let near = self.each_store().filter(|(_, store)| zones.contains(&&store.zone));
+        near.filter(|(_, store)| Some(store.machine.as_str()) != home).map(|(id, _)| id).collect()
+    }
+
     /// Whether copies on these two stores count as two. With too few zones, different machines must do.
     pub(super) fn fail_apart(&self, one: StoreId, other: StoreId) -> bool {
         one != other && (self.layout.zones < self.layout.copies() || !self.share_zone(one, other))

@@ -9,6 +9,7 @@ use crate::{Catalog, Command, Context};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AllocateExtent {
     /// Stores that have just failed the sender. They get no copy, even if that leaves the extent one short.
+    /// The rest of their zones get one only if the other zones are too few.
     pub avoid: Vec<StoreId>,
     /// Stores that failed it a while ago. They get a copy only if the extent would otherwise be short.
     pub dislike: Vec<StoreId>,
@@ -35,9 +36,14 @@ impl Command for AllocateExtent {
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         let Catalog { extents, sessions, .. } = catalog;
         let home = sessions.get(context.session).map(|session| session.node.machine.as_str());
-        let mut stores = extents.place(sessions, home, &[&self.avoid[..], &self.dislike].concat(), context.index);
+        let place = |shunned: &[&[StoreId]]| extents.place(sessions, home, &shunned.concat(), context.index);
+        let neighbours = extents.neighbours(sessions, home, &self.avoid);
+        let mut stores = place(&[&self.avoid, &self.dislike, &neighbours]);
         if stores.len() < extents.layout.copies() {
-            stores = extents.place(sessions, home, &self.avoid, context.index);
+            stores = place(&[&self.avoid, &self.dislike]);
+        }
+        if stores.len() < extents.layout.copies() {
+            stores = place(&[&self.avoid]);
         }
         let needed = extents.layout.fewest_copies();
         if stores.len() < needed {

@@ -10,6 +10,7 @@ use weir_catalog::job::Generation;
 use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
 
+use super::cuts::Probes;
 use super::roster::{Member, Roster};
 use super::run::{Run, Step};
 use crate::Settings;
@@ -161,6 +162,11 @@ impl Coordinator {
         let patience = self.patience();
         match &mut self.phase {
             Phase::Preparing { recovered, .. } => {
+                let probes = self.roster.survey(now, patience);
+                if !probes.is_empty() {
+                    faults::reached("coordinator-surveys-links");
+                    return self.send_probes(probes);
+                }
                 let (generation, checkpoint) = recovered.take().expect("there is no deadline before recovery");
                 let run = Run::new(generation, self.roster.choose(now), checkpoint.epoch);
                 let routes = Routes::new(run.members.len(), self.settings.most_direct_workers);
@@ -178,6 +184,10 @@ impl Coordinator {
         }
     }
 
+    fn send_probes(&mut self, probes: Probes) {
+        self.effects.extend(probes.into_iter().map(|(session, probe)| Effect::Send(session, Order::Probe(probe))));
+    }
+
     fn handle_left(&mut self, now: Moment, session: SessionId, why: String) {
         self.roster.leave(now, session);
         if let Phase::Running(run) = &self.phase
@@ -189,6 +199,9 @@ impl Coordinator {
 
     fn handle_notice(&mut self, now: Moment, session: SessionId, notice: Notice) {
         self.roster.hear(session);
+        if let Notice::Probed(outcomes) = notice {
+            return self.roster.note_links(session, outcomes);
+        }
         // Notices outlive their generations, so stale ones are routine.
         let Phase::Running(run) = &mut self.phase else { return };
         let Some(worker) = run.place_of(session) else { return };
@@ -197,7 +210,7 @@ impl Coordinator {
             Notice::About(generation, progress) if generation == run.generation => {
                 self.handle_progress(now, worker, progress);
             }
-            Notice::About(..) => faults::reached("coordinator-ignores-stale-notice"),
+            Notice::About(..) | Notice::Probed(_) => faults::reached("coordinator-ignores-stale-notice"),
         }
     }
 
@@ -235,6 +248,11 @@ impl Coordinator {
         let Phase::Running(run) = &self.phase else { return };
         let setback = match failure {
             Failure::PeerLost(peer, _) | Failure::PeerSilent(peer) => {
+                // A connection that closes is nearly always a crash, so the first costs no survey.
+                let is_suspicious = self.failures >= 1 || matches!(failure, Failure::PeerSilent(_));
+                if let Some(accused) = run.members.get(peer.0).filter(|_| is_suspicious) {
+                    self.roster.suspect_link(&run.members[worker.0], accused);
+                }
                 if let Some(accused) = run.members.get(peer.0).filter(|_| self.failures >= 2) {
                     faults::reached("coordinator-benches-worker");
                     self.roster.bench(now, &run.members[worker.0], accused);
@@ -272,6 +290,9 @@ impl Coordinator {
         } else if self.roster.ready_at().is_some_and(|at| at <= now) && self.roster.choose(now).len() > running {
             // Just after a commit, a restart has nothing to do twice.
             self.restart(now, "more workers are available".to_owned(), Duration::ZERO);
+        } else {
+            let probes = self.roster.retry_links(now);
+            self.send_probes(probes);
         }
     }
 

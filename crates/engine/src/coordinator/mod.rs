@@ -4,6 +4,7 @@
 //! processes stand ready to coordinate. They hold nothing of the job, and the catalog says which one leads.
 
 mod commit;
+mod cuts;
 mod machine;
 mod roster;
 mod run;

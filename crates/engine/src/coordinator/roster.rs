@@ -4,6 +4,8 @@ use std::time::Duration;
 use weir_catalog::sessions::{NodeId, SessionId};
 use weir_runtime::{Address, Moment};
 
+use super::cuts::{Cuts, Probes};
+
 /// Workers come and go a machine at a time, so a change is given this long to be followed by more.
 const SETTLING: Duration = Duration::from_millis(400);
 /// When a cluster starts, its processes take longer to appear.
@@ -21,6 +23,9 @@ pub(super) struct Roster {
     workers: BTreeMap<SessionId, Member>,
     /// By machine.
     benches: BTreeMap<String, Bench>,
+    cuts: Cuts,
+    /// Two workers that lost touch with each other, and so ended the last generation.
+    estranged: Option<[SessionId; 2]>,
     /// Those that have said nothing since they were called.
     silent: BTreeSet<SessionId>,
     roll_call_ends: Moment,
@@ -44,8 +49,9 @@ pub(super) struct Member {
 
 impl Roster {
     pub fn new(expected: usize, is_first_start: bool) -> Roster {
-        let (workers, benches, silent, roll_call_ends, settled_at) = Default::default();
-        Roster { expected, workers, benches, silent, roll_call_ends, settled_at, has_deployed: !is_first_start }
+        let (workers, benches, cuts, estranged, silent, roll_call_ends, settled_at) = Default::default();
+        let has_deployed = !is_first_start;
+        Roster { expected, workers, benches, cuts, estranged, silent, roll_call_ends, settled_at, has_deployed }
     }
 
     pub fn join(&mut self, now: Moment, member: Member) {
@@ -73,8 +79,34 @@ impl Roster {
         self.silent.remove(&session);
     }
 
-    /// Two workers answer the coordinator, but not each other. Links fail between machines, there is no telling at
-    /// which end, and each wrong guess would cost a timeout. So both machines are left out for a while.
+    pub fn suspect_link(&mut self, accuser: &Member, accused: &Member) {
+        self.estranged = Some([accuser.session, accused.session]);
+    }
+
+    /// Begins a survey if both ends of a suspected link have answered the roll call. Otherwise one of them has failed,
+    /// and that is explanation enough.
+    pub fn survey(&mut self, now: Moment, patience: u32) -> Probes {
+        let is_present = |session| self.workers.contains_key(session) && !self.silent.contains(session);
+        match &self.estranged.take() {
+            Some(ends) if ends.iter().all(is_present) => {
+                self.cuts.survey(now, present(&self.workers, &self.silent), patience)
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn retry_links(&mut self, now: Moment) -> Probes {
+        self.cuts.retry(now, present(&self.workers, &self.silent))
+    }
+
+    pub fn note_links(&mut self, caller: SessionId, outcomes: Vec<(String, bool)>) {
+        if let Some(caller) = self.workers.get(&caller) {
+            self.cuts.note(caller, outcomes);
+        }
+    }
+
+    /// The last resort, for two workers that keep losing each other whatever surveys say. There is no telling at which
+    /// end the link fails, and each wrong guess would cost a timeout. So both machines are left out for a while.
     ///
     /// Taking them back too soon holds up commits again, so the while doubles each time that happens.
     pub fn bench(&mut self, now: Moment, accuser: &Member, accused: &Member) {
@@ -88,12 +120,13 @@ impl Roster {
 
     /// When a generation may start without waiting for more workers. `None` while there are none.
     pub fn ready_at(&self) -> Option<Moment> {
-        match self.workers.len() - self.silent.len() {
-            0 => None,
-            _ if !self.silent.is_empty() => Some(self.settled_at.max(self.roll_call_ends)),
-            count if count >= self.expected => Some(Moment::default()),
-            _ => Some(self.settled_at),
-        }
+        let gathered_at = match self.workers.len() - self.silent.len() {
+            0 => return None,
+            _ if !self.silent.is_empty() => self.settled_at.max(self.roll_call_ends),
+            count if count >= self.expected => Moment::default(),
+            _ => self.settled_at,
+        };
+        Some(gathered_at.max(self.cuts.known_at()))
     }
 
     /// The workers to run on. Those of one machine are neighbours, so that first hops tend to stay on it.
@@ -102,10 +135,18 @@ impl Roster {
         let free_at =
             |member: &Member| self.benches.get(&member.node.machine).map_or(now, |bench| now.max(bench.until));
         // If all are benched, the machine that would be back first runs alone.
-        let present = || self.workers.values().filter(|member| !self.silent.contains(&member.session));
+        let present = || present(&self.workers, &self.silent);
         let soonest = present().map(free_at).min();
         let mut members: Vec<_> = present().filter(|it| Some(free_at(it)) == soonest).cloned().collect();
+        self.cuts.keep_connected(&mut members);
         members.sort_by(|one, other| one.node.cmp(&other.node));
         members
     }
+}
+
+fn present<'a>(
+    workers: &'a BTreeMap<SessionId, Member>,
+    silent: &'a BTreeSet<SessionId>,
+) -> impl Iterator<Item = &'a Member> {
+    workers.values().filter(|member| !silent.contains(&member.session))
 }

@@ -5,6 +5,7 @@
 
 mod pace;
 mod peers;
+mod probe;
 mod share;
 mod snapshot;
 
@@ -18,7 +19,7 @@ use weir_runtime::{Connection, Task};
 
 use self::peers::Switchboard;
 use self::share::Share;
-use crate::protocol::{Deployment, Failure, Hello, Notice, Order, Progress};
+use crate::protocol::{Deployment, Failure, Hello, Notice, Order, PeerMessage, Probe, Progress};
 use crate::{Environment, Job, link};
 
 /// How long a connection may be silent before it is closed. A live coordinator speaks far more often.
@@ -31,8 +32,8 @@ pub async fn work(environment: Environment, job: Job) -> anyhow::Result<Infallib
     let Environment { host, meta, .. } = environment.clone();
     let address = meta.identity().address.as_ref().expect("a worker has an address");
     let mut listener = host.listen(address, link::LARGEST_MESSAGE).await?;
-    let (newest, deployed, switchboard) = Default::default();
-    let worker = Rc::new(Worker { environment, job, newest, deployed, switchboard });
+    let (newest, deployed, switchboard, probing) = Default::default();
+    let worker = Rc::new(Worker { environment, job, newest, deployed, switchboard, probing });
     loop {
         tokio::select! {
             biased;
@@ -48,6 +49,7 @@ struct Worker {
     newest: Cell<Generation>,
     deployed: RefCell<Option<Deployed>>,
     switchboard: Rc<Switchboard>,
+    probing: Cell<Option<Task>>,
 }
 
 struct Deployed {
@@ -90,6 +92,11 @@ impl Worker {
             Ok(Ok((Hello::Peer { generation, from }, _))) if generation >= self.newest.get() => {
                 self.switchboard.offer(generation, from, (sender, receiver));
             }
+            Ok(Ok((Hello::Probe, _))) => {
+                sender.send(&PeerMessage::Pong);
+                // Hanging up first could lose the answer.
+                _ = host.timeout(SILENCE, receiver.receive::<PeerMessage>()).await;
+            }
             _ => {}
         }
     }
@@ -106,7 +113,18 @@ impl Worker {
             }
             Order::Inject(generation, epoch) => _ = share_of(generation).inspect(|share| share.inject(epoch)),
             Order::Completed(generation, epoch) => _ = share_of(generation).inspect(|share| share.completed(epoch)),
+            Order::Probe(probe) => self.probe(probe, Rc::downgrade(coordinator)),
         }
+    }
+
+    fn probe(&self, probe: Probe, coordinator: Weak<link::Sender>) {
+        let environment = self.environment.clone();
+        self.probing.set(Some(self.environment.host.spawn(async move {
+            let notice = probe::probe(&environment, probe).await;
+            if let Some(coordinator) = coordinator.upgrade() {
+                coordinator.send(&notice);
+            }
+        })));
     }
 
     fn deploy(&self, deployment: Deployment, coordinator: Weak<link::Sender>) {

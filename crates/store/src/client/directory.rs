@@ -9,7 +9,7 @@ use weir_catalog::sessions::SessionId;
 use weir_meta::Meta;
 use weir_runtime::Host;
 
-use super::peer::Peer;
+use super::peer::{Peer, Zone};
 
 /// Each takes about 200 bytes.
 const MOST_EXTENTS: usize = 1 << 16;
@@ -19,6 +19,7 @@ pub(super) struct Directory {
     host: Host,
     meta: Meta,
     peers: RefCell<BTreeMap<StoreId, Rc<Peer>>>,
+    zones: RefCell<BTreeMap<String, Rc<Zone>>>,
     extents: RefCell<BTreeMap<ExtentId, Rc<Copies>>>,
 }
 
@@ -38,7 +39,7 @@ pub(super) struct Source {
 
 impl Directory {
     pub(super) fn new(host: Host, meta: Meta) -> Directory {
-        Directory { host, meta, peers: RefCell::default(), extents: RefCell::default() }
+        Directory { host, meta, peers: RefCell::default(), zones: RefCell::default(), extents: RefCell::default() }
     }
 
     pub(super) fn known(&self, extent: ExtentId) -> Option<Rc<Copies>> {
@@ -93,8 +94,13 @@ impl Directory {
         self.peers.borrow().iter().filter(|(_, peer)| is_wanted(peer)).map(|(store, _)| *store).collect()
     }
 
-    fn source(&self, Replica { copy, store, session, address, .. }: Replica) -> Source {
-        let new_peer = || Rc::new(Peer::new(&self.host, self.meta.realm(), self.meta.crowd(), address.clone()));
+    fn source(&self, Replica { copy, store, session, address, machine, zone, .. }: Replica) -> Source {
+        let new_peer = || {
+            // No link lies between a process and the store on its own machine.
+            let is_remote = machine != self.meta.identity().machine;
+            let zone = if is_remote { self.zones.borrow_mut().entry(zone).or_default().clone() } else { Rc::default() };
+            Rc::new(Peer::new(&self.host, self.meta.realm(), self.meta.crowd(), address.clone(), zone))
+        };
         let peer = self.peers.borrow_mut().entry(store).or_insert_with(new_peer).clone();
         peer.move_to(address);
         Source { copy, store, session, peer }

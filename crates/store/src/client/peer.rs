@@ -74,9 +74,24 @@ pub(super) struct Peer {
     usage: Cell<Usage>,
     replies: Cell<u64>,
     is_suspect: Cell<bool>,
+    zone: Rc<Zone>,
     lags: Cell<u32>,
     disliked_until: Cell<Moment>,
     pub(super) reads: Semaphore,
+}
+
+/// What the stores of one zone share. Whoever has lost one of them may have lost all.
+#[derive(Default)]
+pub(super) struct Zone {
+    suspects: Cell<usize>,
+}
+
+/// How likely a call is to go unanswered, least first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Suspicion {
+    None,
+    OfItsZone,
+    OfItself,
 }
 
 /// Of the connection, since [`close_when_idle`] last looked.
@@ -88,7 +103,7 @@ enum Usage {
 }
 
 impl Peer {
-    pub(super) fn new(host: &Host, realm: Realm, crowd: Crowd, address: Address) -> Peer {
+    pub(super) fn new(host: &Host, realm: Realm, crowd: Crowd, address: Address, zone: Rc<Zone>) -> Peer {
         Peer {
             host: host.clone(),
             realm,
@@ -97,6 +112,7 @@ impl Peer {
             usage: Cell::new(Usage::Closed),
             replies: Cell::new(0),
             is_suspect: Cell::new(false),
+            zone,
             lags: Cell::new(0),
             disliked_until: Cell::default(),
             reads: Semaphore::new(MOST_READS),
@@ -123,6 +139,14 @@ impl Peer {
     /// Whether it has failed this process, and answered no probe since.
     pub(super) fn is_suspect(&self) -> bool {
         self.is_suspect.get()
+    }
+
+    pub(super) fn suspicion(&self) -> Suspicion {
+        match self.zone.suspects.get() {
+            0 => Suspicion::None,
+            _ if self.is_suspect() => Suspicion::OfItself,
+            _ => Suspicion::OfItsZone,
+        }
     }
 
     /// Waits for a reply for as long as the store shows signs of life. A store that fails becomes a suspect.
@@ -213,6 +237,7 @@ impl Peer {
     fn suspect(self: &Rc<Self>) {
         self.disliked_until.set(self.host.now() + DISLIKED_FOR);
         if !self.is_suspect.replace(true) {
+            self.zone.suspects.update(|count| count + 1);
             self.host.spawn(probe(self.host.clone(), Rc::downgrade(self))).detach();
         }
     }
@@ -274,5 +299,6 @@ async fn probe(host: Host, peer: Weak<Peer>) {
     }
     if let Some(peer) = peer.upgrade() {
         peer.is_suspect.set(false);
+        peer.zone.suspects.update(|count| count - 1);
     }
 }

@@ -13,7 +13,7 @@ use weir_runtime::{Backoff, Moment};
 
 use super::Store;
 use super::directory::{Copies, Source};
-use super::peer::{Patience, Peer};
+use super::peer::{Patience, Peer, Suspicion};
 use crate::blocks::{self, PIECE_BLOCKS};
 use crate::protocol::{Reply, Request, Unread};
 
@@ -59,7 +59,7 @@ struct Piece {
 /// What goes to one store in one request.
 struct Batch {
     peer: Rc<Peer>,
-    was_suspect: bool,
+    suspicion: Suspicion,
     blocks: u64,
     pieces: Vec<(CopyId, Piece)>,
 }
@@ -128,7 +128,7 @@ fn plan(pieces: Vec<Piece>, now: Moment) -> (Vec<Batch>, Vec<Piece>) {
         let index = with_room.copied().unwrap_or(batches.len());
         if index == batches.len() {
             filling.insert(*store, index);
-            batches.push(Batch { peer: peer.clone(), was_suspect: peer.is_suspect(), blocks: 0, pieces: Vec::new() });
+            batches.push(Batch { peer: peer.clone(), suspicion: peer.suspicion(), blocks: 0, pieces: Vec::new() });
         }
         batches[index].blocks += piece.length();
         batches[index].pieces.push((*copy, piece));
@@ -176,7 +176,7 @@ impl Piece {
 
     fn next_source(&self, now: Moment) -> Option<&Source> {
         let untried = self.copies.sources.iter().filter(|source| !self.tried.contains(&source.copy));
-        untried.min_by_key(|source| (source.peer.is_suspect(), source.peer.dislike(now)))
+        untried.min_by_key(|source| (source.peer.suspicion(), source.peer.dislike(now)))
     }
 }
 
@@ -184,8 +184,8 @@ impl Batch {
     /// Each piece, with its blocks if they came and are sound.
     async fn fetch(self, store: &Store, patience: Patience) -> Vec<(Piece, Option<Bytes>)> {
         let _room = self.peer.reads.acquire().await;
-        if self.peer.is_suspect() && !self.was_suspect {
-            // It failed while this batch waited, so the next round will prefer another.
+        if self.peer.suspicion() > self.suspicion {
+            // It or a neighbour failed while this batch waited, so the next round will prefer another.
             return self.pieces.into_iter().map(|(_, piece)| (piece, None)).collect();
         }
         let ranges = self.pieces.iter().map(|(copy, piece)| (*copy, piece.blocks.clone())).collect();

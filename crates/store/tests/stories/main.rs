@@ -6,6 +6,7 @@ mod chaos;
 mod connections;
 mod damage;
 mod traps;
+mod zones;
 
 use std::time::Duration;
 

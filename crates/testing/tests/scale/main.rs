@@ -67,6 +67,12 @@ fn survey() {
         describe(&cluster, "zone back", all).await;
         cluster.base.machines.iter().chain([&cluster.coordinator]).for_each(Machine::crash);
         describe(&cluster, "all killed", all).await;
+        let victims = &cluster.workers()[..3];
+        for (victim, other) in victims.iter().flat_map(|victim| zone.iter().map(move |other| (victim, other))) {
+            simulation.cut_one_way(victim, other);
+            simulation.cut_one_way(other, victim);
+        }
+        describe(&cluster, "three machines lose a zone", all - cluster.workers_on(victims)).await;
     });
 }
 
