@@ -67,6 +67,43 @@ saves is unmeasured.
 The tests are in `crates/store/tests/stories/basics.rs`, and each fails without its change:
 `a_crowd_does_not_leave_a_store_that_is_busy_for_two_seconds` and `a_crowd_that_wants_the_same_bytes_reads_from_all_three_copies`.
 
+## A few machines lost one zone
+
+On 125 real machines, after a zone's partition had healed, three machines stayed cut off from most of that zone. They reached
+everybody else. Generation after generation failed, each on another pair, and nothing was committed for 73 s (a kill of all
+processes fell in the middle). A failed generation named one broken link of dozens. From the third failure on, both its ends were
+left out, and 40 s later they came back into another failure.
+
+Now, if both ends of a lost link answer the roll call, the coordinator orders a survey (`coordinator/cuts.rs`). One worker on each
+machine calls one on every other, with 2 s to answer. The machine with the most broken links is left out, and so on until none
+remains. Only the broken links are tried again, every 10 s, while the job runs. A machine returns once they work.
+
+The test is `crates/simulation/tests/lost_zone.rs`: 30 machines in five zones, a checkpoint a second, and 150 s of the cut. Each cell
+has two seeds.
+
+| machines cut from a zone | new generations, before | after | longest gap between commits, before | after |
+| --- | --- | --- | --- | --- |
+| 1 | 8, 8 | 1, 1 | 14.0, 15.3 s | 7.9, 8.7 s |
+| 2 | 11, 1 | 1, 1 | 23.4, 2.3 s | 7.6, 2.3 s |
+| 3 | 14, 15 | 1, 1 | 37.2, 35.4 s | 8.9, 9.7 s |
+
+Exactly the machines that were cut are left out. In the model at 1,000 idle workers, three such machines also cost one generation.
+The next commit came 20 s after the last, where 10 s is usual. A lost zone took 13.4 and 13.5 s at 976 and 1,000 workers.
+
+We did not build the alternative, which was to gather all accusations during the roll call. A worker reports only its first, and
+stopping the generation silences the rest. Workers also talk only along the grid, and a new generation has another grid, so links
+that it would need were never tried.
+
+The costs: a survey makes machines squared connections, 15,500 at 125, and adds 2 s to a recovery from a partial cut. A crash or a lost
+zone starts none, since the accused does not answer. A new coordinator knows no links, and pays one failed generation to learn them. A
+link that comes and goes can cost a generation every 10 s or so. One that passes a probe but not the job's traffic still meets the old
+rule. None of this has run on real machines yet.
+
+**The stores.** A worker on such a machine tried six of that zone's stores in a row, 3 s each, and its checkpoint took 20 s. Now, while
+a store has failed a writer and looks well to the catalog, that writer's extents avoid its whole zone, if three other zones have
+room. Readers try that zone's copies last. Over 40 extents a writer waited for 9 stores and a reader for 3, and now each waits for one
+(`crates/store/tests/stories/zones.rs`, seed 0).
+
 ## A relay for commands, built and taken out
 
 One worker in each row of the grid can bundle its row's requests to the voters. In the model an epoch then takes 0.55 s at 500
