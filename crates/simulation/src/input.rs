@@ -43,6 +43,9 @@ pub(crate) struct History {
     unanswered: usize,
 }
 
+/// The number of the producer that [`Input::quicken`] adds. At most three are drawn.
+const BRISK_PRODUCER: usize = 3;
+
 struct Sent {
     message: Message,
     producer: usize,
@@ -90,9 +93,12 @@ impl Input {
         self.history.borrow().sent[number].position
     }
 
-    /// Where the records numbered `first` or later lie, as far as that is known.
+    /// Where the drawn producers' records numbered `first` or later lie, as far as that is known.
+    ///
+    /// The brisk producer's are left out, or its progress would hide that the others are stuck.
     pub(crate) fn logged_from(&self, first: usize) -> impl Iterator<Item = Position> {
-        (first..self.sent()).filter_map(|number| self.position_of(number))
+        let is_drawn = |&number: &usize| self.history.borrow().sent[number].producer != BRISK_PRODUCER;
+        (first..self.sent()).filter(is_drawn).filter_map(|number| self.position_of(number))
     }
 
     /// Where the last record that the consumer has read lies, in each partition.
@@ -183,7 +189,7 @@ impl Clients {
         self.hold(&self.all_partitions()).await;
         let count = self.simulation.pick(&[1, 1, 2, 3]);
         let producers = futures::future::join_all((0..count).map(|number| self.produce(number)));
-        futures::join!(producers, self.consume(), self.keep_holding(), self.produce_briskly(count));
+        futures::join!(producers, self.consume(), self.keep_holding(), self.produce_briskly());
     }
 
     fn all_partitions(&self) -> Vec<(TopicPartition, i64)> {
@@ -218,13 +224,13 @@ impl Clients {
         let _ = producer.flush().await;
     }
 
-    async fn produce_briskly(&self, producer_number: usize) {
+    async fn produce_briskly(&self) {
         self.quickening.notified().await;
         let producer = self.producer(ProducerSettings::default()).await;
         for round in (0..).take_while(|_| self.is_sending.get()) {
             let messages = self.workload.borrow().brisk_round(round);
             for message in messages {
-                self.send(&producer, producer_number, message).await;
+                self.send(&producer, BRISK_PRODUCER, message).await;
             }
             self.simulation.sleep(Duration::from_secs(1)).await;
         }
