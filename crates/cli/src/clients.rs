@@ -14,6 +14,8 @@ use weir_cluster::{Config, LocalCluster, Role};
 use weir_oracle::{History, Oracle, Part};
 use weir_runtime::Address;
 
+use crate::output::say;
+
 /// Which cluster to talk to.
 #[derive(Args)]
 struct Place {
@@ -91,7 +93,7 @@ impl Load {
         }
         show_progress("");
         running.finish()?;
-        println!("The log acknowledged {}.", summary());
+        say!("The log acknowledged {}.", summary())?;
         Ok(())
     }
 }
@@ -122,7 +124,7 @@ impl Verify {
         let progress = |done, all| show_progress(&format!("{done} of {all} epochs"));
         let verdict = weir_clients::verify::verify_part(&target, self.part, oracle, progress);
         show_progress("");
-        println!("{}", verdict?.passed()?);
+        say!("{}", verdict?.passed()?)?;
         Ok(())
     }
 }

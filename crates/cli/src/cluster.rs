@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::env::current_exe;
-use std::io::Write;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -12,6 +11,7 @@ use clap::Args;
 use weir_cluster::{Config, Layout, LocalCluster, Role, Settings, Spread, machine};
 
 use crate::import::Origin;
+use crate::output::say;
 
 #[derive(Args)]
 pub struct Up {
@@ -110,15 +110,15 @@ impl Up {
                 input.import_into(cluster.config(), None)?;
                 status = cluster.up()?;
             }
-            Some(_) => println!("The job has its state already, so nothing was imported."),
+            Some(_) => say!("The job has its state already, so nothing was imported.")?,
             None => {}
         }
         let (broker, ledger) = (&status.kafka[0], &status.ledger[0]);
-        println!("The cluster in {} is up.", self.dir.display());
-        println!("  log      kcat -b {broker} -L");
-        println!("  ledger   psql -h {} -p {} -U weir weir", ledger.host, ledger.port);
-        println!("  console  {}", status.console);
-        status.problems.iter().for_each(|problem| println!("{problem}"));
+        say!("The cluster in {} is up.", self.dir.display())?;
+        say!("  log      kcat -b {broker} -L")?;
+        say!("  ledger   psql -h {} -p {} -U weir weir", ledger.host, ledger.port)?;
+        say!("  console  {}", status.console)?;
+        status.problems.iter().try_for_each(|problem| say!("{problem}"))?;
         Ok(())
     }
 
@@ -170,7 +170,7 @@ impl Status {
             None => weir_cluster::Status::of(&Config::load(&self.config.context("give --dir or --config")?)?),
         };
         let report = if self.json { serde_json::to_string(&status)? } else { status.to_string() };
-        Ok(std::io::stdout().write_all(format!("{report}\n").as_bytes())?)
+        Ok(say!("{report}")?)
     }
 }
 
@@ -184,7 +184,7 @@ pub struct Down {
 impl Down {
     pub fn run(self) -> Result<()> {
         LocalCluster::open(current_exe()?, &self.dir)?.down()?;
-        println!("The cluster is down. `weir up --dir {}` starts it again.", self.dir.display());
+        say!("The cluster is down. `weir up --dir {}` starts it again.", self.dir.display())?;
         Ok(())
     }
 }
@@ -209,16 +209,16 @@ impl Configure {
         config.save(&self.config)?;
         let (path, machines, zones) = (self.config.display(), self.hosts.len(), zones_of(&config));
         let [voters, brokers, ledgers] = [Role::Meta, Role::Log, Role::Ledger].map(|role| config.addresses(role).len());
-        println!(
+        say!(
             "Wrote {path}: {machines} machines in {zones} zones, with {voters} voters, {brokers} brokers, \
              {ledgers} ledger nodes and {workers} workers."
-        );
+        )?;
         if zones < 5 {
-            println!("With fewer than five zones, the loss of one may stop the cluster: see docs/guarantees.md.");
+            say!("With fewer than five zones, the loss of one may stop the cluster: see docs/guarantees.md.")?;
         }
-        println!("Copy it to each machine, and there:");
-        println!("  weir format  --config {path} --name mN --dir DATA    # once, to found the cluster");
-        println!("  weir machine --config {path} --name mN --dir DATA    # at every boot");
+        say!("Copy it to each machine, and there:")?;
+        say!("  weir format  --config {path} --name mN --dir DATA    # once, to found the cluster")?;
+        say!("  weir machine --config {path} --name mN --dir DATA    # at every boot")?;
         Ok(())
     }
 }

@@ -18,6 +18,7 @@ use weir_cluster::{Config, LocalCluster};
 use weir_oracle::History;
 
 use crate::clients::read_meters;
+use crate::output::{say, unless_reader_left};
 
 #[derive(Args)]
 pub struct Import {
@@ -140,7 +141,7 @@ impl Input {
                 ensure!(status.success(), "the job's import failed ({status})");
             }
         }
-        println!("Imported in {:.1} s.", began.elapsed().as_secs_f64());
+        say!("Imported in {:.1} s.", began.elapsed().as_secs_f64())?;
         Ok(())
     }
 }
@@ -193,7 +194,7 @@ impl Meters {
         let workload = self.workload.map_or(Workload::Town(town), Workload::Program);
         let meters = weir_clients::block_on(async |_| workload.set_up_meters().await)?;
         let mut out = BufWriter::new(std::io::stdout().lock());
-        meters.iter().try_for_each(|meter| writeln!(out, "{meter}"))?;
-        Ok(out.flush()?)
+        let written = meters.iter().try_for_each(|meter| writeln!(out, "{meter}"));
+        Ok(unless_reader_left(written.and_then(|()| out.flush()))?)
     }
 }

@@ -4,6 +4,7 @@ mod clients;
 mod cluster;
 mod import;
 mod measure;
+mod output;
 mod roles;
 
 use std::env::current_exe;
@@ -12,6 +13,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
+
+use output::say;
 
 #[global_allocator]
 static ALLOCATOR: weir::Allocator = weir::Allocator;
@@ -83,7 +86,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Load(load) => load.run(),
         Command::Verify(verify) => verify.run(),
         Command::Bench(options) => {
-            println!("{}", serde_json::to_string_pretty(&weir_bench::bench(&current_exe()?, &options)?)?);
+            say!("{}", serde_json::to_string_pretty(&weir_bench::bench(&current_exe()?, &options)?)?)?;
             Ok(())
         }
         Command::Measure(measure) => measure.run(),

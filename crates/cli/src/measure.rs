@@ -7,6 +7,8 @@ use clap::Args;
 use weir_bench::MeasureOptions;
 use weir_cluster::{Config, LocalCluster};
 
+use crate::output::say;
+
 #[derive(Args)]
 pub struct Measure {
     /// The folder of a cluster on this computer
@@ -26,7 +28,7 @@ impl Measure {
             None => Config::load(&self.config.expect("one of the two is required"))?,
         };
         let measurement = weir_bench::measure(&config, &self.options)?;
-        println!("{}", serde_json::to_string_pretty(&measurement)?);
+        say!("{}", serde_json::to_string_pretty(&measurement)?)?;
         measurement.failure.map_or(Ok(()), |failure| Err(anyhow!(failure)))
     }
 }

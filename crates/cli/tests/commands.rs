@@ -34,6 +34,20 @@ fn readings_in_log(cluster: &LocalCluster) -> usize {
 }
 
 #[test]
+fn commands_end_quietly_when_their_reader_has_left() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = LocalCluster::create(WEIR, &folder.path().join("data"), &without_job(1)).unwrap();
+    let _cluster = cluster.stopping_on_drop().unwrap();
+    for arguments in ["up --dir data", "status --dir data", "down --dir data", "meters --meters 10"] {
+        let (_, unread) = std::io::pipe().unwrap();
+        let output =
+            Command::new(WEIR).current_dir(&folder).args(arguments.split(' ')).stdout(unread).output().unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && complaint.is_empty(), "weir {arguments}: {}, {complaint}", output.status);
+    }
+}
+
+#[test]
 fn a_cluster_comes_back_on_its_ports_with_its_data_even_if_a_machine_was_wiped() {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();
