@@ -4,6 +4,9 @@
 //! *giver's*. Until then the extent has all its old copies, so a move can be called off at any time, and
 //! whatever has the extent reviewed does call it off. So no repair ever counts on a move, or waits for one.
 //!
+//! A writer may hold an extent, and so keep it open, long after its last write. So a claim seals what it takes, as
+//! that of a repair does. A writer that was still using the extent must then repeat a write, so sealed ones go first.
+//!
 //! [`FinishRepair`]: super::FinishRepair
 
 use std::cmp::Reverse;
@@ -95,8 +98,19 @@ struct Shortfall {
     margin: u64,
 }
 
+/// Which extents a search may offer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Choice {
+    Sealed,
+    OpenToo,
+}
+
 impl Extents {
     fn begin_move(&mut self, sessions: &Sessions, id: ExtentId, old: Placement, taker: StoreId) -> Repair {
+        if self.is_open(id) {
+            reached("move-sealed-extent");
+            self.seal(id);
+        }
         let mut repair = self.begin_fetch(sessions, id, taker);
         // A giver has one taker at a time. Reading from it first puts that limit on its disk and its link too.
         repair.sources.replicas.iter_mut().for_each(|replica| replica.is_doubtful = replica.copy != old.id);
@@ -147,7 +161,10 @@ impl Extents {
         let is_calm = self.repair_queue.is_empty() && self.absent_stores(sessions).next().is_none();
         let is_able = self.stores[taker.index()].is_ready(sessions) && !self.stores[taker.index()].is_full;
         let Some(shortfall) = self.shortfall(taker, appetite).filter(|_| is_calm && is_able) else { return Vec::new() };
-        let mut offers = self.givers().into_iter().map(|giver| self.offer(giver, taker, shortfall, appetite.seed));
+        let givers = self.givers();
+        let searches = [Choice::Sealed, Choice::OpenToo].into_iter();
+        let searches = searches.flat_map(|choice| givers.iter().map(move |giver| (*giver, choice)));
+        let mut offers = searches.map(|(giver, choice)| self.offer(giver, taker, shortfall, choice, appetite.seed));
         offers.find(|offer| !offer.is_empty()).unwrap_or_default()
     }
 
@@ -168,7 +185,14 @@ impl Extents {
     }
 
     /// It never leaves the giver with less than the taker. So each move evens the stores out, and moving ends.
-    fn offer(&self, giver: StoreId, taker: StoreId, shortfall: Shortfall, seed: u64) -> Vec<(ExtentId, Placement)> {
+    fn offer(
+        &self,
+        giver: StoreId,
+        taker: StoreId,
+        shortfall: Shortfall,
+        choice: Choice,
+        seed: u64,
+    ) -> Vec<(ExtentId, Placement)> {
         let difference = self.placed_bytes(giver).saturating_sub(self.placed_bytes(taker));
         let (mut offer, mut bytes) = (Vec::new(), 0);
         if difference <= shortfall.margin {
@@ -181,7 +205,7 @@ impl Extents {
                 break;
             }
             let with_this = bytes + self.extents[id].confirmed_bytes;
-            if let Some(old) = self.movable(*id, giver, taker).filter(|_| with_this <= difference / 2) {
+            if let Some(old) = self.movable(*id, giver, taker, choice).filter(|_| with_this <= difference / 2) {
                 offer.push((*id, old));
                 bytes = with_this;
             }
@@ -189,15 +213,17 @@ impl Extents {
         offer
     }
 
-    /// The giver's copy, if the extent is sealed and whole, and would lie in as many zones with the taker's.
-    fn movable(&self, id: ExtentId, giver: StoreId, taker: StoreId) -> Option<Placement> {
+    /// The giver's copy, if the extent is whole, and would lie in as many zones with the taker's.
+    fn movable(&self, id: ExtentId, giver: StoreId, taker: StoreId, choice: Choice) -> Option<Placement> {
         let extent = &self.extents[&id];
+        // Sealing an empty extent would drop its copies.
+        let is_chosen = !extent.is_open || (choice == Choice::OpenToo && extent.confirmed_bytes > 0);
         let is_safe = |copy: &Placement| copy.state == CopyState::Sound && self.stores[copy.store.index()].is_trusted();
         let is_whole = extent.copies.len() == self.layout.copies() && extent.copies.iter().all(is_safe);
         let in_zone_of = |store| extent.copies.iter().filter(|copy| self.share_zone(copy.store, store)).count();
         let keeps_zones = self.share_zone(giver, taker) || in_zone_of(taker) == 0 || in_zone_of(giver) > 1;
         let fits = keeps_zones && extent.copies.iter().all(|copy| copy.store != taker);
-        extent.copies.iter().find(|copy| copy.store == giver).copied().filter(|_| !extent.is_open && is_whole && fits)
+        extent.copies.iter().find(|copy| copy.store == giver).copied().filter(|_| is_chosen && is_whole && fits)
     }
 
     fn placed_bytes(&self, store: StoreId) -> u64 {

@@ -28,9 +28,6 @@ impl Refill {
         for tag in 0..EXTENTS {
             written.push(write_alone(&cluster.store, pattern(tag, EXTENT_BYTES)).await);
         }
-        // A held extent stays open, and so cannot move, until one of its stores restarts.
-        cluster.machines.iter().for_each(|machine| machine.process("store").crash());
-        cluster.whole().await;
         cluster.machines[4].wipe();
         simulation.sleep(MINUTE).await;
         assert_eq!((cluster.health().await.missing_copies, simulation.times_reached("copy-moved")), (0, 0));

@@ -15,6 +15,10 @@ fn whatever_was_acknowledged_survives_and_nothing_else_stays() {
     let seeds = std::env::var("WEIR_SEEDS").map_or(60, |count| count.parse().expect("WEIR_SEEDS is a number"));
     let summary = check_seeds(0..seeds, chaos);
     println!("{:?}\n{:?}", summary.reached, summary.crash_points);
+    let is_one_replay = summary.passed == 1;
+    for case in ["copy-moved", "move-sealed-extent"] {
+        assert!(is_one_replay || summary.reached.contains_key(case), "no seed reached {case}");
+    }
 }
 
 async fn chaos(simulation: Simulation) {

@@ -115,15 +115,47 @@ fn a_store_fills_in_any_layout_and_no_extent_loses_a_zone() {
 }
 
 #[test]
-fn nothing_moves_in_a_cluster_that_is_even_or_young_or_whose_extents_are_open() {
+fn nothing_moves_in_a_cluster_that_is_even_or_young() {
     assert_eq!(Fixture::lopsided(45, 5, 5000, &[]).balance(), 0);
     assert_eq!(Fixture::lopsided(7, 3, 5000, &[]).balance(), 0);
 
     let mut fixture = Fixture::lopsided(5, 5, 100, &[4]);
     let appetite = Appetite { slack_bytes: 60_000, ..fixture.appetite(false) };
     assert!(fixture.execute(fixture.stores[4], ClaimMoves(appetite)).is_empty());
+}
+
+#[test]
+fn a_store_fills_from_held_extents_and_only_those_that_move_are_sealed() {
+    let mut fixture = Fixture::new(5, 5);
+    let writer = fixture.register(5, 0, Role::Worker, 0);
+    fixture.execute(fixture.stores[4], StoreReady { is_full: true });
+    let spans = Vec::from_iter((0..100).map(|_| fixture.write(writer)));
+    let empty = Vec::from_iter((0..20).map(|_| fixture.execute(writer, AllocateExtent::default()).unwrap().extent));
+    fixture.execute(fixture.stores[4], StoreReady { is_full: false });
+
+    assert!(fixture.balance() >= 60 * 15 / 16, "{:?}", fixture.loads());
+    fixture.assert_three_copies_in(3);
+    for span in spans {
+        let has_moved = fixture.catalog.extents.stores[4].copies.values().any(|extent| *extent == span.extent);
+        let longer = Span { length: span.length + 1, ..span };
+        assert_eq!(fixture.execute(writer, ConfirmSpan(span)), Ok(()), "the hold should keep it alive");
+        assert_eq!(fixture.execute(writer, ConfirmSpan(longer)).is_err(), has_moved);
+    }
+    assert!(empty.iter().all(|extent| fixture.catalog.extents.is_open(*extent)));
+}
+
+#[test]
+fn an_open_extent_is_sealed_before_it_is_fetched_and_only_if_no_sealed_one_fits() {
+    let mut fixture = Fixture::lopsided(5, 5, 100, &[4]);
+    let open = Vec::from_iter(fixture.catalog.extents.extents.keys().copied().step_by(10));
+    open.iter().for_each(|id| fixture.catalog.extents.extent_mut(*id).is_open = true);
+    assert!(fixture.balance() >= 60 * 15 / 16);
+    assert!(open.iter().all(|id| fixture.catalog.extents.is_open(*id)));
+
+    let mut fixture = Fixture::lopsided(5, 5, 100, &[4]);
     fixture.catalog.extents.extents.values_mut().for_each(|extent| extent.is_open = true);
-    assert_eq!(fixture.balance(), 0);
+    let claimed = fixture.claim(4);
+    assert!(!claimed.is_empty() && claimed.iter().all(|repair| repair.sources.sealed_bytes == Some(1000)));
 }
 
 #[test]
