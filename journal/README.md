@@ -24,7 +24,7 @@ ones to quote.
 | [cold-state](cold-state.md) | our own LSM tree. SlateDB and fjall lost: they are in `9a3f45f` |
 | [state-size](state-size.md) | whether checkpoints and recovery feel the size of the state |
 | [import](import.md) | a tool writes the checkpoint of epoch 0, or many each write a part |
-| [real-machines](real-machines.md) | the first runs on 45 machines. News of saturation lost: it is in `4744b79` |
+| [real-machines](real-machines.md) | the runs on 45 and 125 machines. News of saturation lost: it is in `4744b79` |
 | [scale](scale.md) | what broke between 120 workers and 1,000 |
 | **Is it right?** | |
 | [verifier](verifier.md) | a second checker, which shares no code with the job |

@@ -108,3 +108,23 @@ to settle, and meanwhile one took longer than the 20 s of lag that are promised 
 
 In the run with the news of saturation, workers also began to lose their sessions after 90 s, and four generations
 followed each other. That was before the changes of [scale.md](scale.md), and it did not recur in the two later runs.
+
+## Thirty-five minutes, and ten times the size
+
+The figures are in [docs/performance.md](../docs/performance.md#on-45-machines).
+
+**Memory did not level off in the first long run.** It rose from 9 to 21 GiB, nearly all in the workers, and was still rising by 4 MB a second.
+A leak and a cache look alike from outside. So we ran it again with 128 MiB for each worker, not 1,024. The two curves agreed for nine
+minutes, and then the second bent and stayed at 16 GiB. So it is the cache of cold state, which keeps whatever a late reading has fetched.
+The larger cache saved nothing: the stores read 152 and 153 bytes a reading from disk. The second run cost 13% more CPU, but it had other
+machines and a later commit, so we cannot say why. The default stays, since a job that does come back to its old state wants the room.
+
+**Ten times the size ran at the first try,** at 4 million readings a second on 125 machines. The simulator's model had said that 1,000 loaded
+workers would trample the voters' leader and never commit. The five voters took 0.36 cores, and a checkpoint 1.1 s. We had built
+[a relay](scale.md) against that, and took it out. The model charges for every message in turn, where a real process takes many at each waking.
+That is our guess at the difference.
+
+**The worst fault was one that we had not planned.** When a zone's partition was healed, the network left a few machines cut off from that zone.
+[scale.md](scale.md#a-few-machines-lost-one-zone) has what followed.
+
+After these changes the simulator passed 219,000 new seeds on `d3764f3`, and none failed.

@@ -70,7 +70,7 @@ The tests are in `crates/store/tests/stories/basics.rs`, and each fails without 
 ## A few machines lost one zone
 
 On 125 real machines, after a zone's partition had healed, three machines stayed cut off from most of that zone. They reached
-everybody else. Generation after generation failed, each on another pair, and nothing was committed for 73 s (a kill of all
+everybody else. Generation after generation failed, each on another pair, and nothing was committed for 76 s (a kill of all
 processes fell in the middle). A failed generation named one broken link of dozens. From the third failure on, both its ends were
 left out, and 40 s later they came back into another failure.
 
@@ -97,7 +97,12 @@ that it would need were never tried.
 The costs: a survey makes machines squared connections, 15,500 at 125, and adds 2 s to a recovery from a partial cut. A crash or a lost
 zone starts none, since the accused does not answer. A new coordinator knows no links, and pays one failed generation to learn them. A
 link that comes and goes can cost a generation every 10 s or so. One that passes a probe but not the job's traffic still meets the old
-rule. None of this has run on real machines yet.
+rule.
+
+We then ran the same load and faults again on 122 real machines, with three machines cut on purpose and for longer. The first run had
+lost 11 generations to the cut. This one lost two, one for each coordinator, and the longest gap was 39 s. That is still far over the
+model's 20 s: the generation after the survey took over 25 s to commit, and we did not find out why. It also left out about eleven
+machines at first, where four were cut, and took over a minute to come down to four.
 
 **The stores.** A worker on such a machine tried six of that zone's stores in a row, 3 s each, and its checkpoint took 20 s. Now, while
 a store has failed a writer and looks well to the catalog, that writer's extents avoid its whole zone, if three other zones have
