@@ -114,6 +114,7 @@ impl Options {
     pub(crate) fn layout(&self) -> Layout {
         let Options { machines, workers, partitions, interval, worker_memory_mib, .. } = *self;
         Layout {
+            connections: Default::default(),
             machines,
             workers,
             settings: Settings {

@@ -103,7 +103,7 @@ fn record(weir: &Path, options: &Options, dir: &Path) -> Result<()> {
         kept_changes: Settings::default().retention,
         ..Settings::default()
     };
-    let layout = Layout { machines: options.machines, workers: options.workers, settings };
+    let layout = Layout { machines: options.machines, workers: options.workers, settings, ..Layout::default() };
     let cluster = LocalCluster::create(weir, dir, &layout)?.stopping_on_drop()?;
     let target = Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE };
     let recorder = Recorder::create(&dir.join(HISTORY_FILE))?;

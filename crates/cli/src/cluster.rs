@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use weir::Connections;
 use weir_cluster::{Config, Layout, LocalCluster, Role, Settings, Spread, machine};
 
 use crate::import::Origin;
@@ -69,6 +70,9 @@ struct Options {
     /// Do not start the job until `weir import` has given it its first state
     #[arg(long)]
     awaits_import: bool,
+    /// Use your own Kafka, PostgreSQL or S3: a TOML file with a section `kafka`, `postgres` or `s3` for each
+    #[arg(long, value_name = "FILE")]
+    connections: Option<PathBuf>,
 }
 
 impl Options {
@@ -79,6 +83,10 @@ impl Options {
             ledgers: self.ledgers,
             spares_voters: self.no_workers_on_voters,
         }
+    }
+
+    fn connections(&self) -> Result<Option<Connections>> {
+        self.connections.as_deref().map(Config::load_connections).transpose()
     }
 
     /// Takes from `base` what was not chosen.
@@ -125,7 +133,8 @@ impl Up {
     fn create(&self) -> Result<LocalCluster> {
         let machines = self.machines.unwrap_or(Layout::default().machines);
         let workers = self.options.workers.unwrap_or(machines);
-        let layout = Layout { machines, workers, settings: self.options.settings(Settings::default())? };
+        let connections = self.options.connections()?.unwrap_or_default();
+        let layout = Layout { machines, workers, connections, settings: self.options.settings(Settings::default())? };
         LocalCluster::create_spread(current_exe()?, &self.dir, &layout, self.options.spread())
     }
 
@@ -139,6 +148,7 @@ impl Up {
             && is(self.options.brokers, config.addresses(Role::Log).len())
             && is(self.options.ledgers, config.addresses(Role::Ledger).len())
             && !(self.options.no_workers_on_voters && config.machines_with(Role::Meta).any(|it| it.workers > 0))
+            && self.options.connections()?.is_none_or(|connections| connections == config.connections)
             && self.options.settings(config.settings.clone())? == config.settings;
         ensure!(
             agrees,
@@ -204,8 +214,9 @@ pub struct Configure {
 impl Configure {
     pub fn run(self) -> Result<()> {
         let workers = self.options.workers.unwrap_or(self.hosts.len().try_into()?);
-        let config =
+        let mut config =
             Config::spread(&self.hosts, workers, self.options.spread(), self.options.settings(Settings::default())?)?;
+        config.connections = self.options.connections()?.unwrap_or_default();
         config.save(&self.config)?;
         let (path, machines, zones) = (self.config.display(), self.hosts.len(), zones_of(&config));
         let [voters, brokers, ledgers] = [Role::Meta, Role::Log, Role::Ledger].map(|role| config.addresses(role).len());

@@ -26,7 +26,7 @@ fn bench(options: &str) -> Value {
 
 fn cluster(settings: Settings) -> LocalCluster {
     let settings = Settings { interval: Duration::from_millis(500), partitions: 3, ..settings };
-    LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 2, settings }).unwrap()
+    LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 2, settings, ..Layout::default() }).unwrap()
 }
 
 #[test]

@@ -117,7 +117,8 @@ fn crash_at(place: &str, arguments: &str) {
 fn waiting_cluster() -> LocalCluster {
     let settings =
         Settings { interval: Duration::from_millis(500), partitions: 3, awaits_import: true, ..Settings::default() };
-    let cluster = LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 2, settings }).unwrap();
+    let cluster =
+        LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 2, settings, ..Layout::default() }).unwrap();
     let meters = Command::new(WEIR).args(["meters", "--workload", WORKLOAD]).output().unwrap();
     assert!(meters.status.success());
     std::fs::write(cluster.dir().join("meters"), meters.stdout).unwrap();

@@ -14,7 +14,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 
 fn cluster(machines: u16) -> LocalCluster {
     let settings = Settings { interval: Duration::from_secs(1), partitions: 4, ..Settings::default() };
-    LocalCluster::temporary(WEIR, &Layout { machines, workers: machines, settings }).unwrap()
+    LocalCluster::temporary(WEIR, &Layout { machines, workers: machines, settings, ..Layout::default() }).unwrap()
 }
 
 fn measure(cluster: &LocalCluster, options: &str) -> Value {

@@ -6,6 +6,7 @@
 //! output. When all have, the checkpoint is complete, and only then is the output committed.
 
 mod checkpoint;
+pub mod connections;
 mod coordinator;
 mod dataflow;
 mod exchange;
@@ -18,6 +19,7 @@ mod settings;
 mod worker;
 
 pub use checkpoint::{Offsets, Transaction};
+pub use connections::Connections;
 pub use coordinator::coordinate;
 pub use exchange::QueueBound;
 pub use pipeline::{

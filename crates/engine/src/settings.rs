@@ -5,7 +5,7 @@ use weir_meta::Meta;
 use weir_runtime::{Address, Host};
 use weir_store::Store;
 
-use crate::QueueBound;
+use crate::{Connections, QueueBound};
 
 /// How a job is run. None of it changes the job's results.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,11 +61,14 @@ pub struct Environment {
     pub kafka: Vec<Address>,
     /// How the job is run.
     pub settings: Settings,
+    /// The outside systems that stand in for built-in ones.
+    pub connections: Connections,
 }
 
 impl Environment {
-    /// The environment of a process that has joined its cluster as `meta`.
+    /// The environment of a process that has joined its cluster as `meta`, and uses no outside system.
     pub fn new(host: &Host, meta: Meta, kafka: Vec<Address>, settings: Settings) -> Environment {
-        Environment { host: host.clone(), store: Store::new(host.clone(), meta.clone()), meta, kafka, settings }
+        let store = Store::new(host.clone(), meta.clone());
+        Environment { host: host.clone(), store, meta, kafka, settings, connections: Connections::default() }
     }
 }

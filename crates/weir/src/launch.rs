@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use serde::{Deserialize, Serialize};
 use weir_catalog::sessions::Role;
-use weir_engine::{Environment, Job, Pipeline, Settings};
+use weir_engine::{Connections, Environment, Job, Pipeline, Settings};
 use weir_meta::{Crowd, Identity, Meta};
 use weir_runtime::{Address, Host};
 
@@ -22,6 +22,9 @@ pub struct Launch {
     pub kafka: Vec<Address>,
     /// How the job is run.
     pub settings: Settings,
+    /// The outside systems that stand in for built-in ones.
+    #[serde(default)]
+    pub connections: Connections,
 }
 
 impl Launch {
@@ -29,13 +32,18 @@ impl Launch {
     pub async fn run(self, host: Host, job: Job) -> anyhow::Result<Infallible> {
         let role = self.identity.role;
         let crowd = if role == Role::Worker { Crowd(self.settings.workers) } else { Crowd::NONE };
-        let meta = Meta::join_among(&host, self.identity, crowd).await;
-        let environment = Environment::new(&host, meta, self.kafka, self.settings);
+        let meta = Meta::join_among(&host, self.identity.clone(), crowd).await;
+        let environment = self.environment(&host, meta);
         match role {
             Role::Worker => weir_engine::work(environment, job).await,
             Role::Coordinator => weir_engine::coordinate(environment, job).await,
             other => anyhow::bail!("a job's program cannot be a {other}"),
         }
+    }
+
+    pub(crate) fn environment(&self, host: &Host, meta: Meta) -> Environment {
+        let built_in = Environment::new(host, meta, self.kafka.clone(), self.settings.clone());
+        Environment { connections: self.connections.clone(), ..built_in }
     }
 }
 

@@ -65,6 +65,7 @@ pub use launch::{Launch, main, main_with_import};
 pub use weir_allocator::Allocator;
 pub use weir_catalog::job::{Epoch, Generation};
 pub use weir_catalog::{Key, Token, Tokenizer};
+pub use weir_engine::connections::{self, Connections};
 pub use weir_engine::{
     Archive, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Environment, Interrupt, Job, Keyed,
     Offsets, Operator, Output, Partitions, Pipeline, QueueBound, Reader, Replica, Settings, Setup, SideOutput, Sink,

@@ -77,7 +77,10 @@ fn start(options: &Options, case: Case, design: Design) -> Result<LocalCluster> 
         most_direct_workers: Some(if options.grid { 1 } else { options.workers.into() }),
         ..Settings::default()
     };
-    let cluster = LocalCluster::create_temporary(weir, &Layout { machines: 3, workers: options.workers, settings })?;
+    let cluster = LocalCluster::create_temporary(
+        weir,
+        &Layout { machines: 3, workers: options.workers, settings, ..Layout::default() },
+    )?;
 
     let first_worker =
         |machine: usize| cluster.config().machines[machine].address(Node { role: Role::Worker, index: 0 });

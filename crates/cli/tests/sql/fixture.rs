@@ -56,7 +56,12 @@ impl Fixture {
 
     /// The tables exist, and no epoch.
     pub fn start(machines: u16, keys: i64, kept_changes: Duration) -> Fixture {
-        let layout = Layout { machines, workers: 0, settings: Settings { kept_changes, ..Settings::default() } };
+        let layout = Layout {
+            machines,
+            workers: 0,
+            settings: Settings { kept_changes, ..Settings::default() },
+            ..Layout::default()
+        };
         let cluster = LocalCluster::temporary(env!("CARGO_BIN_EXE_weir"), &layout).unwrap();
         let fixture = Fixture { cluster, keys, epoch: 0 };
         fixture.write(async |ledger| {

@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use weir_catalog::job::ImportPart;
 use weir_catalog::sessions::ClusterId;
-use weir_engine::QueueBound;
+use weir_engine::{Connections, QueueBound};
 use weir_meta::Identity;
 use weir_runtime::Address;
 
@@ -31,6 +31,9 @@ pub struct Config {
     /// What applies to all machines.
     #[serde(default)]
     pub settings: Settings,
+    /// The outside systems that stand in for built-in ones, each a section of its own.
+    #[serde(flatten)]
+    pub connections: Connections,
     /// The machines. The order of those with the role `meta` numbers the voters, and must never change.
     #[serde(rename = "machine")]
     pub machines: Vec<Machine>,
@@ -155,6 +158,12 @@ impl Config {
         text.parse().with_context(|| format!("{} is not a valid description of a cluster", path.display()))
     }
 
+    /// Reads a file that has only the sections for outside systems.
+    pub fn load_connections(path: &Path) -> Result<Connections> {
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        toml::from_str(&text).with_context(|| format!("{} is not a valid description of connections", path.display()))
+    }
+
     /// Checks this, and writes it durably to a file that must not exist yet.
     pub fn save(&self, path: &Path) -> Result<()> {
         self.check()?;
@@ -211,7 +220,13 @@ impl Config {
         if let Some(home) = part.and_then(|part| self.home_of(part)) {
             (identity.machine, identity.zone) = (home.name.clone(), home.zone().to_owned());
         }
-        weir::Launch { identity, kafka: self.addresses(Role::Log), settings: self.job_settings() }
+        self.launch(identity)
+    }
+
+    /// What the job's program is told when it is started as `identity`.
+    pub(crate) fn launch(&self, identity: Identity) -> weir::Launch {
+        let (kafka, connections) = (self.addresses(Role::Log), self.connections.clone());
+        weir::Launch { identity, kafka, settings: self.job_settings(), connections }
     }
 
     /// The machine that this computer is, whose store can take the first copy of `part` without the network.

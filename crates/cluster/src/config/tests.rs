@@ -120,3 +120,16 @@ fn a_wrong_description_names_the_field_and_the_fix() {
         assert!(error.contains(message), "{to}: {error}");
     }
 }
+
+#[test]
+fn outside_systems_are_sections_of_their_own() {
+    let text = toml::to_string(&five_machines()).unwrap();
+    let section = "[postgres]\nhost = 'db'\ndatabase = 'bills'\nuser = 'weir'\n";
+    let config: Config = format!("{text}{section}").parse().unwrap();
+    assert_eq!(config.connections.postgres.as_ref().unwrap().port, 5432);
+    assert_eq!(toml::to_string(&config).unwrap().parse::<Config>().unwrap(), config);
+    for mistake in ["password = 'secret'", "[postgress]"] {
+        let error = format!("{text}{section}{mistake}").parse::<Config>().unwrap_err().to_string();
+        assert!(error.contains("unknown field"), "{error}");
+    }
+}

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tempfile::TempDir;
+use weir_engine::Connections;
 use weir_runtime::Address;
 
 pub use levers::Backup;
@@ -43,13 +44,15 @@ pub struct Layout {
     pub machines: u16,
     /// How many workers in all. With none there is no job, but there are the billing job's topics.
     pub workers: u16,
+    /// The outside systems that stand in for built-in ones.
+    pub connections: Connections,
     /// The rest.
     pub settings: Settings,
 }
 
 impl Default for Layout {
     fn default() -> Layout {
-        Layout { machines: 5, workers: 5, settings: Settings::default() }
+        Layout { machines: 5, workers: 5, connections: Connections::default(), settings: Settings::default() }
     }
 }
 
@@ -90,6 +93,7 @@ impl LocalCluster {
 
         let hosts = vec!["127.0.0.1".to_owned(); layout.machines.into()];
         let mut config = Config::spread(&hosts, layout.workers, spread, layout.settings.clone())?;
+        config.connections = layout.connections.clone();
         let count = config.machines.iter().map(|machine| Ports::count(machine.workers)).sum();
         let mut next_port = ports::claim(&dir, count)?;
         for machine in &mut config.machines {

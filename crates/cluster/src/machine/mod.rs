@@ -80,8 +80,7 @@ fn program(weir: &Path, config_path: &Path, config: &Config, machine: &Machine, 
 
 fn launch(config: &Config, machine: &Machine, node: Node) -> String {
     let identity = config.identity(machine, node).expect("a job's processes join the cluster");
-    let launch = weir::Launch { identity, kafka: config.addresses(Role::Log), settings: config.job_settings() };
-    serde_json::to_string(&launch).expect("settings can always be written as JSON")
+    serde_json::to_string(&config.launch(identity)).expect("settings can always be written as JSON")
 }
 
 async fn trim_logs(folder: &Folder, machine: &Machine) {

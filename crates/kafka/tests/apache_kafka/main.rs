@@ -1,7 +1,5 @@
 //! The client against Apache Kafka itself.
 
-mod broker;
-
 use std::io::Write;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -14,7 +12,7 @@ use weir_runtime::{Address, Host};
 
 #[test]
 fn the_client_works_with_apache_kafka() {
-    let broker = broker::Broker::start();
+    let broker = weir_servers::kafka::Broker::start();
     weir_runtime::real::run(".".as_ref(), async |host| {
         let client = Client::new(&host, vec![broker.address.clone()]);
         let checks = async {

@@ -167,7 +167,7 @@ fn in_session(launch: &Launch, work: impl AsyncFnOnce(&Environment) -> Result<()
     real::run(Path::new("."), async |host: Host| {
         let joining = host.timeout(JOINING_PATIENCE, Meta::join(&host, launch.identity.clone()));
         let meta = joining.await.context("cannot reach the cluster: see `weir status`")?;
-        let environment = Environment::new(&host, meta.clone(), launch.kafka.clone(), launch.settings.clone());
+        let environment = launch.environment(&host, meta.clone());
         let outcome = tokio::select! {
             biased;
             outcome = AssertUnwindSafe(work(&environment)).catch_unwind() => {

@@ -1,3 +1,5 @@
+//! Apache Kafka, from its Maven artifacts.
+
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -7,12 +9,14 @@ use weir_runtime::Address;
 
 /// One Apache Kafka broker on loopback, until it is dropped.
 pub struct Broker {
+    /// Where clients reach it.
     pub address: Address,
     process: Child,
     _folder: TempDir,
 }
 
 impl Broker {
+    /// Starts one. It answers a few seconds later.
     pub fn start() -> Broker {
         let folder = tempfile::tempdir().unwrap();
         let class_path = fetch(folder.path());
@@ -50,7 +54,7 @@ impl Drop for Broker {
 
 /// Gives the class path of the broker's jars.
 fn fetch(folder: &Path) -> String {
-    let (pom, list) = (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/apache_kafka/pom.xml"), folder.join("class-path"));
+    let (pom, list) = (concat!(env!("CARGO_MANIFEST_DIR"), "/pom.xml"), folder.join("class-path"));
     let mut maven = Command::new("mvn");
     maven.args(["--batch-mode", "--quiet", "--file", pom, "dependency:build-classpath"]);
     let status = maven.arg(format!("-Dmdep.outputFile={}", list.display())).status();

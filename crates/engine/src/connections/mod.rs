@@ -1,0 +1,17 @@
+//! Where the outside systems are that stand in for the built-in ones.
+
+mod postgres;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::postgres::{Postgres, PostgresTls};
+
+/// The outside systems that a job uses. For each that is left out, it uses the built-in part.
+///
+/// These appear on command lines, so they hold no secrets: only the paths of files that do.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Connections {
+    /// PostgreSQL, in place of the ledger.
+    pub postgres: Option<Postgres>,
+}
