@@ -1,0 +1,115 @@
+//! Keeps the balance of each account.
+//!
+//! The topic `payments` has records such as `{"account": "ada", "cents": -250}`. The table `balances`
+//! has each account's sum. A record that cannot be read goes to the table `rejects`.
+
+#[cfg(test)]
+mod tests;
+
+use serde::Deserialize;
+use weir::ledger::ColumnType::{BigInt, Text};
+use weir::ledger::{Cells, Ledger, Row, TableSchema};
+use weir::log::Record;
+use weir::{Current, Interrupt, Operator, Output, Pipeline, State};
+
+#[global_allocator]
+static ALLOCATOR: weir::Allocator = weir::Allocator;
+
+/// The longest name of an account, in bytes.
+const LONGEST_ACCOUNT: usize = 200;
+
+fn main() -> std::process::ExitCode {
+    weir::main(job)
+}
+
+/// Lays out the job. Checkpoints know its parts by these names, so keep them when you change the code.
+fn job(pipeline: &Pipeline) {
+    let ledger = Ledger::new(pipeline);
+    let rejects = pipeline.side_output();
+    weir::log::read(pipeline, "payments", decode)
+        .divert_errors(&rejects)
+        .key_by(|payment| (payment.account, payment.cents))
+        .process("accounts", |setup| Accounts {
+            balances: setup.state("balances"),
+        })
+        .into_stream()
+        .map(|(account, cents)| Balance { account, cents })
+        .write_to(ledger.table());
+    rejects.into_stream().write_to(ledger.table());
+}
+
+#[derive(Deserialize)]
+struct Payment {
+    account: String,
+    cents: i32,
+}
+
+/// A panic here would come back after every recovery, so a bad record must be an `Err`.
+fn decode(record: Record<'_>) -> Result<Payment, Reject> {
+    match record.value.and_then(weir::json::object::<Payment>) {
+        Some(payment) if payment.account.len() <= LONGEST_ACCOUNT => Ok(payment),
+        _ => Err(Reject {
+            partition: record.partition,
+            offset: record.offset,
+        }),
+    }
+}
+
+/// Adds up each account's payments. What it keeps in a `State` survives crashes.
+struct Accounts {
+    balances: State<String, i64>,
+}
+
+impl Operator for Accounts {
+    type Key = String;
+    type Input = i32;
+    type Output = i64;
+
+    fn process(
+        &mut self,
+        account: Current<String>,
+        cents: &i32,
+        output: &mut Output<Self>,
+    ) -> Result<(), Interrupt> {
+        let mut balance = self.balances.get_mut(account);
+        *balance += i64::from(*cents);
+        output.emit(account, *balance);
+        Ok(())
+    }
+}
+
+/// The table has a key, so a row replaces its account's earlier one.
+struct Balance {
+    account: String,
+    cents: i64,
+}
+
+impl Row for Balance {
+    fn schema() -> TableSchema {
+        TableSchema::new("balances")
+            .key("account", Text)
+            .column("cents", BigInt)
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        cells.text(&self.account).integer(self.cents);
+    }
+}
+
+/// The table has no key, so every row is kept.
+struct Reject {
+    partition: u32,
+    offset: i64,
+}
+
+impl Row for Reject {
+    fn schema() -> TableSchema {
+        TableSchema::new("rejects")
+            .column("log_partition", BigInt)
+            .column("log_offset", BigInt)
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        cells.integer(self.partition.into()).integer(self.offset);
+    }
+}
