@@ -13,6 +13,7 @@ use weir_cluster::{Config, Layout, LocalCluster, Role, Settings, Spread, machine
 
 use crate::import::Origin;
 use crate::output::say;
+use crate::program::check_build;
 
 #[derive(Args)]
 pub struct Up {
@@ -108,6 +109,7 @@ impl Up {
     pub fn run(mut self) -> Result<()> {
         if let Some(job) = &self.options.job {
             ensure!(job.is_file(), "--job {} is not a program: build the job, and give its path", job.display());
+            check_build(&std::path::absolute(job)?)?;
         }
         let input = self.origin.input(&self.import, self.options.job.as_deref())?;
         self.options.awaits_import |= input.is_some();
@@ -141,6 +143,9 @@ impl Up {
     fn reopen(&self) -> Result<LocalCluster> {
         let cluster = LocalCluster::open(current_exe()?, &self.dir)?;
         let config = cluster.config();
+        if let (None, Some(job)) = (&self.options.job, &config.settings.job) {
+            check_build(job)?;
+        }
         let is = |chosen: Option<NonZero<usize>>, count| chosen.is_none_or(|chosen| chosen.get() == count);
         let agrees = self.machines.is_none_or(|machines| usize::from(machines) == config.machines.len())
             && self.options.workers.is_none_or(|workers| u32::from(workers) == config.workers())

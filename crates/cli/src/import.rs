@@ -19,6 +19,7 @@ use weir_oracle::History;
 
 use crate::clients::read_meters;
 use crate::output::{say, unless_reader_left};
+use crate::program::check_build;
 
 #[derive(Args)]
 pub struct Import {
@@ -134,6 +135,7 @@ impl Input {
                 weir::import::run(&config.import_launch(options.part), options, weir_billing::billing, fill)?;
             }
             (Source::Files(files), Some(job)) => {
+                check_build(job)?;
                 let mut command = Command::new(job);
                 command.args(["import", "--launch", &serde_json::to_string(&config.import_launch(options.part))?]);
                 command.args(["--options", &serde_json::to_string(&options)?, "--"]).args(files);

@@ -4,7 +4,9 @@ mod clients;
 mod cluster;
 mod import;
 mod measure;
+mod new;
 mod output;
+mod program;
 mod roles;
 
 use std::env::current_exe;
@@ -25,6 +27,8 @@ static ALLOCATOR: weir::Allocator = weir::Allocator;
 enum Command {
     /// Start a cluster, bill a simulated town, crash a machine, and show that every bill is right.
     Demo(weir_bench::DemoOptions),
+    /// Make a crate for a job of your own, with an example and its test. See docs/tutorial.md.
+    New(new::New),
     /// Start a cluster on this computer, or whatever of it is down, and return when it serves.
     Up(cluster::Up),
     /// Give the job of a cluster that was made with --awaits-import its first state, and so start it.
@@ -78,6 +82,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Demo(options) => weir_bench::demo(&current_exe()?, &options),
+        Command::New(new) => new.run(),
         Command::Up(up) => up.run(),
         Command::Import(import) => import.run(),
         Command::Meters(meters) => meters.run(),

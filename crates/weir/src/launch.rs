@@ -13,6 +13,9 @@ use weir_runtime::{Address, Host};
 
 use crate::import::{self, Import};
 
+/// Tells this source of Weir from all others. A job's program prints it for `--version`, and `weir up` compares it.
+pub const BUILD: &str = env!("WEIR_BUILD");
+
 /// What a machine tells a job's program when it starts it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Launch {
@@ -49,6 +52,7 @@ impl Launch {
 
 /// A Weir job. Do not run it by hand: use `weir up --dir D --job PATH`.
 #[derive(Parser)]
+#[command(name = "weir-job", version = BUILD)]
 struct Arguments {
     /// `worker` or `coordinator`, for those who read a list of processes, or else `import`.
     role: String,
