@@ -1,0 +1,58 @@
+//! What goes wrong for a new user.
+
+use std::fs;
+
+use crate::command::{fail, succeed};
+
+const CHECKOUT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+#[test]
+fn a_bad_name_or_place_is_refused_and_nothing_is_made() {
+    let folder = tempfile::tempdir().unwrap();
+    for name in ["7up", "my.job", "café", ".", &"a".repeat(65)] {
+        fail(&folder, &format!("new {name}"), "start with a letter");
+    }
+    fail(&folder, "new deps", "Cargo uses it");
+    for name in ["weir", "weir-engine", "serde"] {
+        fail(&folder, &format!("new {name}"), "Weir has a crate of that name");
+    }
+    fail(&folder, "new missing/bank", "cannot make the folder missing/bank");
+    fail(&folder, "new bank --weir .", "Give the folder of its checkout with --weir PATH");
+    assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
+
+    succeed(&folder, "new bank");
+    let edited = folder.path().join("bank/src/main.rs");
+    fs::write(&edited, "mine").unwrap();
+    fail(&folder, "new bank", "bank exists already");
+    assert_eq!(fs::read_to_string(edited).unwrap(), "mine");
+}
+
+#[test]
+fn a_job_depends_on_the_source_that_it_is_given() {
+    let folder = tempfile::tempdir().unwrap();
+    let moved = folder.path().canonicalize().unwrap().join("moved");
+    fs::create_dir_all(moved.join("crates/weir")).unwrap();
+    for file in ["Cargo.toml", "Cargo.lock", "crates/weir/Cargo.toml"] {
+        fs::copy(format!("{CHECKOUT}/{file}"), moved.join(file)).unwrap();
+    }
+    succeed(&folder, "new moved/my-job --weir moved");
+    let manifest = fs::read_to_string(moved.join("my-job/Cargo.toml")).unwrap();
+    assert!(manifest.contains(r#"name = "my-job""#), "{manifest}");
+    assert!(manifest.contains(&format!(r#"weir = {{ path = "{}/crates/weir" }}"#, moved.display())), "{manifest}");
+
+    fail(&folder, "new moved/crates/my-job --weir moved", "Weir's own build takes in all of crates/");
+}
+
+#[test]
+fn a_program_of_another_build_starts_no_cluster() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("job"), "#!/bin/sh\necho weir-job 0123\n").unwrap();
+    fail(&folder, "up --dir data --job job", "build the job, and give its program's path");
+
+    // Another process writes the program: one of ours that was just forked could still hold it open for writing.
+    let installed = std::process::Command::new("install").args(["job", "old-job"]).current_dir(&folder).status();
+    assert!(installed.unwrap().success());
+    let complaint = format!("was built with Weir 0123, and this command with Weir {}", weir::BUILD);
+    fail(&folder, "up --dir data --job old-job", &complaint);
+    assert!(!folder.path().join("data").exists());
+}
