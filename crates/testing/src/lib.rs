@@ -56,6 +56,20 @@ pub fn run(lay_out: impl Fn(&Pipeline) + 'static, test: impl AsyncFnOnce(&TestCl
 }
 
 /// Like [`run`], with other settings.
+///
+/// ```
+/// # fn job(pipeline: &weir::Pipeline) {
+/// #     drop(weir::log::read(pipeline, "lines", |_| ()));
+/// #     weir::ledger::Ledger::new(pipeline);
+/// # }
+/// let settings = weir::Settings { workers: 12, partitions: 3, ..weir::Settings::default() };
+/// weir_testing::run_with(settings, job, async |cluster| {
+///     cluster.send_all("lines", (0..100).map(|number| (number.to_string(), "hello"))).await;
+///     let epoch = cluster.commit().await;
+///     cluster.crash_a_machine();
+///     assert!(cluster.epoch().await >= epoch);
+/// });
+/// ```
 pub fn run_with(
     settings: Settings,
     lay_out: impl Fn(&Pipeline) + 'static,

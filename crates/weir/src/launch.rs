@@ -67,6 +67,16 @@ struct Arguments {
 }
 
 /// The whole `main` of a job's program.
+///
+/// ```no_run
+/// # fn job(_: &weir::Pipeline) {}
+/// #[global_allocator]
+/// static ALLOCATOR: weir::Allocator = weir::Allocator;
+///
+/// fn main() -> std::process::ExitCode {
+///     weir::main(job)
+/// }
+/// ```
 pub fn main(lay_out: impl Fn(&Pipeline) + 'static) -> ExitCode {
     let arguments = start();
     if arguments.role == "import" {

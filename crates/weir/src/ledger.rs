@@ -12,6 +12,34 @@ use weir_ledger::{Epoch, EpochDescription, Generation, Offset, Progress, RowBuff
 use weir_runtime::faults;
 
 /// A record that is a row of a table.
+///
+/// ```
+/// use weir::ledger::{Cells, ColumnType, Row, TableSchema};
+///
+/// struct Debt {
+///     account: i64,
+///     cents: i128,
+/// }
+///
+/// impl Row for Debt {
+///     fn schema() -> TableSchema {
+///         let table = TableSchema::new("debts").key("account", ColumnType::BigInt);
+///         table.column("owed", ColumnType::Numeric { scale: 2 }).with_deletes()
+///     }
+///
+///     fn write(&self, cells: &mut Cells<'_>) {
+///         cells.integer(self.account);
+///         if !self.is_deletion() {
+///             cells.numeric(self.cents);
+///         }
+///     }
+///
+///     fn is_deletion(&self) -> bool {
+///         self.cents == 0
+///     }
+/// }
+/// # assert_eq!(Debt::schema().validate(), Ok(()));
+/// ```
 pub trait Row: 'static {
     /// The table. If it has a key, a row replaces the one with the same key, and the last in an epoch wins.
     fn schema() -> TableSchema;
@@ -26,6 +54,17 @@ pub trait Row: 'static {
 }
 
 /// The cluster's ledger. All of a job's tables change together, when an epoch commits.
+///
+/// ```
+/// use weir::ledger::{Ledger, Row};
+/// use weir::{Pipeline, Stream};
+///
+/// fn write_both(pipeline: &Pipeline, bills: Stream<impl Row>, rejects: Stream<impl Row>) {
+///     let ledger = Ledger::new(pipeline);
+///     bills.write_to(ledger.table());
+///     rejects.write_to(ledger.table());
+/// }
+/// ```
 pub struct Ledger(Rc<Tables>);
 
 impl Ledger {

@@ -52,7 +52,19 @@
 //! ```
 //!
 //! Run it with `weir up --dir D --job PATH`. Write to the topic with any Kafka client, and read the table with
-//! any PostgreSQL client.
+//! any PostgreSQL client. `weir new NAME` makes such a crate, with a test, and `docs/tutorial.md` goes on from there.
+//!
+//! | to | see |
+//! | --- | --- |
+//! | read records | [`log::read`], [`json::object`] |
+//! | change, filter and group them | [`Stream`], [`Keyed`] |
+//! | remember things for each key | [`Operator`], [`State`], and [`Archive`] for more than fits in memory |
+//! | look things up in a small table | [`Broadcast`] |
+//! | set bad records aside | [`SideOutput`] |
+//! | write results | [`ledger::Ledger`], [`ledger::Row`] |
+//! | start from existing state | [`import`] |
+//! | connect another system | [`Source`], [`Sink`] |
+//! | test all that, with crashes | the crate `weir-testing` |
 
 pub mod import;
 pub mod json;

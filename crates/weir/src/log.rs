@@ -34,6 +34,20 @@ pub struct Record<'a> {
 /// The records of `topic`, each as `decode` reads it. The topic is created if it does not exist.
 ///
 /// A record that cannot be decoded must not stop the job: return a `Result`, and see [`Stream::divert_errors`].
+///
+/// ```
+/// #[derive(serde::Deserialize)]
+/// struct Click {
+///     page: i64,
+/// }
+///
+/// /// Each click, or else where the bad record lies.
+/// fn clicks(pipeline: &weir::Pipeline) -> weir::Stream<Result<Click, (u32, i64)>> {
+///     weir::log::read(pipeline, "clicks", |record| {
+///         record.value.and_then(weir::json::object).ok_or((record.partition, record.offset))
+///     })
+/// }
+/// ```
 pub fn read<T: 'static>(pipeline: &Pipeline, topic: &str, decode: impl Fn(Record<'_>) -> T + 'static) -> Stream<T> {
     let environment = pipeline.environment();
     let client = Client::new(&environment.host, environment.kafka.clone());

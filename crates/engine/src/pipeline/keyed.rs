@@ -46,6 +46,16 @@ impl<K: Key, V: 'static> Keyed<K, V> {
     }
 
     /// Both streams as one, for an operator with two inputs. There is no particular order between the two.
+    ///
+    /// ```
+    /// # use weir_engine::*;
+    /// fn changes(deposits: Keyed<String, u32>, withdrawals: Keyed<String, u32>) -> Keyed<String, i64> {
+    ///     deposits.connect(withdrawals).map_values(|payment| match payment {
+    ///         Either::Left(cents) => i64::from(cents),
+    ///         Either::Right(cents) => -i64::from(cents),
+    ///     })
+    /// }
+    /// ```
     pub fn connect<W: 'static>(self, other: Keyed<K, W>) -> Keyed<K, Either<V, W>> {
         let (left, right) = (self.map_values(Either::Left), other.map_values(Either::Right));
         Keyed { stream: left.stream.merge(right.stream), edges: [left.edges, right.edges].concat() }

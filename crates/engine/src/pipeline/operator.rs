@@ -13,6 +13,30 @@ use crate::protocol::Stage;
 ///
 /// Whatever it must remember after a crash goes into state that it got from its [`Setup`]. Its other fields
 /// start anew with every recovery.
+///
+/// ```
+/// # use weir_engine::*;
+/// /// Passes on only the first record of each key.
+/// struct First(State<String, bool>);
+///
+/// impl Operator for First {
+///     type Key = String;
+///     type Input = i64;
+///     type Output = i64;
+///
+///     fn process(&mut self, id: Current<String>, cents: &i64, output: &mut Output<Self>) -> Result<(), Interrupt> {
+///         if self.0.get(id).is_none() {
+///             *self.0.get_mut(id) = true;
+///             output.emit(id, *cents);
+///         }
+///         Ok(())
+///     }
+/// }
+///
+/// fn without_repeats(payments: Keyed<String, i64>) -> Keyed<String, i64> {
+///     payments.process("first", |setup| First(setup.state("seen")))
+/// }
+/// ```
 pub trait Operator: Sized + 'static {
     /// What its records and its state are keyed by.
     type Key: Key;

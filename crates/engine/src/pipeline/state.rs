@@ -9,6 +9,34 @@ use crate::dataflow::{Cold, Hot};
 use crate::protocol::Stage;
 
 /// One value for each key, in memory. A checkpoint saves the values that were borrowed mutably since the last.
+///
+/// This operator emits a sum once in an epoch, however many records changed it:
+///
+/// ```
+/// # use weir_engine::*;
+/// # use anyhow as weir;
+/// struct Sum(State<String, i64>);
+///
+/// impl Operator for Sum {
+///     type Key = String;
+///     type Input = i64;
+///     type Output = i64;
+///
+///     fn process(&mut self, key: Current<String>, more: &i64, _: &mut Output<Self>) -> Result<(), Interrupt> {
+///         *self.0.get_mut(key) += more;
+///         Ok(())
+///     }
+///
+///     fn end_epoch(&mut self, output: &mut Output<Self>) -> weir::Result<()> {
+///         self.0.for_each_changed(|key, sum| output.emit(key, *sum));
+///         Ok(())
+///     }
+/// }
+///
+/// fn sums(amounts: Keyed<String, i64>) -> Keyed<String, i64> {
+///     amounts.process("sum", |setup| Sum(setup.state("sums")))
+/// }
+/// ```
 pub struct State<K, V>(pub(super) Rc<Hot<K, V>>);
 
 impl<K: Key, V> State<K, V> {
@@ -59,6 +87,28 @@ impl<K: Key, V> State<K, V> {
 }
 
 /// Values by key and *slot*, which is usually a time. It lies in the store, and is read as it is needed.
+///
+/// ```
+/// # use weir_engine::*;
+/// struct Daily(Archive<i64, u64>);
+///
+/// impl Operator for Daily {
+///     type Key = i64;
+///     type Input = u64;
+///     type Output = (u64, u64);
+///
+///     fn process(&mut self, page: Current<i64>, &day: &u64, output: &mut Output<Self>) -> Result<(), Interrupt> {
+///         let visits = self.0.get(page, day)?.unwrap_or(0) + 1;
+///         self.0.put(page, day, &visits);
+///         output.emit(page, (day, visits));
+///         Ok(())
+///     }
+/// }
+///
+/// fn daily_visits(days_of_visits: Keyed<i64, u64>) -> Keyed<i64, (u64, u64)> {
+///     days_of_visits.process("daily", |setup| Daily(setup.archive("visits", Some(365))))
+/// }
+/// ```
 pub struct Archive<K, V>(pub(super) Rc<Cold<K, V>>);
 
 impl<K: Key, V: Data> Archive<K, V> {
@@ -86,6 +136,27 @@ impl<K: Key, V: Data> Archive<K, V> {
 }
 
 /// A table of which every worker has a copy. An operator asks for it with [`Setup::read`](super::Setup::read).
+///
+/// ```
+/// # use weir_engine::*;
+/// struct Price(Replica<String, i64>);
+///
+/// impl Operator for Price {
+///     type Key = i64;
+///     type Input = String;
+///     type Output = Option<i64>;
+///
+///     fn process(&mut self, order: Current<i64>, item: &String, output: &mut Output<Self>) -> Result<(), Interrupt> {
+///         output.emit(order, self.0.get(item).map(|price| *price));
+///         Ok(())
+///     }
+/// }
+///
+/// fn priced(orders: Keyed<i64, String>, changes: Keyed<String, i64>) -> Keyed<i64, Option<i64>> {
+///     let prices = changes.broadcast("prices", |price, newer| *price = newer);
+///     orders.process("price", |setup| Price(setup.read(&prices)))
+/// }
+/// ```
 pub struct Broadcast<K, V> {
     pub(super) state: Rc<Hot<K, V>>,
     pub(super) stage: Stage,

@@ -9,6 +9,16 @@ use crate::dataflow::{Combiner, Context, Node, Pipe, Shuffle};
 use crate::protocol::Stage;
 
 /// Records on their way through a job, each on whichever worker it happens to be.
+///
+/// ```
+/// # use weir_engine::*;
+/// fn long_words(lines: Stream<String>) -> Stream<String> {
+///     lines
+///         .flat_map(|line| line.split_whitespace().map(String::from).collect::<Vec<_>>())
+///         .filter(|word| word.len() > 3)
+///         .map(|word| word.to_lowercase())
+/// }
+/// ```
 #[must_use = "a stream that leads nowhere is thrown away"]
 pub struct Stream<T> {
     pub(super) pipeline: Pipeline,
@@ -60,6 +70,14 @@ impl<T: 'static> Stream<T> {
     /// Splits each record into a key and a value, and sends it to the worker that owns the key.
     ///
     /// Records of one key keep the order that they had in one partition of a source.
+    ///
+    /// ```
+    /// # use weir_engine::*;
+    /// # struct Payment { account: i64, cents: i64 }
+    /// fn by_account(payments: Stream<Payment>) -> Keyed<i64, i64> {
+    ///     payments.key_by(|payment| (payment.account, payment.cents))
+    /// }
+    /// ```
     pub fn key_by<K: Key, V: Data>(self, mut split: impl FnMut(T) -> (K, V) + 'static) -> Keyed<K, V> {
         let (shuffle, keyed) = Keyed::shuffled(&self);
         self.feed("key_by", move |batch| shuffle.route(batch.drain(..).map(&mut split)));
@@ -69,6 +87,13 @@ impl<T: 'static> Stream<T> {
     /// Like [`Stream::key_by`], but may first `merge` values of one key, so that a hot key floods no worker.
     ///
     /// Which values are merged, and in which order, is a matter of timing. The result must not depend on it.
+    ///
+    /// ```
+    /// # use weir_engine::*;
+    /// fn partial_counts(words: Stream<String>) -> Keyed<String, u64> {
+    ///     words.combine_by(|word| (word, 1), |count, more| *count += more)
+    /// }
+    /// ```
     pub fn combine_by<K: Key, V: Data>(
         self,
         mut split: impl FnMut(T) -> (K, V) + 'static,
@@ -135,6 +160,15 @@ impl<T: 'static> Stream<T> {
 
 impl<T: 'static, E: 'static> Stream<Result<T, E>> {
     /// Goes on with the good records, and sends the others to `errors`.
+    ///
+    /// ```
+    /// # use weir_engine::*;
+    /// fn numbers_and_others(pipeline: &Pipeline, lines: Stream<String>) -> (Stream<i64>, Stream<String>) {
+    ///     let others = pipeline.side_output();
+    ///     let numbers = lines.map(|line| line.parse().map_err(|_| line)).divert_errors(&others);
+    ///     (numbers, others.into_stream())
+    /// }
+    /// ```
     pub fn divert_errors(self, errors: &SideOutput<E>) -> Stream<T> {
         let errors = errors.emitter(Rc::new(Cell::new(self.stage)));
         self.then("divert_errors", move |batch, output| {
@@ -160,6 +194,31 @@ impl<K: Key, V: Data> Node for Combining<K, V> {
 }
 
 /// A stream that operators emit into beside their main output. See [`Setup::emitter`](super::Setup::emitter).
+///
+/// ```
+/// # use weir_engine::*;
+/// struct Screen(Emitter<i64>);
+///
+/// impl Operator for Screen {
+///     type Key = i64;
+///     type Input = u64;
+///     type Output = u64;
+///
+///     fn process(&mut self, account: Current<i64>, cents: &u64, output: &mut Output<Self>) -> Result<(), Interrupt> {
+///         if *cents > 1_000_000 {
+///             self.0.emit(*account);
+///         }
+///         output.emit(account, *cents);
+///         Ok(())
+///     }
+/// }
+///
+/// fn screen(pipeline: &Pipeline, payments: Keyed<i64, u64>) -> (Keyed<i64, u64>, Stream<i64>) {
+///     let suspects = pipeline.side_output();
+///     let payments = payments.process("screen", |setup| Screen(setup.emitter(&suspects)));
+///     (payments, suspects.into_stream())
+/// }
+/// ```
 pub struct SideOutput<T> {
     stream: Stream<T>,
     /// The stage of each part that emits into it.
