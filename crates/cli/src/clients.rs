@@ -44,6 +44,10 @@ impl Place {
             (_, Some(path)) => Config::load(&path)?,
             _ => return Ok(Target { kafka, ledger, patience }),
         };
+        anyhow::ensure!(
+            config.connections.postgres.is_none(),
+            "this command reads the built-in ledger, and the job writes to PostgreSQL: use audit/audit"
+        );
         Ok(Target { kafka: config.addresses(Role::Log), ledger: config.addresses(Role::Ledger), patience })
     }
 }

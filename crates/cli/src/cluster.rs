@@ -126,7 +126,9 @@ impl Up {
         let (broker, ledger) = (&status.kafka[0], &status.ledger[0]);
         say!("The cluster in {} is up.", self.dir.display())?;
         say!("  log      kcat -b {broker} -L")?;
-        say!("  ledger   psql -h {} -p {} -U weir weir", ledger.host, ledger.port)?;
+        let postgres = cluster.config().connections.postgres.as_ref();
+        let (user, database) = postgres.map_or(("weir", "weir"), |postgres| (&postgres.user, &postgres.database));
+        say!("  ledger   psql -h {} -p {} -U {user} {database}", ledger.host, ledger.port)?;
         say!("  console  {}", status.console)?;
         status.problems.iter().try_for_each(|problem| say!("{problem}"))?;
         Ok(())

@@ -29,7 +29,7 @@ pub struct Status {
     /// The log's brokers.
     #[serde(serialize_with = "as_one_string")]
     pub kafka: Vec<Address>,
-    /// The ledger's nodes.
+    /// The ledger's nodes, or the PostgreSQL server that stands in for them.
     #[serde(serialize_with = "as_strings")]
     pub ledger: Vec<Address>,
     /// The status page of a running machine.
@@ -38,7 +38,8 @@ pub struct Status {
     pub missing_copies: Option<u64>,
     /// How many voters may not vote yet, or do not answer.
     pub catching_up: usize,
-    /// The newest epoch that readers see, or 0 before the first. Unknown without a quorum.
+    /// The newest epoch that readers see, or 0 before the first. Unknown without a quorum, or, with an outside
+    /// sink, without a coordinator that has reached it.
     pub epoch: Option<u64>,
     /// Whether the job has not started, because it waits for `weir import`.
     pub awaits_import: bool,
@@ -104,7 +105,10 @@ impl Status {
         let console = config.machines[lists.iter().position(is_awake).unwrap_or(0)].address(Role::Machine);
         let mut status = Status {
             kafka: config.addresses(Role::Log),
-            ledger: config.addresses(Role::Ledger),
+            ledger: match &config.connections.postgres {
+                Some(postgres) => vec![Address::new(&postgres.host, postgres.port)],
+                None => config.addresses(Role::Ledger),
+            },
             console: format!("http://{console}"),
             missing_copies: catalog.as_ref().map(|catalog| catalog.stores.missing_copies),
             catching_up: votes.iter().filter(|vote| vote.is_none_or(|vote| vote.is_catching_up)).count(),
@@ -133,6 +137,11 @@ impl Status {
             status.problems.extend(catalog.as_ref().map(|catalog| explain_waiting(&catalog.import)));
         } else if config.workers() > 0 {
             status.examine_job(job);
+            if config.connections.postgres.is_some() {
+                // Only a coordinator that has been through to the server knows what readers see there.
+                let recovered = status.job.as_ref().filter(|job| job.generation.0 > 0);
+                status.epoch = recovered.map(|job| job.committed.0);
+            }
         }
         status
     }

@@ -28,6 +28,8 @@ pub struct Settings {
     pub batch_records: usize,
     /// How many transactions a sink commits at a time, which keeps each commit a command of modest size.
     pub batch_transactions: usize,
+    /// How long an outside sink keeps what an epoch wrote to a keyed table.
+    pub kept_changes: Duration,
     /// Whether the job waits for an [import](crate::import), rather than starting with no state.
     pub awaits_import: bool,
 }
@@ -43,6 +45,7 @@ impl Default for Settings {
             most_direct_workers: None,
             batch_records: 512,
             batch_transactions: 128,
+            kept_changes: Duration::from_secs(2 * 3600),
             awaits_import: false,
         }
     }

@@ -3,3 +3,4 @@
 //! `scripts/install-test-tools` installs what they need. Whatever goes wrong here panics.
 
 pub mod kafka;
+pub mod postgres;

@@ -26,6 +26,8 @@
 //! });
 //! ```
 
+pub mod conformance;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;

@@ -9,6 +9,7 @@ use futures::future::LocalBoxFuture;
 use weir_engine::{Commit, Destination, Environment, Pipeline, Sink, Transaction};
 pub use weir_ledger::{ColumnType, Row as Cells, TableSchema};
 use weir_ledger::{Epoch, EpochDescription, Generation, Offset, Progress, RowBuffer, TransactionId};
+use weir_postgres::PostgresSink;
 use weir_runtime::faults;
 
 /// A record that is a row of a table.
@@ -53,7 +54,9 @@ pub trait Row: 'static {
     }
 }
 
-/// The cluster's ledger. All of a job's tables change together, when an epoch commits.
+/// The cluster's ledger, or the PostgreSQL server that stands in for it if the cluster has a section `[postgres]`.
+///
+/// All of a job's tables change together, when an epoch commits.
 ///
 /// ```
 /// use weir::ledger::{Ledger, Row};
@@ -65,33 +68,54 @@ pub trait Row: 'static {
 ///     rejects.write_to(ledger.table());
 /// }
 /// ```
-pub struct Ledger(Rc<Tables>);
+pub struct Ledger {
+    sink: Rc<dyn Sink>,
+    buffers: Buffers,
+}
+
+/// One for each table.
+type Buffers = Rc<RefCell<Vec<RowBuffer>>>;
 
 impl Ledger {
     /// Makes the ledger a sink of `pipeline`. Call it once, and take every table from the result.
     pub fn new(pipeline: &Pipeline) -> Ledger {
-        let Environment { host, meta, store, settings, .. } = pipeline.environment().clone();
-        let tables = Rc::new(Tables {
-            ledger: weir_ledger::Ledger::new(host, meta, store),
-            buffers: Rc::default(),
-            spares: Rc::default(),
-            batch_transactions: settings.batch_transactions.max(1),
-        });
-        pipeline.sink("ledger", tables.clone());
-        Ledger(tables)
+        let ledger = Ledger::detached(pipeline.environment());
+        pipeline.sink("ledger", ledger.sink());
+        ledger
+    }
+
+    /// A ledger that belongs to no pipeline, for a test that calls its [sink](Ledger::sink) itself.
+    pub fn detached(environment: &Environment) -> Ledger {
+        let Environment { host, meta, store, settings, connections, .. } = environment;
+        let buffers = Buffers::default();
+        let sink: Rc<dyn Sink> = match &connections.postgres {
+            Some(postgres) => Rc::new(PostgresSink::new(host, meta.realm(), postgres, settings, buffers.clone())),
+            None => Rc::new(Tables {
+                ledger: weir_ledger::Ledger::new(host.clone(), meta.clone(), store.clone()),
+                buffers: buffers.clone(),
+                spares: Rc::default(),
+                batch_transactions: settings.batch_transactions.max(1),
+            }),
+        };
+        Ledger { sink, buffers }
+    }
+
+    /// What commits its tables.
+    pub fn sink(&self) -> Rc<dyn Sink> {
+        self.sink.clone()
     }
 
     /// The table of `T`, which is created if it does not exist. Pass it to [`weir_engine::Stream::write_to`].
     pub fn table<T: Row>(&self) -> Table<T> {
-        let mut buffers = self.0.buffers.borrow_mut();
+        let mut buffers = self.buffers.borrow_mut();
         buffers.push(RowBuffer::new(T::schema()));
-        Table { tables: self.0.clone(), index: buffers.len() - 1, rows: std::marker::PhantomData }
+        Table { buffers: self.buffers.clone(), index: buffers.len() - 1, rows: std::marker::PhantomData }
     }
 }
 
 /// One table of the [`Ledger`].
 pub struct Table<T> {
-    tables: Rc<Tables>,
+    buffers: Buffers,
     index: usize,
     rows: std::marker::PhantomData<fn(T)>,
 }
@@ -102,7 +126,7 @@ impl<T: Row> Destination<T> for Table<T> {
     }
 
     fn write(&mut self, rows: &[T]) -> anyhow::Result<()> {
-        let buffer = &mut self.tables.buffers.borrow_mut()[self.index];
+        let buffer = &mut self.buffers.borrow_mut()[self.index];
         for row in rows {
             let mut cells = if row.is_deletion() { buffer.delete() } else { buffer.upsert() };
             row.write(&mut cells);
@@ -114,9 +138,9 @@ impl<T: Row> Destination<T> for Table<T> {
 
 struct Tables {
     ledger: weir_ledger::Ledger,
-    buffers: Rc<RefCell<Vec<RowBuffer>>>,
+    buffers: Buffers,
     /// The last epoch's buffers, emptied. Growing new ones costs more than filling them does.
-    spares: Rc<RefCell<Vec<RowBuffer>>>,
+    spares: Buffers,
     batch_transactions: usize,
 }
 

@@ -17,6 +17,7 @@ impl Config {
     pub fn check(&self) -> Result<()> {
         ensure!(!self.machines.is_empty(), "there is no `machine`: add at least one");
         self.settings.check()?;
+        self.connections.postgres.iter().try_for_each(|postgres| postgres.check())?;
         let mut names = BTreeSet::new();
         for machine in &self.machines {
             let name = &machine.name;

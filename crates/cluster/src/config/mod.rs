@@ -250,6 +250,7 @@ impl Config {
             memory_budget: worker_memory_mib << 20,
             queue_bound: queue_time.map(QueueBound::Time).or(queue_bytes.map(QueueBound::Bytes)),
             most_direct_workers: self.settings.most_direct_workers,
+            kept_changes: self.settings.kept_changes,
             awaits_import: self.settings.awaits_import,
             ..weir_engine::Settings::default()
         }

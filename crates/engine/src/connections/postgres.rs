@@ -1,5 +1,6 @@
 use std::path::PathBuf;
 
+use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
 /// The section `[postgres]`: a PostgreSQL server that takes the job's tables.
@@ -30,6 +31,20 @@ pub struct Postgres {
 pub struct PostgresTls {
     /// The authorities to trust, in PEM, at the same absolute path on every machine. Without it, the system's.
     pub ca_file: Option<PathBuf>,
+}
+
+impl Postgres {
+    /// Refuses what could not work on any server.
+    pub fn check(&self) -> anyhow::Result<()> {
+        let is_plain = self.schema.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'));
+        ensure!(
+            is_plain && self.schema.len() <= 58 && self.schema.starts_with(|first: char| first.is_ascii_lowercase()),
+            "`postgres.schema` must be 1 to 58 small letters, digits and underscores, starting with a letter"
+        );
+        let mut files = self.password_file.iter().chain(self.tls.iter().flat_map(|tls| &tls.ca_file));
+        ensure!(files.all(|path| path.is_absolute()), "the files in `postgres` must be paths that start with /");
+        Ok(())
+    }
 }
 
 fn default_port() -> u16 {

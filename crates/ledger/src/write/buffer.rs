@@ -5,6 +5,7 @@ use std::sync::Arc;
 use weir_catalog::ledger::{ColumnSchema, ColumnType, TableSchema};
 
 use super::cells::Cells;
+use crate::column::Batch;
 use crate::error::RowError;
 use crate::file::{epoch_position, is_narrow, stored_columns};
 
@@ -68,6 +69,11 @@ impl RowBuffer {
     /// The memory that the rows take.
     pub fn bytes(&self) -> usize {
         self.cells.bytes()
+    }
+
+    /// Every row in the order of writing, for another store to take. If the table has deletes, a last column marks them.
+    pub fn batches(&self) -> impl Iterator<Item = Batch> {
+        self.cells.batches()
     }
 
     /// Forgets the rows, and keeps their memory for the next.

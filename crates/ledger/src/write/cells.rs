@@ -7,7 +7,7 @@ use std::hint::black_box;
 
 use weir_catalog::ledger::ColumnType;
 
-use crate::column::{Column, Strings, Values};
+use crate::column::{Batch, Column, Strings, Values};
 use crate::file::{FILE_ROWS, FILE_STRING_BYTES, is_narrow};
 
 /// So many rows stay in the nearest cache while one column after another is taken from them.
@@ -99,6 +99,17 @@ impl Cells {
     pub fn keys(&self, rows: &[u32], count: usize) -> Vec<Column> {
         let columns = self.transpose(rows, count).into_iter().enumerate();
         columns.map(|(position, words)| self.column(position, rows, self.values(position, words))).collect()
+    }
+
+    /// All rows in the order of their writing, as many at a time as one file takes.
+    pub fn batches(&self) -> impl Iterator<Item = Batch> {
+        let mut done = 0;
+        std::iter::from_fn(move || {
+            let next: Vec<u32> = (done as u32..self.rows.min(done + FILE_ROWS) as u32).collect();
+            let rows = self.rows_that_fit(&next);
+            done += rows;
+            (rows > 0).then(|| Batch { rows, columns: self.keys(&next[..rows], self.kinds.len()) })
+        })
     }
 
     /// All columns of as many of `rows` as one file takes. Beyond the key, narrow numerics come as integers.

@@ -1,0 +1,152 @@
+//! Connections: logging in, and telling a slow server from a silent one.
+
+use std::cell::Cell;
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+use tokio_postgres::config::SslMode;
+use tokio_postgres::{Client, Config, SimpleQueryMessage};
+use tokio_postgres_rustls::MakeRustlsConnect;
+use weir_engine::connections::Postgres;
+use weir_runtime::Host;
+
+use crate::names::private_schema;
+
+/// For logging in, and for a question that takes the server no work.
+const PATIENCE: Duration = Duration::from_secs(10);
+const WATCH_PERIOD: Duration = Duration::from_secs(3);
+/// A call ends after so many periods in a row in which neither end of its connection was seen to work.
+const SILENT_PERIODS: u32 = 2;
+
+/// These override the server's defaults. A decided epoch must be published however long that takes, and each
+/// statement must see all that was committed before it. Only a wait for a lock ends, so that it is reported.
+const OPTIONS: &str = "-c default_transaction_isolation=read\\ committed -c statement_timeout=0 -c lock_timeout=30s \
+                       -c idle_in_transaction_session_timeout=0 -c jit=off";
+/// A stricter `synchronous_commit` than `on` is left as it is.
+const GREETING: &str = "SELECT pg_backend_pid(),
+    CASE current_setting('synchronous_commit') WHEN 'off' THEN set_config('synchronous_commit', 'on', false) END";
+
+pub(crate) struct Server {
+    pub host: Host,
+    pub connection: Postgres,
+}
+
+pub(crate) struct Session {
+    pub client: Client,
+    has_progressed: Cell<bool>,
+}
+
+impl Server {
+    /// Runs `work` on a new connection called `name`, for as long as the server is seen to work on it.
+    pub async fn call<T>(&self, name: &str, work: impl AsyncFnOnce(&Session) -> Result<T>) -> Result<T> {
+        let watched = async |session: &Session| {
+            let greeting = self.host.timeout(PATIENCE, session.run(GREETING)).await.context("it does not answer")??;
+            tokio::select! {
+                biased;
+                outcome = work(session) => outcome,
+                () = self.silence(session, &greeting[0][0]) => Err(anyhow!("the connection has gone silent")),
+            }
+        };
+        let Postgres { host, port, .. } = &self.connection;
+        self.connect(name, watched).await.with_context(|| format!("PostgreSQL at {host}:{port}"))
+    }
+
+    /// No fixed limit would do: an epoch that takes longer to publish would be tried for ever.
+    async fn silence(&self, session: &Session, process: &str) {
+        let question = format!(
+            "SELECT 1 FROM pg_stat_activity
+             WHERE pid = {process} AND state = 'active' AND wait_event_type IS DISTINCT FROM 'Client'"
+        );
+        let is_busy = async || {
+            let asking = self.connect("weir:watch", async |other| other.run(&question).await);
+            matches!(self.host.timeout(PATIENCE, asking).await, Ok(Ok(rows)) if !rows.is_empty())
+        };
+        let mut silent_periods = 0;
+        while silent_periods < SILENT_PERIODS {
+            self.host.sleep(WATCH_PERIOD).await;
+            let is_working = session.has_progressed.take() || is_busy().await;
+            silent_periods = if is_working { 0 } else { silent_periods + 1 };
+        }
+    }
+
+    async fn connect<T>(&self, name: &str, work: impl AsyncFnOnce(&Session) -> Result<T>) -> Result<T> {
+        let connection = self.connection.clone();
+        // Files are read each time, so that a password or a certificate can be replaced while the job runs.
+        let (mut config, tls) = tokio::task::spawn_blocking(move || configure(&connection)).await??;
+        let connecting = self.host.timeout(PATIENCE, config.application_name(name).connect(tls));
+        let (client, socket) = connecting.await.context("it does not answer")?.context("cannot log in")?;
+        let session = Session { client, has_progressed: Cell::new(false) };
+        let mut socket = Box::pin(socket);
+        let outcome = {
+            let mut work = pin!(work(&session));
+            tokio::select! {
+                biased;
+                outcome = &mut work => outcome,
+                closed = &mut socket => {
+                    drop(socket);
+                    closed.context("the connection broke")?;
+                    return work.await;
+                }
+            }
+        };
+        // This says goodbye, or the server would log a complaint about every call.
+        drop(session);
+        let _ = futures::poll!(socket);
+        outcome
+    }
+}
+
+impl Session {
+    /// Sends `statements` as one message, so a client that freezes cannot hold their locks. A null comes as "".
+    pub async fn run(&self, statements: &str) -> Result<Vec<Vec<String>>> {
+        let messages = self.client.simple_query(statements).await?;
+        self.note_progress();
+        let rows = messages.iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => {
+                Some((0..row.len()).map(|at| row.get(at).unwrap_or("").to_owned()).collect())
+            }
+            _ => None,
+        });
+        Ok(rows.collect())
+    }
+
+    pub fn note_progress(&self) {
+        self.has_progressed.set(true);
+    }
+}
+
+fn configure(connection: &Postgres) -> Result<(Config, MakeRustlsConnect)> {
+    let Postgres { host, port, database, schema, user, password_file, tls } = connection;
+    let mut config = Config::new();
+    config.host(host).port(*port).dbname(database).user(user);
+    config.options(format!("{OPTIONS} -c search_path={}", private_schema(schema)));
+    config.ssl_mode(if tls.is_some() { SslMode::Require } else { SslMode::Disable });
+    if let Some(path) = password_file {
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        config.password(text.trim_end_matches(['\r', '\n']));
+    }
+    let roots = tls.as_ref().map_or(Ok(RootCertStore::empty()), |tls| authorities(tls.ca_file.as_deref()))?;
+    #[allow(deprecated, reason = "it lacks post-quantum key exchange, but the other provider needs cmake to build")]
+    let tls = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()));
+    let tls = tls.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
+    Ok((config, MakeRustlsConnect::new(tls)))
+}
+
+fn authorities(file: Option<&Path>) -> Result<RootCertStore> {
+    let certificates = match file {
+        Some(path) => CertificateDer::pem_file_iter(path)
+            .and_then(Iterator::collect)
+            .with_context(|| format!("cannot read certificates from {}", path.display()))?,
+        None => rustls_native_certs::load_native_certs().certs,
+    };
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(certificates);
+    ensure!(!roots.is_empty(), "there is no authority to trust: set `ca_file` to a PEM file that holds one");
+    Ok(roots)
+}

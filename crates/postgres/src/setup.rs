@@ -1,0 +1,61 @@
+//! What a coordinator checks and creates before the job runs.
+
+use std::sync::Arc;
+
+use anyhow::{Result, anyhow, ensure};
+use weir_ledger::TableSchema;
+
+use crate::names::{Owner, private_schema, quote};
+use crate::session::Session;
+use crate::tables;
+
+/// Refuses a server on which the promises could not be kept.
+pub(crate) async fn check_server(session: &Session, workers: usize) -> Result<()> {
+    let rows = session.run("SHOW max_prepared_transactions; SHOW fsync; SHOW server_encoding").await?;
+    let [prepared, fsync, encoding] = [0, 1, 2].map(|row| rows[row][0].as_str());
+    ensure!(
+        prepared.parse::<usize>()? >= workers.max(1),
+        "max_prepared_transactions is {prepared}, and the job needs one for each worker: set it to {workers} or more \
+         in postgresql.conf, and restart the server"
+    );
+    ensure!(fsync == "on", "fsync is off, so a power cut would lose what was committed: turn it on");
+    ensure!(encoding == "UTF8", "the database's encoding is {encoding}, which cannot hold all text: use one in UTF8");
+    Ok(())
+}
+
+/// Creates the sink's own tables, unless they exist. If two race, one fails, and finds them at its next try.
+pub(crate) async fn claim_schema(session: &Session, schema: &str, owner: &Owner) -> Result<()> {
+    let private = private_schema(schema);
+    let found =
+        format!("SELECT to_regclass('{private}.job'), to_regnamespace('\"{schema}\"'), to_regnamespace('{private}')");
+    let found = session.run(&found).await?.remove(0);
+    if found[0].is_empty() {
+        // `IF NOT EXISTS` would need the right to create schemas, even if an administrator has made both.
+        let missing = [schema, &private].into_iter().zip(&found[1..]).filter(|(_, found)| found.is_empty());
+        let schemas: String = missing.map(|(name, _)| format!("CREATE SCHEMA \"{name}\";")).collect();
+        let setup = include_str!("setup.sql").replace("{schema}", schema).replace("{owner}", &owner.to_string());
+        session.run(&(schemas + &setup)).await?;
+    }
+    Ok(())
+}
+
+/// Creates the tables that are new. It touches no other, since that would wait for readers and prepared transactions.
+pub(crate) async fn declare(session: &Session, schema: &str, tables: &[Arc<TableSchema>]) -> Result<()> {
+    let mut known = session.run("SELECT name, definition FROM tables").await?;
+    for table in tables {
+        let (name, definition) = (&table.name, tables::definition(table));
+        table.validate().map_err(|problem| anyhow!("the table `{name}` is not valid: {problem}"))?;
+        if let Some(row) = known.iter().find(|row| row[0] == *name) {
+            ensure!(
+                row[1] == definition,
+                "the table `{name}` exists as ({}), and the job declares ({definition}). Give the new one another name",
+                row[1]
+            );
+            continue;
+        }
+        let entry = format!("INSERT INTO tables VALUES ('{name}', {}, {})", quote(&definition), table.is_keyed());
+        session.run(&format!("{entry}; {}", tables::create(schema, table))).await?;
+        known.push(vec![name.clone(), definition]);
+    }
+    Ok(())
+}

@@ -1,0 +1,93 @@
+-- The sink's own tables and functions. They go into the private schema, which is the session's search path.
+
+-- One row. `head` is the newest epoch that readers see, and the changes of those up to `trimmed` are gone.
+CREATE TABLE job (owner text NOT NULL, fence bigint NOT NULL, head bigint NOT NULL, trimmed bigint NOT NULL);
+INSERT INTO job VALUES ('{owner}', 0, 0, 0);
+
+CREATE TABLE tables (name text PRIMARY KEY, definition text NOT NULL, is_keyed boolean NOT NULL);
+
+-- Each transaction adds a row for itself. Once it is no longer prepared, only this tells committed from lost.
+CREATE TABLE receipts (generation bigint NOT NULL, epoch bigint NOT NULL, writer bigint NOT NULL);
+
+CREATE TABLE epochs (epoch bigint PRIMARY KEY, committed_at timestamptz NOT NULL, generation bigint);
+CREATE TABLE epoch_offsets (
+    epoch bigint, topic text, log_partition bigint, next_offset bigint NOT NULL,
+    PRIMARY KEY (epoch, topic, log_partition)
+);
+CREATE VIEW "{schema}".epochs AS SELECT epoch, committed_at FROM epochs;
+CREATE VIEW "{schema}".epoch_offsets AS SELECT * FROM epoch_offsets;
+
+CREATE FUNCTION check_fence(state job, caller text, generation bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF state.owner <> caller THEN
+        RAISE 'the schema "{schema}" belongs to another cluster: choose another `schema`';
+    ELSIF state.fence > generation THEN
+        RAISE 'generation % is fenced: generation % has begun', generation, state.fence;
+    END IF;
+END $$;
+
+CREATE FUNCTION fence(caller text, generation bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM check_fence(job, caller, generation) FROM job FOR UPDATE;
+    UPDATE job SET fence = generation;
+END $$;
+
+-- Begins a worker's transaction. It takes no lock on `job`: a prepared transaction would keep that, and block the fence.
+CREATE FUNCTION enter(caller text, generation bigint, epoch bigint, writer bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM check_fence(job, caller, generation) FROM job;
+    IF epoch <= (SELECT head FROM job) THEN
+        RAISE 'epoch % is visible already, so nothing can be added to it', epoch;
+    END IF;
+    INSERT INTO receipts VALUES (generation, epoch, writer);
+END $$;
+
+-- Shows an epoch whose transactions have been committed, and trims old changes. Calling it again does nothing.
+CREATE FUNCTION publish(
+    new_epoch bigint, generations bigint[], writers bigint[],
+    topics text[], partitions bigint[], offsets bigint[], kept_seconds float8
+) RETURNS void LANGUAGE plpgsql
+-- Statistics never know the newest epoch, and a plan that scans whole tables would get slower as they grow.
+SET enable_seqscan = off SET work_mem = '64MB' AS $$
+DECLARE
+    state job;
+    lost bigint[];
+    expired bigint;
+    keyed text;
+BEGIN
+    SELECT * INTO STRICT state FROM job FOR UPDATE;
+    IF state.head >= new_epoch THEN
+        IF (SELECT generation FROM epochs WHERE epoch = new_epoch) <> generations[1] THEN
+            RAISE 'epoch % is visible already, with other contents than its checkpoint has', new_epoch;
+        END IF;
+        RETURN;
+    ELSIF state.head < new_epoch - 1 THEN
+        RAISE 'the job is at epoch %, and this database only at epoch %. It has lost what it committed, or is not the '
+            'one that the job began with. The job waits until that one is back', new_epoch, state.head;
+    END IF;
+
+    SELECT array_agg(writer) INTO lost FROM (
+        SELECT * FROM unnest(generations, writers) AS decided (generation, writer)
+        EXCEPT SELECT generation, writer FROM receipts WHERE epoch = new_epoch
+    ) AS missing;
+    IF lost IS NOT NULL THEN
+        RAISE 'the prepared transactions of writers % in epoch % were lost: rolled back by hand, or gone in a restore '
+            'or a failover. The job waits, rather than show part of an epoch', lost, new_epoch;
+    ELSIF (SELECT count(*) FROM receipts) <> cardinality(writers) THEN
+        RAISE 'a prepared transaction that no checkpoint holds was committed by hand. The job waits, rather than '
+            'show its rows in epoch %', new_epoch;
+    END IF;
+    DELETE FROM receipts;
+
+    -- A few epochs at a time, so that the first commit after a long stop is as quick as any.
+    SELECT coalesce(max(epoch), state.trimmed) INTO expired FROM epochs
+    WHERE epoch BETWEEN state.trimmed + 1 AND state.trimmed + 4
+        AND extract(epoch FROM now() - committed_at) > kept_seconds;
+    FOR keyed IN SELECT name FROM tables WHERE is_keyed LOOP
+        EXECUTE format('SELECT %I($1, $2, $3)', keyed || '_merge') USING new_epoch, state.trimmed, expired;
+    END LOOP;
+
+    INSERT INTO epochs VALUES (new_epoch, clock_timestamp(), generations[1]);
+    INSERT INTO epoch_offsets SELECT new_epoch, * FROM unnest(topics, partitions, offsets);
+    UPDATE job SET head = new_epoch, trimmed = expired;
+END $$;

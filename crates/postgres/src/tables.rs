@@ -1,0 +1,111 @@
+//! The SQL that makes one of a job's tables.
+//!
+//! Workers write to `NAME_changes`, whose view hides all beyond the newest published epoch. Publishing merges a keyed
+//! table's changes into `NAME_rows`, so reading the current rows costs the same however many changes are kept.
+
+use weir_ledger::{ColumnSchema, ColumnType, TableSchema};
+
+use crate::names::list;
+
+/// Tells whether a table that exists is the one that the job declares.
+pub(crate) fn definition(table: &TableSchema) -> String {
+    let columns = list(table.columns.iter().map(|column| declaration(column, column.nullable)));
+    let key = list(key(table).map(name));
+    format!("{columns}; key: {key}; deletes: {}", table.deletes)
+}
+
+pub(crate) fn create(schema: &str, table: &TableSchema) -> String {
+    let (own, columns) = (&table.name, list(table.columns.iter().map(name)));
+    // A deletion has only its key.
+    let stored = list(table.columns.iter().map(|column| declaration(column, column.nullable || table.deletes)));
+    let (deleted, flag) = if table.deletes { (", deleted", ", deleted boolean NOT NULL") } else { ("", "") };
+    let view = if table.is_keyed() { format!("{own}_changes") } else { own.clone() };
+    let changes = format!(
+        r#"CREATE TABLE {own}_changes ({stored}{flag}, epoch bigint NOT NULL, _order bigint NOT NULL);
+        CREATE INDEX ON {own}_changes (epoch);
+        CREATE VIEW "{schema}"."{view}" AS
+            SELECT {columns}, epoch{deleted} FROM {own}_changes WHERE epoch <= (SELECT head FROM job);"#
+    );
+    if table.is_keyed() { changes + &current_rows(schema, table) + &merge_function(table) } else { changes }
+}
+
+fn current_rows(schema: &str, table: &TableSchema) -> String {
+    let (own, first, identity) = (&table.name, &table.columns[0], identity(table, ""));
+    let columns = list(table.columns.iter().map(|column| declaration(column, column.nullable)));
+    // The unique index holds only digests of text, so it cannot serve a reader. This kind takes text of any length.
+    let lookup = match first.kind {
+        ColumnType::Text => format!("CREATE INDEX ON {own}_rows USING spgist ({});", name(first)),
+        _ => String::new(),
+    };
+    // The room left in each page lets a row be rewritten without touching any index.
+    format!(
+        r#"CREATE TABLE {own}_rows ({columns}, epoch bigint NOT NULL) WITH (fillfactor = 70);
+        CREATE UNIQUE INDEX ON {own}_rows ({identity}); {lookup}
+        CREATE VIEW "{schema}"."{own}" AS SELECT * FROM {own}_rows;"#
+    )
+}
+
+/// Keeps the last change of each key in epoch `$1` and applies it. Drops the changes after `$2`, up to `$3`.
+fn merge_function(table: &TableSchema) -> String {
+    let (own, columns, key) = (&table.name, list(table.columns.iter().map(name)), list(key(table).map(name)));
+    let values = table.columns[table.key_columns..].iter().map(name).chain(["epoch".to_owned()]);
+    let updates = list(values.map(|column| format!("{column} = excluded.{column}")));
+    let [identity, existing, changed] = ["", "existing.", "changed."].map(|prefix| identity(table, prefix));
+    let (deletions, upserts) = match table.deletes {
+        false => (String::new(), ""),
+        true => (
+            format!(
+                "DELETE FROM {own}_rows AS existing USING {own}_changes AS changed
+                WHERE changed.epoch = $1 AND changed.deleted AND ({existing}) = ({changed});"
+            ),
+            "AND NOT deleted",
+        ),
+    };
+    format!(
+        "CREATE FUNCTION {own}_merge(bigint, bigint, bigint) RETURNS void LANGUAGE sql AS $$
+            DELETE FROM {own}_changes WHERE ctid = ANY (ARRAY(
+                SELECT ctid FROM (
+                    SELECT ctid, row_number() OVER (PARTITION BY {key} ORDER BY _order DESC) AS rank
+                    FROM {own}_changes WHERE epoch = $1
+                ) AS ranked WHERE rank > 1
+            ));
+            {deletions}
+            INSERT INTO {own}_rows SELECT {columns}, epoch FROM {own}_changes WHERE epoch = $1 {upserts}
+                ON CONFLICT ({identity}) DO UPDATE SET {updates};
+            DELETE FROM {own}_changes WHERE epoch > $2 AND epoch <= $3;
+        $$;"
+    )
+}
+
+/// What the unique index holds. An entry takes at most 2.7 KB, and a longer key must not stop a decided epoch.
+fn identity(table: &TableSchema, prefix: &str) -> String {
+    list(key(table).map(|column| match (column.kind, name(column)) {
+        // `convert_to` may not be used in an index, and this gives the same bytes.
+        (ColumnType::Text, name) => {
+            format!("sha256(decode(replace({prefix}{name}, chr(92), repeat(chr(92), 2)), 'escape'))")
+        }
+        (ColumnType::Bytes, name) => format!("sha256({prefix}{name})"),
+        (_, name) => format!("{prefix}{name}"),
+    }))
+}
+
+fn key(table: &TableSchema) -> impl Iterator<Item = &ColumnSchema> {
+    table.columns[..table.key_columns].iter()
+}
+
+fn name(column: &ColumnSchema) -> String {
+    format!("\"{}\"", column.name)
+}
+
+fn declaration(column: &ColumnSchema, is_nullable: bool) -> String {
+    let kind = match column.kind {
+        ColumnType::BigInt => "bigint",
+        ColumnType::Numeric { scale } => &format!("numeric(38, {scale})"),
+        ColumnType::Double => "double precision",
+        ColumnType::Text => "text",
+        ColumnType::Bytes => "bytea",
+        ColumnType::Boolean => "boolean",
+        ColumnType::Timestamp => "timestamptz",
+    };
+    format!("{} {kind}{}", name(column), if is_nullable { "" } else { " NOT NULL" })
+}

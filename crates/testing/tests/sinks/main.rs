@@ -1,0 +1,5 @@
+//! The sinks against the conformance suite, and the suite against sinks with planted flaws.
+
+mod flawed;
+mod ledger;
+mod postgres;

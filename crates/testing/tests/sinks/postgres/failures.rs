@@ -1,0 +1,138 @@
+//! Servers that are shared, badly set, tampered with, guarded or silent.
+
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use weir::connections::PostgresTls;
+use weir_testing::conformance::sink::on_real_host;
+
+use super::*;
+
+fn one_row(rows: &mut RowBuffer) {
+    rows.upsert().integer(1).finish().unwrap();
+}
+
+#[test]
+fn too_few_prepared_transactions_are_refused_by_the_name_of_the_setting() {
+    let mut server = Server::start("");
+    on_real_host(async |host| {
+        let settings = Settings { workers: 3, ..Settings::default() };
+        let job = Process::with(&host, Realm(1), &connection(&server), &settings, numbers());
+        assert_fails(job.fence(1).await, "max_prepared_transactions is 0");
+        server.query("ALTER SYSTEM SET max_prepared_transactions = 2");
+        server.kill();
+        server.restart();
+        assert_fails(job.fence(1).await, "max_prepared_transactions is 2, and the job needs one for each worker");
+
+        // Others may have taken them.
+        let job = Process::new(&host, &connection(&server), numbers());
+        job.fence(1).await.unwrap();
+        ["a", "b"].iter().for_each(|name| _ = server.query(&format!("BEGIN; PREPARE TRANSACTION '{name}'")));
+        assert_fails(job.prepare(1, 0, one_row).await, "max_prepared_transactions");
+    });
+}
+
+#[test]
+fn jobs_on_one_server_leave_each_other_alone() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = |realm, schema: &str| {
+            let connection = Postgres { schema: schema.into(), ..connection(&server) };
+            Process::with(&host, Realm(realm), &connection, &Settings::default(), numbers())
+        };
+        let first = job(1, "public");
+        first.fence(1).await.unwrap();
+        first.prepare(1, 0, one_row).await.unwrap();
+        assert_fails(job(2, "public").fence(9).await, "belongs to another cluster");
+        for other in [job(1, "second"), job(2, "third")] {
+            other.fence(1).await.unwrap();
+            other.prepare(1, 0, one_row).await.unwrap();
+            other.fence(9).await.unwrap();
+            other.sink.abort_before(Generation(9)).await.unwrap();
+        }
+        first.commit(1, 1).await.unwrap();
+        assert_eq!(server.query("SELECT * FROM numbers; SELECT count(*) FROM pg_prepared_xacts"), "1|1\n0");
+    });
+}
+
+#[test]
+fn a_transaction_that_is_finished_by_hand_stops_the_job() {
+    let server = Server::start(SETTINGS);
+    let finish = |verb: &str, writer: u32| {
+        let name = server.query(&format!("SELECT gid FROM pg_prepared_xacts WHERE gid LIKE '%:{writer}'"));
+        server.query(&format!("{verb} PREPARED '{name}'"));
+    };
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        job.fence(1).await.unwrap();
+        for writer in 0..3 {
+            job.prepare(1, writer, one_row).await.unwrap();
+        }
+        finish("COMMIT", 1);
+        finish("ROLLBACK", 2);
+        assert_fails(job.commit(1, 3).await, "writers {2} in epoch 1 were lost");
+        assert_fails(job.commit(1, 1).await, "committed by hand");
+        assert_fails(job.commit(2, 1).await, "this database only at epoch 0");
+        assert_eq!(server.query("SELECT count(*) FROM numbers"), "0");
+    });
+}
+
+#[test]
+fn tls_is_verified_and_the_password_comes_from_a_file() {
+    let (mut server, mut stranger) = (Server::start(SETTINGS), Server::start(""));
+    let (authority, folder) = (server.demand_tls_and("open sesame"), tempfile::tempdir().unwrap());
+    let trusting = |ca_file| Some(PostgresTls { ca_file });
+    let password = folder.path().join("password");
+    let (host, password_file, tls) = ("localhost".into(), Some(password.clone()), trusting(Some(authority)));
+    let right = Postgres { host, password_file, tls, ..connection(&server) };
+    on_real_host(async |host| {
+        let fence = async |connection| Process::new(&host, &connection, numbers()).fence(1).await;
+        assert_fails(fence(right.clone()).await, "cannot read");
+        std::fs::write(&password, "open barley\n").unwrap();
+        assert_fails(fence(right.clone()).await, "password authentication failed");
+        std::fs::write(&password, "open sesame\n").unwrap();
+        assert_fails(fence(Postgres { tls: None, ..right.clone() }).await, "no encryption");
+        assert_fails(fence(Postgres { port: stranger.port, ..right.clone() }).await, "does not support TLS");
+        assert_fails(fence(Postgres { host: "127.0.0.1".into(), ..right.clone() }).await, "not valid for name");
+        let tls = trusting(Some(stranger.demand_tls_and("unused")));
+        assert_fails(fence(Postgres { tls, ..right.clone() }).await, "invalid peer certificate");
+
+        let job = Process::new(&host, &right, numbers());
+        job.fence(1).await.unwrap();
+        job.write_epoch(1, one_row).await;
+        assert_eq!(server.query("SELECT * FROM numbers"), "1|1");
+    });
+}
+
+#[test]
+fn a_slow_call_is_waited_for_and_a_silent_one_is_given_up() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        job.fence(1).await.unwrap();
+        server.query(
+            "CREATE FUNCTION slowly() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(12); RETURN NEW; END';
+             CREATE TRIGGER slow BEFORE INSERT ON public_weir.epochs FOR EACH ROW EXECUTE FUNCTION slowly()",
+        );
+        job.write_epoch(1, one_row).await;
+
+        // The worker's session is stopped while it waits for its next statement.
+        let mut call = job.sink.pre_commit(transaction(2, 0));
+        let session = loop {
+            assert!(futures::poll!(&mut call).is_pending());
+            host.sleep(Duration::from_millis(20)).await;
+            let found = server.query("SELECT pid FROM pg_stat_activity WHERE state = 'idle in transaction'");
+            if let Ok(pid) = found.parse() {
+                break Pid::from_raw(pid).unwrap();
+            }
+        };
+        kill_process(session, Signal::STOP).unwrap();
+        let outcome = call.await;
+        kill_process(session, Signal::CONT).unwrap();
+        assert_fails(outcome, "gone silent");
+
+        job.fence(2).await.unwrap();
+        job.sink.abort_before(Generation(2)).await.unwrap();
+        assert_eq!(server.query("SELECT count(*) FROM pg_prepared_xacts"), "0");
+    });
+}

@@ -1,0 +1,89 @@
+//! The PostgreSQL sink, against a real server.
+
+mod conformance;
+mod failures;
+mod tables;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use anyhow::Result;
+use weir::connections::Postgres;
+use weir::{Commit, Destination, Epoch, Generation, Offsets, Settings, Sink, Transaction};
+use weir_ledger::{ColumnType, RowBuffer, TableSchema};
+use weir_postgres::PostgresSink;
+use weir_runtime::Host;
+use weir_runtime::rpc::Realm;
+use weir_servers::postgres::Server;
+
+/// Defaults that would break a sink that took them as they are.
+const SETTINGS: &str = "max_prepared_transactions = 16
+    default_transaction_isolation = 'repeatable read'
+    synchronous_commit = off";
+
+fn connection(server: &Server) -> Postgres {
+    let (host, database, schema, user) = ("127.0.0.1".into(), "weir".into(), "public".into(), "weir".into());
+    Postgres { host, port: server.port, database, schema, user, password_file: None, tls: None }
+}
+
+fn numbers() -> TableSchema {
+    TableSchema::new("numbers").column("number", ColumnType::BigInt)
+}
+
+/// A process that writes one table.
+struct Process {
+    sink: Rc<PostgresSink>,
+    buffers: Rc<RefCell<Vec<RowBuffer>>>,
+}
+
+impl Process {
+    fn new(host: &Host, connection: &Postgres, table: TableSchema) -> Process {
+        Process::with(host, Realm(1), connection, &Settings::default(), table)
+    }
+
+    fn with(host: &Host, realm: Realm, connection: &Postgres, settings: &Settings, table: TableSchema) -> Process {
+        let buffers = Rc::new(RefCell::new(vec![RowBuffer::new(table)]));
+        Process { sink: Rc::new(PostgresSink::new(host, realm, connection, settings, buffers.clone())), buffers }
+    }
+
+    async fn fence(&self, generation: u64) -> Result<()> {
+        self.sink.fence(Generation(generation)).await
+    }
+
+    async fn prepare(&self, epoch: u64, writer: u32, fill: impl FnOnce(&mut RowBuffer)) -> Result<()> {
+        fill(&mut self.buffers.borrow_mut()[0]);
+        self.sink.pre_commit(transaction(epoch, writer)).await
+    }
+
+    async fn commit(&self, epoch: u64, writers: u32) -> Result<()> {
+        let transactions: Vec<_> = (0..writers).map(|writer| transaction(epoch, writer)).collect();
+        let offsets = Offsets::from([("it's a \\topic".to_owned(), [(7, epoch as i64)].into())]);
+        self.sink.commit(Commit { epoch: Epoch(epoch), transactions: &transactions, offsets: &offsets }).await
+    }
+
+    async fn write_epoch(&self, epoch: u64, fill: impl FnOnce(&mut RowBuffer)) {
+        self.prepare(epoch, 0, fill).await.unwrap();
+        self.commit(epoch, 1).await.unwrap();
+    }
+}
+
+impl Destination<i64> for Process {
+    fn name(&self) -> String {
+        "numbers".into()
+    }
+
+    fn write(&mut self, records: &[i64]) -> Result<()> {
+        let buffer = &mut self.buffers.borrow_mut()[0];
+        Ok(records.iter().try_for_each(|&number| buffer.upsert().integer(number).finish())?)
+    }
+}
+
+fn transaction(epoch: u64, writer: u32) -> Transaction {
+    Transaction { generation: Generation(1), epoch: Epoch(epoch), writer }
+}
+
+#[track_caller]
+fn assert_fails(outcome: Result<()>, words: &str) {
+    let error = format!("{:#}", outcome.unwrap_err());
+    assert!(error.contains(words), "{error}");
+}
