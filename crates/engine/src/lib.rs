@@ -16,6 +16,7 @@ mod pipeline;
 mod protocol;
 pub mod report;
 mod settings;
+mod time;
 mod worker;
 
 pub use checkpoint::{Offsets, Transaction};
@@ -27,4 +28,5 @@ pub use pipeline::{
     Partitions, Pipeline, Reader, Replica, Setup, SideOutput, Sink, Source, State, Stream,
 };
 pub use settings::{Environment, Settings};
+pub use time::{Expiring, Rejected, Timed, Timers, Watermarks, Window, Windows};
 pub use worker::work;

@@ -50,6 +50,8 @@ pub(crate) enum Order {
     Inject(Generation, Epoch),
     /// The checkpoint is complete, so the catalog now keeps its files.
     Completed(Generation, Epoch),
+    /// Some worker's memory is full of this epoch's output, so leave the timers that have not fired for the next.
+    Curtail(Generation, Epoch),
     Probe(Probe),
 }
 
@@ -98,6 +100,8 @@ pub(crate) enum Progress {
     CaughtUp,
     /// The open epoch has used up the memory budget, so the next barrier should come early.
     Crowded(Epoch),
+    /// The epoch has used up the memory budget while it closes, and timers anywhere may be adding to it.
+    Flooded(Epoch),
     /// The snapshot and the transactions of this epoch are durable.
     Prepared(Epoch, Box<WorkerSnapshot>, SnapshotCost),
     Failed(Failure),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use async_trait::async_trait;
-use weir_engine::{Partitions, Pipeline, Reader, Source, Stream};
+use weir_engine::{Partitions, Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
 use weir_kafka::{Batch, BatchReader, Client, Consumer, ConsumerSettings, Position, TopicPartition};
 
 /// Weir's log keeps whatever a group of such a name has not yet committed, whatever its retention says.
@@ -53,6 +53,32 @@ pub fn read<T: 'static>(pipeline: &Pipeline, topic: &str, decode: impl Fn(Record
     let client = Client::new(&environment.host, environment.kafka.clone());
     let partitions = environment.settings.partitions;
     pipeline.source(topic, Topic { client, name: topic.to_owned(), partitions, decode: Rc::new(decode) })
+}
+
+/// Like [`read`], in event time: `decode` also gives each record's time, in milliseconds since 1970.
+///
+/// The second stream has the records that are late, far in the future or unreadable. It must lead somewhere.
+///
+/// ```
+/// # use std::time::Duration;
+/// # use weir::{Destination, Pipeline, Rejected, Timed, Watermarks};
+/// fn pages(pipeline: &Pipeline, rejects: impl Destination<Rejected<String, i64>>) -> Timed<String> {
+///     let watermarks = Watermarks::with_lateness(Duration::from_secs(5));
+///     let (pages, rejected) = weir::log::read_timed(pipeline, "views", watermarks, |record| {
+///         let page = record.value.and_then(|value| str::from_utf8(value).ok()).ok_or(record.offset)?;
+///         Ok((record.timestamp_ms, page.to_owned()))
+///     });
+///     rejected.write_to(rejects);
+///     pages
+/// }
+/// ```
+pub fn read_timed<T: 'static, E: 'static>(
+    pipeline: &Pipeline,
+    topic: &str,
+    watermarks: Watermarks,
+    decode: impl Fn(Record<'_>) -> Result<(i64, T), E> + 'static,
+) -> (Timed<T>, Stream<Rejected<T, E>>) {
+    read(pipeline, topic, move |record| (record.partition, decode(record))).with_watermarks(watermarks)
 }
 
 struct Topic<Decode> {

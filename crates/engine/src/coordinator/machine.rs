@@ -235,12 +235,17 @@ impl Coordinator {
                     run.hurry(now);
                 }
             }
+            (Progress::Flooded(epoch), Step::Collecting(collection)) if epoch == run.epoch => {
+                if !std::mem::replace(&mut collection.is_curtailed, true) {
+                    tell_all(&mut self.effects, run, Order::Curtail(run.generation, epoch));
+                }
+            }
             (Progress::Prepared(epoch, snapshot, cost), _) if epoch == run.epoch => {
                 let manifest = run.collect(worker, *snapshot, cost);
                 self.effects.extend(manifest.map(|manifest| Effect::Complete(run.generation, manifest)));
             }
             (Progress::Failed(failure), _) => self.handle_failure(now, worker, failure),
-            (Progress::Running | Progress::Prepared(..), _) => {}
+            (Progress::Running | Progress::Flooded(_) | Progress::Prepared(..), _) => {}
         }
     }
 

@@ -51,6 +51,7 @@ pub(super) enum Step {
 pub(super) struct Collection {
     pub injected_at: Moment,
     pub is_hurried: bool,
+    pub is_curtailed: bool,
     snapshots: BTreeMap<WorkerIndex, WorkerSnapshot>,
     report: CheckpointReport,
 }
@@ -119,7 +120,13 @@ impl Run {
     pub fn begin_checkpoint(&mut self, now: Moment) {
         let report = CheckpointReport { epoch: self.epoch, ..CheckpointReport::default() };
         let snapshots = BTreeMap::new();
-        self.step = Step::Collecting(Collection { injected_at: now, is_hurried: false, snapshots, report });
+        self.step = Step::Collecting(Collection {
+            injected_at: now,
+            is_hurried: false,
+            is_curtailed: false,
+            snapshots,
+            report,
+        });
     }
 
     /// Makes the next barrier come as soon as it can.
@@ -134,7 +141,7 @@ impl Run {
     /// Notes that `worker` has made its part durable, and gives the manifest once all have.
     pub fn collect(&mut self, worker: WorkerIndex, snapshot: WorkerSnapshot, cost: SnapshotCost) -> Option<Manifest> {
         let slowest = self.name(worker);
-        let Step::Collecting(Collection { injected_at, is_hurried, snapshots, report }) = &mut self.step else {
+        let Step::Collecting(Collection { injected_at, is_hurried, snapshots, report, .. }) = &mut self.step else {
             return None;
         };
         snapshots.insert(worker, snapshot);

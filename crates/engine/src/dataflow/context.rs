@@ -7,6 +7,7 @@ use weir_state::Storage;
 
 use crate::Environment;
 use crate::protocol::{Failure, WorkerIndex};
+use crate::time::Clock;
 
 /// What all parts of one worker's dataflow share.
 pub(crate) struct Context {
@@ -15,6 +16,7 @@ pub(crate) struct Context {
     pub tokenizer: Tokenizer,
     pub here: WorkerIndex,
     pub workers: usize,
+    pub clock: Clock,
     /// Wakes the worker when something outside its loop has made work for it.
     pub waker: AtomicWaker,
     /// The operator whose code is running. A panic leaves it set, and so names the culprit.
@@ -33,6 +35,7 @@ impl Context {
             tokenizer,
             here,
             workers,
+            clock: Clock::default(),
             waker: AtomicWaker::new(),
             running: RefCell::new("the pipeline's builder".into()),
             effects: Cell::new(0),

@@ -18,6 +18,8 @@ pub(crate) trait Input {
     fn offsets(&self) -> BTreeMap<u32, i64>;
 
     fn backlog(&self) -> Option<u64>;
+
+    fn is_at_end(&self, partition: u32, offset: i64) -> bool;
 }
 
 pub(crate) struct SourceInput<S: Source> {
@@ -61,5 +63,9 @@ impl<S: Source> Input for SourceInput<S> {
 
     fn backlog(&self) -> Option<u64> {
         Some(self.reader.as_ref().map_or(Some(0), Reader::backlog)? + self.unfed.len() as u64)
+    }
+
+    fn is_at_end(&self, partition: u32, offset: i64) -> bool {
+        self.reader.as_ref().is_some_and(|reader| reader.is_at_end(partition, offset))
     }
 }

@@ -14,6 +14,7 @@ use weir_state::{Hash32, Turn};
 
 use super::{Context, Node};
 use crate::pipeline::{Current, Interrupt, Operator, Output};
+use crate::time::PendingTimers;
 
 /// A fetch costs a round trip however little it asks for, so it waits for this many batches' worth of records.
 const BATCHES_WORTH_A_FETCH: usize = 2;
@@ -38,6 +39,7 @@ pub(crate) struct KeyedNode<O: Operator> {
     /// Of the keys of the batch in hand.
     hashes: Vec<Hash32>,
     fetches: Vec<Fetch>,
+    timers: Option<Rc<PendingTimers<O::Key>>>,
     parked: Parked<O::Key, O::Input>,
     /// Parked keys whose state has not been asked for yet.
     unrequested: Vec<O::Key>,
@@ -65,11 +67,12 @@ impl<O: Operator> KeyedNode<O> {
         output: Output<O>,
         prefetches: Vec<Prefetch>,
         fetches: Vec<Fetch>,
+        timers: Option<Rc<PendingTimers<O::Key>>>,
     ) -> KeyedNode<O> {
         let filter = vec![0; if fetches.is_empty() { 0 } else { FILTER_SLOTS }];
         let parked = Parked { keys: BTreeMap::new(), records: 0, filter };
         let (context, (hashes, unrequested, requests)) = (context.clone(), Default::default());
-        KeyedNode { context, operator, output, prefetches, hashes, fetches, parked, unrequested, requests }
+        KeyedNode { context, operator, output, prefetches, hashes, fetches, timers, parked, unrequested, requests }
     }
 
     pub fn consume(&mut self, batch: &mut Vec<(O::Key, O::Input)>) -> anyhow::Result<()> {
@@ -195,6 +198,15 @@ impl<O: Operator> Node for RefCell<KeyedNode<O>> {
 
     fn is_settled(&self) -> bool {
         self.borrow().parked.records == 0 || faults::planted("snapshot-leaves-parked-records-behind")
+    }
+
+    fn is_due(&self, watermark: i64) -> bool {
+        self.borrow().timers.as_ref().is_some_and(|timers| timers.is_due(watermark))
+    }
+
+    fn fire(&self, watermark: i64, helping: usize) -> anyhow::Result<usize> {
+        let KeyedNode { timers: Some(timers), operator, output, .. } = &mut *self.borrow_mut() else { return Ok(0) };
+        timers.fire(watermark, helping, |key, time| operator.on_timer(Current::new(key), time, output))
     }
 
     fn end_epoch(&self) -> anyhow::Result<()> {

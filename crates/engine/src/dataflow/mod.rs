@@ -3,6 +3,7 @@
 mod combiner;
 mod context;
 mod edge;
+mod indexed;
 mod input;
 mod keyed;
 mod pipe;
@@ -17,17 +18,20 @@ use weir_catalog::job::Epoch;
 pub(crate) use self::combiner::Combiner;
 pub(crate) use self::context::Context;
 pub(crate) use self::edge::{Edge, Shuffle};
+pub(crate) use self::indexed::{Indexed, WithIndex};
 pub(crate) use self::input::{Input, SourceInput};
 pub(crate) use self::keyed::{Fetch, KeyedNode, Prefetch, Resident};
 pub(crate) use self::pipe::{Flush, Pipe};
-pub(crate) use self::saved::{Cold, Hot, Saved, SavedState, States, save};
+pub(crate) use self::saved::{Cold, Durable, Hot, Saved, SavedState, Snapshot, States, decode_all, encode, save};
 use crate::pipeline::{Partitions, Sink};
 use crate::protocol::Stage;
+use crate::time::SourceTimes;
 
 /// All parts of a job, each list in an order in which records only flow forwards.
 #[derive(Default)]
 pub(crate) struct Dataflow {
     pub inputs: Vec<(Rc<str>, Box<dyn Input>)>,
+    pub timed_sources: Vec<Rc<SourceTimes>>,
     pub pipes: Vec<Rc<dyn Flush>>,
     pub edges: Vec<Rc<dyn Edge>>,
     pub nodes: Vec<Placed>,
@@ -78,13 +82,27 @@ pub(crate) trait Node {
         true
     }
 
-    /// Emits all that belongs to the epoch. Called once all of the epoch's input has been processed.
-    fn end_epoch(&self) -> anyhow::Result<()>;
+    /// Whether it has timers up to `watermark`.
+    fn is_due(&self, _watermark: i64) -> bool {
+        false
+    }
+
+    /// Fires at most `helping` of those timers, and says how many. Called once it has all of the epoch's input.
+    fn fire(&self, _watermark: i64, _helping: usize) -> anyhow::Result<usize> {
+        Ok(0)
+    }
+
+    /// Emits all that belongs to the epoch. Called after its input has been processed, and its timers fired.
+    fn end_epoch(&self) -> anyhow::Result<()> {
+        Ok(())
+    }
 }
 
 impl Dataflow {
+    /// With event time there is one more, which is empty. Its barriers tell all workers whether any has timers left.
     pub fn last_stage(&self) -> Stage {
-        self.edges.iter().map(|edge| edge.stage()).max().unwrap_or(Stage::SOURCES)
+        let last = self.edges.iter().map(|edge| edge.stage()).max().unwrap_or(Stage::SOURCES);
+        if self.timed_sources.is_empty() { last } else { last.next() }
     }
 
     /// Pushes every record that is in a pipe as far as it can go.

@@ -37,6 +37,10 @@ impl<T> Pipe<T> {
         self.consumer.replace(Some((operator, Box::new(consumer))));
     }
 
+    pub fn is_attached(&self) -> bool {
+        self.consumer.borrow().is_some()
+    }
+
     #[inline]
     pub fn push(&self, record: T) {
         let mut batch = self.batch.borrow_mut();

@@ -217,11 +217,11 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Saved for Cold<K, V> {
     }
 }
 
-fn encode(manifest: &impl Serialize) -> Bytes {
+pub(crate) fn encode(manifest: &impl Serialize) -> Bytes {
     postcard::to_stdvec(manifest).expect("a manifest can always be encoded").into()
 }
 
-fn decode_all<M: DeserializeOwned>(descriptions: &[Bytes]) -> anyhow::Result<Vec<M>> {
+pub(crate) fn decode_all<M: DeserializeOwned>(descriptions: &[Bytes]) -> anyhow::Result<Vec<M>> {
     let decode = |description: &Bytes| match postcard::take_from_bytes(description) {
         Ok((manifest, [])) => Ok(manifest),
         _ => Err(anyhow::anyhow!("it was saved as another kind of state")),

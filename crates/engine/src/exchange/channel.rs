@@ -4,6 +4,7 @@ use weir_catalog::job::Epoch;
 
 use super::{Credit, Item, Lane, Parcel};
 use crate::protocol::WorkerIndex;
+use crate::time::Reading;
 
 /// Beyond this size, a larger message is no cheaper by the byte.
 const LARGEST_SHIPMENT: u64 = 256 << 10;
@@ -51,10 +52,10 @@ impl Outgoing {
         self.queue.push_back(Item::Parcel(parcel));
     }
 
-    pub fn push_barrier(&mut self, epoch: Epoch) {
+    pub fn push_barrier(&mut self, epoch: Epoch, reading: Reading) {
         self.queued_barriers += 1;
         let after_bytes = self.sent_bytes + self.queued_bytes;
-        self.queue.push_back(Item::Barrier { epoch, after_bytes });
+        self.queue.push_back(Item::Barrier { epoch, after_bytes, reading });
         self.was_heavy = after_bytes - std::mem::replace(&mut self.bytes_before_epoch, after_bytes) > 2 * self.window;
     }
 
@@ -167,6 +168,14 @@ impl Incoming {
     pub fn barrier(&self) -> Option<Epoch> {
         match self.queue.front()? {
             Item::Barrier { epoch, .. } => Some(*epoch),
+            Item::Parcel(_) => None,
+        }
+    }
+
+    /// What that barrier says of event time.
+    pub fn reading(&self) -> Option<Reading> {
+        match self.queue.front()? {
+            Item::Barrier { reading, .. } => Some(*reading),
             Item::Parcel(_) => None,
         }
     }

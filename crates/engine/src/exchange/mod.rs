@@ -25,6 +25,7 @@ pub(crate) use self::routes::Routes;
 pub use self::window::QueueBound;
 use self::window::Window;
 use crate::protocol::{EdgeId, Stage, WorkerIndex};
+use crate::time::Reading;
 
 /// One worker's ends of all channels.
 #[derive(Debug)]
@@ -53,7 +54,7 @@ struct Channels {
     /// The incoming channel whose turn it is.
     turn: usize,
     /// A barrier that goes out once all that this worker relays from before it has gone.
-    deferred_barrier: Option<Epoch>,
+    deferred_barrier: Option<(Epoch, Reading)>,
 }
 
 /// Encoded records of one edge, for one worker.
@@ -70,7 +71,7 @@ pub(crate) struct Parcel {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Item {
     Parcel(Parcel),
-    Barrier { epoch: Epoch, after_bytes: u64 },
+    Barrier { epoch: Epoch, after_bytes: u64, reading: Reading },
 }
 
 /// A receiver's leave to send.
@@ -129,10 +130,10 @@ impl Exchange {
     }
 
     /// Follows all that was sent into `stage` with the barrier of `epoch`.
-    pub fn send_barrier(&mut self, stage: Stage, epoch: Epoch) {
+    pub fn send_barrier(&mut self, stage: Stage, epoch: Epoch, reading: Reading) {
         let [row, column] = Lane::both(stage);
-        self.push_barrier(row, epoch);
-        self.lane(column).deferred_barrier = Some(epoch);
+        self.push_barrier(row, epoch, reading);
+        self.lane(column).deferred_barrier = Some((epoch, reading));
     }
 
     /// Whether `stage` may take in more, given what it would send on.
@@ -205,11 +206,12 @@ impl Exchange {
                     self.send(row.stage, parcel);
                 }
             }
-            if let Some(epoch) = self.lanes[&column].deferred_barrier
+            if let Some((epoch, reading)) = self.lanes[&column].deferred_barrier
                 && self.lanes[&row].is_at_barrier(epoch)
             {
                 self.lane(column).deferred_barrier = None;
-                self.push_barrier(column, epoch);
+                let relayed = self.lanes[&row].incoming.iter().filter_map(Incoming::reading);
+                self.push_barrier(column, epoch, relayed.fold(reading, Reading::merge));
             }
         }
     }
@@ -242,6 +244,11 @@ impl Exchange {
     pub fn is_aligned(&self, stage: Stage, epoch: Epoch) -> bool {
         let is_done = |channels: &Channels| channels.deferred_barrier.is_none() && channels.is_at_barrier(epoch);
         Lane::both(stage).iter().all(|lane| is_done(&self.lanes[lane]))
+    }
+
+    /// What all other workers have said of event time, once `stage` is aligned. A relay speaks for its row too.
+    pub fn reading(&self, stage: Stage) -> Reading {
+        self.incoming(stage).filter_map(Incoming::reading).fold(Reading::default(), Reading::merge)
     }
 
     /// Lets the next epoch in, once the snapshot of `epoch` has been taken.
@@ -319,9 +326,9 @@ impl Exchange {
         self.stirred.insert(peer);
     }
 
-    fn push_barrier(&mut self, lane: Lane, epoch: Epoch) {
+    fn push_barrier(&mut self, lane: Lane, epoch: Epoch, reading: Reading) {
         for channel in &mut self.lanes.get_mut(&lane).expect("the lane exists").outgoing {
-            channel.push_barrier(epoch);
+            channel.push_barrier(epoch, reading);
             self.stirred.insert(channel.peer);
         }
     }

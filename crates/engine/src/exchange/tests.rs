@@ -85,7 +85,7 @@ fn every_record_arrives_once_in_order_and_in_its_own_epoch() {
             let (here, there) = (random.random_range(0..workers), random.random_range(0..workers));
             let is_open = !is_closing[here] && epochs[here] < Epoch(4);
             if is_open && random.random_ratio(1, 60) {
-                job.exchanges[here].send_barrier(STAGE, epochs[here]);
+                job.exchanges[here].send_barrier(STAGE, epochs[here], Reading::default());
                 is_closing[here] = true;
             } else if is_open && here != there && job.exchanges[here].has_room_after(Stage(0)) {
                 job.send(here, there, epochs[here], sent[here][there]);
@@ -120,7 +120,7 @@ fn barrier_delay_behind_a_slow_receiver(bound: QueueBound) -> Duration {
         work(&mut job);
     }
     let injected = job.now;
-    job.exchanges.iter_mut().for_each(|exchange| exchange.send_barrier(STAGE, Epoch(1)));
+    job.exchanges.iter_mut().for_each(|exchange| exchange.send_barrier(STAGE, Epoch(1), Reading::default()));
     while !job.exchanges[0].is_aligned(STAGE, Epoch(1)) {
         work(&mut job);
     }
@@ -138,7 +138,7 @@ fn barriers_do_not_grow_with_the_square_of_the_workers() {
     let mut job = Job::new(1000, None, USUAL_BOUND);
     job.carry(|| true);
     job.messages = 0;
-    job.exchanges.iter_mut().for_each(|exchange| exchange.send_barrier(STAGE, Epoch(1)));
+    job.exchanges.iter_mut().for_each(|exchange| exchange.send_barrier(STAGE, Epoch(1), Reading::default()));
     (0..3).for_each(|_| job.carry(|| true));
     assert!(job.exchanges.iter().all(|exchange| exchange.is_aligned(STAGE, Epoch(1))));
     assert!(job.messages < 64_000, "{} messages", job.messages);
@@ -149,7 +149,7 @@ fn a_barrier_exposes_a_lost_parcel() {
     let mut job = Job::new(2, None, QueueBound::Bytes(2 * RECORD_BYTES as u64));
     job.send(0, 1, Epoch(1), 0);
     let _lost = job.exchanges[0].poll_shipment();
-    job.exchanges[0].send_barrier(STAGE, Epoch(1));
+    job.exchanges[0].send_barrier(STAGE, Epoch(1), Reading::default());
     let (_, barrier) = job.exchanges[0].poll_shipment().unwrap();
     assert!(job.exchanges[1].handle_shipment(job.now, WorkerIndex(0), barrier).is_err());
 }
@@ -159,7 +159,7 @@ fn a_barrier_exposes_a_repeated_parcel() {
     let mut job = Job::new(2, None, QueueBound::Bytes(2 * RECORD_BYTES as u64));
     job.send(0, 1, Epoch(1), 0);
     let (_, parcel) = job.exchanges[0].poll_shipment().unwrap();
-    job.exchanges[0].send_barrier(STAGE, Epoch(1));
+    job.exchanges[0].send_barrier(STAGE, Epoch(1), Reading::default());
     let (_, barrier) = job.exchanges[0].poll_shipment().unwrap();
     let mut shipments = [parcel.clone(), parcel, barrier].into_iter();
     assert!(shipments.try_for_each(|it| job.exchanges[1].handle_shipment(job.now, WorkerIndex(0), it)).is_err());
@@ -169,14 +169,14 @@ fn a_barrier_exposes_a_repeated_parcel() {
 fn records_that_share_a_message_with_a_barrier_wait_behind_it() {
     let mut job = Job::new(2, None, USUAL_BOUND);
     job.send(0, 1, Epoch(1), 0);
-    job.exchanges[0].send_barrier(STAGE, Epoch(1));
+    job.exchanges[0].send_barrier(STAGE, Epoch(1), Reading::default());
     job.send(0, 1, Epoch(2), 1);
     let (_, shipment) = job.exchanges[0].poll_shipment().unwrap();
     assert_eq!(shipment.items.len(), 3);
     job.exchanges[1].handle_shipment(job.now, WorkerIndex(0), shipment).unwrap();
     assert_eq!([job.take(1), job.take(1)], [Some((0, Epoch(1), 0)), None]);
 
-    job.exchanges[1].send_barrier(STAGE, Epoch(1));
+    job.exchanges[1].send_barrier(STAGE, Epoch(1), Reading::default());
     job.carry(|| true);
     job.exchanges[1].lift_barriers(job.now, Epoch(1));
     assert_eq!(job.take(1), Some((0, Epoch(2), 1)));
@@ -186,9 +186,9 @@ fn records_that_share_a_message_with_a_barrier_wait_behind_it() {
 fn the_last_of_64_senders_still_gets_credit_and_the_others_cannot_fill_memory_meanwhile() {
     for bound in [QueueBound::Bytes(1), USUAL_BOUND] {
         let mut job = Job::new(65, Some(65), bound);
-        (0..64).for_each(|worker| job.exchanges[worker].send_barrier(STAGE, Epoch(1)));
+        (0..64).for_each(|worker| job.exchanges[worker].send_barrier(STAGE, Epoch(1), Reading::default()));
         (0..1000).for_each(|number| job.send(64, 0, Epoch(1), number));
-        job.exchanges[64].send_barrier(STAGE, Epoch(1));
+        job.exchanges[64].send_barrier(STAGE, Epoch(1), Reading::default());
         let mut run_ahead = 0;
         for number in 0..1000 {
             run_ahead += (1..64).map(|sender| job.fill(sender, Epoch(2))).sum::<usize>();

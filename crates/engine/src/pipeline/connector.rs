@@ -41,6 +41,13 @@ pub trait Reader<T>: 'static {
 
     /// How many records are known to be waiting. `None` until it has heard.
     fn backlog(&self) -> Option<u64>;
+
+    /// Whether `partition` is known to have no record at `offset` or later. Only then can it count as idle.
+    ///
+    /// A reader should answer for each partition if it can, or a busy one keeps a quiet one from ever being idle.
+    fn is_at_end(&self, partition: u32, offset: i64) -> bool {
+        self.backlog() == Some(0) && self.offsets(0).get(&partition) == Some(&offset)
+    }
 }
 
 /// An output store with two-phase commit.

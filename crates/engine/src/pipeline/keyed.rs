@@ -30,19 +30,25 @@ impl<K: Key, V: 'static> Keyed<K, V> {
         name: &str,
         build: impl FnOnce(&mut Setup<O>) -> O,
     ) -> Keyed<K, O::Output> {
-        let pipeline = self.stream.pipeline.clone();
-        let name = pipeline.claim(name);
-        self.edges.iter().for_each(|edge| _ = edge.operator().replace(name.clone()));
-
-        let mut setup = Setup::new(&pipeline, name.clone(), self.stream.stage);
+        let (name, input) = self.lead_to(name);
+        let pipeline = input.pipeline.clone();
+        let mut setup = Setup::new(&pipeline, name.clone(), input.stage);
         let operator = build(&mut setup);
-        let next = Stream { origin: name.clone(), ..self.stream.follower(setup.stage.get()) };
+        let next = Stream { origin: name.clone(), ..input.follower(setup.stage.get()) };
         let output = Output(Emitter { pipe: next.pipe.clone(), context: pipeline.context().clone() });
-        let node = KeyedNode::new(pipeline.context(), operator, output, setup.prefetches, setup.fetches);
+        let node = KeyedNode::new(pipeline.context(), operator, output, setup.prefetches, setup.fetches, setup.timers);
         let node = Rc::new(RefCell::new(node));
         pipeline.add_node(name.clone(), next.stage, node.clone());
-        self.stream.attach(name, move |batch| node.borrow_mut().consume(batch));
+        setup.sweepers.into_iter().for_each(|sweeper| pipeline.add_node(name.clone(), next.stage, sweeper));
+        input.attach(name, move |batch| node.borrow_mut().consume(batch));
         Keyed { stream: next, edges: Vec::new() }
+    }
+
+    /// Claims the name of the operator that comes next, and gives that operator's input.
+    pub(crate) fn lead_to(self, operator: &str) -> (Rc<str>, Stream<(K, V)>) {
+        let name = self.stream.pipeline.claim(operator);
+        self.edges.iter().for_each(|edge| _ = edge.operator().replace(name.clone()));
+        (name, self.stream)
     }
 
     /// Both streams as one, for an operator with two inputs. There is no particular order between the two.

@@ -20,7 +20,7 @@ pub use self::operator::{Current, Interrupt, Operator, Output, Setup};
 pub use self::state::{Archive, Broadcast, Replica, State};
 pub use self::stream::{Emitter, SideOutput, Stream};
 use crate::Environment;
-use crate::dataflow::{Context, Dataflow, Node, Outline, Pipe, Placed, Saved, SourceInput};
+use crate::dataflow::{Context, Dataflow, Indexed, Node, Outline, Pipe, Placed, Saved, SourceInput, WithIndex};
 use crate::protocol::{Failure, Stage, WorkerIndex};
 
 /// What can travel between workers, and be kept as state.
@@ -41,9 +41,14 @@ impl Job {
     }
 
     pub(crate) fn instantiate(&self, context: &Rc<Context>) -> Result<Dataflow, Failure> {
-        let parts = Parts { context: context.clone(), dataflow: RefCell::default(), names: RefCell::default() };
-        let pipeline = Pipeline(Rc::new(parts));
-        contain_panics(context, || (self.0)(&pipeline))?;
+        let (dataflow, names, requirements) = Default::default();
+        let pipeline = Pipeline(Rc::new(Parts { context: context.clone(), dataflow, names, requirements }));
+        contain_panics(context, || {
+            (self.0)(&pipeline);
+            for (complaint, is_met) in pipeline.0.requirements.take() {
+                assert!(is_met(&pipeline.dataflow()), "{complaint}");
+            }
+        })?;
         Ok(pipeline.0.dataflow.take())
     }
 
@@ -76,7 +81,11 @@ struct Parts {
     context: Rc<Context>,
     dataflow: RefCell<Dataflow>,
     names: RefCell<BTreeSet<Rc<str>>>,
+    requirements: RefCell<Vec<Requirement>>,
 }
+
+/// What to say unless something holds once all of the job is laid out.
+type Requirement = (String, Box<dyn Fn(&Dataflow) -> bool>);
 
 impl Pipeline {
     /// The records of `source`. Its offsets are saved with every checkpoint.
@@ -104,11 +113,11 @@ impl Pipeline {
         &self.0.context.environment
     }
 
-    fn context(&self) -> &Rc<Context> {
+    pub(crate) fn context(&self) -> &Rc<Context> {
         &self.0.context
     }
 
-    fn dataflow(&self) -> std::cell::RefMut<'_, Dataflow> {
+    pub(crate) fn dataflow(&self) -> std::cell::RefMut<'_, Dataflow> {
         self.0.dataflow.borrow_mut()
     }
 
@@ -122,11 +131,24 @@ impl Pipeline {
         name
     }
 
-    fn add_node(&self, name: Rc<str>, stage: Stage, node: Rc<dyn Node>) {
+    pub(crate) fn add_node(&self, name: Rc<str>, stage: Stage, node: Rc<dyn Node>) {
         self.dataflow().nodes.push(Placed { name, stage, node, ended: Default::default() });
     }
 
-    fn add_state(&self, name: &str, state: Rc<dyn Saved>) {
+    fn require(&self, complaint: String, is_met: impl Fn(&Dataflow) -> bool + 'static) {
+        self.0.requirements.borrow_mut().push((complaint, Box::new(is_met)));
+    }
+
+    pub(crate) fn require_watermarks(&self, user: &str) {
+        let complaint = format!("`{user}` uses event time, but no source has watermarks; read one with `read_timed`");
+        self.require(complaint, |dataflow| !dataflow.timed_sources.is_empty());
+    }
+
+    pub(crate) fn add_indexed_state(&self, name: &str, state: Rc<dyn Indexed>) {
+        self.add_state(name, Rc::new(WithIndex(state, self.environment().host.clone())));
+    }
+
+    pub(crate) fn add_state(&self, name: &str, state: Rc<dyn Saved>) {
         let name = self.claim(name).to_string();
         let mut dataflow = self.dataflow();
         dataflow.outline.states.insert(name.clone());

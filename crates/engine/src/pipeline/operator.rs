@@ -1,13 +1,13 @@
 use std::cell::Cell;
-use std::marker::PhantomData;
 use std::rc::Rc;
 
 use weir_catalog::Key;
 use weir_state::Turn;
 
 use super::{Archive, Broadcast, Data, Emitter, Pipeline, Replica, SideOutput, State};
-use crate::dataflow::{Cold, Fetch, Hot, Prefetch, Resident};
+use crate::dataflow::{Cold, Fetch, Hot, Node, Prefetch, Resident};
 use crate::protocol::Stage;
+use crate::time::PendingTimers;
 
 /// A step of a job that remembers things for each key.
 ///
@@ -53,6 +53,11 @@ pub trait Operator: Sized + 'static {
         output: &mut Output<Self>,
     ) -> Result<(), Interrupt>;
 
+    /// Called when the watermark reaches a time that was set with [`Timers`](crate::Timers). It cannot read archives.
+    fn on_timer(&mut self, _key: Current<'_, Self::Key>, _time: i64, _output: &mut Output<Self>) -> anyhow::Result<()> {
+        anyhow::bail!("it set a timer, but has no `on_timer`; add one")
+    }
+
     /// Called when all of an epoch's records have been handled, and all broadcast tables have all of it.
     /// What it writes and emits still belongs to that epoch.
     fn end_epoch(&mut self, _output: &mut Output<Self>) -> anyhow::Result<()> {
@@ -64,7 +69,7 @@ pub trait Operator: Sized + 'static {
 #[derive(Debug)]
 pub struct Current<'a, K> {
     key: &'a K,
-    pub(super) turn: Turn,
+    pub(crate) turn: Turn,
 }
 
 impl<'a, K> Current<'a, K> {
@@ -124,12 +129,14 @@ impl<E: Into<anyhow::Error>> From<E> for Interrupt {
 
 /// Gives an operator its state and its side outputs while it is being built.
 pub struct Setup<O: Operator> {
-    pipeline: Pipeline,
-    operator: Rc<str>,
+    pub(crate) pipeline: Pipeline,
+    pub(crate) operator: Rc<str>,
     pub(super) stage: Rc<Cell<Stage>>,
-    pub(super) prefetches: Vec<Prefetch>,
+    pub(crate) prefetches: Vec<Prefetch>,
     pub(super) fetches: Vec<Fetch>,
-    builds: PhantomData<O>,
+    pub(crate) timers: Option<Rc<PendingTimers<O::Key>>>,
+    /// They remove state that has expired, after the operator has ended each epoch.
+    pub(crate) sweepers: Vec<Rc<dyn Node>>,
 }
 
 impl<O: Operator> Setup<O> {
@@ -141,7 +148,8 @@ impl<O: Operator> Setup<O> {
             stage,
             prefetches: Vec::new(),
             fetches: Vec::new(),
-            builds: PhantomData,
+            timers: None,
+            sweepers: Vec::new(),
         }
     }
 

@@ -21,11 +21,11 @@ use crate::protocol::Stage;
 /// ```
 #[must_use = "a stream that leads nowhere is thrown away"]
 pub struct Stream<T> {
-    pub(super) pipeline: Pipeline,
-    pub(super) pipe: Rc<Pipe<T>>,
-    pub(super) stage: Stage,
+    pub(crate) pipeline: Pipeline,
+    pub(crate) pipe: Rc<Pipe<T>>,
+    pub(crate) stage: Stage,
     /// The nearest named part upstream, for errors in closures that have no name of their own.
-    pub(super) origin: Rc<str>,
+    pub(crate) origin: Rc<str>,
 }
 
 impl<T: 'static> Stream<T> {
@@ -124,11 +124,19 @@ impl<T: 'static> Stream<T> {
     }
 
     /// An empty stream that comes after this one.
-    pub(super) fn follower<U>(&self, stage: Stage) -> Stream<U> {
+    pub(crate) fn follower<U>(&self, stage: Stage) -> Stream<U> {
         Stream { pipeline: self.pipeline.clone(), pipe: self.pipeline.pipe(), stage, origin: self.origin.clone() }
     }
 
-    pub(super) fn then<U: 'static>(
+    /// Refuses the job unless this stream, of `what`, is given somewhere to go.
+    pub(crate) fn required(self, what: &str) -> Stream<T> {
+        let pipe = self.pipe.clone();
+        let complaint = format!("the {what} after `{}` would be dropped in silence; write them somewhere", self.origin);
+        self.pipeline.require(complaint, move |_| pipe.is_attached());
+        self
+    }
+
+    pub(crate) fn then<U: 'static>(
         self,
         verb: &str,
         mut step: impl FnMut(&mut Vec<T>, &Pipe<U>) + 'static,
@@ -148,7 +156,7 @@ impl<T: 'static> Stream<T> {
     }
 
     /// All that feed a pipe were attached before its consumer is, so flushing in this order leaves nothing behind.
-    pub(super) fn attach(self, name: Rc<str>, consumer: impl FnMut(&mut Vec<T>) -> anyhow::Result<()> + 'static) {
+    pub(crate) fn attach(self, name: Rc<str>, consumer: impl FnMut(&mut Vec<T>) -> anyhow::Result<()> + 'static) {
         self.pipe.attach(name, consumer);
         self.pipeline.dataflow().pipes.push(self.pipe);
     }

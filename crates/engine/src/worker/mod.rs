@@ -113,6 +113,7 @@ impl Worker {
             }
             Order::Inject(generation, epoch) => _ = share_of(generation).inspect(|share| share.inject(epoch)),
             Order::Completed(generation, epoch) => _ = share_of(generation).inspect(|share| share.completed(epoch)),
+            Order::Curtail(generation, epoch) => _ = share_of(generation).inspect(|share| share.curtail(epoch)),
             Order::Probe(probe) => self.probe(probe, Rc::downgrade(coordinator)),
         }
     }

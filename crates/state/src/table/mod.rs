@@ -148,6 +148,11 @@ impl<K: Key, V> Table<K, V> {
         self.entries.iter().map(|(key, value)| (key, value))
     }
 
+    /// Like [`Table::iter`], for going through it a part at a time while it does not change.
+    pub fn entries(&self) -> &[(K, V)] {
+        &self.entries
+    }
+
     /// How many entries have changed since the last snapshot.
     pub fn changed_len(&self) -> usize {
         self.changed.count()

@@ -1,9 +1,6 @@
 //! One worker's share of one generation: the loop that moves records, and closes epochs.
-//!
-//! An epoch closes stage by stage. The sources stop. Then each stage in turn waits for the barrier on all of
-//! its channels, emits what it still holds, and sends the barrier on to the next. After the last stage, all
-//! state reflects exactly the input before the barrier. The snapshot is taken, and the sources go on while
-//! it is made durable.
+
+mod closing;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::convert::Infallible;
@@ -15,6 +12,7 @@ use std::time::Duration;
 use weir_catalog::job::{Epoch, Generation};
 use weir_runtime::Moment;
 
+use self::closing::Closing;
 use super::Reporter;
 use super::pace::Pace;
 use super::peers::{Peers, Switchboard};
@@ -40,19 +38,14 @@ pub(super) struct Share {
     snapshots: Snapshots,
     /// By stage.
     paces: Vec<RefCell<Pace>>,
+    /// By node, for its timers.
+    firing_paces: Vec<RefCell<Pace>>,
     /// The epoch that is open, or is closing.
     epoch: Cell<Epoch>,
     closing: Cell<Option<Closing>>,
     is_crowded: Cell<bool>,
     has_caught_up: Cell<bool>,
     records_read: Cell<u64>,
-}
-
-#[derive(Clone, Copy)]
-struct Closing {
-    since: Moment,
-    /// The first stage that has not ended the epoch.
-    stage: Stage,
 }
 
 impl Share {
@@ -74,6 +67,7 @@ impl Share {
             peers: OnceCell::new(),
             snapshots: Snapshots::new(&context, reporter.clone()),
             paces: vec![RefCell::new(Pace::new(context.batch_records())); usize::from(dataflow.last_stage().0) + 1],
+            firing_paces: vec![RefCell::new(Pace::new(context.batch_records())); dataflow.nodes.len()],
             context,
             reporter,
             dataflow: RefCell::new(dataflow),
@@ -88,13 +82,6 @@ impl Share {
 
     pub fn generation(&self) -> Generation {
         self.reporter.generation
-    }
-
-    pub fn inject(&self, epoch: Epoch) {
-        assert!(epoch == self.epoch.get() && self.closing.get().is_none(), "the barrier of {epoch} is out of turn");
-        self.closing.set(Some(Closing { since: self.now(), stage: Stage::SOURCES }));
-        self.paces.iter().for_each(|pace| pace.borrow_mut().busy = Duration::ZERO);
-        self.context.waker.wake();
     }
 
     pub fn completed(&self, epoch: Epoch) {
@@ -169,7 +156,7 @@ impl Share {
                 has_worked = true;
             }
         }
-        has_worked |= self.close_stage(dataflow);
+        has_worked |= self.close_stage(dataflow, later_work);
         self.pack_parcels(dataflow, None);
         while let Some((peer, shipment)) = self.exchange.borrow_mut().poll_shipment() {
             peers.send(peer, shipment);
@@ -235,7 +222,7 @@ impl Share {
     }
 
     fn read_sources(&self, dataflow: &mut Dataflow, task: &mut task::Context<'_>, helping: usize) -> Option<usize> {
-        if self.closing.get().is_some() {
+        if self.closing.get().is_some() || self.context.clock.is_behind() {
             return None;
         }
         let mut served = None;
@@ -252,46 +239,6 @@ impl Share {
         served
     }
 
-    /// Ends the epoch in the next stage, if all of the epoch has reached it.
-    fn close_stage(&self, dataflow: &Dataflow) -> bool {
-        let (Some(Closing { since, stage }), epoch) = (self.closing.get(), self.epoch.get()) else { return false };
-        let has_all_input = stage == Stage::SOURCES || self.exchange.borrow().is_aligned(stage, epoch);
-        has_all_input && self.end_nodes(dataflow, stage) && {
-            if stage < dataflow.last_stage() {
-                self.pack_parcels(dataflow, Some(stage.next()));
-                self.exchange.borrow_mut().send_barrier(stage.next(), epoch);
-                self.closing.set(Some(Closing { since, stage: stage.next() }));
-            } else if self.context.check().is_ok() {
-                self.snapshots.take(dataflow, epoch, self.now() - since);
-                self.exchange.borrow_mut().note_alignment(self.now() - since);
-                self.exchange.borrow_mut().lift_barriers(self.now(), epoch);
-                self.epoch.set(epoch.next());
-                self.closing.set(None);
-                self.is_crowded.set(false);
-            }
-            true
-        }
-    }
-
-    /// Ends the epoch in the stage's nodes, in order, and says whether all have. What one emits as it ends may
-    /// leave the next waiting for cold state, so this goes on from where it last stopped.
-    fn end_nodes(&self, dataflow: &Dataflow, stage: Stage) -> bool {
-        let epoch = self.epoch.get();
-        for placed in dataflow.nodes.iter().filter(|placed| placed.stage == stage && placed.ended.get() < epoch) {
-            if !placed.node.is_settled() {
-                self.context.run_as(&placed.name, || placed.node.advance(true).map(|_| ()));
-                dataflow.flush();
-                if !placed.node.is_settled() {
-                    return false;
-                }
-            }
-            self.context.run_as(&placed.name, || placed.node.end_epoch());
-            dataflow.flush();
-            placed.ended.set(epoch);
-        }
-        true
-    }
-
     /// Hands the exchange the records that are worth a parcel, and all that go into the stage `emptied`.
     fn pack_parcels(&self, dataflow: &Dataflow, emptied: Option<Stage>) {
         let mut exchange = self.exchange.borrow_mut();
@@ -305,14 +252,22 @@ impl Share {
 
     /// Asks for the barrier, if there is a reason not to wait for it.
     fn report_needs(&self, dataflow: &Dataflow) {
-        if !self.has_caught_up.get() && backlog(dataflow) == Some(0) {
+        let is_behind = self.context.clock.is_behind();
+        if !self.has_caught_up.get() && (is_behind || backlog(dataflow) == Some(0)) {
             self.has_caught_up.set(true);
             self.reporter.report(Progress::CaughtUp);
         }
         let buffered_bytes: u64 = dataflow.outline.sinks.values().map(|sink| sink.buffered_bytes()).sum();
         let is_over_budget = buffered_bytes > self.context.environment.settings.memory_budget / 2;
-        if is_over_budget && self.closing.get().is_none() && !self.is_crowded.replace(true) {
-            self.reporter.report(Progress::Crowded(self.epoch.get()));
+        match self.closing.get() {
+            None if (is_over_budget || is_behind) && !self.is_crowded.replace(true) => {
+                self.reporter.report(Progress::Crowded(self.epoch.get()));
+            }
+            Some(closing) if is_over_budget && !closing.is_curtailed && !dataflow.timed_sources.is_empty() => {
+                self.curtail(self.epoch.get());
+                self.reporter.report(Progress::Flooded(self.epoch.get()));
+            }
+            _ => {}
         }
     }
 
