@@ -16,6 +16,8 @@ pub struct JobReport {
     pub generation: Generation,
     /// The newest epoch that readers can see.
     pub committed: Epoch,
+    /// How far event time has come, in milliseconds since 1970, if the job is running and has a watermark.
+    pub watermark_ms: Option<i64>,
     /// The generation's workers. Empty while the job is not running.
     pub workers: Vec<WorkerReport>,
     /// Why nothing is being committed, from a failure until the next commit.

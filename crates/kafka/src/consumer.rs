@@ -1,5 +1,6 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
 use std::time::Duration;
 
 use kafka_protocol::messages::{
@@ -9,7 +10,7 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::StrBytes;
 use tokio::sync::{Notify, mpsc};
-use weir_runtime::{Address, Task};
+use weir_runtime::{Address, Host, Moment, Task};
 
 use crate::client::{RETRY_PAUSE, by_topic};
 use crate::routing::{Lanes, route};
@@ -31,6 +32,7 @@ pub struct Consumer {
     ready: VecDeque<Fetched>,
     /// For each partition, the offset after what was handed out, and the high watermark that came with it.
     progress: Vec<(i64, Option<i64>)>,
+    ends: Rc<Ends>,
     failure: Option<Error>,
     _fetching: Task<()>,
 }
@@ -83,7 +85,10 @@ impl Consumer {
     pub fn new(client: &Client, settings: ConsumerSettings, assignment: Vec<(TopicPartition, i64)>) -> Consumer {
         let (output, responses) = mpsc::channel(1);
         let progress = assignment.iter().map(|(_, offset)| (*offset, None)).collect();
+        let (host, trusted_for) = (client.host.clone(), settings.max_wait + settings.patience);
+        let ends = Rc::new(Ends { host, trusted_for, heard: vec![Cell::new(None); assignment.len()] });
         let fetcher = Fetcher {
+            ends: ends.clone(),
             client: client.clone(),
             cursors: assignment.iter().map(|(_, offset)| Cell::new((*offset, None))).collect(),
             partitions: assignment.into_iter().map(|(partition, _)| partition).collect(),
@@ -96,7 +101,7 @@ impl Consumer {
             let error = route(&fetcher.client, &fetcher.partitions, &fetcher).await;
             let _ = fetcher.output.send(Err(error)).await;
         });
-        Consumer { responses, ready: VecDeque::new(), progress, failure: None, _fetching: fetching }
+        Consumer { responses, ready: VecDeque::new(), progress, ends, failure: None, _fetching: fetching }
     }
 
     /// Waits for the next stretch of any partition. Cancel-safe. After an error, it gives that error for ever.
@@ -125,6 +130,19 @@ impl Consumer {
     pub fn is_caught_up(&self) -> bool {
         self.backlog() == Some(0)
     }
+
+    /// Whether a broker has just now said that the partition at `index` has nothing at `offset` or later.
+    pub fn is_at_end(&self, index: usize, offset: i64) -> bool {
+        let Ends { host, trusted_for, heard } = &*self.ends;
+        heard[index].get().is_some_and(|(end, at)| end <= offset && host.now() - at <= *trusted_for)
+    }
+}
+
+/// Where each partition ended in its latest answer, and when that came. A silent broker may have more by now.
+struct Ends {
+    host: Host,
+    trusted_for: Duration,
+    heard: Vec<Cell<Option<(i64, Moment)>>>,
 }
 
 struct Fetcher {
@@ -133,6 +151,7 @@ struct Fetcher {
     partitions: Vec<TopicPartition>,
     /// Like [`Consumer::progress`], for what was sent to `output`.
     cursors: Vec<Cell<(i64, Option<i64>)>>,
+    ends: Rc<Ends>,
     /// Longer limits, for brokers whose last fetch got no answer in time.
     patience: RefCell<BTreeMap<Address, Duration>>,
     /// The leaders that have not answered since they last failed to.
@@ -252,6 +271,7 @@ impl Fetcher {
         }
         Error::check(data.error_code, format_args!("to read {partition}"))?;
         let high_watermark = if data.last_stable_offset >= 0 { data.last_stable_offset } else { data.high_watermark };
+        self.ends.heard[index].set(Some((high_watermark, self.ends.host.now())));
         let (batches, next_offset) = committed_batches(data, offset).map_err(|cause| Error::Unreadable {
             partition: partition.clone(),
             offset,

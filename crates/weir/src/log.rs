@@ -202,4 +202,9 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
         let in_hand = self.stretch.as_ref().map_or(0, |stretch| stretch.end - self.offsets[stretch.index].1);
         Some(self.consumer.backlog()? + in_hand.max(0) as u64)
     }
+
+    fn is_at_end(&self, partition: u32, offset: i64) -> bool {
+        let index = self.offsets.binary_search_by_key(&partition, |&(number, _)| number);
+        index.is_ok_and(|index| self.consumer.is_at_end(index, offset))
+    }
 }

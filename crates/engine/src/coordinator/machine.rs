@@ -153,7 +153,8 @@ impl Coordinator {
         match &self.phase {
             Phase::Preparing { .. } => self.report.clone(),
             Phase::Running(run) => {
-                JobReport { workers: run.workers(), straggler: run.straggler(now), ..self.report.clone() }
+                let watermark_ms = run.activities.iter().filter_map(|activity| activity.watermark).min();
+                JobReport { watermark_ms, workers: run.workers(), straggler: run.straggler(now), ..self.report.clone() }
             }
         }
     }

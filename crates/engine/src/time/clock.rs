@@ -58,6 +58,11 @@ impl Clock {
         self.position.get().watermark
     }
 
+    /// The watermark, once it has moved.
+    pub fn known_watermark(&self) -> Option<i64> {
+        Some(self.watermark()).filter(|&watermark| watermark > -FURTHEST)
+    }
+
     /// Whether timers of an earlier barrier have yet to fire.
     pub fn is_behind(&self) -> bool {
         self.position.get().is_behind

@@ -278,6 +278,7 @@ impl Share {
             records_read: self.records_read.get(),
             backlog: backlog(&dataflow),
             archives: dataflow.states.values().map(|state| state.archived()).sum(),
+            watermark: self.context.clock.known_watermark(),
             aligning: self.aligning(),
             is_uploading: self.snapshots.is_uploading(),
             awaited: self.aligning().and_then(|stage| exchange.silent_peers(stage).next()),
