@@ -7,7 +7,8 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::StrBytes;
 use weir_runtime::{Address, Host};
 
-use crate::{Connection, Error, ErrorCode, TopicPartition, Versioned};
+use crate::security::Security;
+use crate::{Connection, Error, ErrorCode, OutsideKafka, TopicPartition, Versioned};
 
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -17,6 +18,9 @@ pub struct Client {
     pub(crate) host: Host,
     /// Every broker heard of, with those that failed last at the back.
     brokers: Rc<RefCell<Vec<Address>>>,
+    security: Rc<Security>,
+    /// Why the latest question is being asked again.
+    setback: Rc<RefCell<Option<Error>>>,
 }
 
 /// What a broker said about some topics.
@@ -26,7 +30,12 @@ pub struct Metadata {
     pub brokers: Vec<Address>,
     /// For each of the topics that exists, the leader of each partition, if it has one.
     pub leaders: BTreeMap<String, Vec<Option<Address>>>,
+    /// The ids of those that have one. Weir's log gives none, as it never deletes a topic.
+    pub ids: BTreeMap<String, TopicId>,
 }
+
+/// Tells a topic from every other that has had its name.
+pub type TopicId = uuid::Uuid;
 
 impl Client {
     /// A client that finds the cluster through any of `bootstrap`. Panics if that is empty.
@@ -34,7 +43,28 @@ impl Client {
         assert!(!bootstrap.is_empty(), "a Kafka client needs the address of a broker");
         let first = host.random() as usize % bootstrap.len();
         bootstrap.rotate_left(first);
-        Client { host: host.clone(), brokers: Rc::new(RefCell::new(bootstrap)) }
+        Client {
+            host: host.clone(),
+            brokers: Rc::new(RefCell::new(bootstrap)),
+            security: Rc::default(),
+            setback: Rc::default(),
+        }
+    }
+
+    /// A client of `kafka`. Its files are read only when it connects.
+    pub fn outside(host: &Host, kafka: &OutsideKafka) -> Client {
+        let security = Rc::new(Security::new(kafka.tls.clone(), kafka.sasl.clone()));
+        Client { security, ..Client::new(host, kafka.brokers.clone()) }
+    }
+
+    /// Gives up on `question`, a call of this client, after `limit`, and then says why it kept failing.
+    pub async fn at_most<T>(
+        &self,
+        limit: Duration,
+        question: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let outcome = self.host.timeout(limit, question).await;
+        outcome.unwrap_or_else(|_| Err(self.setback.take().unwrap_or_else(|| Error::unanswered("it is silent"))))
     }
 
     /// Asks who leads the partitions of `topics`.
@@ -77,7 +107,10 @@ impl Client {
         let mut limit = Duration::from_secs(1);
         loop {
             match attempt(limit).await {
-                Err(error) if error.is_retriable() => tracing::debug!(%error, "asking Kafka again"),
+                Err(error) if error.is_retriable() => {
+                    tracing::debug!(%error, "asking Kafka again");
+                    self.setback.replace(Some(error));
+                }
                 outcome => return outcome,
             }
             self.host.sleep(limit / 10).await;
@@ -97,8 +130,15 @@ impl Client {
         request: &R,
         limit: Duration,
     ) -> Result<R::Response, Error> {
-        let exchange = async { Connection::open(&self.host, broker).await?.call(request).await };
-        self.within(limit, exchange).await.inspect_err(|_| self.suspect(broker))
+        let exchange = async { self.connect(broker).await?.call(request).await };
+        self.within(limit, exchange).await.inspect_err(|error| {
+            self.security.note(error);
+            self.suspect(broker);
+        })
+    }
+
+    pub(crate) async fn connect(&self, broker: &Address) -> Result<Connection, Error> {
+        self.security.connect(&self.host, broker).await
     }
 
     pub(crate) async fn within<T>(
@@ -114,10 +154,10 @@ impl Client {
         self.brokers.borrow().iter().find(|broker| *broker != avoided).cloned()
     }
 
-    /// Waits until `broker` answers a trivial question.
+    /// Waits until `broker` answers a trivial question, or refuses to for good.
     pub(crate) async fn reach(&self, broker: &Address) {
         let request = MetadataRequest::default().with_topics(Some(Vec::new())).with_allow_auto_topic_creation(false);
-        while self.ask(broker, &request, Duration::from_secs(4)).await.is_err() {
+        while self.ask(broker, &request, Duration::from_secs(4)).await.is_err_and(|error| error.is_retriable()) {
             self.host.sleep(RETRY_PAUSE).await;
         }
     }
@@ -139,17 +179,18 @@ impl Metadata {
         for broker in &response.brokers {
             brokers.insert(broker.node_id, broker_address(&broker.host, broker.port)?);
         }
-        let mut leaders = BTreeMap::new();
+        let (mut leaders, mut ids) = (BTreeMap::new(), BTreeMap::new());
         for mut topic in response.topics {
             let name = topic.name.unwrap_or_default().to_string();
             if topic.error_code != ErrorCode::UnknownTopicOrPartition.code() {
                 Error::check(topic.error_code, format_args!("to describe the topic `{name}`"))?;
                 topic.partitions.sort_by_key(|partition| partition.partition_index);
                 let addresses = topic.partitions.iter().map(|partition| brokers.get(&partition.leader_id).cloned());
+                ids.extend((!topic.topic_id.is_nil()).then(|| (name.clone(), topic.topic_id)));
                 leaders.insert(name, addresses.collect());
             }
         }
-        Ok(Metadata { brokers: brokers.into_values().collect(), leaders })
+        Ok(Metadata { brokers: brokers.into_values().collect(), leaders, ids })
     }
 }
 

@@ -2,9 +2,10 @@ use bytes::{Bytes, BytesMut};
 use kafka_protocol::messages::{
     CreateTopicsRequest, FetchRequest, FindCoordinatorRequest, InitProducerIdRequest, ListOffsetsRequest,
     MetadataRequest, OffsetCommitRequest, OffsetFetchRequest, ProduceRequest, RequestHeader, ResponseHeader,
+    SaslAuthenticateRequest, SaslHandshakeRequest,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
-use weir_runtime::{Address, Host};
+use weir_runtime::{Address, Host, Tls};
 
 use crate::Error;
 
@@ -17,7 +18,7 @@ pub struct Connection {
     received: i32,
 }
 
-/// A request that this client knows, with a version that every broker from Kafka 2.4 to 4 speaks.
+/// A request that this client knows, with a version that every broker from Kafka 3.1 to 4 speaks.
 pub trait Versioned: Request {
     /// The version to send.
     const VERSION: i16;
@@ -35,10 +36,12 @@ versions! {
     FindCoordinatorRequest => 2,
     InitProducerIdRequest => 1,
     ListOffsetsRequest => 4,
-    MetadataRequest => 7,
+    MetadataRequest => 10,
     OffsetCommitRequest => 7,
     OffsetFetchRequest => 5,
     ProduceRequest => 8,
+    SaslAuthenticateRequest => 1,
+    SaslHandshakeRequest => 1,
 }
 
 impl Connection {
@@ -48,40 +51,57 @@ impl Connection {
         Ok(Connection { link, sent: 0, received: 0 })
     }
 
+    pub(crate) async fn open_securely(host: &Host, broker: &Address, tls: &Tls) -> Result<Connection, Error> {
+        let link = host.connect_securely(broker, LARGEST_RESPONSE, tls).await.map_err(Error::from_link)?;
+        Ok(Connection { link, sent: 0, received: 0 })
+    }
+
     /// Sends `request` and waits for its answer. No other request may be in flight.
     pub async fn call<R: Versioned>(&mut self, request: &R) -> Result<R::Response, Error> {
-        self.send(request).await?;
-        self.receive::<R>().await
+        self.call_in(R::VERSION, request).await
+    }
+
+    pub(crate) async fn call_in<R: Request>(&mut self, version: i16, request: &R) -> Result<R::Response, Error> {
+        self.send_in(version, request).await?;
+        self.receive_in::<R>(version).await
     }
 
     /// Sends `request`. If this is cancelled, the connection must not be used again.
     pub async fn send<R: Versioned>(&mut self, request: &R) -> Result<(), Error> {
+        self.send_in(R::VERSION, request).await
+    }
+
+    async fn send_in<R: Request>(&mut self, version: i16, request: &R) -> Result<(), Error> {
         self.sent = self.sent.wrapping_add(1);
-        let frame = encode(request, self.sent).map_err(|cause| Error::Unsendable(cause.to_string()))?;
+        let frame = encode(request, version, self.sent).map_err(|cause| Error::Unsendable(cause.to_string()))?;
         self.link.sender.send(vec![vec![frame]]).await.map_err(Error::unanswered)
     }
 
     /// Waits for the answer to the oldest request in flight, which must be an `R`. Cancel-safe.
     pub async fn receive<R: Versioned>(&mut self) -> Result<R::Response, Error> {
-        let mut frame = self.link.receiver.receive().await.map_err(Error::unanswered)?;
+        self.receive_in::<R>(R::VERSION).await
+    }
+
+    async fn receive_in<R: Request>(&mut self, version: i16) -> Result<R::Response, Error> {
+        let mut frame = self.link.receiver.receive().await.map_err(Error::from_link)?;
         self.received = self.received.wrapping_add(1);
-        let header = ResponseHeader::decode(&mut frame, R::Response::header_version(R::VERSION));
+        let header = ResponseHeader::decode(&mut frame, R::Response::header_version(version));
         if header.map_err(Error::unanswered)?.correlation_id != self.received {
             return Err(Error::unanswered("the broker answered another request"));
         }
-        R::Response::decode(&mut frame, R::VERSION).map_err(Error::unanswered)
+        R::Response::decode(&mut frame, version).map_err(Error::unanswered)
     }
 }
 
-fn encode<R: Versioned>(request: &R, correlation_id: i32) -> anyhow::Result<Bytes> {
+fn encode<R: Request>(request: &R, version: i16, correlation_id: i32) -> anyhow::Result<Bytes> {
     let header = RequestHeader::default()
         .with_request_api_key(R::KEY)
-        .with_request_api_version(R::VERSION)
+        .with_request_api_version(version)
         .with_correlation_id(correlation_id)
         .with_client_id(Some(StrBytes::from_static_str("weir")));
-    let header_version = R::header_version(R::VERSION);
-    let mut frame = BytesMut::with_capacity(header.compute_size(header_version)? + request.compute_size(R::VERSION)?);
+    let header_version = R::header_version(version);
+    let mut frame = BytesMut::with_capacity(header.compute_size(header_version)? + request.compute_size(version)?);
     header.encode(&mut frame, header_version)?;
-    request.encode(&mut frame, R::VERSION)?;
+    request.encode(&mut frame, version)?;
     Ok(frame.freeze())
 }

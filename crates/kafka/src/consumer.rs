@@ -14,9 +14,11 @@ use weir_runtime::{Address, Host, Moment, Task};
 
 use crate::client::{RETRY_PAUSE, by_topic};
 use crate::routing::{Lanes, route};
-use crate::{Batch, BatchError, Client, Connection, Error, ErrorCode, TopicPartition};
+use crate::{Batch, BatchError, Client, Error, ErrorCode, Metadata, TopicId, TopicPartition, Versioned};
 
 pub(crate) const READ_COMMITTED: i8 = 1;
+/// The first version of a fetch that names topics by their ids.
+const FETCH_BY_ID: i16 = 13;
 /// A fetch that names this as its rack asks a broker for partitions that it does not lead, since their leader is out of
 /// the consumer's reach. Weir's brokers all can serve it, and Apache Kafka's if they have a replica.
 pub const DETOUR_RACK: &str = "weir-detour";
@@ -50,6 +52,9 @@ pub struct ConsumerSettings {
     pub max_partition_bytes: usize,
     /// How long past `max_wait` a broker may be silent before the consumer leaves it. Doubles while that recurs.
     pub patience: Duration,
+    /// The id of every topic to be read, or none. With them, the brokers themselves see to it that no record comes from
+    /// another topic of the same name, and the consumer fails once a topic is gone.
+    pub topic_ids: BTreeMap<String, TopicId>,
 }
 
 impl Default for ConsumerSettings {
@@ -60,6 +65,7 @@ impl Default for ConsumerSettings {
             max_bytes: 8 << 20,
             max_partition_bytes: 1 << 20,
             patience: Duration::from_millis(1500),
+            topic_ids: BTreeMap::new(),
         }
     }
 }
@@ -167,6 +173,11 @@ impl Lanes for Fetcher {
             outcome = self.fetch_somehow(broker, partitions) => outcome,
         }
     }
+
+    fn check(&self, metadata: &Metadata) -> Result<(), Error> {
+        let gone = self.settings.topic_ids.iter().find(|(name, id)| metadata.ids.get(*name) != Some(id));
+        gone.map_or(Ok(()), |(name, _)| Err(Error::TopicDeleted(name.clone())))
+    }
 }
 
 impl Fetcher {
@@ -200,10 +211,11 @@ impl Fetcher {
     async fn fetch_from(&self, broker: &Address, mut order: Vec<usize>, rack: &'static str) -> Result<(), Error> {
         let indexes: BTreeMap<_, _> =
             order.iter().map(|&i| ((self.partitions[i].topic.as_str(), self.partitions[i].partition), i)).collect();
-        let mut connection = self.patiently(broker, Connection::open(&self.client.host, broker)).await?;
+        let mut connection = self.patiently(broker, self.client.connect(broker)).await?;
+        let version = if self.settings.topic_ids.is_empty() { FetchRequest::VERSION } else { FETCH_BY_ID };
         loop {
             let request = self.request(&order).with_rack_id(StrBytes::from_static_str(rack));
-            let response = self.patiently(broker, connection.call(&request)).await?;
+            let response = self.patiently(broker, connection.call_in(version, &request)).await?;
             self.patience.borrow_mut().remove(broker);
             let (stretches, outcome) = self.read(response, &indexes);
             // Partitions that were served go last, so that a size limit starves none.
@@ -232,7 +244,10 @@ impl Fetcher {
                 .with_partition_max_bytes(narrow(self.settings.max_partition_bytes));
             (&self.partitions[index], entry)
         });
-        let topics = by_topic(entries).map(|(name, all)| FetchTopic::default().with_topic(name).with_partitions(all));
+        let topics = by_topic(entries).map(|(name, all)| match self.settings.topic_ids.get(name.as_str()) {
+            Some(&id) => FetchTopic::default().with_topic_id(id).with_partitions(all),
+            None => FetchTopic::default().with_topic(name).with_partitions(all),
+        });
         // The first answer comes at once, so that the caller soon knows how far behind it is.
         let is_first = order.iter().any(|&index| self.cursors[index].get().1.is_none());
         FetchRequest::default()
@@ -252,8 +267,10 @@ impl Fetcher {
         let mut outcome = Error::check(response.error_code, "a fetch");
         let mut stretches = Vec::new();
         for topic in response.responses {
+            let by_id = self.settings.topic_ids.iter().find(|(_, id)| **id == topic.topic_id);
+            let name = by_id.map_or(topic.topic.as_str(), |(name, _)| name);
             for data in topic.partitions {
-                let Some(&index) = indexes.get(&(topic.topic.as_str(), data.partition_index)) else { continue };
+                let Some(&index) = indexes.get(&(name, data.partition_index)) else { continue };
                 match self.read_partition(index, data) {
                     Ok(new) if (new.next_offset, Some(new.high_watermark)) == self.cursors[index].get() => {}
                     Ok(new) => stretches.push(new),

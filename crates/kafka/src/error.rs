@@ -1,5 +1,7 @@
 use std::fmt::Display;
 
+use weir_runtime::Tls;
+
 use crate::{BatchError, ErrorCode, TopicPartition};
 
 /// Why a request to Kafka failed.
@@ -7,8 +9,9 @@ use crate::{BatchError, ErrorCode, TopicPartition};
 pub enum Error {
     /// The wanted records are gone, or never existed. A consumer stops rather than skip them.
     #[error(
-        "the log does not hold offset {offset} of {partition}: retention has deleted it, or this is another log. \
-         Nothing was skipped. Read from an offset that the log still holds"
+        "the log does not hold offset {offset} of {partition}: either retention has deleted it, or the log now \
+         ends before it, having lost records or being another log. Nothing was skipped. Bring the records back at \
+         their offsets, or start over in a new cluster, with retention that outlasts any outage"
     )]
     OffsetOutOfRange {
         /// The partition being read.
@@ -29,8 +32,27 @@ pub enum Error {
     /// The topic, or that partition of it, does not exist.
     #[error("the log has no topic or partition `{0}`; create it first")]
     UnknownTopic(String),
+    /// The topic that a consumer was reading is gone, though another may have its name.
+    #[error(
+        "the topic `{0}` was deleted, and offsets into it mean nothing in another of that name. Nothing was read \
+         from any other. To read a new topic, start over in a new cluster"
+    )]
+    TopicDeleted(String),
+    /// One side of TLS does not accept the other, or the certificates cannot be read.
+    #[error(
+        "TLS with Kafka failed: {0}. Check the files in [kafka.tls], and that brokers' certificates name their hosts"
+    )]
+    Untrusted(String),
+    /// SASL did not succeed.
+    #[error("cannot log in to Kafka as `{user}`: {cause}. Check [kafka.sasl]")]
+    LoginFailed {
+        /// Who tried.
+        user: String,
+        /// What went wrong. It never holds the password.
+        cause: String,
+    },
     /// A broker said no.
-    #[error("Kafka refused {subject}: {code}")]
+    #[error("Kafka refused {subject}: {code}{}", advice(*.code))]
     Refused {
         /// What was asked for.
         subject: String,
@@ -61,8 +83,22 @@ impl Error {
         Error::Unanswered(cause.to_string())
     }
 
+    pub(crate) fn from_link(cause: std::io::Error) -> Error {
+        if Tls::is_rejection(&cause) { Error::Untrusted(cause.to_string()) } else { Error::unanswered(cause) }
+    }
+
     /// Turns the error code of a response into a result.
     pub(crate) fn check(code: i16, subject: impl Display) -> Result<(), Error> {
         ErrorCode::try_from_code(code).map_or(Ok(()), |code| Err(Error::Refused { subject: subject.to_string(), code }))
+    }
+}
+
+fn advice(code: ErrorCode) -> &'static str {
+    match code {
+        ErrorCode::TopicAuthorizationFailed => {
+            ". Grant this user the right to it: to consume, that is Read on the topic"
+        }
+        ErrorCode::GroupAuthorizationFailed => ". Grant this user Read on the group",
+        _ => "",
     }
 }

@@ -1,7 +1,7 @@
 //! Kafka's record batches, and a client that can be simulated.
 //!
 //! The client does all its I/O through a [`weir_runtime::Host`]. It works with Weir's log, and with Apache Kafka
-//! 2.4 or later over plain connections. Like the rest of Weir it retries whatever may pass, for ever, and returns only
+//! 3.1 or later, also with TLS and SASL. Like the rest of Weir it retries whatever may pass, for ever, and returns only
 //! errors that will not: wrap a call in a timeout to give up sooner.
 
 mod batch;
@@ -10,19 +10,24 @@ mod connection;
 mod consumer;
 mod error;
 mod offsets;
+mod outside;
 mod producer;
 mod routing;
+mod scram;
+mod security;
 
 use std::fmt;
 
 pub use batch::{Batch, BatchBuilder, BatchError, BatchReader, Compression, HEADER_BYTES, Record, Records, Sequence};
-pub use client::{Client, Metadata};
+pub use client::{Client, Metadata, TopicId};
 pub use connection::{Connection, Versioned};
 pub use consumer::{Consumer, ConsumerSettings, DETOUR_RACK, Fetched};
 pub use error::Error;
 pub use kafka_protocol::ResponseError as ErrorCode;
 pub use offsets::Position;
+pub use outside::OutsideKafka;
 pub use producer::{Producer, ProducerSettings, ProducerTopic, Receipt, partition_for_key};
+pub use security::{Mechanism, Sasl};
 
 /// One partition of one topic.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -8,7 +8,7 @@ use tokio::sync::Notify;
 use weir_runtime::{Address, Moment};
 
 use crate::client::RETRY_PAUSE;
-use crate::{Client, Error, ErrorCode, TopicPartition};
+use crate::{Client, Error, ErrorCode, Metadata, TopicPartition};
 
 /// For how long after a failure the leaders are looked up again and again. The cluster may notice a silent broker later
 /// than its client did, and the client should not sit out a second timeout there.
@@ -18,6 +18,11 @@ const WATCHFULNESS: Duration = Duration::from_secs(4);
 pub(crate) trait Lanes {
     /// Serves `partitions` through `broker`, until something goes wrong or `stop` is notified.
     async fn serve(&self, broker: &Address, partitions: Vec<usize>, stop: &Notify) -> Result<(), Error>;
+
+    /// Fails if `metadata` shows that there is no point in going on.
+    fn check(&self, _metadata: &Metadata) -> Result<(), Error> {
+        Ok(())
+    }
 }
 
 struct Lane {
@@ -58,7 +63,7 @@ pub(crate) async fn route(client: &Client, partitions: &[TopicPartition], lanes:
                 lookup.get_or_insert_with(|| look_up(pause));
             }
             metadata = async { lookup.as_mut().expect("the branch is guarded").await }, if lookup.is_some() => {
-                let wanted = match metadata {
+                let wanted = match metadata.and_then(|metadata| lanes.check(&metadata).map(|()| metadata)) {
                     Ok(metadata) => by_leader(partitions.iter().map(|partition| metadata.leader(partition))),
                     Err(error) => return error,
                 };

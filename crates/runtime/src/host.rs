@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use futures::future::{AbortHandle, Abortable, Either, LocalBoxFuture, select};
 use tokio::sync::oneshot;
 
-use crate::{Address, Connection, Disk, Listener, Moment, TimedOut};
+use crate::{Address, Connection, Disk, Listener, Moment, TimedOut, Tls};
 
 /// A process's handle on the world. Clones are cheap, and stay on the process's one thread.
 #[derive(Clone)]
@@ -81,6 +81,11 @@ impl Host {
         self.0.connect(address, largest_frame).await
     }
 
+    /// Like [`Host::connect`], inside TLS. Only real hosts can.
+    pub async fn connect_securely(&self, address: &Address, largest_frame: usize, tls: &Tls) -> io::Result<Connection> {
+        self.0.connect_securely(address, largest_frame, tls).await
+    }
+
     /// The process's own folder.
     pub fn disk(&self) -> Rc<dyn Disk> {
         self.0.disk()
@@ -106,6 +111,10 @@ pub trait Platform {
     async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>>;
     /// See [`Host::connect`].
     async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection>;
+    /// See [`Host::connect_securely`].
+    async fn connect_securely(&self, _address: &Address, _largest_frame: usize, _tls: &Tls) -> io::Result<Connection> {
+        Err(io::Error::new(io::ErrorKind::Unsupported, "this network has no TLS"))
+    }
     /// See [`Host::disk`].
     fn disk(&self) -> Rc<dyn Disk>;
 }

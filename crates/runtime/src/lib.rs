@@ -11,8 +11,10 @@ mod network;
 pub mod real;
 pub mod rpc;
 mod time;
+mod tls;
 
 pub use disk::{Disk, Durability, File};
 pub use host::{Host, Platform, Task};
 pub use network::{Address, Connection, Frame, FrameReceiver, FrameSender, Listener};
 pub use time::{Backoff, Moment, TimedOut};
+pub use tls::{Tls, TlsFiles};

@@ -44,7 +44,7 @@ impl Lane<'_> {
         let Shared { client, settings, queues, .. } = self.shared;
         let wake = Rc::new(Notify::new());
         self.partitions.iter().for_each(|&index| queues.borrow_mut()[index].rewind(wake.clone()));
-        let mut connection = client.within(settings.request_timeout, Connection::open(&client.host, broker)).await?;
+        let mut connection = client.within(settings.request_timeout, client.connect(broker)).await?;
         loop {
             while self.in_flight.len() < MAX_IN_FLIGHT && self.is_due() {
                 client.within(settings.request_timeout, connection.send(&self.next_request())).await?;

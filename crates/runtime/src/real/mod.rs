@@ -19,7 +19,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::Instant;
 
-use crate::{Address, Connection, Disk, Host, Listener, Moment, Platform, faults};
+use crate::{Address, Connection, Disk, Host, Listener, Moment, Platform, Tls, faults};
 
 /// The most threads that wait on the disk at once.
 const DISK_THREADS: usize = 16;
@@ -100,6 +100,10 @@ impl Platform for OperatingSystem {
 
     async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
         network::connect(address, largest_frame).await
+    }
+
+    async fn connect_securely(&self, address: &Address, largest_frame: usize, tls: &Tls) -> io::Result<Connection> {
+        network::connect_securely(address, largest_frame, tls).await
     }
 
     fn disk(&self) -> Rc<dyn Disk> {

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::{Buf, BufMut, Bytes};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio_rustls::TlsConnector;
 
 use super::file::{LEAST_DIRECT_BYTES, ending_on_page};
-use crate::{Address, Connection, Frame, FrameReceiver, FrameSender, Listener};
+use crate::{Address, Connection, Frame, FrameReceiver, FrameSender, Listener, Tls};
 
 /// Small frames arrive several to a read. What does not fit here is read straight into its own buffer.
 const READ_AHEAD: usize = 8 << 10;
@@ -45,11 +46,25 @@ pub(super) async fn connect(address: &Address, largest_frame: usize) -> io::Resu
     frame(TcpStream::connect((address.host.as_str(), address.port)).await?, largest_frame)
 }
 
+pub(super) async fn connect_securely(address: &Address, largest_frame: usize, tls: &Tls) -> io::Result<Connection> {
+    let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
+    let stream = TcpStream::connect((address.host.as_str(), address.port)).await?;
+    stream.set_nodelay(true)?;
+    let stream = TlsConnector::from(tls.0.clone()).connect(name, stream).await?;
+    Ok(frame_halves(tokio::io::split(stream), largest_frame))
+}
+
 fn frame(stream: TcpStream, largest_frame: usize) -> io::Result<Connection> {
     stream.set_nodelay(true)?;
-    let (reader, writer) = stream.into_split();
+    Ok(frame_halves(stream.into_split(), largest_frame))
+}
+
+fn frame_halves(
+    (reader, writer): (impl AsyncRead + Unpin + 'static, impl AsyncWrite + Unpin + 'static),
+    largest_frame: usize,
+) -> Connection {
     let receiver = Receiver { reader, largest_frame, ahead: Vec::new(), taken: 0, partial: None };
-    Ok(Connection { sender: Box::new(Sender(writer)), receiver: Box::new(receiver) })
+    Connection { sender: Box::new(Sender(writer)), receiver: Box::new(receiver) }
 }
 
 struct Port {
@@ -73,10 +88,10 @@ impl Listener for Port {
     }
 }
 
-struct Sender(OwnedWriteHalf);
+struct Sender<W>(W);
 
 #[async_trait(?Send)]
-impl FrameSender for Sender {
+impl<W: AsyncWrite + Unpin> FrameSender for Sender<W> {
     async fn send(&mut self, frames: Vec<Frame>) -> io::Result<()> {
         let length = |frame: &Frame| u32::try_from(frame.iter().map(Bytes::len).sum::<usize>()).map(u32::to_be_bytes);
         let lengths = frames.iter().map(length).collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?;
@@ -92,12 +107,13 @@ impl FrameSender for Sender {
                 written => IoSlice::advance_slices(&mut rest, written),
             }
         }
-        Ok(())
+        // TLS may hold the end back. For a bare socket this does nothing.
+        self.0.flush().await
     }
 }
 
-struct Receiver {
-    reader: OwnedReadHalf,
+struct Receiver<R> {
+    reader: R,
     largest_frame: usize,
     /// Bytes read from the socket, of which the first `taken` have been handed on.
     ahead: Vec<u8>,
@@ -107,7 +123,7 @@ struct Receiver {
 }
 
 #[async_trait(?Send)]
-impl FrameReceiver for Receiver {
+impl<R: AsyncRead + Unpin> FrameReceiver for Receiver<R> {
     async fn receive(&mut self) -> io::Result<Bytes> {
         let (frame, place) = match &mut self.partial {
             Some(partial) => partial,
@@ -126,7 +142,7 @@ impl FrameReceiver for Receiver {
     }
 }
 
-impl Receiver {
+impl<R: AsyncRead + Unpin> Receiver<R> {
     async fn begin_frame(&mut self) -> io::Result<(Vec<u8>, Range<usize>)> {
         while self.ahead.len() - self.taken < LENGTH_BYTES {
             self.ahead.drain(..std::mem::take(&mut self.taken));

@@ -18,7 +18,7 @@ use futures::future::LocalBoxFuture;
 use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Connection, Disk, Listener, Moment, Platform};
+use crate::{Address, Connection, Disk, Listener, Moment, Platform, Tls};
 
 /// The environment variable that names a process's file of [`Faults`].
 pub const VARIABLE: &str = "WEIR_FAULTS";
@@ -142,7 +142,11 @@ impl Platform for Afflicted {
     }
 
     async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
-        network::connect(self, address, largest_frame).await
+        network::connect(self, address, self.sound.connect(address, largest_frame)).await
+    }
+
+    async fn connect_securely(&self, address: &Address, largest_frame: usize, tls: &Tls) -> io::Result<Connection> {
+        network::connect(self, address, self.sound.connect_securely(address, largest_frame, tls)).await
     }
 
     fn disk(&self) -> Rc<dyn Disk> {

@@ -17,10 +17,14 @@ use crate::{Address, Connection, Frame, FrameReceiver, FrameSender};
 
 const QUEUE_LENGTH: usize = 64;
 
-pub(super) async fn connect(platform: &Afflicted, address: &Address, largest_frame: usize) -> io::Result<Connection> {
+pub(super) async fn connect(
+    platform: &Afflicted,
+    address: &Address,
+    connecting: impl Future<Output = io::Result<Connection>>,
+) -> io::Result<Connection> {
     let way = Way { control: platform.control.clone(), port: address.port };
     way.travel(Instant::now(), |link| link.is_cut_outward || link.is_cut_inward).await;
-    let Connection { sender, receiver } = platform.sound.connect(address, largest_frame).await?;
+    let Connection { sender, receiver } = connecting.await?;
     let (outgoing, departures) = mpsc::channel(QUEUE_LENGTH);
     let (arrivals, incoming) = mpsc::channel(QUEUE_LENGTH);
     platform.sound.spawn(carry_out(way.clone(), departures, sender).boxed_local());

@@ -1,0 +1,118 @@
+//! Where a topic lives, and the coordinator's dealings with it.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use async_trait::async_trait;
+use weir_engine::Partitions;
+use weir_kafka::{Client, Error, OutsideKafka, Position, TopicId, TopicPartition};
+use weir_runtime::Host;
+
+use super::Record;
+
+/// Weir's log keeps whatever a group of such a name has not yet committed, whatever its retention says.
+const HOLD: &str = "hold:job";
+/// For how long an outside cluster may give no answer before the job says so. It keeps trying afterwards.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+/// One topic as a [`Source`](crate::Source). A job gets it through [`read`](super::read).
+pub struct Topic<Decode> {
+    pub(super) client: Client,
+    pub(super) name: String,
+    home: Home,
+    /// The one that readers insist on.
+    pub(super) id: Cell<Option<TopicId>>,
+    pub(super) decode: Rc<Decode>,
+}
+
+enum Home {
+    /// With the number of partitions that the topic gets if it is created.
+    BuiltIn { partitions: u32 },
+    /// With the group that shows the job's progress.
+    Outside { group: Option<String> },
+}
+
+impl<T, Decode: Fn(Record<'_>) -> T> Topic<Decode> {
+    /// A topic of Weir's own log. If it does not exist, it is created with `partitions`.
+    pub fn built_in(client: Client, name: &str, partitions: u32, decode: Decode) -> Self {
+        let home = Home::BuiltIn { partitions };
+        Topic { client, name: name.to_owned(), home, id: Cell::default(), decode: Rc::new(decode) }
+    }
+
+    /// A topic of Apache Kafka. It is never created: how durable it must be is for its owner to say.
+    pub fn outside(host: &Host, kafka: &OutsideKafka, name: &str, decode: Decode) -> Self {
+        let (client, home) = (Client::outside(host, kafka), Home::Outside { group: kafka.group.clone() });
+        Topic { client, name: name.to_owned(), home, id: Cell::default(), decode: Rc::new(decode) }
+    }
+}
+
+impl<Decode> Topic<Decode> {
+    pub(super) fn locate(&self, offsets: &BTreeMap<u32, i64>) -> Vec<(TopicPartition, i64)> {
+        offsets.iter().map(|(&number, &offset)| (TopicPartition::new(&self.name, number as i32), offset)).collect()
+    }
+
+    /// Weir's own log is waited for in silence, since `weir status` knows how it is.
+    async fn ask<T>(&self, question: impl Future<Output = Result<T, Error>>) -> anyhow::Result<T> {
+        if let Home::BuiltIn { .. } = self.home {
+            return Ok(question.await?);
+        }
+        match self.client.at_most(PATIENCE, question).await {
+            Err(error @ Error::Unanswered(_)) => {
+                bail!("{error}. If Kafka is up, check [kafka]: `brokers`, and whether they want TLS or SASL")
+            }
+            outcome => Ok(outcome?),
+        }
+    }
+
+    /// The partitions below `count` that are not `known`, each at its very beginning, and held from there if possible.
+    async fn hold_new(&self, count: i32, known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {
+        let new = (0..count as u32).filter(|number| !known.contains_key(number));
+        let beginnings: BTreeMap<_, _> = new.map(|number| (number, 0)).collect();
+        if matches!(self.home, Home::BuiltIn { .. }) && !beginnings.is_empty() {
+            self.client.commit_offsets(HOLD, &self.locate(&beginnings)).await?;
+        }
+        Ok(beginnings)
+    }
+}
+
+#[async_trait(?Send)]
+impl<Decode: 'static> Partitions for Topic<Decode> {
+    async fn start(&self) -> anyhow::Result<BTreeMap<u32, i64>> {
+        let count = match self.home {
+            Home::BuiltIn { partitions } => self.client.create_topic(&self.name, partitions as i32).await?,
+            Home::Outside { .. } => self.ask(self.client.partition_count(&self.name)).await?,
+        };
+        // The hold comes first, or the offsets could expire before it.
+        let beginnings = self.hold_new(count, &BTreeMap::new()).await?;
+        let partitions: Vec<_> = self.locate(&beginnings).into_iter().map(|(partition, _)| partition).collect();
+        Ok((0..).zip(self.ask(self.client.list_offsets(&partitions, Position::Earliest)).await?).collect())
+    }
+
+    async fn release(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()> {
+        let group = match &self.home {
+            Home::BuiltIn { .. } => HOLD,
+            Home::Outside { group: Some(group) } => group,
+            Home::Outside { group: None } => return Ok(()),
+        };
+        Ok(self.client.commit_offsets(group, &self.locate(offsets)).await?)
+    }
+
+    async fn added(&self, known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {
+        self.hold_new(self.ask(self.client.partition_count(&self.name)).await?, known).await
+    }
+
+    async fn identity(&self) -> anyhow::Result<Option<String>> {
+        if let Home::BuiltIn { .. } = self.home {
+            return Ok(None);
+        }
+        let metadata = self.ask(self.client.metadata(&[&self.name])).await?;
+        if !metadata.leaders.contains_key(&self.name) {
+            bail!("Kafka has no topic `{}`. Weir does not create it: do that, with the replicas that it needs", self.name);
+        }
+        let id = metadata.ids.get(&self.name).context("the brokers give topics no ids; Weir needs Kafka 3.1 or later")?;
+        Ok(Some(id.to_string()))
+    }
+}
