@@ -109,6 +109,7 @@ commands! {
     extents::ClaimMoves,
 
     // The log.
+    log::AddPartitions,
     log::Append,
     log::CommitOffsets,
     log::CreateTopic,

@@ -11,6 +11,9 @@ use weir_catalog::job::{Epoch, Generation};
 /// For each source by name, and each of its partitions, the first offset that has not been read.
 pub type Offsets = BTreeMap<String, BTreeMap<u32, i64>>;
 
+/// For each source that has one, the [identity](crate::Partitions::identity) of the input that its offsets point into.
+pub(crate) type Identities = BTreeMap<String, String>;
+
 /// Names one worker's output to one sink in one epoch. It is never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Transaction {
@@ -27,6 +30,7 @@ pub struct Transaction {
 pub(crate) struct Manifest {
     pub epoch: Epoch,
     pub offsets: Offsets,
+    pub identities: Identities,
     /// By the name of their sink.
     pub transactions: BTreeMap<String, Vec<Transaction>>,
     pub state: Vec<StatePart>,
@@ -52,7 +56,7 @@ pub(crate) struct WorkerSnapshot {
 }
 
 /// Starts an encoded manifest, and names its format.
-const FORMAT: &[u8] = b"weir checkpoint 1\n";
+const FORMAT: &[u8] = b"weir checkpoint 2\n";
 
 impl Manifest {
     pub fn assemble(epoch: Epoch, snapshots: impl IntoIterator<Item = WorkerSnapshot>) -> Manifest {

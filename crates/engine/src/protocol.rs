@@ -9,7 +9,7 @@ use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::Address;
 
-use crate::checkpoint::{Offsets, StatePart, WorkerSnapshot};
+use crate::checkpoint::{Identities, Offsets, StatePart, WorkerSnapshot};
 use crate::exchange::{Routes, Shipment};
 use crate::report::ArchiveReport;
 
@@ -76,6 +76,7 @@ pub(crate) struct Deployment {
     pub epoch: Epoch,
     /// The partitions to read, and from where.
     pub offsets: Offsets,
+    pub identities: Identities,
     /// The checkpoint's state that overlaps this worker's keys.
     pub state: Vec<StatePart>,
     /// What the coordinator's build of the job consists of. A worker whose build differs would drop some of it.

@@ -1,7 +1,8 @@
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use kafka_protocol::messages::{
-    CreateTopicsRequest, MetadataRequest, MetadataResponse, TopicName, create_topics_request::CreatableTopic,
+    CreatePartitionsRequest, CreateTopicsRequest, MetadataRequest, MetadataResponse, TopicName,
+    create_partitions_request::CreatePartitionsTopic, create_topics_request::CreatableTopic,
     metadata_request::MetadataRequestTopic,
 };
 use kafka_protocol::protocol::StrBytes;
@@ -100,6 +101,26 @@ impl Client {
             self.partition_count(topic).await.map_err(Error::unanswered)
         })
         .await
+    }
+
+    /// Adds partitions to `topic` until it has at least `partitions`.
+    pub async fn grow_topic(&self, topic: &str, partitions: i32) -> Result<(), Error> {
+        let wanted = CreatePartitionsTopic::default().with_name(topic_name(topic)).with_count(partitions);
+        let request = CreatePartitionsRequest::default().with_topics(vec![wanted.with_assignments(None)]);
+        let request = request.with_timeout_ms(5000);
+        while self.partition_count(topic).await? < partitions {
+            let response = self.retry(async |limit| self.ask_any(&request, limit).await).await?;
+            // An attempt whose answer was lost makes the next one fail, and news takes a moment to spread.
+            self.host.sleep(RETRY_PAUSE).await;
+            let code = response.results.first().map_or(0, |result| result.error_code);
+            if let Err(error) = Error::check(code, format_args!("to add partitions to `{topic}`"))
+                && !error.is_retriable()
+                && self.partition_count(topic).await? < partitions
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 
     /// Repeats `attempt` until it has a lasting outcome. Its time limit grows, in case the cluster is only slow.

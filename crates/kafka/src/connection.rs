@@ -1,8 +1,8 @@
 use bytes::{Bytes, BytesMut};
 use kafka_protocol::messages::{
-    CreateTopicsRequest, FetchRequest, FindCoordinatorRequest, InitProducerIdRequest, ListOffsetsRequest,
-    MetadataRequest, OffsetCommitRequest, OffsetFetchRequest, ProduceRequest, RequestHeader, ResponseHeader,
-    SaslAuthenticateRequest, SaslHandshakeRequest,
+    CreatePartitionsRequest, CreateTopicsRequest, FetchRequest, FindCoordinatorRequest, InitProducerIdRequest,
+    ListOffsetsRequest, MetadataRequest, OffsetCommitRequest, OffsetFetchRequest, ProduceRequest, RequestHeader,
+    ResponseHeader, SaslAuthenticateRequest, SaslHandshakeRequest,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use weir_runtime::{Address, Host, Tls};
@@ -31,6 +31,7 @@ macro_rules! versions {
 }
 
 versions! {
+    CreatePartitionsRequest => 1,
     CreateTopicsRequest => 4,
     FetchRequest => 11,
     FindCoordinatorRequest => 2,

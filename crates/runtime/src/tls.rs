@@ -30,7 +30,9 @@ pub struct TlsFiles {
 impl Tls {
     /// Reads `files`.
     pub fn load(files: &TlsFiles) -> io::Result<Tls> {
-        let config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+        #[allow(deprecated, reason = "it lacks post-quantum key exchange, but the other provider needs more to build")]
+        let provider = rustls::crypto::ring::default_provider();
+        let config = ClientConfig::builder_with_provider(Arc::new(provider))
             .with_safe_default_protocol_versions()
             .expect("ring supports the default versions")
             .with_root_certificates(roots(files.ca_file.as_deref())?);

@@ -1,5 +1,7 @@
 //! Topics as sources, read over the Kafka protocol.
 
+mod topic;
+
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
@@ -7,12 +9,11 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use anyhow::Context as _;
-use async_trait::async_trait;
-use weir_engine::{Partitions, Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
-use weir_kafka::{Batch, BatchReader, Client, Consumer, ConsumerSettings, Position, TopicPartition};
+use weir_engine::{Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
+use weir_kafka::{Batch, BatchReader, Client, Consumer, ConsumerSettings};
 
-/// Weir's log keeps whatever a group of such a name has not yet committed, whatever its retention says.
-const GROUP: &str = "hold:job";
+pub use self::topic::Topic;
+
 /// One partition may fill a fetch: each one of old records costs the broker a query of the catalog.
 const FETCH_BYTES: usize = 2 << 20;
 
@@ -31,7 +32,10 @@ pub struct Record<'a> {
     pub value: Option<&'a [u8]>,
 }
 
-/// The records of `topic`, each as `decode` reads it. The topic is created if it does not exist.
+/// The records of `topic`, each as `decode` reads it. Partitions that are added later are read too.
+///
+/// The topic is in Apache Kafka if the cluster has a section `[kafka]`. Otherwise it is in Weir's own log, where it is
+/// created if it does not exist.
 ///
 /// A record that cannot be decoded must not stop the job: return a `Result`, and see [`Stream::divert_errors`].
 ///
@@ -50,9 +54,14 @@ pub struct Record<'a> {
 /// ```
 pub fn read<T: 'static>(pipeline: &Pipeline, topic: &str, decode: impl Fn(Record<'_>) -> T + 'static) -> Stream<T> {
     let environment = pipeline.environment();
-    let client = Client::new(&environment.host, environment.kafka.clone());
-    let partitions = environment.settings.partitions;
-    pipeline.source(topic, Topic { client, name: topic.to_owned(), partitions, decode: Rc::new(decode) })
+    let source = match &environment.connections.kafka {
+        Some(kafka) => Topic::outside(&environment.host, kafka, topic, decode),
+        None => {
+            let client = Client::new(&environment.host, environment.kafka.clone());
+            Topic::built_in(client, topic, environment.settings.partitions, decode)
+        }
+    };
+    pipeline.source(topic, source)
 }
 
 /// Like [`read`], in event time: `decode` also gives each record's time, in milliseconds since 1970.
@@ -81,44 +90,20 @@ pub fn read_timed<T: 'static, E: 'static>(
     read(pipeline, topic, move |record| (record.partition, decode(record))).with_watermarks(watermarks)
 }
 
-struct Topic<Decode> {
-    client: Client,
-    name: String,
-    /// How many it gets if it is created.
-    partitions: u32,
-    decode: Rc<Decode>,
-}
-
-impl<Decode> Topic<Decode> {
-    fn locate(&self, offsets: &BTreeMap<u32, i64>) -> Vec<(TopicPartition, i64)> {
-        offsets.iter().map(|(&number, &offset)| (TopicPartition::new(&self.name, number as i32), offset)).collect()
-    }
-}
-
-#[async_trait(?Send)]
-impl<Decode: 'static> Partitions for Topic<Decode> {
-    async fn start(&self) -> anyhow::Result<BTreeMap<u32, i64>> {
-        let count = self.client.create_topic(&self.name, self.partitions as i32).await?;
-        let partitions: Vec<_> = (0..count).map(|number| TopicPartition::new(&self.name, number)).collect();
-        // The hold comes first, or the offsets could expire before it.
-        self.release(&(0..count as u32).map(|number| (number, 0)).collect()).await?;
-        Ok((0..).zip(self.client.list_offsets(&partitions, Position::Earliest).await?).collect())
-    }
-
-    async fn release(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()> {
-        Ok(self.client.commit_offsets(GROUP, &self.locate(offsets)).await?)
-    }
-}
-
 impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode> {
     type Record = T;
     type Reader = TopicReader<Decode>;
+
+    fn insist_on(&self, identity: &str) {
+        self.id.set(Some(identity.parse().expect("a topic's identity is its id")));
+    }
 
     fn open(&self, offsets: BTreeMap<u32, i64>) -> TopicReader<Decode> {
         let settings = ConsumerSettings {
             max_wait: Duration::from_secs(1),
             max_bytes: FETCH_BYTES,
             max_partition_bytes: FETCH_BYTES,
+            topic_ids: self.id.get().map(|id| (self.name.clone(), id)).into_iter().collect(),
             ..Default::default()
         };
         TopicReader {
@@ -132,7 +117,8 @@ impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode>
     }
 }
 
-struct TopicReader<Decode> {
+/// Reads some partitions of a [`Topic`].
+pub struct TopicReader<Decode> {
     consumer: Consumer,
     batches: BatchReader,
     stretch: Option<Stretch>,

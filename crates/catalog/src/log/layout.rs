@@ -50,19 +50,24 @@ pub struct BrokerId(pub i32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartitionId(pub u32);
 
-/// A run of partitions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The partitions of one topic.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topic {
-    /// The id of its partition 0.
-    pub first: PartitionId,
+    /// The number and the id at which each run of consecutive ids starts. Every growth adds one.
+    runs: Vec<(u32, PartitionId)>,
     /// How many it has.
     pub partitions: u32,
 }
 
 impl Topic {
     /// The id of partition `number`, if there is one.
-    pub fn partition(self, number: i32) -> Option<PartitionId> {
-        u32::try_from(number).ok().filter(|&number| number < self.partitions).map(|n| PartitionId(self.first.0 + n))
+    pub fn partition(&self, number: i32) -> Option<PartitionId> {
+        u32::try_from(number).ok().filter(|&number| number < self.partitions).map(|number| self.id(number))
+    }
+
+    fn id(&self, number: u32) -> PartitionId {
+        let (start, first) = self.runs[self.runs.partition_point(|&(start, _)| start <= number) - 1];
+        PartitionId(first.0 + number - start)
     }
 }
 
@@ -81,12 +86,12 @@ impl Layout {
             return leaders;
         }
         for topic in self.topics.values() {
-            let (first, count, homes) = (topic.first.0 as usize, topic.partitions as usize, self.homes());
+            let (first, count, homes) = (topic.id(0).0 as usize, topic.partitions as usize, self.homes());
             for number in 0..count {
                 // Small topics take turns, or all would start at the first broker.
                 let home = &self.brokers[if count < homes { (first + number) % homes } else { number * homes / count }];
                 let leader = if can_lead(home) { home } else { up[number * homes * up.len() / count % up.len()] };
-                leaders[first + number] = Some(leader.id);
+                leaders[topic.id(number as u32).0 as usize] = Some(leader.id);
             }
         }
         leaders
@@ -116,6 +121,15 @@ impl Log {
             brokers.push(Broker { id, session: session.id, address, is_up, is_far });
             brokers.sort_by_key(|broker| broker.id);
         }
+        self.layout_changed();
+    }
+
+    /// Gives the topic `count` partitions in all.
+    fn grow_topic(&mut self, name: String, count: u32) {
+        let (topic, first) = (self.layout.topics.entry(name).or_default(), self.partitions.len());
+        self.partitions.resize_with(first + (count - topic.partitions) as usize, Partition::default);
+        topic.runs.push((topic.partitions, PartitionId(first as u32)));
+        topic.partitions = count;
         self.layout_changed();
     }
 
@@ -153,7 +167,7 @@ pub struct CreateTopic {
     pub is_trial: bool,
 }
 
-/// Why a topic was not created.
+/// Why a topic was not created, or did not grow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum TopicRefusal {
@@ -163,6 +177,10 @@ pub enum TopicRefusal {
     BadName,
     #[error("a topic needs at least one partition, and all topics together may have {MOST_PARTITIONS}")]
     BadPartitionCount,
+    #[error("there is no such topic")]
+    Unknown,
+    #[error("the topic already has {0} partitions; ask for more than that")]
+    NoGrowth(u32),
 }
 
 impl Command for CreateTopic {
@@ -179,10 +197,35 @@ impl Command for CreateTopic {
             return Err(TopicRefusal::BadPartitionCount);
         }
         if !self.is_trial {
-            let first = PartitionId(log.partitions.len() as u32);
-            log.layout.topics.insert(self.name, Topic { first, partitions: self.partitions });
-            log.partitions.resize_with(total, Partition::default);
-            log.layout_changed();
+            log.grow_topic(self.name, self.partitions);
+        }
+        Ok(())
+    }
+}
+
+/// Gives a topic more partitions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AddPartitions {
+    /// Its name.
+    pub name: String,
+    /// How many it is to have in all.
+    pub partitions: u32,
+    /// Only says whether it could grow.
+    pub is_trial: bool,
+}
+
+impl Command for AddPartitions {
+    type Reply = Result<(), TopicRefusal>;
+
+    fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+        let present = log.layout.topics.get(&self.name).ok_or(TopicRefusal::Unknown)?.partitions;
+        if self.partitions <= present {
+            return Err(TopicRefusal::NoGrowth(present));
+        } else if log.partitions.len() + (self.partitions - present) as usize > MOST_PARTITIONS {
+            return Err(TopicRefusal::BadPartitionCount);
+        }
+        if !self.is_trial {
+            log.grow_topic(self.name, self.partitions);
         }
         Ok(())
     }

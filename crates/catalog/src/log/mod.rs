@@ -24,7 +24,8 @@ pub use append::{Append, Appended, Fate, StagedBatch, StagedPage};
 pub use groups::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, HOLD_PREFIX, TooManyGroups};
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use layout::{
-    Broker, BrokerId, CreateTopic, Glance, Layout, LayoutVersion, PartitionId, SetFar, Survey, Topic, TopicRefusal,
+    AddPartitions, Broker, BrokerId, CreateTopic, Glance, Layout, LayoutVersion, PartitionId, SetFar, Survey, Topic,
+    TopicRefusal,
 };
 pub use producers::{NewProducer, ProducerId, Sequence};
 pub use retention::Retention;

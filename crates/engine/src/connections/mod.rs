@@ -4,6 +4,9 @@ mod postgres;
 
 use serde::{Deserialize, Serialize};
 
+pub use weir_kafka::{Mechanism, OutsideKafka as Kafka, Sasl};
+pub use weir_runtime::TlsFiles;
+
 pub use self::postgres::{Postgres, PostgresTls};
 
 /// The outside systems that a job uses. For each that is left out, it uses the built-in part.
@@ -12,6 +15,8 @@ pub use self::postgres::{Postgres, PostgresTls};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Connections {
+    /// Apache Kafka, in place of the log.
+    pub kafka: Option<Kafka>,
     /// PostgreSQL, in place of the ledger.
     pub postgres: Option<Postgres>,
 }

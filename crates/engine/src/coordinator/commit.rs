@@ -9,21 +9,24 @@ use weir_catalog::job::{BeginGeneration, Checkpoint, CompleteCheckpoint, Epoch, 
 use weir_runtime::faults;
 use weir_store::{Appender, AppenderOptions};
 
+use super::inputs::Inputs;
 use super::machine::Event;
-use crate::checkpoint::{Manifest, Offsets};
+use crate::checkpoint::Manifest;
 use crate::dataflow::Outline;
 use crate::{Commit, Environment};
 
 pub(super) struct Committer {
     environment: Environment,
     pub job: Outline,
+    pub inputs: Inputs,
     manifests: Appender,
 }
 
 impl Committer {
     pub fn new(environment: &Environment, job: Outline) -> Committer {
         let manifests = environment.store.appender(AppenderOptions::default());
-        Committer { environment: environment.clone(), job, manifests }
+        let inputs = Inputs::new(&environment.host, job.sources.clone());
+        Committer { environment: environment.clone(), job, inputs, manifests }
     }
 
     /// Begins a generation, and leaves the sinks with exactly the output of the checkpoint that it starts from.
@@ -50,12 +53,7 @@ impl Committer {
         }
         faults::crash_point("coordinator-after-aborts");
 
-        for (name, source) in &self.job.sources {
-            if !manifest.offsets.contains_key(name) {
-                let start = source.start().await.with_context(|| format!("cannot open the source `{name}`"))?;
-                manifest.offsets.insert(name.clone(), start);
-            }
-        }
+        self.inputs.resume(&mut manifest).await?;
         Ok(Event::Recovered(generation, manifest))
     }
 
@@ -77,26 +75,6 @@ impl Committer {
         self.commit(manifest).await?;
         faults::crash_point("coordinator-after-commit");
         Ok(Event::Committed { decision: decided - began, commit: host.now() - decided })
-    }
-
-    /// Makes the sources keep all that they have, for a job that cannot start yet.
-    pub async fn hold_input(&self) {
-        for (name, source) in &self.job.sources {
-            if let Err(error) = source.start().await {
-                tracing::warn!("the source `{name}` may drop records before the job starts: {error:#}");
-            }
-        }
-    }
-
-    /// Lets the sources forget what lies before `offsets`, which must be those of a complete checkpoint.
-    pub async fn release(&self, offsets: &Offsets) {
-        for (name, source) in &self.job.sources {
-            if let Some(offsets) = offsets.get(name)
-                && let Err(error) = source.release(offsets).await
-            {
-                tracing::warn!("the source `{name}` keeps more than it needs to: {error:#}");
-            }
-        }
     }
 
     async fn commit(&self, manifest: &Manifest) -> anyhow::Result<()> {

@@ -63,8 +63,10 @@ pub(super) enum Event {
         decision: Duration,
         commit: Duration,
     },
-    /// Either effect met an error that a new generation may cure.
+    /// Either effect, or a source, met an error that a new generation may cure.
     Obstructed(String),
+    /// The source of this name has new partitions. It never comes while an effect is under way.
+    InputGrew(String),
     /// [`Coordinator::deadline`] has come.
     Timer,
 }
@@ -124,6 +126,8 @@ impl Coordinator {
             }
             Event::Committed { decision, commit } => self.handle_committed(now, decision, commit),
             Event::Obstructed(cause) => self.retreat(now, Setback { cause, is_persistent: self.failures > 0 }),
+            // Waiting for a commit would let the other partitions run further ahead of the new ones.
+            Event::InputGrew(source) => self.restart(now, format!("`{source}` has new partitions"), Duration::ZERO),
             Event::Timer => {}
         }
         if self.deadline().is_some_and(|deadline| deadline <= now) {
@@ -169,7 +173,7 @@ impl Coordinator {
                     return self.send_probes(probes);
                 }
                 let (generation, checkpoint) = recovered.take().expect("there is no deadline before recovery");
-                let run = Run::new(generation, self.roster.choose(now), checkpoint.epoch);
+                let run = Run::new(generation, self.roster.choose(now), &checkpoint);
                 let routes = Routes::new(run.members.len(), self.settings.most_direct_workers);
                 let deployments = run.deployments(routes, patience, &checkpoint, &self.parts);
                 for (member, deployment) in run.members.iter().zip(deployments) {

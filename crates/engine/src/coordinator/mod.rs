@@ -5,6 +5,7 @@
 
 mod commit;
 mod cuts;
+mod inputs;
 mod machine;
 mod roster;
 mod run;
@@ -58,7 +59,7 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
     if settings.awaits_import && meta.query(ImportState).await != ImportProgress::Over {
         tracing::info!("the job waits for its state to be imported");
         // An import may take longer than the input is kept.
-        futures::join!(committer.hold_input(), crate::import::await_import(environment));
+        futures::join!(committer.inputs.hold(), crate::import::await_import(environment));
     }
     loop {
         let mut current = meta.query(CurrentCoordinator).await;
@@ -90,7 +91,8 @@ async fn lead(environment: &Environment, committer: &Rc<Committer>, leading: &Le
     let (events, mut inbox) = mpsc::channel(EVENT_QUEUE);
     let workers = Workers::new(environment, events);
     let _following = host.spawn(workers.clone().follow());
-    let mut shell = Shell { environment, committer, workers, step: None, completing: None, releasing: None };
+    let mut shell =
+        Shell { environment, committer, workers, step: None, completing: None, releasing: None, watching: None };
     loop {
         let deadline = {
             let mut leading = leading.borrow_mut();
@@ -118,6 +120,8 @@ struct Shell<'a> {
     step: Option<LocalBoxFuture<'a, anyhow::Result<Event>>>,
     completing: Option<Offsets>,
     releasing: Option<(Moment, Task)>,
+    /// Looks for new partitions, from one recovery until the next.
+    watching: Option<Task<Event>>,
 }
 
 impl Shell<'_> {
@@ -125,10 +129,13 @@ impl Shell<'_> {
         let (host, committer) = (&self.environment.host, self.committer);
         let previous = match effect {
             Effect::Send(worker, order) => return self.workers.send(worker, &order),
-            Effect::Recover { after } => self.step.replace(Box::pin(async move {
-                host.sleep(after).await;
-                committer.recover().await
-            })),
+            Effect::Recover { after } => {
+                self.watching = None;
+                self.step.replace(Box::pin(async move {
+                    host.sleep(after).await;
+                    committer.recover().await
+                }))
+            }
             Effect::Complete(generation, manifest) => {
                 self.completing = Some(manifest.offsets.clone());
                 self.step.replace(Box::pin(async move { committer.complete(generation, &manifest).await }))
@@ -137,13 +144,22 @@ impl Shell<'_> {
         assert!(previous.is_none(), "two durable steps are under way");
     }
 
-    /// Cancelling loses nothing.
+    /// Between steps, it waits for news of the sources. Cancelling loses nothing.
     async fn finish_step(&mut self) -> Event {
-        let Some(step) = &mut self.step else { return pending().await };
+        let Some(step) = &mut self.step else {
+            let Some(watching) = &mut self.watching else { return pending().await };
+            let event = watching.await;
+            self.watching = None;
+            return event;
+        };
         let event = step.await.unwrap_or_else(|error| Event::Obstructed(format!("{error:#}")));
         self.step = None;
         if let (Some(offsets), Event::Committed { .. }) = (self.completing.take(), &event) {
             self.release(offsets);
+        }
+        if let Event::Recovered(_, checkpoint) = &event {
+            let (committer, known) = (self.committer.clone(), checkpoint.offsets.clone());
+            self.watching = Some(self.environment.host.spawn(async move { committer.inputs.watch(&known).await }));
         }
         event
     }
@@ -151,7 +167,7 @@ impl Shell<'_> {
     fn release(&mut self, offsets: Offsets) {
         let (host, committer) = (&self.environment.host, self.committer.clone());
         if self.releasing.as_ref().is_none_or(|(began, _)| host.now() - *began >= RELEASE_PERIOD) {
-            self.releasing = Some((host.now(), host.spawn(async move { committer.release(&offsets).await })));
+            self.releasing = Some((host.now(), host.spawn(async move { committer.inputs.release(&offsets).await })));
         }
     }
 }

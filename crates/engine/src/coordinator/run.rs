@@ -7,7 +7,7 @@ use weir_runtime::{Moment, faults};
 
 use super::machine::Setback;
 use super::roster::Member;
-use crate::checkpoint::{Manifest, Offsets, WorkerSnapshot};
+use crate::checkpoint::{Identities, Manifest, Offsets, WorkerSnapshot};
 use crate::exchange::Routes;
 use crate::protocol::{Activity, Deployment, SnapshotCost, WorkerIndex};
 use crate::report::{CheckpointReport, Delay, Straggler, WorkerReport};
@@ -26,6 +26,7 @@ pub(super) struct Run {
     pub catching_up: BTreeSet<WorkerIndex>,
     pub activities: Vec<Activity>,
     places: BTreeMap<SessionId, WorkerIndex>,
+    identities: Identities,
 }
 
 #[derive(Debug)]
@@ -57,14 +58,15 @@ pub(super) struct Collection {
 }
 
 impl Run {
-    pub fn new(generation: Generation, members: Vec<Member>, restored: Epoch) -> Run {
+    pub fn new(generation: Generation, members: Vec<Member>, restored: &Manifest) -> Run {
         let everyone: BTreeSet<_> = (0..members.len()).map(WorkerIndex).collect();
         Run {
             generation,
             places: members.iter().map(|member| member.session).zip(everyone.iter().copied()).collect(),
             activities: vec![Activity::default(); members.len()],
             members,
-            epoch: restored.next(),
+            epoch: restored.epoch.next(),
+            identities: restored.identities.clone(),
             step: Step::Restoring { waiting: everyone.clone() },
             catching_up: everyone,
         }
@@ -97,6 +99,7 @@ impl Run {
             peers: routes.peers(index).map(|peer| (peer, self.members[peer.0].address.clone())).collect(),
             epoch: checkpoint.epoch,
             offsets: Offsets::new(),
+            identities: self.identities.clone(),
             state: Vec::new(),
             parts: parts.clone(),
         };
@@ -153,6 +156,7 @@ impl Run {
             return None;
         }
         let mut manifest = Manifest::assemble(self.epoch, std::mem::take(snapshots).into_values());
+        manifest.identities = self.identities.clone();
         if faults::planted("manifest-leaves-out-a-transaction") {
             manifest.transactions.values_mut().filter(|list| list.len() > 1).for_each(|list| _ = list.pop());
         }

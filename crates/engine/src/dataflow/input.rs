@@ -9,7 +9,7 @@ use crate::pipeline::{Reader, Source};
 
 /// A source of any type, as a worker reads it.
 pub(crate) trait Input {
-    fn open(&mut self, offsets: BTreeMap<u32, i64>);
+    fn open(&mut self, offsets: BTreeMap<u32, i64>, identity: Option<&String>);
 
     /// Hands on at most `helping` records, and says how many.
     fn poll_feed(&mut self, task: &mut Context<'_>, helping: usize) -> Poll<anyhow::Result<usize>>;
@@ -37,7 +37,8 @@ impl<S: Source> SourceInput<S> {
 }
 
 impl<S: Source> Input for SourceInput<S> {
-    fn open(&mut self, offsets: BTreeMap<u32, i64>) {
+    fn open(&mut self, offsets: BTreeMap<u32, i64>, identity: Option<&String>) {
+        identity.inspect(|identity| self.source.insist_on(identity));
         self.reader = (!offsets.is_empty()).then(|| self.source.open(offsets));
     }
 

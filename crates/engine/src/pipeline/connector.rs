@@ -18,6 +18,10 @@ pub trait Source: Partitions {
 
     /// Starts to read each of some partitions at its offset.
     fn open(&self, offsets: BTreeMap<u32, i64>) -> Self::Reader;
+
+    /// Gives the [identity](Partitions::identity) that the offsets belong to, if there is one, before [`Source::open`].
+    /// A reader must then fail rather than yield a record of any other input.
+    fn insist_on(&self, _identity: &str) {}
 }
 
 /// The coordinator's side of a [`Source`].
@@ -28,6 +32,20 @@ pub trait Partitions: 'static {
 
     /// Says that nothing before `offsets` will be read again, and that all from there on may be.
     async fn release(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()>;
+
+    /// The partitions that have appeared beside `known`. The coordinator asks every few seconds, and an error ends
+    /// the generation.
+    ///
+    /// Each comes with the offset of its very first record, even if that is gone: its reader must then fail.
+    async fn added(&self, _known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {
+        Ok(BTreeMap::new())
+    }
+
+    /// Tells this input from any that could take its place under the same name, if one could. Checkpoints keep it,
+    /// and the job stops if it changes.
+    async fn identity(&self) -> anyhow::Result<Option<String>> {
+        Ok(None)
+    }
 }
 
 /// One worker's side of a [`Source`].

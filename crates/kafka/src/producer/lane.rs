@@ -11,9 +11,9 @@ use tokio::sync::Notify;
 use weir_runtime::{Address, Moment};
 
 use super::Shared;
+use crate::Error;
 use crate::client::by_topic;
 use crate::routing::Lanes;
-use crate::{Connection, Error};
 
 /// A broker remembers this many batches for each producer and partition.
 const MAX_IN_FLIGHT: usize = 5;

@@ -40,6 +40,7 @@ const VERSIONS: &[(ApiKey, i16, i16)] = &[
     (ApiKey::SyncGroup, 0, 2),
     (ApiKey::ApiVersions, 0, 4),
     (ApiKey::CreateTopics, 2, 7),
+    (ApiKey::CreatePartitions, 0, 3),
     (ApiKey::InitProducerId, 0, 4),
     (ApiKey::DeleteGroups, 0, 2),
 ];
@@ -73,6 +74,7 @@ async fn respond(broker: &Broker, key: ApiKey, call: Call, frame: Bytes) -> Resu
         ApiKey::ListOffsets => call.encode(&list_offsets::list(broker, call.decode(frame)?).await?),
         ApiKey::Metadata => call.encode(&topics::describe(broker, call.decode(frame)?, call.version).await?),
         ApiKey::CreateTopics => call.encode(&topics::create(broker, call.decode(frame)?).await),
+        ApiKey::CreatePartitions => call.encode(&topics::grow(broker, call.decode(frame)?).await),
         ApiKey::InitProducerId => call.encode(&produce::new_producer(broker, call.decode(frame)?).await),
         ApiKey::FindCoordinator => call.encode(&offsets::find_coordinator(broker, call.decode(frame)?)),
         ApiKey::OffsetCommit => call.encode(&offsets::commit(broker, call.decode(frame)?).await?),

@@ -33,10 +33,10 @@ pub(super) fn find_coordinator(broker: &Broker, request: FindCoordinatorRequest)
 }
 
 pub(super) async fn commit(broker: &Broker, request: OffsetCommitRequest) -> Result<OffsetCommitResponse> {
-    if request.topics.iter().any(|topic| broker.view.borrow().find(&topic.name, 0).is_err()) {
+    let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.name, asked)));
+    if asked.clone().any(|(topic, asked)| broker.view.borrow().find(topic, asked.partition_index).is_err()) {
         broker.refresh_layout().await?;
     }
-    let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.name, asked)));
     let checks: Vec<_> = asked.map(|(topic, asked)| check(broker, topic, asked)).collect();
     let command =
         CommitOffsets { group: request.group_id.to_string(), offsets: checks.iter().flatten().cloned().collect() };

@@ -5,16 +5,19 @@ use kafka_protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
 use kafka_protocol::messages::{
-    BrokerId, CreateTopicsRequest, CreateTopicsResponse, MetadataRequest, MetadataResponse, TopicName,
-    create_topics_request::CreatableTopic, create_topics_response::CreatableTopicResult,
+    BrokerId, CreatePartitionsRequest, CreatePartitionsResponse, CreateTopicsRequest, CreateTopicsResponse,
+    MetadataRequest, MetadataResponse, TopicName, create_partitions_request::CreatePartitionsTopic,
+    create_partitions_response::CreatePartitionsTopicResult, create_topics_request::CreatableTopic,
+    create_topics_response::CreatableTopicResult,
 };
-use weir_catalog::log::{CreateTopic, TopicRefusal};
+use weir_catalog::log::{AddPartitions, CreateTopic, TopicRefusal};
 use weir_kafka::ErrorCode;
 
 use super::{Failure, text};
 use crate::{broker::Broker, view::View};
 
 const COPIES: i16 = 3;
+const NO_ASSIGNMENTS: &str = "Weir places partitions itself; give a number of partitions instead";
 
 /// A broker that cannot reach the catalog closes the connection rather than name leaders that may be out of date.
 pub(super) async fn describe(broker: &Broker, request: MetadataRequest, version: i16) -> Result<MetadataResponse> {
@@ -72,21 +75,43 @@ async fn create_topic(broker: &Broker, topic: CreatableTopic, is_trial: bool) ->
     let count = if topic.num_partitions == -1 { 1 } else { topic.num_partitions };
     let command = CreateTopic { name: topic.name.to_string(), partitions: count.max(0) as u32, is_trial };
     let outcome = broker.patiently(broker.meta.execute(command)).await.map_err(|_| ErrorCode::RequestTimedOut)?;
-    outcome.map(|()| count).map_err(|refusal| {
-        let code = match refusal {
-            TopicRefusal::Exists => ErrorCode::TopicAlreadyExists,
-            TopicRefusal::BadName => ErrorCode::InvalidTopicException,
-            TopicRefusal::BadPartitionCount => ErrorCode::InvalidPartitions,
-        };
-        Failure::new(code, refusal)
-    })
+    outcome.map(|()| count).map_err(refuse)
+}
+
+pub(super) async fn grow(broker: &Broker, request: CreatePartitionsRequest) -> CreatePartitionsResponse {
+    let mut results = Vec::new();
+    for topic in request.topics {
+        let result = CreatePartitionsTopicResult::default().with_name(topic.name.clone());
+        results.push(match grow_topic(broker, topic, request.validate_only).await {
+            Ok(()) => result,
+            Err(failure) => result.with_error_code(failure.code.code()).with_error_message(failure.message),
+        });
+    }
+    CreatePartitionsResponse::default().with_results(results)
+}
+
+async fn grow_topic(broker: &Broker, topic: CreatePartitionsTopic, is_trial: bool) -> Result<(), Failure> {
+    if topic.assignments.is_some_and(|assignments| !assignments.is_empty()) {
+        return Err(Failure::new(ErrorCode::InvalidReplicaAssignment, NO_ASSIGNMENTS));
+    }
+    let command = AddPartitions { name: topic.name.to_string(), partitions: topic.count.max(0) as u32, is_trial };
+    broker.patiently(broker.meta.execute(command)).await.map_err(|_| ErrorCode::RequestTimedOut)?.map_err(refuse)
+}
+
+fn refuse(refusal: TopicRefusal) -> Failure {
+    let code = match refusal {
+        TopicRefusal::Exists => ErrorCode::TopicAlreadyExists,
+        TopicRefusal::BadName => ErrorCode::InvalidTopicException,
+        TopicRefusal::BadPartitionCount | TopicRefusal::NoGrowth(_) => ErrorCode::InvalidPartitions,
+        TopicRefusal::Unknown => ErrorCode::UnknownTopicOrPartition,
+    };
+    Failure::new(code, refusal)
 }
 
 /// Ignoring a setting such as `retention.ms` could lose records, so only those that already hold are accepted.
 fn check_options(topic: &CreatableTopic) -> Result<(), Failure> {
     if !topic.assignments.is_empty() {
-        let message = "Weir places partitions itself; give a number of partitions instead";
-        return Err(Failure::new(ErrorCode::InvalidReplicaAssignment, message));
+        return Err(Failure::new(ErrorCode::InvalidReplicaAssignment, NO_ASSIGNMENTS));
     }
     topic.configs.iter().try_for_each(|config| match (config.name.as_str(), config.value.as_deref()) {
         ("cleanup.policy", Some("delete"))

@@ -110,9 +110,13 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
         }
         let metadata = self.ask(self.client.metadata(&[&self.name])).await?;
         if !metadata.leaders.contains_key(&self.name) {
-            bail!("Kafka has no topic `{}`. Weir does not create it: do that, with the replicas that it needs", self.name);
+            bail!(
+                "Kafka has no topic `{}`. Weir does not create it: do that, with the replicas that it needs",
+                self.name
+            );
         }
-        let id = metadata.ids.get(&self.name).context("the brokers give topics no ids; Weir needs Kafka 3.1 or later")?;
+        let id =
+            metadata.ids.get(&self.name).context("the brokers give topics no ids; Weir needs Kafka 3.1 or later")?;
         Ok(Some(id.to_string()))
     }
 }

@@ -1,0 +1,90 @@
+//! The coordinator's dealings with the sources.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use weir_runtime::Host;
+
+use super::machine::Event;
+use crate::Partitions;
+use crate::checkpoint::{Manifest, Offsets};
+
+/// How often the sources are asked for new partitions.
+const WATCH_PERIOD: Duration = Duration::from_secs(5);
+
+pub(super) struct Inputs {
+    host: Host,
+    sources: BTreeMap<String, Rc<dyn Partitions>>,
+    /// The partitions that were found while the job ran. Recovery takes them from here, and so waits for no source.
+    added: RefCell<Offsets>,
+}
+
+impl Inputs {
+    pub fn new(host: &Host, sources: BTreeMap<String, Rc<dyn Partitions>>) -> Inputs {
+        Inputs { host: host.clone(), sources, added: RefCell::default() }
+    }
+
+    /// Adds to `checkpoint` the sources and partitions that it lacks. Refuses an input that is not the one it has read.
+    pub async fn resume(&self, checkpoint: &mut Manifest) -> anyhow::Result<()> {
+        for (name, source) in &self.sources {
+            let failure = || format!("cannot open the source `{name}`");
+            let identity = source.identity().await.with_context(failure)?;
+            if let Some(offsets) = checkpoint.offsets.get_mut(name) {
+                ensure!(
+                    checkpoint.identities.get(name) == identity.as_ref(),
+                    "the source `{name}` is not the one that the job has read: it was deleted and made again, or it \
+                     lies in another system. Nothing was read from it. Lead the job back to the old one, or start \
+                     over in a new cluster"
+                );
+                for (&partition, &beginning) in self.added.borrow().get(name).into_iter().flatten() {
+                    offsets.entry(partition).or_insert(beginning);
+                }
+            } else {
+                self.added.borrow_mut().remove(name);
+                checkpoint.offsets.insert(name.clone(), source.start().await.with_context(failure)?);
+                checkpoint.identities.extend(identity.map(|identity| (name.clone(), identity)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until a source has partitions beside `known`, or fails.
+    pub async fn watch(&self, known: &Offsets) -> Event {
+        loop {
+            for (name, source) in &self.sources {
+                match source.added(&known[name]).await {
+                    Ok(added) if added.is_empty() => {}
+                    Ok(added) => {
+                        self.added.borrow_mut().entry(name.clone()).or_default().extend(added);
+                        return Event::InputGrew(name.clone());
+                    }
+                    Err(error) => return Event::Obstructed(format!("cannot look at the source `{name}`: {error:#}")),
+                }
+            }
+            self.host.sleep(WATCH_PERIOD).await;
+        }
+    }
+
+    /// Makes the sources keep all that they have, for a job that cannot start yet.
+    pub async fn hold(&self) {
+        for (name, source) in &self.sources {
+            if let Err(error) = source.start().await {
+                tracing::warn!("the source `{name}` may drop records before the job starts: {error:#}");
+            }
+        }
+    }
+
+    /// Lets the sources forget what lies before `offsets`, which must be those of a complete checkpoint.
+    pub async fn release(&self, offsets: &Offsets) {
+        for (name, source) in &self.sources {
+            if let Some(offsets) = offsets.get(name)
+                && let Err(error) = source.release(offsets).await
+            {
+                tracing::warn!("the source `{name}` has not heard how far the job has got: {error:#}");
+            }
+        }
+    }
+}
