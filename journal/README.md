@@ -20,6 +20,7 @@ ones to quote.
 | **The engine** | |
 | [engine](engine.md) | one thread, one graph, one way back |
 | [alignment](alignment.md) | queues bounded in time. Unaligned barriers lost: they are in `9b12f5d` |
+| [event-time](event-time.md) | time moves only at barriers, and a storm of timers spreads over epochs |
 | [hot-state](hot-state.md) | a dense table, and a chain of deltas |
 | [cold-state](cold-state.md) | our own LSM tree. SlateDB and fjall lost: they are in `9a3f45f` |
 | [state-size](state-size.md) | whether checkpoints and recovery feel the size of the state |

@@ -47,7 +47,9 @@ impl<T: 'static> Stream<T> {
     /// The records of both streams, in no particular order between the two.
     pub fn merge(self, other: Stream<T>) -> Stream<T> {
         let stage = self.stage.max(other.stage);
-        let merged = Stream { stage, ..self.then("merge", |batch, output| output.pass(batch)) };
+        let is_one = self.origin == other.origin;
+        let origin = if is_one { self.origin.clone() } else { format!("{} and {}", self.origin, other.origin).into() };
+        let merged = Stream { stage, origin, ..self.then("merge", |batch, output| output.pass(batch)) };
         let output = merged.pipe.clone();
         other.feed("merge", move |batch| output.pass(batch));
         merged

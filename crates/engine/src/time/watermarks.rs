@@ -134,7 +134,8 @@ impl SourceTimes {
         let (pipeline, source) = (&stream.pipeline, &stream.origin);
         let input = pipeline.dataflow().inputs.iter().position(|(name, _)| name == source);
         let input = input.filter(|_| stream.stage == Stage::SOURCES);
-        let input = input.unwrap_or_else(|| panic!("watermarks follow `{source}`; give them straight after a source"));
+        let input =
+            input.unwrap_or_else(|| panic!("watermarks follow `{source}`; give them straight after one source"));
         let (context, (highest, positions, frozen)) = (pipeline.context().clone(), Default::default());
         let times = Rc::new(SourceTimes { context, watermarks, input, highest, positions, frozen });
         pipeline.add_state(&format!("{source}/watermarks"), times.clone());

@@ -1,0 +1,190 @@
+//! When the watermark moves, and when it must not.
+
+use std::time::Duration;
+
+use weir::{Current, Expiring, Interrupt, Operator, Output, Pipeline, Watermarks, Windows};
+use weir_catalog::sessions::Role;
+use weir_testing::{TestCluster, run_with};
+
+use crate::{Event, SECOND, advance, read, rescale, send, settings, write};
+
+const NOTHING: [&str; 0] = [];
+
+/// Counts events by the second, with no lateness.
+fn counting(idle_after: Duration) -> impl Fn(&Pipeline) {
+    move |pipeline| {
+        let (events, rejected) =
+            read(pipeline, "events", Watermarks::with_lateness(Duration::ZERO).idle_after(idle_after));
+        let events = events.filter(|event| event.key >= 0);
+        let counts = events.window("counts", Windows::tumbling(SECOND), |it| (it.key, 1), |sum, more| *sum += more);
+        let counts = counts.into_stream().map(|(_, (_, window, count))| format!("{count} from {}", window.start));
+        write(pipeline, [counts, rejected]);
+    }
+}
+
+/// Sends an event to a partition, for each pair of partition and time. Its id is its time.
+async fn send_times(cluster: &TestCluster, times: &[(u32, i64)]) {
+    send(cluster, "events", times.iter().map(|&(partition, time)| (partition, Event { id: time, time, key: 0 }))).await;
+}
+
+async fn rows_after(cluster: &TestCluster, wait: Duration) -> Vec<String> {
+    cluster.simulation().sleep(wait).await;
+    cluster.rows("lines").await
+}
+
+#[test]
+fn a_window_closes_in_the_epoch_in_which_the_slowest_partition_reaches_its_end() {
+    run_with(settings(), counting(Duration::MAX), async |cluster| {
+        send_times(cluster, &[(0, 500), (0, 5000), (1, 5000), (2, 5000), (3, 999)]).await;
+        assert_eq!(rows_after(cluster, 100 * SECOND).await, NOTHING);
+        send_times(cluster, &[(3, 1000)]).await;
+        assert_eq!(cluster.rows("lines").await, ["2 from 0"]);
+        send_times(cluster, &[(0, 999), (0, 1000)]).await;
+        send_times(cluster, &[(3, 2000)]).await;
+        assert_eq!(cluster.rows("lines").await, ["2 from 0", "2 from 1000", "late 999"]);
+    });
+}
+
+#[test]
+fn the_watermark_and_each_partitions_progress_survive_a_change_of_workers() {
+    run_with(settings(), counting(Duration::MAX), async |cluster| {
+        send_times(cluster, &[(0, 9000), (1, 9000), (2, 9000), (3, 500), (3, 1500)]).await;
+        assert_eq!(cluster.rows("lines").await, ["1 from 0"]);
+        rescale(cluster, 2);
+        send_times(cluster, &[(0, 700)]).await;
+        assert_eq!(cluster.rows("lines").await, ["1 from 0", "late 700"]);
+        rescale(cluster, 5);
+        cluster.simulation().sleep(10 * SECOND).await;
+        send_times(cluster, &[(3, 2000)]).await;
+        assert_eq!(cluster.rows("lines").await, ["1 from 0", "1 from 1000", "late 700"]);
+    });
+}
+
+#[test]
+fn idle_partitions_hold_nothing_up_until_they_wake_and_never_take_the_watermark_back() {
+    run_with(settings(), counting(20 * SECOND), async |cluster| {
+        // One worker has both the busy partition and the quiet ones.
+        rescale(cluster, 1);
+        send_times(cluster, &[(0, 100), (0, 1100), (1, 200)]).await;
+        assert_eq!(rows_after(cluster, 10 * SECOND).await, NOTHING);
+        for _ in 0..15 {
+            send(cluster, "events", [(0, Event { id: -1, time: 1500, key: -1 })]).await;
+            cluster.simulation().sleep(SECOND).await;
+        }
+        assert_eq!(cluster.rows("lines").await, ["2 from 0"]);
+
+        // After a recovery no partition is idle yet, and two have never had a record.
+        rescale(cluster, 5);
+        cluster.simulation().sleep(25 * SECOND).await;
+        send_times(cluster, &[(1, 300)]).await;
+        send_times(cluster, &[(0, 2100)]).await;
+        assert_eq!(rows_after(cluster, 10 * SECOND).await, ["2 from 0", "late 300"]);
+        assert_eq!(cluster.report().await.unwrap().watermark_ms, Some(1500));
+
+        // With all idle, time goes as far as any has come, and no further.
+        assert_eq!(rows_after(cluster, 100 * SECOND).await, ["1 from 1000", "2 from 0", "late 300"]);
+    });
+}
+
+#[test]
+fn a_partition_whose_broker_is_silent_is_not_idle() {
+    run_with(settings(), counting(20 * SECOND), async |cluster| {
+        send_times(cluster, &[(0, 100), (0, 5000), (1, 200)]).await;
+        cluster.commit().await;
+        let processes = cluster.machines().iter().flat_map(|machine| machine.processes());
+        let brokers: Vec<_> = processes.filter(|process| process.name() == "log").collect();
+        assert!(!brokers.is_empty());
+        brokers.iter().for_each(|broker| broker.stop());
+        let before = cluster.epoch().await;
+        assert_eq!(rows_after(cluster, 40 * SECOND).await, NOTHING);
+        assert!(cluster.epoch().await.0 > before.0 + 30, "barriers went on");
+        brokers.iter().for_each(|broker| broker.start());
+        assert_eq!(rows_after(cluster, 30 * SECOND).await, ["2 from 0"]);
+    });
+}
+
+#[test]
+fn absurd_times_are_rejected_and_move_nothing() {
+    run_with(settings(), counting(Duration::MAX), async |cluster| {
+        let tomorrow = cluster.simulation().host().wall_clock_ms() + 86_400_000;
+        send_times(cluster, &[(0, tomorrow), (1, tomorrow), (2, tomorrow), (3, i64::MAX), (0, i64::MIN)]).await;
+        cluster.send("events", "a key", "noise").await;
+        cluster.commit().await;
+        send_times(cluster, &[(0, 100)]).await;
+        advance(cluster, "events", 1000).await;
+        let mut lines = [tomorrow, tomorrow, tomorrow, i64::MAX].map(|time| format!("future {time}")).to_vec();
+        lines.extend(["1 from 0".to_owned(), format!("late {}", i64::MIN), "unreadable noise".to_owned()]);
+        lines.sort();
+        assert_eq!(cluster.rows("lines").await, lines);
+    });
+}
+
+/// Numbers each key's events, and forgets a key a second after its last.
+struct Numbering(Expiring<i64, i64>);
+
+impl Operator for Numbering {
+    type Key = i64;
+    type Input = (i64, ());
+    type Output = String;
+
+    fn process(&mut self, key: Current<i64>, (time, ()): &(i64, ()), out: &mut Output<Self>) -> Result<(), Interrupt> {
+        let mut count = self.0.get_mut(key, time + 1000);
+        *count += 1;
+        out.emit(key, format!("{time} is number {count}"));
+        Ok(())
+    }
+}
+
+#[test]
+fn state_is_kept_until_its_latest_time_and_then_forgotten_for_good() {
+    let job = |pipeline: &Pipeline| {
+        let (events, rejected) = read(pipeline, "events", Watermarks::with_lateness(Duration::ZERO));
+        let numbered = (events.filter(|event| event.key >= 0).key_by(|event| (event.key, ())))
+            .process("number", |setup| Numbering(setup.expiring_state("count")));
+        write(pipeline, [numbered.into_stream().map(|(_, line)| line), rejected]);
+    };
+    run_with(settings(), job, async |cluster| {
+        send_times(cluster, &[(0, 1000), (0, 1500), (0, 1200)]).await;
+        for (workers, watermark, time) in [(2, 2499, 2600), (5, 3600, 3700)] {
+            cluster.commit().await;
+            rescale(cluster, workers);
+            advance(cluster, "events", watermark).await;
+            cluster.commit().await;
+            rescale(cluster, 1);
+            send_times(cluster, &[(0, time)]).await;
+        }
+        let lines =
+            ["1000 is number 1", "1200 is number 3", "1500 is number 2", "2600 is number 4", "3700 is number 1"];
+        assert_eq!(cluster.rows("lines").await, lines);
+    });
+}
+
+#[test]
+fn a_job_that_would_drop_late_records_or_never_fire_is_refused() {
+    fn refused(job: fn(&Pipeline), complaint: &'static str) {
+        // A coordinator would exit with the complaint. A worker reports it, where the test can read it.
+        let on_workers = move |pipeline: &Pipeline| {
+            if pipeline.environment().meta.identity().role == Role::Worker {
+                job(pipeline);
+            }
+        };
+        run_with(settings(), on_workers, async move |cluster| {
+            cluster.simulation().sleep(10 * SECOND).await;
+            let problem = cluster.report().await.and_then(|report| report.problem).unwrap_or_default();
+            assert!(problem.contains(complaint), "{problem}");
+        });
+    }
+    refused(|pipeline| _ = read_without_rejects(pipeline), "the rejected records after `events` would be dropped");
+    refused(|pipeline| _ = weir::log::read(pipeline, "events", |_| 0).timed(|time| *time), "no source has watermarks");
+    refused(
+        |pipeline| {
+            let [one, other] = ["one", "other"].map(|it| weir::log::read(pipeline, it, |_| (0, Ok::<_, ()>((0, ())))));
+            _ = one.merge(other).with_watermarks(Watermarks::with_lateness(SECOND));
+        },
+        "straight after one source",
+    );
+}
+
+fn read_without_rejects(pipeline: &Pipeline) -> weir::Timed<()> {
+    weir::log::read_timed(pipeline, "events", Watermarks::with_lateness(SECOND), |_| Ok::<_, ()>((0, ()))).0
+}
