@@ -117,6 +117,7 @@ fn draw_job(simulation: &Simulation, zones: usize) -> weir_engine::Settings {
         most_direct_workers: simulation.pick(&[None, Some(1)]),
         batch_records: simulation.pick(&[1, 3, usual.batch_records]),
         batch_transactions: simulation.pick(&[1, 2, usual.batch_transactions]),
+        ..usual
     }
 }
 

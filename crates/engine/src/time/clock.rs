@@ -84,7 +84,7 @@ impl Clock {
         (!self.reading.get().is_behind).then(|| self.target())
     }
 
-    /// Says whether timers that are due are left behind. However short memory is, some do in each epoch, so that the job gets on.
+    /// Says whether timers that are due are left behind. Some fire in each epoch anyway, so that the job gets on.
     pub fn leaves_timers(&self, is_memory_short: bool) -> bool {
         let is_behind = self.has_fired.get() && is_memory_short;
         self.hear(Reading { is_behind, ..Reading::default() });

@@ -22,8 +22,8 @@ use crate::{Current, Data, Operator, Setup};
 ///     type Input = (i64, u64);
 ///     type Output = u64;
 ///
-///     fn process(&mut self, id: Current<String>, input: &(i64, u64), out: &mut Output<Self>) -> Result<(), Interrupt> {
-///         let &(time, cents) = input;
+///     fn process(&mut self, id: Current<String>, paid: &(i64, u64), out: &mut Output<Self>) -> Result<(), Interrupt> {
+///         let &(time, cents) = paid;
 ///         if !std::mem::replace(&mut *self.0.get_mut(id, time + 86_400_000), true) {
 ///             out.emit(id, cents);
 ///         }
