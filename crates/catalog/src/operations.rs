@@ -142,6 +142,9 @@ commands! {
     job::StagePart,
     job::DiscardParts,
 
+    // Objects.
+    extents::AllocateObject,
+
     // Tests.
     counter::Increment,
 }
@@ -179,6 +182,9 @@ queries! {
     job::CurrentCoordinator,
     job::JobState,
     job::ImportState,
+
+    // Objects.
+    extents::DeadObjects,
 
     // Tests.
     counter::Count,

@@ -112,6 +112,11 @@ impl ClusterId {
     pub fn realm(self) -> Realm {
         Realm(SipHasher13::new_with_key(&self.0.to_le_bytes()).hash(b"realm"))
     }
+
+    /// Tells this cluster from others in a place that outsiders can see, and gives nothing away.
+    pub fn fingerprint(self) -> u64 {
+        SipHasher13::new_with_key(&self.0.to_le_bytes()).hash(b"fingerprint")
+    }
 }
 
 /// Asks for the sessions that have not ended, oldest first.

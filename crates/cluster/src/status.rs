@@ -156,6 +156,7 @@ impl Status {
         let Some((machine, report)) = job else { return self.problems.push("No coordinator leads the job.".into()) };
         self.mark_leader(Role::Coordinator, Some(machine));
         self.problems.extend(report.problem.iter().map(|problem| format!("The job is not committing: {problem}")));
+        self.problems.extend(report.bucket_problem.iter().map(|problem| format!("The bucket fails: {problem}")));
         self.problems.extend(report.straggler.iter().map(|straggler| format!("A checkpoint is slow: {straggler}")));
         self.job = Some(report);
     }

@@ -29,4 +29,5 @@ pub use pipeline::{
 };
 pub use settings::{Environment, Settings};
 pub use time::{Expiring, Rejected, Timed, Timers, Watermarks, Window, Windows};
+pub use weir_state::{ObjectError, Objects};
 pub use worker::work;

@@ -144,6 +144,7 @@ pub(crate) struct Activity {
     /// The stage whose barriers it waits for.
     pub aligning: Option<Stage>,
     pub is_uploading: bool,
+    pub bucket_problem: Option<String>,
     /// A peer whose barrier has not come.
     pub awaited: Option<WorkerIndex>,
     /// The channel with the most records in front of its barrier, if the worker is busy rather than held up.

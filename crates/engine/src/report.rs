@@ -22,6 +22,8 @@ pub struct JobReport {
     pub workers: Vec<WorkerReport>,
     /// Why nothing is being committed, from a failure until the next commit.
     pub problem: Option<String>,
+    /// Why requests to the bucket fail, if the job has one and they do.
+    pub bucket_problem: Option<String>,
     /// What holds up the checkpoint that is under way, if it is slow.
     pub straggler: Option<Straggler>,
     /// The latest checkpoints, oldest first.

@@ -1,8 +1,10 @@
+use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_meta::Meta;
 use weir_runtime::{Address, Host};
+use weir_state::{Bucket, Depot, Objects};
 use weir_store::Store;
 
 use crate::{Connections, QueueBound};
@@ -60,6 +62,8 @@ pub struct Environment {
     pub meta: Meta,
     /// Bulk storage.
     pub store: Store,
+    /// Where snapshots go, if not to the store.
+    pub(crate) bucket: Option<Bucket>,
     /// Brokers of the input log.
     pub kafka: Vec<Address>,
     /// How the job is run.
@@ -72,6 +76,34 @@ impl Environment {
     /// The environment of a process that has joined its cluster as `meta`, and uses no outside system.
     pub fn new(host: &Host, meta: Meta, kafka: Vec<Address>, settings: Settings) -> Environment {
         let store = Store::new(host.clone(), meta.clone());
-        Environment { host: host.clone(), store, meta, kafka, settings, connections: Connections::default() }
+        Environment {
+            host: host.clone(),
+            store,
+            bucket: None,
+            meta,
+            kafka,
+            settings,
+            connections: Connections::default(),
+        }
+    }
+
+    /// Keeps snapshots among `objects`, and not in the store.
+    pub fn with_bucket(self, objects: impl Objects + 'static) -> Environment {
+        let bucket = Bucket::new(self.host.clone(), self.meta.clone(), self.store.clone(), Rc::new(objects));
+        Environment { bucket: Some(bucket), ..self }
+    }
+
+    /// Fails if the job has a bucket that cannot be used just now.
+    pub async fn check_bucket(&self) -> anyhow::Result<()> {
+        let Some(bucket) = &self.bucket else { return Ok(()) };
+        Ok(bucket.check().await?)
+    }
+
+    pub(crate) fn bucket_problem(&self) -> Option<String> {
+        self.bucket.as_ref()?.problem()
+    }
+
+    pub(crate) fn depot(&self) -> Depot {
+        Depot { store: self.store.clone(), bucket: self.bucket.clone() }
     }
 }

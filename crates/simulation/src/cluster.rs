@@ -15,7 +15,7 @@ use weir_runtime::{Address, Host};
 use weir_simulator::{Machine, Process, Simulation};
 use weir_store::Store;
 
-use crate::{Output, Shape};
+use crate::{Output, Shape, SimulatedBucket};
 
 const COORDINATOR_PORT: u16 = 7200;
 const FIRST_WORKER_PORT: u16 = 7300;
@@ -29,6 +29,10 @@ pub struct Cluster {
     pub shape: Shape,
     /// Its machines.
     pub machines: Vec<Machine>,
+    /// Its bucket.
+    pub bucket: SimulatedBucket,
+    /// Whether the job's processes are given the bucket when they start.
+    pub uses_bucket: Rc<Cell<bool>>,
     simulation: Simulation,
     id: ClusterId,
     observer: Voters,
@@ -50,7 +54,17 @@ impl Cluster {
         let id = ClusterId(u128::from(host.random()) << 64 | u128::from(host.random()));
         let observer = Voters::new(&host, id, &addresses(&machines[..shape.voters()], Self::VOTER_PORT));
         simulation.set_socket_buffer(shape.socket_buffer_bytes);
-        let cluster = Cluster { shape, machines, simulation: simulation.clone(), id, observer, joined: Rc::default() };
+        let (bucket, uses_bucket) = (SimulatedBucket::new(simulation), Rc::new(Cell::new(shape.has_bucket)));
+        let cluster = Cluster {
+            shape,
+            machines,
+            bucket,
+            uses_bucket,
+            simulation: simulation.clone(),
+            id,
+            observer,
+            joined: Rc::default(),
+        };
         cluster.found().await;
         cluster.machines.iter().for_each(|machine| cluster.run_store(machine));
         for machine in cluster.servers() {
@@ -115,14 +129,24 @@ impl Cluster {
     }
 
     fn run_job(&self, machine: &Machine, role: Role, index: u32, port: u16) {
-        let (brokers, settings) = (self.brokers(), self.shape.job.clone());
+        let environment = self.environments();
         self.run(machine, role, index, Some(port), async move |host, meta| {
-            let environment = Environment::new(&host, meta, brokers.clone(), settings.clone());
+            let environment = environment(&host, meta);
             match role {
                 Role::Coordinator => weir_engine::coordinate(environment, Job::new(weir_billing::billing)).await,
                 _ => weir_engine::work(environment, Job::new(weir_billing::billing)).await,
             }
         });
+    }
+
+    /// Makes the environment of a job's process.
+    pub(crate) fn environments(&self) -> impl Fn(&Host, Meta) -> Environment + use<> {
+        let (brokers, settings) = (self.brokers(), self.shape.job.clone());
+        let (bucket, uses_bucket) = (self.bucket.clone(), self.uses_bucket.clone());
+        move |host, meta| {
+            let environment = Environment::new(host, meta, brokers.clone(), settings.clone());
+            if uses_bucket.get() { environment.with_bucket(bucket.clone()) } else { environment }
+        }
     }
 
     /// Runs a process that joins the cluster, and exits when `serve` returns or its session ends.

@@ -27,10 +27,9 @@ pub(crate) fn start(simulation: &Simulation, cluster: &Cluster, meters: &[i64]) 
         return (history, meters);
     }
     for machine in cluster.machines.iter().take(2) {
-        let (settings, meters, shares) = (cluster.shape.job.clone(), meters.clone(), simulation.pick(&[1, 2, 5]));
-        let brokers = cluster.brokers();
+        let (environment, meters, shares) = (cluster.environments(), meters.clone(), simulation.pick(&[1, 2, 5]));
         cluster.run(machine, Role::Tool, 0, None, async move |host, meta| {
-            let environment = Environment::new(&host, meta, brokers.clone(), settings.clone());
+            let environment = environment(&host, meta);
             if check_admitted(&environment, None).await.is_err() {
                 return std::future::pending().await;
             }
@@ -49,10 +48,10 @@ fn start_in_parts(simulation: &Simulation, cluster: &Cluster, parts: u32, histor
         simulation.pick(&[ImportPlan { parts: parts + 1, ..plan }, ImportPlan { input: !plan.input, ..plan }]);
     let is_mistake_due = Rc::new(Cell::new(parts > 1 && simulation.chance(0.3)));
     for machine in cluster.machines.iter().take(3) {
-        let (settings, meters, brokers) = (cluster.shape.job.clone(), meters.to_vec(), cluster.brokers());
+        let (environment, meters) = (cluster.environments(), meters.to_vec());
         let (simulation, is_mistake_due) = (simulation.clone(), is_mistake_due.clone());
         cluster.run(machine, Role::Tool, 0, None, async move |host, meta| {
-            let environment = Environment::new(&host, meta.clone(), brokers.clone(), settings.clone());
+            let environment = environment(&host, meta.clone());
             let mut choice: Vec<_> = (0..parts).collect();
             match meta.query(ImportState).await {
                 ImportProgress::Staged(staged) if staged.plan != plan => {

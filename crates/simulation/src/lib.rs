@@ -10,6 +10,7 @@
 //! cargo run --release -p weir-simulation -- planted               # each planted bug is caught
 //! ```
 
+mod bucket;
 mod cluster;
 mod import;
 mod input;
@@ -22,10 +23,11 @@ mod tables;
 mod trial;
 mod workload;
 
+pub use bucket::SimulatedBucket;
 pub use cluster::Cluster;
 pub use input::Input;
 pub use mangle::mangle;
 pub use output::Output;
 pub use planted::{PLANTED_BUGS, hunt};
 pub use shape::Shape;
-pub use trial::{Trial, story, story_with_import, story_with_import_in_parts};
+pub use trial::{Trial, story, story_with_bucket, story_with_import, story_with_import_in_parts};

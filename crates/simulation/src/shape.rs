@@ -20,6 +20,8 @@ pub struct Shape {
     pub job: weir_engine::Settings,
     /// In how many parts the history is imported, if the job awaits it. Otherwise it comes in one piece.
     pub import_parts: Option<u32>,
+    /// Whether snapshots go to a bucket.
+    pub has_bucket: bool,
     /// How often a reader goes on from the list of epochs to the tables.
     pub curiosity: f64,
     /// How long the ledger keeps changes.
@@ -44,6 +46,7 @@ impl Shape {
             zones: 5,
             job: weir_engine::Settings { workers, ..weir_engine::Settings::default() },
             import_parts: None,
+            has_bucket: false,
             curiosity: 0.05,
             ledger_retention: Retention::default(),
             ledger_upkeep_period: weir_ledger::Settings::default().period,
@@ -78,6 +81,7 @@ impl Shape {
             zones,
             job: draw_job(simulation, zones),
             import_parts: None,
+            has_bucket: false,
             curiosity: simulation.pick(&[0.02, 0.05, 0.2]),
             ledger_retention: Retention { epochs, ..Retention::default() },
             ledger_upkeep_period: SECOND * simulation.pick(&[1, 3, 10]),

@@ -38,10 +38,22 @@ pub async fn story_with_import_in_parts(simulation: Simulation) {
     story_of(simulation, shape).await;
 }
 
+/// As any of the stories above, with snapshots in a bucket that has a storm of its own.
+pub async fn story_with_bucket(simulation: Simulation) {
+    let mut shape = Shape::draw(&simulation);
+    (shape.has_bucket, shape.job.awaits_import) = (true, simulation.chance(0.4));
+    shape.import_parts = simulation.pick(&[None, Some(2)]);
+    story_of(simulation, shape).await;
+}
+
 async fn story_of(simulation: Simulation, shape: Shape) {
     let trial = Trial::start(&simulation, shape).await;
     let storm = Storm::draw(&simulation, &trial.cluster);
+    if trial.cluster.shape.has_bucket {
+        trial.cluster.bucket.set_mishaps(simulation.pick(&[0.0, 0.01, 0.05, 0.2]));
+    }
     storm.rage(SECOND * simulation.pick(&[5, 10, 10, 15, 15, 20, 30, 100])).await;
+    trial.cluster.bucket.set_mishaps(0.0);
     if trial.cluster.shape.zones >= 5 {
         storm.take_zone_away();
     }
@@ -60,6 +72,7 @@ pub struct Trial {
     /// Its readers.
     pub output: Rc<Output>,
     _watching: Task,
+    _watching_bucket: Option<Task>,
 }
 
 impl Trial {
@@ -73,7 +86,9 @@ impl Trial {
             output.imported.get_or_init(|| crate::import::start(simulation, &cluster, &input.meters));
         }
         let watching = simulation.host().spawn(watch_transactions(simulation.clone(), cluster.clone()));
-        Trial { simulation: simulation.clone(), input, cluster, output, _watching: watching }
+        let watch_bucket = || simulation.host().spawn(cluster.bucket.clone().watch(cluster.clone()));
+        let _watching_bucket = cluster.shape.has_bucket.then(watch_bucket);
+        Trial { simulation: simulation.clone(), input, cluster, output, _watching: watching, _watching_bucket }
     }
 
     /// Demands that a record sent from now on is in an epoch that a reader sees within a minute.
@@ -121,6 +136,9 @@ impl Trial {
         let is_clear = async || cluster.query(ListPrepared).await.is_empty();
         self.eventually("no transaction to be left pre-committed", is_clear).await;
         self.eventually("the stores to hold just what the catalog lists", async || cluster.is_tidy().await).await;
+        if cluster.uses_bucket.get() {
+            simulation.within(EVENTUALLY, "dead objects to be deleted", cluster.bucket.until_swept(cluster)).await;
+        }
         let miscounted = cluster.query(Miscounted).await;
         assert!(miscounted.is_empty(), "these extents have more references than users: {miscounted:?}");
     }

@@ -45,6 +45,7 @@ async fn crash_at(simulation: &Simulation, name: &str) {
     let (mut shape, is_of_import) = (Shape::restless(), name.starts_with("import-"));
     shape.job.awaits_import = is_of_import;
     shape.import_parts = name.starts_with("import-part").then_some(3);
+    shape.has_bucket = name.starts_with("bucket-");
     let trial = Trial::start(simulation, shape).await;
     if !is_of_import {
         trial.expect_progress().await;

@@ -10,6 +10,8 @@
 //! `spans()`; nothing here ever deletes anything. To restore, give a new owner the manifests of all the old ones.
 
 mod archive;
+mod bucket;
+mod depot;
 mod encoding;
 mod index;
 mod memory;
@@ -20,6 +22,8 @@ mod table;
 pub use archive::{
     Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup,
 };
+pub use bucket::{Bucket, ObjectError, Objects};
+pub use depot::{Depot, DepotWriter};
 pub use encoding::{EncodingError, decode, encode, try_decode};
 pub use index::Hash32;
 pub use memory::{MemoryFiles, Traffic};

@@ -20,7 +20,7 @@ pub struct Storage {
 }
 
 impl Storage {
-    /// State in `files`, which in a cluster is its [`Store`], with keys placed by `tokenizer`.
+    /// State in `files`, which in a cluster is its [`Depot`](crate::Depot), with keys placed by `tokenizer`.
     pub fn new(host: Host, files: impl Files + 'static, tokenizer: Tokenizer) -> Storage {
         Storage { host, files: Rc::new(files), tokenizer }
     }
@@ -41,6 +41,11 @@ pub trait Files {
 pub trait FileWriter {
     /// Makes `bytes` durable from the start of a block, however long that takes.
     async fn write(&self, bytes: Bytes) -> (Span, Holds);
+
+    /// How many parts of a run are worth one write, which costs a sync and a command.
+    fn parts_per_write(&self) -> usize {
+        8
+    }
 }
 
 #[async_trait(?Send)]
@@ -85,6 +90,12 @@ pub enum StateError {
     /// The store no longer has the bytes, or every copy is damaged.
     #[error("saved state cannot be read: {0}")]
     Unreadable(String),
+    /// The bytes are in a bucket, and the job has none.
+    #[error(
+        "saved state lies in a bucket, and cannot move back to the stores. Nothing was changed. \
+         Put `[s3]` back into cluster.toml"
+    )]
+    NoBucket,
     /// The bytes are intact, but were written for other types.
     #[error(
         "saved state does not decode as {type_name} ({cause}). Nothing was changed. Run the build of the job that saved it"

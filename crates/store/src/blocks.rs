@@ -1,4 +1,4 @@
-//! The format of an extent, on disk and on the wire.
+//! The format of an extent, on disk, on the wire and in a bucket.
 //!
 //! An extent is a sequence of 4096-byte blocks: 4092 bytes of data, then a CRC-32C. The CRC also
 //! covers the extent's id and the block's number, so a block that is sound but in the wrong place
@@ -18,7 +18,7 @@ const DATA_BYTES: usize = BLOCK_BYTES as usize;
 pub(crate) const PIECE_BLOCKS: u64 = 256;
 
 /// Takes the data for `count` blocks from `data`, and encodes them as the blocks from `first` on.
-pub(crate) fn encode(extent: ExtentId, first: u64, count: u64, data: &mut impl Buf) -> Bytes {
+pub fn encode(extent: ExtentId, first: u64, count: u64, data: &mut impl Buf) -> Bytes {
     let mut stored = BytesMut::with_capacity(count as usize * STORED_BYTES);
     for number in first..first + count {
         let start = stored.len();
@@ -31,7 +31,7 @@ pub(crate) fn encode(extent: ExtentId, first: u64, count: u64, data: &mut impl B
 }
 
 /// Whether `stored` is exactly these blocks of `extent`.
-pub(crate) fn are_sound(extent: ExtentId, blocks: Range<u64>, stored: &[u8]) -> bool {
+pub fn are_sound(extent: ExtentId, blocks: Range<u64>, stored: &[u8]) -> bool {
     let is_sound = |(block, number): (&[u8], u64)| {
         let (data, expected) = block.split_at(DATA_BYTES);
         checksum(extent, number, data).to_le_bytes() == expected
@@ -41,7 +41,7 @@ pub(crate) fn are_sound(extent: ExtentId, blocks: Range<u64>, stored: &[u8]) -> 
 }
 
 /// Copies what the blocks from `first` on have of `span` to its place in `output`, which grows as needed.
-pub(crate) fn decode(span: Span, first: u64, stored: &[u8], output: &mut Vec<u8>) {
+pub fn decode(span: Span, first: u64, stored: &[u8], output: &mut Vec<u8>) {
     for (block, number) in stored.chunks_exact(STORED_BYTES).zip(first..) {
         let base = number * BLOCK_BYTES;
         let within = |offset: u64| offset.saturating_sub(base).min(BLOCK_BYTES) as usize;
@@ -57,14 +57,14 @@ pub(crate) fn decode(span: Span, first: u64, stored: &[u8], output: &mut Vec<u8>
 }
 
 /// Cuts `blocks` into pieces that each fit one message.
-pub(crate) fn pieces(blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+pub fn pieces(blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     let end = blocks.end;
     let starts = blocks.step_by(PIECE_BLOCKS as usize);
     starts.map(move |start| start..end.min(start + PIECE_BLOCKS))
 }
 
 /// The size of `count` blocks with their checksums, and so the file offset of block `count`.
-pub(crate) fn stored_bytes(count: u64) -> u64 {
+pub fn stored_bytes(count: u64) -> u64 {
     count.saturating_mul(STORED_BYTES as u64)
 }
 

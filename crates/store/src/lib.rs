@@ -15,7 +15,7 @@
 //! # Ok(()) }
 //! ```
 
-mod blocks;
+pub mod blocks;
 mod client;
 mod protocol;
 mod server;

@@ -18,6 +18,7 @@
 
 mod balance;
 mod duties;
+mod objects;
 mod placement;
 mod reading;
 mod repair;
@@ -34,6 +35,7 @@ use weir_runtime::faults::{planted, reached};
 
 pub use balance::{Appetite, CanMove, ClaimMoves, Prospect};
 pub use duties::{Duties, DutiesSince, Duty, News, NewsFor};
+pub use objects::{AllocateObject, DeadObjects};
 pub use placement::Layout;
 pub use reading::{Census, Health, ListCopies, Locate, Location, Replica};
 pub use repair::{AbandonRepair, CanRepair, ClaimRepairs, FinishRepair, Repair, ReportDamage};
@@ -116,7 +118,8 @@ impl Extents {
     /// Whether `span` is alive and confirmed, so that a command may reference it.
     pub fn check(&self, span: Span) -> Result<(), Refusal> {
         let extent = self.extents.get(&span.extent).ok_or(Refusal::Gone(span.extent))?;
-        if span.end() > extent.confirmed_bytes {
+        // Nobody learns the span of an object until its upload has been acknowledged.
+        if span.end() > extent.confirmed_bytes && !span.extent.is_object() {
             return Err(Refusal::Unconfirmed(span));
         }
         Ok(())
@@ -125,6 +128,9 @@ impl Extents {
     /// Whether [`Extents::confirm`] may be called for `span`, which its writer has synced on every copy.
     pub fn check_confirm(&self, span: Span) -> Result<(), Refusal> {
         let extent = self.extents.get(&span.extent).ok_or(Refusal::Gone(span.extent))?;
+        if span.extent.is_object() {
+            return Err(Refusal::Unconfirmed(span));
+        }
         if span.end() <= LONGEST_EXTENT && (extent.is_open || planted("catalog-confirms-sealed-extent")) {
             return Ok(());
         }

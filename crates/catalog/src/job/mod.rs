@@ -34,7 +34,8 @@ pub struct Job {
 }
 
 impl Job {
-    pub(crate) fn references(&self) -> impl Iterator<Item = ExtentId> {
+    /// The extents that the latest checkpoint and any staged parts need.
+    pub fn references(&self) -> impl Iterator<Item = ExtentId> {
         self.extents.iter().copied().chain(self.staging.iter().flat_map(import::Staging::references))
     }
 }

@@ -7,7 +7,8 @@
 use anyhow::{Context, bail};
 use weir_catalog::job::{BeginGeneration, Checkpoint, CompleteCheckpoint, Epoch, Generation};
 use weir_runtime::faults;
-use weir_store::{Appender, AppenderOptions};
+use weir_state::DepotWriter;
+use weir_store::AppenderOptions;
 
 use super::inputs::Inputs;
 use super::machine::Event;
@@ -19,12 +20,12 @@ pub(super) struct Committer {
     environment: Environment,
     pub job: Outline,
     pub inputs: Inputs,
-    manifests: Appender,
+    manifests: DepotWriter,
 }
 
 impl Committer {
     pub fn new(environment: &Environment, job: Outline) -> Committer {
-        let manifests = environment.store.appender(AppenderOptions::default());
+        let manifests = environment.depot().appender(AppenderOptions::default());
         let inputs = Inputs::new(&environment.host, job.sources.clone());
         Committer { environment: environment.clone(), job, inputs, manifests }
     }
@@ -34,6 +35,7 @@ impl Committer {
         // One command fences and reads, so a decision that is still on its way is either seen here or refused.
         let (generation, latest) = self.environment.meta.execute(BeginGeneration).await?;
         faults::crash_point("coordinator-after-new-generation");
+        self.environment.check_bucket().await?;
         let mut manifest = match latest {
             Some(checkpoint) => self.read(checkpoint).await?,
             None => Manifest::default(),
@@ -62,7 +64,7 @@ impl Committer {
         let Environment { host, meta, .. } = &self.environment;
         let began = host.now();
         faults::crash_point("coordinator-before-manifest");
-        let written = self.manifests.write(manifest.encode()).await;
+        let written = self.manifests.write_parts(&[manifest.encode()]).await;
         let checkpoint = Checkpoint { epoch: manifest.epoch, manifest: written.span };
         if faults::planted("coordinator-commits-before-deciding") {
             self.commit(manifest).await?;
@@ -88,7 +90,7 @@ impl Committer {
     }
 
     async fn read(&self, checkpoint: Checkpoint) -> anyhow::Result<Manifest> {
-        let read = async { Manifest::decode(&self.environment.store.read(checkpoint.manifest).await?) };
+        let read = async { Manifest::decode(&self.environment.depot().read(checkpoint.manifest).await?) };
         read.await.with_context(|| {
             format!("cannot read the checkpoint of {}, and will not fall back to an older one", checkpoint.epoch)
         })

@@ -158,7 +158,9 @@ impl Coordinator {
             Phase::Preparing { .. } => self.report.clone(),
             Phase::Running(run) => {
                 let watermark_ms = run.activities.iter().filter_map(|activity| activity.watermark).min();
-                JobReport { watermark_ms, workers: run.workers(), straggler: run.straggler(now), ..self.report.clone() }
+                let bucket_problem = run.activities.iter().find_map(|activity| activity.bucket_problem.clone());
+                let (workers, straggler) = (run.workers(), run.straggler(now));
+                JobReport { watermark_ms, bucket_problem, workers, straggler, ..self.report.clone() }
             }
         }
     }

@@ -26,12 +26,15 @@ use self::commit::Committer;
 use self::machine::{Coordinator, Effect, Event};
 use self::workers::Workers;
 use crate::checkpoint::Offsets;
-use crate::report::Inspection;
+use crate::report::{Inspection, JobReport};
 use crate::{Environment, Job};
 
 const EVENT_QUEUE: usize = 1024;
 /// Telling the sources what they may forget costs a write, and there is no hurry.
 const RELEASE_PERIOD: Duration = Duration::from_secs(5);
+/// Each sweep of a bucket lists all of it, and each checkpoint leaves about one copy of the hot state behind.
+const CHECKPOINTS_BETWEEN_SWEEPS: u32 = 6;
+const SHORTEST_SWEEP_PERIOD: Duration = Duration::from_secs(1);
 
 /// The state machine, while this process leads.
 type Leading = Rc<RefCell<Option<Coordinator>>>;
@@ -43,8 +46,8 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
     let address = meta.identity().address.as_ref().expect("a coordinator has an address");
     let leading = Leading::default();
     let inspections = rpc::serve::<Inspection, _, _>(host, meta.realm(), address, || {
-        let (host, leading) = (host.clone(), leading.clone());
-        move |(), _| ready((leading.borrow().as_ref().map(|machine| machine.report(host.now())), Vec::new()))
+        let (environment, leading) = (environment.clone(), leading.clone());
+        move |(), _| ready((leading.borrow().as_ref().map(|machine| report(&environment, machine)), Vec::new()))
     });
     tokio::select! {
         biased;
@@ -52,6 +55,12 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
         error = inspections => Err(error.into()),
         never = take_turns(&environment, &committer, &leading) => Ok(never),
     }
+}
+
+fn report(environment: &Environment, machine: &Coordinator) -> JobReport {
+    let mut report = machine.report(environment.host.now());
+    report.bucket_problem = report.bucket_problem.or_else(|| environment.bucket_problem());
+    report
 }
 
 async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leading: &Leading) -> Infallible {
@@ -91,6 +100,8 @@ async fn lead(environment: &Environment, committer: &Rc<Committer>, leading: &Le
     let (events, mut inbox) = mpsc::channel(EVENT_QUEUE);
     let workers = Workers::new(environment, events);
     let _following = host.spawn(workers.clone().follow());
+    let sweep_period = SHORTEST_SWEEP_PERIOD.max(environment.settings.interval * CHECKPOINTS_BETWEEN_SWEEPS);
+    let _sweeping = environment.bucket.clone().map(|bucket| host.spawn(bucket.keep_sweeping(sweep_period)));
     let mut shell =
         Shell { environment, committer, workers, step: None, completing: None, releasing: None, watching: None };
     loop {

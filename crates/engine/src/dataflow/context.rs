@@ -30,7 +30,7 @@ impl Context {
     pub fn new(environment: &Environment, here: WorkerIndex, workers: usize) -> Rc<Context> {
         let tokenizer = environment.meta.tokenizer();
         Rc::new(Context {
-            storage: Storage::new(environment.host.clone(), environment.store.clone(), tokenizer),
+            storage: Storage::new(environment.host.clone(), environment.depot(), tokenizer),
             environment: environment.clone(),
             tokenizer,
             here,

@@ -11,8 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::extents::Span;
 use weir_catalog::{Key, TokenRange};
-use weir_state::{Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, Holds, Table, TableManifest};
-use weir_store::Appender;
+use weir_state::{Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, DepotWriter, Holds, Table, TableManifest};
 
 use super::Context;
 use crate::checkpoint::StatePart;
@@ -76,7 +75,7 @@ pub(crate) struct SavedState {
 }
 
 /// Encodes frozen `states`, in slices between which the job goes on, and makes them durable.
-pub(crate) async fn save(context: &Context, appender: &Appender, states: &States) -> Result<SavedState, Failure> {
+pub(crate) async fn save(context: &Context, appender: &DepotWriter, states: &States) -> Result<SavedState, Failure> {
     let (mut bytes, mut snapshots) = (Vec::new(), Vec::new());
     for (name, state) in states {
         let operator = name.as_str().into();

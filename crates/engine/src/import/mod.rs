@@ -179,7 +179,7 @@ pub async fn build_share(
     fill(&import).await?;
 
     import.dataflow.states.values().for_each(|state| state.freeze());
-    let appender = environment.store.appender(AppenderOptions::default());
+    let appender = environment.depot().appender(AppenderOptions::default());
     let SavedState { parts, mut holds, .. } = save(&import.context, &appender, &import.dataflow.states).await?;
     holds.add(&import.holds.borrow());
     (import.progress)(1.0);

@@ -79,7 +79,7 @@ pub(crate) async fn await_import(environment: &Environment) {
 
 async fn join(environment: &Environment, parts: &StagedParts) -> Result<()> {
     let reads = parts.manifests.iter().map(async |(index, span)| {
-        let read = async { Manifest::decode(&environment.store.read(*span).await?) };
+        let read = async { Manifest::decode(&environment.depot().read(*span).await?) };
         read.await.with_context(|| format!("part {index} cannot be read, so run it again"))
     });
     let manifest = manifest_of(try_join_all(reads).await?.into_iter().map(|part| BuiltShare(part.state)));
@@ -96,5 +96,5 @@ fn manifest_of(shares: impl IntoIterator<Item = BuiltShare>) -> Manifest {
 }
 
 async fn write(environment: &Environment, manifest: &Manifest) -> Written {
-    environment.store.appender(AppenderOptions::default()).write(manifest.encode()).await
+    environment.depot().appender(AppenderOptions::default()).write_parts(&[manifest.encode()]).await
 }

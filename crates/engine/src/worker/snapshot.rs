@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::future::{LocalBoxFuture, try_join_all};
 use weir_catalog::job::Epoch;
 use weir_runtime::{Host, Task, faults};
-use weir_state::Holds;
-use weir_store::{Appender, AppenderOptions};
+use weir_state::{DepotWriter, Holds};
+use weir_store::AppenderOptions;
 
 use super::Reporter;
 use crate::checkpoint::{Offsets, Transaction, WorkerSnapshot};
@@ -43,7 +43,7 @@ pub(super) struct Snapshots {
 struct Uploader {
     context: Rc<Context>,
     reporter: Reporter,
-    appender: Appender,
+    appender: DepotWriter,
     is_busy: Cell<bool>,
     /// Keeps the latest snapshot's files alive until the catalog does.
     holds: RefCell<Holds>,
@@ -59,7 +59,7 @@ struct Taken {
 
 impl Snapshots {
     pub fn new(context: &Rc<Context>, reporter: Reporter) -> Snapshots {
-        let appender = context.environment.store.appender(EXTENTS);
+        let appender = context.environment.depot().appender(EXTENTS);
         let (is_busy, holds) = Default::default();
         let uploader = Uploader { context: context.clone(), reporter, appender, is_busy, holds };
         Snapshots { uploader: Rc::new(uploader), uploading: RefCell::new(None) }

@@ -15,9 +15,6 @@ use crate::encoding::encode;
 use crate::storage::cover_by_extent;
 use crate::{FileWriter, Holds};
 
-/// Every write costs a sync and a command, so several parts go together.
-const PARTS_PER_WRITE: usize = 8;
-
 pub struct RunWriter {
     file: Rc<dyn FileWriter>,
     part_bytes: usize,
@@ -88,7 +85,7 @@ impl RunWriter {
 
     /// Writes the finished parts, if there are enough of them.
     pub async fn write_if_due(&mut self) {
-        if self.unwritten.len() >= PARTS_PER_WRITE {
+        if self.unwritten.len() >= self.file.parts_per_write() {
             self.write_parts().await;
         }
     }

@@ -9,7 +9,8 @@ mod reader;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use weir_catalog::extents::{Location, Span};
+use tokio::sync::oneshot;
+use weir_catalog::extents::{AllocateObject, Location, Span};
 use weir_meta::Meta;
 use weir_runtime::Host;
 
@@ -35,6 +36,18 @@ impl Store {
     /// A writer with extents of its own. An extent is deleted as a whole, so use one for each kind of lifetime.
     pub fn appender(&self, options: AppenderOptions) -> Appender {
         Appender::new(self.clone(), options)
+    }
+
+    /// Names and holds an extent whose bytes the caller will keep in a bucket. It may be cancelled.
+    pub async fn allocate_object(&self) -> Hold {
+        // The command may apply after the caller has gone, and somebody must then let go of the hold.
+        let (host, meta, (sender, hold)) = (self.host.clone(), self.meta.clone(), oneshot::channel());
+        let allocate = async move { sender.send(Hold::new(host, meta.clone(), meta.execute(AllocateObject).await)) };
+        self.host.spawn(allocate).detach();
+        match hold.await {
+            Ok(hold) => hold,
+            Err(_process_is_ending) => std::future::pending().await,
+        }
     }
 
     /// The bytes of `span`, verified against their checksums.

@@ -282,6 +282,7 @@ impl Share {
             watermark: self.context.clock.known_watermark(),
             aligning: self.aligning(),
             is_uploading: self.snapshots.is_uploading(),
+            bucket_problem: self.context.environment.bucket_problem(),
             awaited: self.aligning().and_then(|stage| exchange.silent_peers(stage).next()),
             queue,
         }

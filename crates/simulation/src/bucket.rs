@@ -1,0 +1,155 @@
+//! A bucket that is slow, refuses, damages replies, and carries out requests long after their senders gave up.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::sync::oneshot;
+use weir_catalog::extents::{DeadObjects, ExtentId};
+use weir_catalog::job::JobState;
+use weir_runtime::faults::reached;
+use weir_simulator::Simulation;
+use weir_state::{ObjectError, Objects};
+
+use crate::Cluster;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+type Contents = BTreeMap<String, Bytes>;
+
+/// The objects of a simulated cluster. Clones share them.
+#[derive(Clone)]
+pub struct SimulatedBucket {
+    simulation: Simulation,
+    contents: Rc<RefCell<Contents>>,
+    /// The chance of each kind of mishap in a request.
+    mishaps: Rc<Cell<f64>>,
+    is_away: Rc<Cell<bool>>,
+    gets: Rc<Cell<u64>>,
+}
+
+impl SimulatedBucket {
+    /// An empty bucket that works.
+    pub fn new(simulation: &Simulation) -> SimulatedBucket {
+        let (contents, mishaps, is_away, gets) = Default::default();
+        SimulatedBucket { simulation: simulation.clone(), contents, mishaps, is_away, gets }
+    }
+
+    /// Sets the chance that a request is refused, that it is held up, that its reply is lost, and that it is damaged.
+    pub fn set_mishaps(&self, chance: f64) {
+        self.mishaps.set(chance);
+    }
+
+    /// Makes it refuse every request, or stop that.
+    pub fn set_away(&self, is_away: bool) {
+        self.is_away.set(is_away);
+    }
+
+    /// Looks at the objects, or tampers with them.
+    pub fn with_contents<T>(&self, work: impl FnOnce(&mut BTreeMap<String, Bytes>) -> T) -> T {
+        work(&mut self.contents.borrow_mut())
+    }
+
+    /// How many reads it has been asked for.
+    pub fn gets(&self) -> u64 {
+        self.gets.get()
+    }
+
+    /// The ids of the objects.
+    pub fn ids(&self) -> Vec<ExtentId> {
+        let id = |name: &String| Some(ExtentId(u64::from_str_radix(name.rsplit('/').next()?, 16).ok()?));
+        self.contents.borrow().keys().filter_map(id).collect()
+    }
+
+    /// Demands, again and again, that all that the latest checkpoint references is here.
+    pub(crate) async fn watch(self, cluster: Rc<Cluster>) {
+        loop {
+            self.simulation.sleep(self.simulation.duration(Duration::ZERO..SECOND / 2)).await;
+            let (job, present) = (cluster.query(JobState).await, self.ids());
+            let absent: Vec<_> = job.references().filter(|it| it.is_object() && !present.contains(it)).collect();
+            if !absent.is_empty() {
+                let lost = cluster.query(JobState).await.references().find(|it| absent.contains(it));
+                assert_eq!(lost, None, "the latest checkpoint needs an object that the bucket lacks");
+            }
+        }
+    }
+
+    /// Waits until the objects that are dead now are gone.
+    pub(crate) async fn until_swept(&self, cluster: &Cluster) {
+        let dead = cluster.query(DeadObjects(self.ids())).await;
+        while self.ids().iter().any(|id| dead.contains(id)) {
+            self.simulation.sleep(SECOND).await;
+        }
+    }
+
+    /// Carries out `request` outside the sender's process, so that it may outlive it.
+    async fn serve<T: 'static>(&self, request: impl FnOnce(&mut Contents) -> T + 'static) -> Result<T, ObjectError> {
+        let (bucket, (sender, reply)) = (self.clone(), oneshot::channel());
+        let serving = async move {
+            let SimulatedBucket { simulation, contents, .. } = &bucket;
+            let longest = if bucket.has_mishap() { SECOND * 30 } else { SECOND / 20 };
+            simulation.sleep(simulation.duration(Duration::ZERO..longest)).await;
+            if bucket.is_away.get() || bucket.has_mishap() {
+                return;
+            }
+            let outcome = request(&mut contents.borrow_mut());
+            if sender.is_closed() {
+                reached("bucket-serves-abandoned-request");
+            }
+            simulation.sleep(simulation.duration(Duration::ZERO..SECOND / 100)).await;
+            if !bucket.has_mishap() {
+                _ = sender.send(outcome);
+            }
+        };
+        self.simulation.host().spawn(serving).detach();
+        reply.await.map_err(|_| ObjectError("SlowDown".to_owned()))
+    }
+
+    fn has_mishap(&self) -> bool {
+        self.simulation.chance(self.mishaps.get())
+    }
+}
+
+#[async_trait(?Send)]
+impl Objects for SimulatedBucket {
+    fn location(&self) -> String {
+        "the simulated bucket".to_owned()
+    }
+
+    async fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), ObjectError> {
+        let (name, bytes) = (name.to_owned(), Bytes::from(pieces.concat()));
+        let put = move |contents: &mut Contents| {
+            let earlier = contents.insert(name.clone(), bytes.clone());
+            assert!(earlier.is_none_or(|earlier| earlier == bytes), "{name} was used twice");
+        };
+        self.serve(put).await
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, ObjectError> {
+        self.gets.update(|count| count + 1);
+        let name = name.to_owned();
+        let Some(object) = self.serve(move |contents| contents.get(&name).cloned()).await? else { return Ok(None) };
+        let within = |offset: u64| object.len().min(offset as usize);
+        let mut bytes = object[within(range.start)..within(range.end)].to_vec();
+        if !bytes.is_empty() && self.has_mishap() {
+            // Most objects here are small, and the rest of their block is padding.
+            bytes[self.simulation.number(0..=63) as usize] ^= 1;
+        }
+        Ok(Some(bytes.into()))
+    }
+
+    async fn list(&self, folder: &str, after: Option<&str>, most: usize) -> Result<Vec<String>, ObjectError> {
+        let (folder, after) = (format!("{folder}/"), after.unwrap_or_default().to_owned());
+        let is_wanted = move |name: &&String| name.starts_with(&folder) && **name > after;
+        self.serve(move |contents| contents.keys().filter(is_wanted).take(most).cloned().collect()).await
+    }
+
+    async fn delete(&self, names: &[String]) -> Result<(), ObjectError> {
+        let names = names.to_vec();
+        self.serve(move |contents| names.iter().for_each(|name| _ = contents.remove(name))).await
+    }
+}

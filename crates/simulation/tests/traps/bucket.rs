@@ -1,0 +1,157 @@
+//! Snapshots in a bucket.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_catalog::extents::Span;
+use weir_catalog::job::{CurrentCoordinator, JobState};
+use weir_engine::report::{JobReport, inspect};
+use weir_meta::Meta;
+use weir_simulation::{Shape, Trial, story_with_bucket};
+use weir_simulator::{Campaign, Machine, Simulation, check_seeds};
+use weir_state::Bucket;
+use weir_store::Store;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn seeds_with_a_bucket_pass() {
+    let summary = check_seeds(0..250, story_with_bucket);
+    for case in ["bucket-serves-abandoned-request", "bucket-gave-damaged-bytes", "bucket-request-is-repeated"] {
+        assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
+    }
+}
+
+#[test]
+fn bugs_planted_in_the_use_of_a_bucket_are_caught() {
+    for bug in ["sweep-ignores-holds", "bucket-skips-checksum", "checkpoint-references-no-state"] {
+        let flawed = async move |simulation: Simulation| {
+            simulation.plant(bug);
+            story_with_bucket(simulation).await;
+        };
+        assert!(!Campaign::new(0..250).run(flawed).failures.is_empty(), "no seed caught {bug}");
+    }
+}
+
+#[test]
+fn an_outage_is_reported_and_waited_out_with_no_recovery() {
+    check_seeds(0..4, async |simulation| {
+        let trial = running(&simulation, true).await;
+        simulation.sleep(SECOND * 10).await;
+        let generation = report(&simulation, &trial).await.generation;
+        trial.cluster.bucket.set_away(true);
+        simulation.sleep(SECOND * 120).await;
+        let problem = report(&simulation, &trial).await.bucket_problem.unwrap();
+        assert!(problem.contains("the simulated bucket: SlowDown"), "{problem}");
+
+        trial.cluster.bucket.set_away(false);
+        simulation.sleep(SECOND * 10).await;
+        trial.expect_progress().await;
+        let report = report(&simulation, &trial).await;
+        assert_eq!((report.generation, report.bucket_problem), (generation, None));
+        trial.finish().await;
+    });
+}
+
+#[test]
+fn a_job_can_move_to_a_bucket_but_not_back() {
+    check_seeds(0..8, async |simulation| {
+        let trial = running(&simulation, false).await;
+        simulation.sleep(SECOND * 10).await;
+        trial.cluster.uses_bucket.set(true);
+        restart(&trial);
+        trial.expect_progress().await;
+        assert!(trial.cluster.query(JobState).await.latest.unwrap().manifest.extent.is_object());
+
+        trial.cluster.uses_bucket.set(false);
+        expect_refusal(&simulation, &trial, "Put `[s3]` back").await;
+        trial.cluster.uses_bucket.set(true);
+        restart(&trial);
+        trial.expect_progress().await;
+        trial.finish().await;
+    });
+}
+
+#[test]
+fn a_job_waits_for_objects_that_are_damaged_swapped_cut_short_or_missing() {
+    check_seeds(0..8, async |simulation| {
+        let trial = running(&simulation, true).await;
+        trial.cluster.machines.iter().for_each(Machine::cut_power);
+        simulation.sleep(SECOND).await;
+        let bucket = &trial.cluster.bucket;
+        let (sound, way) = (bucket.with_contents(std::mem::take), simulation.seed() % 4);
+        let others = sound.values().cycle().skip(1);
+        let spoil = |((name, bytes), other): ((&String, &Bytes), &Bytes)| match way {
+            0 => Some((name.clone(), [&[!bytes[0]], &bytes[1..]].concat().into())),
+            1 => Some((name.clone(), other.clone())),
+            2 => Some((name.clone(), bytes.slice(..100))),
+            _ => None,
+        };
+        bucket.with_contents(|contents| contents.extend(sound.iter().zip(others).filter_map(spoil)));
+        expect_refusal(&simulation, &trial, if way == 3 { "is missing" } else { "is damaged" }).await;
+
+        bucket.with_contents(|contents| *contents = sound);
+        trial.expect_progress().await;
+        trial.finish().await;
+    });
+}
+
+#[test]
+fn reads_share_requests_and_a_sweep_takes_only_what_is_dead() {
+    check_seeds(0..1, async |simulation| {
+        let trial = running(&simulation, false).await;
+        let (host, objects) = (simulation.host(), &trial.cluster.bucket);
+        let meta = Meta::join(&host, trial.cluster.tool()).await;
+        let bucket = Bucket::new(host.clone(), meta.clone(), Store::new(host, meta), Rc::new(objects.clone()));
+        let bytes: Bytes = (0..10_000_000u32).map(|number| (number % 251) as u8).collect();
+        let held = bucket.write_parts(&[bytes.slice(..5), Bytes::new(), bytes.slice(5..)]).await;
+        for (ranges, requests) in [
+            (vec![0..10_000_000, 7..9], 3),
+            (vec![100_000..100_100, 0..10, 5..5000, 9..9], 1),
+            (vec![9_000_000..9_000_001, 0..10], 2),
+        ] {
+            let spans: Vec<Span> = ranges.iter().map(|range| held.span.slice(range.clone())).collect();
+            let (before, read) = (objects.gets(), bucket.read_many(&spans).await.unwrap());
+            assert!(ranges.iter().map(|range| bytes.slice(range.start as usize..range.end as usize)).eq(read));
+            assert_eq!(objects.gets() - before, requests, "{ranges:?}");
+        }
+
+        // More than a page of them.
+        futures::future::join_all((0..1100).map(|_| bucket.write_parts(&[]))).await;
+        let name = bucket.name_of(held.span.extent);
+        let strangers = [format!("{name}.copy"), format!("other-{name}"), name.replace("/0001", "/0001f")];
+        objects.with_contents(|contents| contents.extend(strangers.clone().map(|name| (name, Bytes::new()))));
+        simulation.sleep(SECOND * 10).await;
+        bucket.sweep().await;
+        let left = objects.with_contents(|contents| contents.keys().cloned().collect::<Vec<_>>());
+        assert!(left.len() == 4 && left.contains(&name) && strangers.iter().all(|it| left.contains(it)), "{left:?}");
+    });
+}
+
+async fn running(simulation: &Simulation, has_bucket: bool) -> Trial {
+    let trial = Trial::start(simulation, Shape { has_bucket, ..Shape::restless() }).await;
+    trial.expect_progress().await;
+    trial
+}
+
+fn restart(trial: &Trial) {
+    trial.cluster.machines.iter().for_each(Machine::cut_power);
+    trial.cluster.machines.iter().for_each(Machine::start);
+}
+
+/// After a restart, the job must say `reason`, and complete no checkpoint.
+async fn expect_refusal(simulation: &Simulation, trial: &Trial, reason: &str) {
+    restart(trial);
+    simulation.sleep(SECOND * 30).await;
+    let latest = trial.cluster.query(JobState).await.latest;
+    simulation.sleep(SECOND * 30).await;
+    let problem = report(simulation, trial).await.problem.unwrap();
+    assert!(problem.contains(reason), "{problem}");
+    assert_eq!(trial.cluster.query(JobState).await.latest, latest);
+}
+
+async fn report(simulation: &Simulation, trial: &Trial) -> JobReport {
+    let address = trial.cluster.query(CurrentCoordinator).await.unwrap().address.unwrap();
+    inspect(&simulation.host(), trial.cluster.tool().cluster.realm(), address, SECOND).await.unwrap()
+}

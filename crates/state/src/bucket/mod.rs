@@ -1,0 +1,135 @@
+//! State in a bucket of objects, such as S3's.
+//!
+//! The catalog names each object before it is uploaded, and counts who needs it, as it does for an extent. An object
+//! is written whole and never changed, in the store's own format of checksummed blocks. So all that is asked of the
+//! bucket is that an upload which it has acknowledged can be read back.
+
+mod reading;
+mod retry;
+mod sweep;
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use async_trait::async_trait;
+use bytes::{Buf, Bytes};
+use tokio::sync::Semaphore;
+use weir_catalog::extents::{ExtentId, Span};
+use weir_meta::Meta;
+use weir_runtime::Host;
+use weir_runtime::faults::crash_point;
+use weir_store::{Store, Written, blocks};
+
+use self::retry::Troubles;
+
+/// The most reads that one process has under way.
+const READS_IN_FLIGHT: usize = 32;
+
+/// The four requests that a [`Bucket`] is built on.
+///
+/// Each is tried once. One that fails or is cancelled may still take effect, at any later time.
+#[async_trait(?Send)]
+pub trait Objects {
+    /// Where the objects are, for messages.
+    fn location(&self) -> String;
+
+    /// Stores `pieces`, joined, under `name`. The object appears whole or not at all.
+    async fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), ObjectError>;
+
+    /// As much of `range` as the object has. `None` if there is no such object.
+    async fn get(&self, name: &str, range: std::ops::Range<u64>) -> Result<Option<Bytes>, ObjectError>;
+
+    /// The first `most` names in `folder` that sort after `after`, in order, each with the folder in front.
+    async fn list(&self, folder: &str, after: Option<&str>, most: usize) -> Result<Vec<String>, ObjectError>;
+
+    /// Deletes those of `names` that exist.
+    async fn delete(&self, names: &[String]) -> Result<(), ObjectError>;
+}
+
+/// Why a request to a bucket failed, in words that hold no secret.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct ObjectError(pub String);
+
+/// A process's way to its cluster's objects. Clones are cheap.
+#[derive(Clone)]
+pub struct Bucket {
+    host: Host,
+    meta: Meta,
+    store: Store,
+    objects: Rc<dyn Objects>,
+    /// Only this cluster writes here, so others may share the bucket.
+    folder: Rc<str>,
+    reads: Rc<Semaphore>,
+    troubles: Rc<Troubles>,
+}
+
+impl Bucket {
+    /// A client whose objects are held by the session of `meta`.
+    pub fn new(host: Host, meta: Meta, store: Store, objects: Rc<dyn Objects>) -> Bucket {
+        let folder = format!("weir-{:016x}", meta.cluster().fingerprint()).into();
+        let reads = Rc::new(Semaphore::new(READS_IN_FLIGHT));
+        Bucket { host, meta, store, objects, folder, reads, troubles: Rc::default() }
+    }
+
+    /// Makes `parts` durable as one new object, however long that takes.
+    pub async fn write_parts(&self, parts: &[Bytes]) -> Written {
+        let hold = self.store.allocate_object().await;
+        let length = parts.iter().map(|part| part.len() as u64).sum();
+        let span = Span { extent: hold.extent(), offset: 0, length };
+        let (mut data, mut pieces) = (Parts(parts.iter().filter(|it| !it.is_empty()).cloned().collect()), Vec::new());
+        for piece in blocks::pieces(span.blocks()) {
+            pieces.push(blocks::encode(span.extent, piece.start, piece.end - piece.start, &mut data));
+            self.host.yield_now().await;
+        }
+        let name = self.name_of(span.extent);
+        crash_point("bucket-before-put");
+        // Every attempt has the same bytes, so it does not matter which of them land, or in what order.
+        self.insist("write to", length, || self.objects.put(&name, pieces.clone())).await;
+        crash_point("bucket-after-put");
+        Written { span, hold }
+    }
+
+    /// Whether the bucket exists, and lets this process look into it. This tries only once.
+    pub async fn check(&self) -> Result<(), ObjectError> {
+        let listing = self.objects.list(&self.folder, None, 1);
+        self.attempt("use", retry::LEAST_PATIENCE, listing).await.map(drop)
+    }
+
+    /// What is amiss with this process's requests, if anything.
+    pub fn problem(&self) -> Option<String> {
+        self.troubles.current(self.host.now())
+    }
+
+    /// The name of an object in the bucket.
+    pub fn name_of(&self, object: ExtentId) -> String {
+        format!("{}/{:016x}", self.folder, object.0)
+    }
+
+    fn object_called(&self, name: &str) -> Option<ExtentId> {
+        let object = ExtentId(u64::from_str_radix(name.rsplit('/').next()?, 16).ok()?);
+        (self.name_of(object) == name).then_some(object)
+    }
+}
+
+/// Buffers, none of them empty, that are read as one.
+struct Parts(VecDeque<Bytes>);
+
+impl Buf for Parts {
+    fn remaining(&self) -> usize {
+        self.0.iter().map(Bytes::len).sum()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        self.0.front().map_or(&[], |part| part)
+    }
+
+    fn advance(&mut self, mut count: usize) {
+        while count > 0 {
+            let step = count.min(self.0[0].len());
+            self.0[0].advance(step);
+            self.0.pop_front_if(|part| part.is_empty());
+            count -= step;
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Ranged reads. A request costs far more than its bytes, so neighbours share one.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use weir_catalog::extents::{DeadObjects, ExtentId, Span};
+use weir_runtime::faults::{planted, reached};
+use weir_store::blocks;
+
+use super::{Bucket, READS_IN_FLIGHT};
+use crate::StateError;
+
+/// Up to this many unwanted blocks (128 KiB) are read to save a request.
+const WIDEST_GAP: u64 = 32;
+/// A longer read (4 MiB) is cut up, so that it runs in parallel and a failure repeats little of it.
+const MOST_BLOCKS: u64 = 1024;
+/// Bytes can be damaged on their way, too.
+const TRIES_FOR_SOUND_BYTES: usize = 4;
+
+/// Blocks of one object that are read together.
+#[derive(Debug, PartialEq)]
+struct Request {
+    object: ExtentId,
+    blocks: Range<u64>,
+    /// The blocks that are wanted, each with the place of the span that they are of.
+    pieces: Vec<(usize, Range<u64>)>,
+}
+
+impl Bucket {
+    /// The bytes of each span, in order, verified against their checksums. This waits for as long as the bucket is away.
+    pub async fn read_many(&self, spans: &[Span]) -> Result<Vec<Bytes>, StateError> {
+        let mut outputs = vec![Vec::new(); spans.len()];
+        let fetch = async |request: Request| self.fetch(&request).await.map(|stored| (request, stored));
+        let mut replies = stream::iter(plan(spans)).map(fetch).buffered(READS_IN_FLIGHT);
+        while let Some(reply) = replies.next().await {
+            let (request, stored) = reply?;
+            for (place, piece) in &request.pieces {
+                blocks::decode(spans[*place], piece.start, request.cut(&stored, piece), &mut outputs[*place]);
+            }
+        }
+        Ok(outputs.into_iter().map(Bytes::from).collect())
+    }
+
+    async fn fetch(&self, request: &Request) -> Result<Bytes, StateError> {
+        let _turn = self.reads.acquire().await.expect("the semaphore is never closed");
+        let name = self.name_of(request.object);
+        let range = blocks::stored_bytes(request.blocks.start)..blocks::stored_bytes(request.blocks.end);
+        for _ in 0..TRIES_FOR_SOUND_BYTES {
+            match self.insist("read from", range.end - range.start, || self.objects.get(&name, range.clone())).await {
+                Some(stored) if request.is_met_by(&stored) || planted("bucket-skips-checksum") => return Ok(stored),
+                Some(_) => reached("bucket-gave-damaged-bytes"),
+                None => return Err(self.loss(request.object, "is missing. Put it back, or correct `[s3]`").await),
+            }
+        }
+        Err(self.loss(request.object, "is damaged. Put a sound copy back").await)
+    }
+
+    async fn loss(&self, object: ExtentId, fate: &str) -> StateError {
+        let loss = format!("the object {} in {} {fate}", self.name_of(object), self.objects.location());
+        // A read may outlive its run, or its generation.
+        if self.meta.query(DeadObjects(vec![object])).await.is_empty() {
+            self.troubles.note_loss(self.host.now(), loss.clone());
+        }
+        StateError::Unreadable(loss)
+    }
+}
+
+impl Request {
+    fn is_met_by(&self, stored: &[u8]) -> bool {
+        self.pieces.iter().all(|(_, piece)| blocks::are_sound(self.object, piece.clone(), self.cut(stored, piece)))
+    }
+
+    /// The part of a reply that is `piece`, or nothing if the reply is short.
+    fn cut<'a>(&self, stored: &'a [u8], piece: &Range<u64>) -> &'a [u8] {
+        let offset = |block: u64| blocks::stored_bytes(block - self.blocks.start) as usize;
+        stored.get(offset(piece.start)..offset(piece.end)).unwrap_or_default()
+    }
+}
+
+fn plan(spans: &[Span]) -> Vec<Request> {
+    let pieces_of = |(place, span): (usize, &Span)| blocks::pieces(span.blocks()).map(move |piece| (place, piece));
+    let mut pieces: Vec<_> = spans.iter().enumerate().flat_map(pieces_of).collect();
+    pieces.sort_by_key(|(place, piece)| (spans[*place].extent, piece.start));
+    let mut requests: Vec<Request> = Vec::new();
+    for (place, piece) in pieces {
+        let object = spans[place].extent;
+        let can_take = |request: &&mut Request| {
+            request.object == object
+                && piece.start <= request.blocks.end + WIDEST_GAP
+                && piece.end - request.blocks.start <= MOST_BLOCKS
+        };
+        match requests.last_mut().filter(can_take) {
+            Some(request) => {
+                request.blocks.end = request.blocks.end.max(piece.end);
+                request.pieces.push((place, piece));
+            }
+            None => requests.push(Request { object, blocks: piece.clone(), pieces: vec![(place, piece)] }),
+        }
+    }
+    requests
+}

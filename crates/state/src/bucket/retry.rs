@@ -1,0 +1,91 @@
+//! Trying until it works, and saying meanwhile why it does not.
+
+use std::cell::RefCell;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use weir_runtime::faults::reached;
+use weir_runtime::{Backoff, Moment};
+
+use super::{Bucket, ObjectError};
+
+/// How long a small request may take. It doubles with each that runs out, so a slow link is only slow.
+pub const LEAST_PATIENCE: Duration = Duration::from_secs(5);
+const MOST_DOUBLINGS: u32 = 4;
+const BYTES_PER_SECOND_OF_PATIENCE: u64 = 2 << 20;
+const RETRIES: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(4));
+/// Buckets refuse a request now and then, which is nobody's business.
+const FAILURES_WORTH_TELLING: u32 = 3;
+/// Whoever needs a lost object asks again sooner than this.
+const LOSS_IS_TOLD_FOR: Duration = Duration::from_secs(15);
+
+impl Bucket {
+    /// Repeats `request`, which moves about `bytes`, until it succeeds.
+    pub(super) async fn insist<T, Request: Future<Output = Result<T, ObjectError>>>(
+        &self,
+        verb: &str,
+        bytes: u64,
+        request: impl Fn() -> Request,
+    ) -> T {
+        let least = LEAST_PATIENCE + Duration::from_secs(bytes / BYTES_PER_SECOND_OF_PATIENCE);
+        let (mut retries, mut failures, mut doublings, mut _told) = (RETRIES, 0u32, 0, None);
+        loop {
+            let (began, patience) = (self.host.now(), least * (1 << doublings));
+            let error = match self.attempt(verb, patience, request()).await {
+                Ok(value) => return value,
+                Err(error) => error,
+            };
+            reached("bucket-request-is-repeated");
+            let has_run_out = self.host.now() - began >= patience;
+            doublings = MOST_DOUBLINGS.min(doublings + u32::from(has_run_out));
+            failures = failures.saturating_add(1);
+            if failures >= FAILURES_WORTH_TELLING || has_run_out {
+                if self.problem().is_none() {
+                    tracing::warn!("{error}");
+                }
+                _told = Some(self.troubles.note_failing(error));
+            }
+            // Workers that were throttled together should not come back together.
+            let pause = retries.next_pause();
+            self.host.sleep(pause / 2 + pause / 2 * (self.host.random() % 1000) as u32 / 1000).await;
+        }
+    }
+
+    pub(super) async fn attempt<T>(
+        &self,
+        verb: &str,
+        patience: Duration,
+        request: impl Future<Output = Result<T, ObjectError>>,
+    ) -> Result<T, ObjectError> {
+        let outcome = self.host.timeout(patience, request).await;
+        let outcome = outcome.unwrap_or_else(|_| Err(ObjectError(format!("no answer in {} s", patience.as_secs()))));
+        outcome.map_err(|cause| ObjectError(format!("cannot {verb} {}: {cause}", self.objects.location())))
+    }
+}
+
+/// What a process has to tell of its bucket.
+#[derive(Default)]
+pub struct Troubles {
+    /// The latest errors of the requests that are still being tried.
+    failing: RefCell<Vec<Weak<ObjectError>>>,
+    loss: RefCell<Option<(Moment, String)>>,
+}
+
+impl Troubles {
+    pub fn current(&self, now: Moment) -> Option<String> {
+        let loss = self.loss.borrow().clone().filter(|(at, _)| now - *at < LOSS_IS_TOLD_FOR).map(|(_, loss)| loss);
+        loss.or_else(|| self.failing.borrow().iter().find_map(Weak::upgrade).map(|error| error.to_string()))
+    }
+
+    pub fn note_loss(&self, now: Moment, loss: String) {
+        self.loss.replace(Some((now, loss)));
+    }
+
+    /// Tells of `error` for as long as the result is kept.
+    fn note_failing(&self, error: ObjectError) -> Rc<ObjectError> {
+        let (error, mut failing) = (Rc::new(error), self.failing.borrow_mut());
+        failing.retain(|other| other.strong_count() > 0);
+        failing.push(Rc::downgrade(&error));
+        error
+    }
+}

@@ -1,0 +1,51 @@
+//! Deleting the objects that nobody needs.
+//!
+//! A sweep lists the bucket, and deletes what the catalog says is dead. That is for ever, so a sweep needs no fence
+//! and no grace period, and a deletion may land at any time. An upload that lands after its object has died is
+//! simply found by a later sweep.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use weir_catalog::extents::DeadObjects;
+use weir_runtime::faults::crash_point;
+
+use super::Bucket;
+
+/// The most that S3 lists, or deletes, in one request.
+const PAGE: usize = 1000;
+/// However large the bucket is, sweeps rest this many times longer than they run.
+const REST: u32 = 10;
+/// A sweep that waited out an outage says nothing of the bucket's size.
+const LONGEST_REST: Duration = Duration::from_secs(60);
+
+impl Bucket {
+    /// Sweeps about every `period`.
+    pub async fn keep_sweeping(self, period: Duration) -> Infallible {
+        loop {
+            let began = self.host.now();
+            self.sweep().await;
+            let rest = ((self.host.now() - began) * REST).min(LONGEST_REST);
+            self.host.sleep(period.max(rest)).await;
+        }
+    }
+
+    /// Deletes every object that is dead by now.
+    pub async fn sweep(&self) {
+        let mut after = None;
+        loop {
+            let mut names = self.insist("list", 0, || self.objects.list(&self.folder, after.as_deref(), PAGE)).await;
+            let listed = names.iter().filter_map(|name| self.object_called(name)).collect();
+            let dead: Vec<_> = self.meta.query(DeadObjects(listed)).await.iter().map(|it| self.name_of(*it)).collect();
+            if !dead.is_empty() {
+                crash_point("bucket-before-delete");
+                self.insist("delete from", 0, || self.objects.delete(&dead)).await;
+                crash_point("bucket-after-delete");
+            }
+            if names.len() < PAGE {
+                return;
+            }
+            after = names.pop();
+        }
+    }
+}
