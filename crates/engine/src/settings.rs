@@ -63,7 +63,7 @@ pub struct Environment {
     /// Bulk storage.
     pub store: Store,
     /// Where snapshots go, if not to the store.
-    pub(crate) bucket: Option<Bucket>,
+    pub bucket: Option<Bucket>,
     /// Brokers of the input log.
     pub kafka: Vec<Address>,
     /// How the job is run.

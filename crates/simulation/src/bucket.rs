@@ -29,14 +29,15 @@ pub struct SimulatedBucket {
     /// The chance of each kind of mishap in a request.
     mishaps: Rc<Cell<f64>>,
     is_away: Rc<Cell<bool>>,
+    denies_objects: Rc<Cell<bool>>,
     gets: Rc<Cell<u64>>,
 }
 
 impl SimulatedBucket {
     /// An empty bucket that works.
     pub fn new(simulation: &Simulation) -> SimulatedBucket {
-        let (contents, mishaps, is_away, gets) = Default::default();
-        SimulatedBucket { simulation: simulation.clone(), contents, mishaps, is_away, gets }
+        let (contents, mishaps, is_away, denies_objects, gets) = Default::default();
+        SimulatedBucket { simulation: simulation.clone(), contents, mishaps, is_away, denies_objects, gets }
     }
 
     /// Sets the chance that a request is refused, that it is held up, that its reply is lost, and that it is damaged.
@@ -47,6 +48,11 @@ impl SimulatedBucket {
     /// Makes it refuse every request, or stop that.
     pub fn set_away(&self, is_away: bool) {
         self.is_away.set(is_away);
+    }
+
+    /// Makes it answer every read as if there were no such object, or stop that.
+    pub fn set_denies_objects(&self, denies_objects: bool) {
+        self.denies_objects.set(denies_objects);
     }
 
     /// Looks at the objects, or tampers with them.
@@ -132,7 +138,8 @@ impl Objects for SimulatedBucket {
     async fn get(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, ObjectError> {
         self.gets.update(|count| count + 1);
         let name = name.to_owned();
-        let Some(object) = self.serve(move |contents| contents.get(&name).cloned()).await? else { return Ok(None) };
+        let object = self.serve(move |contents| contents.get(&name).cloned()).await?;
+        let Some(object) = object.filter(|_| !self.denies_objects.get()) else { return Ok(None) };
         let within = |offset: u64| object.len().min(offset as usize);
         let mut bytes = object[within(range.start)..within(range.end)].to_vec();
         if !bytes.is_empty() && self.has_mishap() {

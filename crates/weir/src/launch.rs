@@ -12,6 +12,7 @@ use weir_meta::{Crowd, Identity, Meta};
 use weir_runtime::{Address, Host};
 
 use crate::import::{self, Import};
+use crate::s3::S3Objects;
 
 /// Tells this source of Weir from all others. A job's program prints it for `--version`, and `weir up` compares it.
 pub const BUILD: &str = env!("WEIR_BUILD");
@@ -46,7 +47,11 @@ impl Launch {
 
     pub(crate) fn environment(&self, host: &Host, meta: Meta) -> Environment {
         let built_in = Environment::new(host, meta, self.kafka.clone(), self.settings.clone());
-        Environment { connections: self.connections.clone(), ..built_in }
+        let environment = Environment { connections: self.connections.clone(), ..built_in };
+        match &self.connections.s3 {
+            Some(settings) => environment.with_bucket(S3Objects::new(settings)),
+            None => environment,
+        }
     }
 }
 

@@ -71,6 +71,7 @@ pub mod json;
 mod launch;
 pub mod ledger;
 pub mod log;
+mod s3;
 
 pub use anyhow::{Error, Result};
 pub use launch::{BUILD, Launch, main, main_with_import};

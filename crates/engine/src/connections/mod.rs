@@ -1,6 +1,7 @@
 //! Where the outside systems are that stand in for the built-in ones.
 
 mod postgres;
+mod s3;
 
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +9,7 @@ pub use weir_kafka::{Mechanism, OutsideKafka as Kafka, Sasl};
 pub use weir_runtime::TlsFiles;
 
 pub use self::postgres::{Postgres, PostgresTls};
+pub use self::s3::S3;
 
 /// The outside systems that a job uses. For each that is left out, it uses the built-in part.
 ///
@@ -19,4 +21,6 @@ pub struct Connections {
     pub kafka: Option<Kafka>,
     /// PostgreSQL, in place of the ledger.
     pub postgres: Option<Postgres>,
+    /// A bucket, in place of the stores for snapshots.
+    pub s3: Option<S3>,
 }

@@ -80,7 +80,7 @@ fn a_job_waits_for_objects_that_are_damaged_swapped_cut_short_or_missing() {
         trial.cluster.machines.iter().for_each(Machine::cut_power);
         simulation.sleep(SECOND).await;
         let bucket = &trial.cluster.bucket;
-        let (sound, way) = (bucket.with_contents(std::mem::take), simulation.seed() % 4);
+        let (sound, way) = (bucket.with_contents(|contents| contents.clone()), simulation.seed() % 4);
         let others = sound.values().cycle().skip(1);
         let spoil = |((name, bytes), other): ((&String, &Bytes), &Bytes)| match way {
             0 => Some((name.clone(), [&[!bytes[0]], &bytes[1..]].concat().into())),
@@ -89,9 +89,11 @@ fn a_job_waits_for_objects_that_are_damaged_swapped_cut_short_or_missing() {
             _ => None,
         };
         bucket.with_contents(|contents| contents.extend(sound.iter().zip(others).filter_map(spoil)));
+        bucket.set_denies_objects(way == 3);
         expect_refusal(&simulation, &trial, if way == 3 { "is missing" } else { "is damaged" }).await;
 
         bucket.with_contents(|contents| *contents = sound);
+        bucket.set_denies_objects(false);
         trial.expect_progress().await;
         trial.finish().await;
     });

@@ -1,0 +1,156 @@
+//! Snapshots in S3, through the `object_store` crate. Retries, checksums and deletion are the engine's.
+
+mod credentials;
+
+use std::error::Error;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use tokio::runtime::{self, Runtime};
+use weir_engine::connections::S3;
+use weir_engine::{ObjectError, Objects};
+
+use self::credentials::CredentialsFile;
+
+/// Signing an upload hashes all of it, which must not hold up the job's thread and its heartbeats.
+static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = runtime::Builder::new_multi_thread().worker_threads(2).thread_name("s3").enable_all().build();
+    runtime.expect("the operating system has no room for two threads")
+});
+
+/// The engine gives up on a request much sooner, by a limit that depends on its size.
+const LONGEST_REQUEST: Duration = Duration::from_secs(86_400);
+
+/// One prefix of one bucket.
+pub struct S3Objects {
+    location: String,
+    /// If the settings make no sense, every request says so, which brings it into `weir status`.
+    client: Result<Arc<dyn ObjectStore>, ObjectError>,
+}
+
+impl S3Objects {
+    pub fn new(settings: &S3) -> S3Objects {
+        let location = format!("s3://{}/{}", settings.bucket, settings.prefix);
+        S3Objects { location, client: client(settings) }
+    }
+
+    async fn send<T: Send + 'static, Reply: Future<Output = object_store::Result<T>> + Send + 'static>(
+        &self,
+        request: impl FnOnce(Arc<dyn ObjectStore>) -> Reply,
+    ) -> Result<T, ObjectError> {
+        // Dropping `reply` cancels the request.
+        let (work, reply) = request(self.client.clone()?).remote_handle();
+        THREADS.spawn(work);
+        reply.await.map_err(|error| explain(&error))
+    }
+}
+
+#[async_trait(?Send)]
+impl Objects for S3Objects {
+    fn location(&self) -> String {
+        self.location.clone()
+    }
+
+    async fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), ObjectError> {
+        let path = Path::from(name);
+        self.send(async move |client| client.put(&path, pieces.into_iter().collect()).await.map(drop)).await
+    }
+
+    async fn get(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, ObjectError> {
+        let path = Path::from(name);
+        self.send(async move |client| match client.get_range(&path, range).await {
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(error) => match code_of(&error).as_deref() {
+                Some("NoSuchKey") => Ok(None),
+                Some("InvalidRange") => Ok(Some(Bytes::new())),
+                _ => Err(error),
+            },
+        })
+        .await
+    }
+
+    async fn list(&self, folder: &str, after: Option<&str>, most: usize) -> Result<Vec<String>, ObjectError> {
+        let (folder, after) = (Path::from(folder), after.and_then(|after| Path::parse(after).ok()));
+        self.send(async move |client| {
+            let objects = match after {
+                Some(after) => client.list_with_offset(Some(&folder), &after),
+                None => client.list(Some(&folder)),
+            };
+            objects.take(most).map_ok(|object| object.location.into()).try_collect().await
+        })
+        .await
+    }
+
+    async fn delete(&self, names: &[String]) -> Result<(), ObjectError> {
+        let paths: Vec<_> = names.iter().map(|name| Ok(Path::from(name.as_str()))).collect();
+        self.send(async move |client| {
+            let deleted = client.delete_stream(stream::iter(paths).boxed());
+            deleted.try_collect::<Vec<_>>().await.map(drop)
+        })
+        .await
+    }
+}
+
+fn client(settings: &S3) -> Result<Arc<dyn ObjectStore>, ObjectError> {
+    let mut builder = AmazonS3Builder::from_env()
+        .with_bucket_name(&settings.bucket)
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), format!("{}s", LONGEST_REQUEST.as_secs()));
+    if !is_made_of(&settings.bucket, "-._") {
+        return Err(ObjectError("`bucket` in `[s3]` must be only the bucket's name".to_owned()));
+    }
+    if let Some(endpoint) = &settings.endpoint {
+        let address = endpoint.strip_prefix("https://").or(endpoint.strip_prefix("http://"));
+        if !address.is_some_and(|address| is_made_of(address, "-._:/[]")) {
+            return Err(ObjectError("`endpoint` in `[s3]` must be like https://HOST or http://HOST:PORT".to_owned()));
+        }
+        builder = builder.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http://"));
+    }
+    if let Some(region) = &settings.region {
+        builder = builder.with_region(region);
+    }
+    if let Some(path) = &settings.credentials_file {
+        builder = builder.with_credentials(Arc::new(CredentialsFile(path.clone())));
+    }
+    let bucket = builder.build().map_err(|error| explain(&error))?;
+    Ok(Arc::new(PrefixStore::new(bucket, settings.prefix.as_str())))
+}
+
+fn is_made_of(text: &str, marks: &str) -> bool {
+    !text.is_empty() && text.chars().all(|it| it.is_ascii_alphanumeric() || marks.contains(it))
+}
+
+/// A server's refusal may quote the request, with its key and its token, so only its code is passed on.
+fn explain(error: &object_store::Error) -> ObjectError {
+    let Some(code) = code_of(error) else {
+        let causes = std::iter::successors(Some(error as &dyn Error), |&error| error.source());
+        let cause = causes.last().expect("an error is its own first cause").to_string();
+        return ObjectError(
+            cause.split(['<', '\n']).next().unwrap_or_default().trim_end_matches([':', ' ']).to_owned(),
+        );
+    };
+    let advice = match code.as_str() {
+        "NoSuchBucket" => ". Create the bucket, or correct `bucket` in `[s3]`",
+        "InvalidAccessKeyId" | "SignatureDoesNotMatch" | "NotSignedUp" | "ExpiredToken" | "InvalidToken" => {
+            ". The credentials are wrong: correct `credentials_file` in `[s3]`, or the environment's keys"
+        }
+        "AccessDenied" => ". The credentials must allow s3:GetObject, PutObject, DeleteObject and ListBucket",
+        "AuthorizationHeaderMalformed" | "PermanentRedirect" => ". Correct `region` in `[s3]`",
+        "RequestTimeTooSkewed" => ". Set this machine's clock",
+        _ => "",
+    };
+    ObjectError(format!("the server says {code}{advice}"))
+}
+
+/// The library gives S3's error code only as part of its text, and takes a missing bucket for a missing object.
+fn code_of(error: &object_store::Error) -> Option<String> {
+    Some(error.to_string().split_once("<Code>")?.1.split_once("</Code>")?.0.to_owned())
+}
