@@ -34,7 +34,6 @@ const EVENT_QUEUE: usize = 1024;
 const RELEASE_PERIOD: Duration = Duration::from_secs(5);
 /// Each sweep of a bucket lists all of it, and each checkpoint leaves about one copy of the hot state behind.
 const CHECKPOINTS_BETWEEN_SWEEPS: u32 = 6;
-const SHORTEST_SWEEP_PERIOD: Duration = Duration::from_secs(1);
 
 /// The state machine, while this process leads.
 type Leading = Rc<RefCell<Option<Coordinator>>>;
@@ -100,7 +99,7 @@ async fn lead(environment: &Environment, committer: &Rc<Committer>, leading: &Le
     let (events, mut inbox) = mpsc::channel(EVENT_QUEUE);
     let workers = Workers::new(environment, events);
     let _following = host.spawn(workers.clone().follow());
-    let sweep_period = SHORTEST_SWEEP_PERIOD.max(environment.settings.interval * CHECKPOINTS_BETWEEN_SWEEPS);
+    let sweep_period = environment.settings.interval * CHECKPOINTS_BETWEEN_SWEEPS;
     let _sweeping = environment.bucket.clone().map(|bucket| host.spawn(bucket.keep_sweeping(sweep_period)));
     let mut shell =
         Shell { environment, committer, workers, step: None, completing: None, releasing: None, watching: None };

@@ -14,25 +14,21 @@ use super::Bucket;
 
 /// The most that S3 lists, or deletes, in one request.
 const PAGE: usize = 1000;
-/// However large the bucket is, sweeps rest this many times longer than they run.
-const REST: u32 = 10;
-/// A sweep that waited out an outage says nothing of the bucket's size.
-const LONGEST_REST: Duration = Duration::from_secs(60);
+/// However large the bucket is, listing it costs about a request a second at most.
+const REST_PER_PAGE: Duration = Duration::from_secs(1);
 
 impl Bucket {
     /// Sweeps about every `period`.
     pub async fn keep_sweeping(self, period: Duration) -> Infallible {
         loop {
-            let began = self.host.now();
-            self.sweep().await;
-            let rest = ((self.host.now() - began) * REST).min(LONGEST_REST);
-            self.host.sleep(period.max(rest)).await;
+            let pages = self.sweep().await;
+            self.host.sleep(period.max(REST_PER_PAGE * pages)).await;
         }
     }
 
-    /// Deletes every object that is dead by now.
-    pub async fn sweep(&self) {
-        let mut after = None;
+    /// Deletes every object that is dead by now, and says how many pages it listed.
+    pub async fn sweep(&self) -> u32 {
+        let (mut after, mut pages) = (None, 1);
         loop {
             let mut names = self.insist("list", 0, || self.objects.list(&self.folder, after.as_deref(), PAGE)).await;
             let listed = names.iter().filter_map(|name| self.object_called(name)).collect();
@@ -43,9 +39,9 @@ impl Bucket {
                 crash_point("bucket-after-delete");
             }
             if names.len() < PAGE {
-                return;
+                return pages;
             }
-            after = names.pop();
+            (after, pages) = (names.pop(), pages + 1);
         }
     }
 }
