@@ -55,6 +55,15 @@ impl<'de> Text<'de> {
         Ok(string)
     }
 
+    /// Like [`Text::string`], eight bytes at a time. That pays for values, which may be long, and not for names.
+    #[inline(always)]
+    fn long_string(&mut self) -> Result<&'de [u8], Declined> {
+        self.skip_to(b'"')?;
+        let (string, rest) = self.rest.split_at(plain_length(self.rest, self.last_word));
+        self.rest = rest.strip_prefix(b"\"").ok_or(Declined)?;
+        Ok(string)
+    }
+
     /// Up to 19 digits, which cannot overflow. What follows them is checked with the next comma.
     #[inline(always)]
     fn magnitude(&mut self) -> Result<u64, Declined> {
@@ -88,6 +97,23 @@ fn leading_number(text: &[u8], last_word: u64) -> (u64, usize) {
         return (value.wrapping_mul(POWERS[count]).wrapping_add(last), skipped + count);
     }
     (0, usize::MAX)
+}
+
+/// How many of the bytes that `text` starts with are [plain](IS_PLAIN).
+#[inline(never)]
+fn plain_length(text: &[u8], last_word: u64) -> usize {
+    let mut skipped = 0;
+    loop {
+        // A borrow or a carry can mark a plain byte, but only above one that is rightly marked.
+        let bytes = word(text, skipped, last_word);
+        let below = |bytes: u64, limit: u8| bytes.wrapping_sub(EACH * u64::from(limit));
+        let equal = |byte: u8| below(bytes ^ (EACH * u64::from(byte)), 1);
+        let marks = (bytes | bytes.wrapping_add(EACH) | below(bytes, b' ') | equal(b'"') | equal(b'\\')) & (EACH * 0x80);
+        if marks != 0 {
+            return skipped + marks.trailing_zeros() as usize / 8;
+        }
+        skipped += 8;
+    }
 }
 
 /// The eight bytes of `text` after the first `skipped`, with zeros for those past its end.
@@ -202,7 +228,7 @@ impl<'de> Scalar<'_, 'de> {
 
     #[inline(always)]
     fn text<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Declined> {
-        visitor.visit_borrowed_str(str::from_utf8(self.0.string()?).map_err(|_| Declined)?)
+        visitor.visit_borrowed_str(str::from_utf8(self.0.long_string()?).map_err(|_| Declined)?)
     }
 }
 
@@ -224,10 +250,22 @@ impl<'de> Deserializer<'de> for Scalar<'_, 'de> {
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Declined> {
         if self.0.rest.first() == Some(&b'"') {
-            self.0.string().and_then(|_| visitor.visit_unit())
+            self.0.long_string().and_then(|_| visitor.visit_unit())
         } else {
             self.integer(visitor)
         }
+    }
+
+    /// `null` is declined, as it is neither an integer nor a string.
+    #[inline(always)]
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Declined> {
+        visitor.visit_some(self)
+    }
+
+    #[inline(always)]
+    fn deserialize_enum<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Result<V::Value, Declined> {
+        let variant = str::from_utf8(self.0.string()?).map_err(|_| Declined)?;
+        visitor.visit_enum(serde::de::value::BorrowedStrDeserializer::new(variant))
     }
 
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value, Declined> {
@@ -239,8 +277,7 @@ impl<'de> Deserializer<'de> for Scalar<'_, 'de> {
     }
 
     serde::forward_to_deserialize_any! {
-        bool i128 u128 f32 f64 char bytes byte_buf option unit unit_struct seq tuple tuple_struct map struct enum
-        identifier
+        bool i128 u128 f32 f64 char bytes byte_buf unit unit_struct seq tuple tuple_struct map struct identifier
     }
 }
 

@@ -7,9 +7,18 @@ struct Fields {
     id: i64,
     at: u32,
     name: String,
+    size: Option<u8>,
+    kind: Option<Kind>,
 }
 
-const SAMPLES: [&[u8]; 4] = [
+#[derive(Debug, PartialEq, Deserialize)]
+enum Kind {
+    A,
+    B(u8),
+}
+
+const SAMPLES: [&[u8]; 5] = [
+    br#"{"id":1,"at":2,"size":3,"kind":"A","name":"~ more than two words !#[]"}"#,
     br#"{"id":9223372036854775807,"at":1798761600,"name":"a b"}"#,
     b" {\t\"name\" : \"\" ,\r\n\"at\": 0, \"other\": \"x\", \"id\": -12345678 } ",
     br#"{"at":4294967295,"more":-7,"id":-9223372036854775807,"name":"}"}"#,
