@@ -108,7 +108,8 @@ fn plain_length(text: &[u8], last_word: u64) -> usize {
         let bytes = word(text, skipped, last_word);
         let below = |bytes: u64, limit: u8| bytes.wrapping_sub(EACH * u64::from(limit));
         let equal = |byte: u8| below(bytes ^ (EACH * u64::from(byte)), 1);
-        let marks = (bytes | bytes.wrapping_add(EACH) | below(bytes, b' ') | equal(b'"') | equal(b'\\')) & (EACH * 0x80);
+        let marks =
+            (bytes | bytes.wrapping_add(EACH) | below(bytes, b' ') | equal(b'"') | equal(b'\\')) & (EACH * 0x80);
         if marks != 0 {
             return skipped + marks.trailing_zeros() as usize / 8;
         }

@@ -1,0 +1,109 @@
+//! Each query against the same query in SQLite.
+
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use weir_kafka::{Producer, ProducerSettings};
+use weir_nexmark::generator::Workload;
+use weir_nexmark::{Query, TOPIC};
+use weir_testing::TestCluster;
+
+/// Two minutes of events.
+const WORKLOAD: Workload = Workload { events: 24_000, rate: 200, partitions: 4, seed: 1 };
+const PARTS: usize = 12;
+
+macro_rules! through_crashes_and_changes_of_workers {
+    ($($query:ident)*) => {$(
+        #[test]
+        fn $query() {
+            check(stringify!($query));
+        }
+    )*};
+}
+
+through_crashes_and_changes_of_workers!(q1 q3 q4 q5 q7 q8 q11);
+
+/// It needs the `weir` program, which `scripts/test` builds.
+#[test]
+fn the_benchmark_finds_q5_right_on_real_processes() {
+    let folder = tempfile::tempdir().unwrap();
+    let bench = |verb| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_nexmark-bench"));
+        command.arg(verb).arg(folder.path());
+        command
+    };
+    assert!(bench("record").args(["--events", "100000", "--rate", "1000"]).status().unwrap().success());
+    let expected = ask_oracle(folder.path(), "q5");
+    let output = bench("run").args(["q5", "--workers", "3"]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()["rows"], expected.len());
+}
+
+fn check(name: &'static str) {
+    let partitions: Vec<Vec<String>> = (0..WORKLOAD.partitions).map(|it| WORKLOAD.partition(it).collect()).collect();
+    let time = |record: &String| serde_json::from_str::<serde_json::Value>(record).unwrap()["date_time"].as_i64();
+    assert!(!partitions[0].iter().map(time).is_sorted(), "the events should be out of order");
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("events-all.json"), partitions.concat().join("\n")).unwrap();
+    let expected = ask_oracle(folder.path(), name);
+
+    let query: Query = name.parse().unwrap();
+    let story = async move |cluster: &TestCluster| {
+        let lost = &cluster.machines()[4];
+        for part in 0..PARTS {
+            send(cluster, &partitions, part).await;
+            // The faults come while the job has events in hand that no checkpoint covers.
+            cluster.simulation().sleep(Duration::from_millis(200)).await;
+            match part {
+                2 => cluster.machines().iter().for_each(|machine| machine.crash()),
+                4 => lost.cut_power(),
+                7 => lost.start(),
+                9 => cluster.crash_a_machine(),
+                _ => {}
+            }
+            commit_with(cluster, if (4..7).contains(&part) { 4 } else { 5 }).await;
+        }
+        cluster.simulation().sleep(Duration::from_secs(5)).await;
+        assert_eq!(cluster.rows("rejected").await, [""; 0]);
+        assert_eq!(cluster.rows(name).await, expected);
+    };
+    weir_testing::run(move |pipeline| query.lay_out(pipeline), story);
+}
+
+async fn send(cluster: &TestCluster, partitions: &[Vec<String>], part: usize) {
+    cluster.log().create_topic(TOPIC, partitions.len() as i32).await.unwrap();
+    let producer = Producer::new(cluster.log(), ProducerSettings::default(), &[TOPIC], |_| {}).await.unwrap();
+    for (number, records) in (0..).zip(partitions) {
+        for record in &records[records.len() * part / PARTS..records.len() * (part + 1) / PARTS] {
+            producer.send_to(producer.topic(TOPIC).unwrap(), number, 0, None, Some(record.as_bytes()), 0).await;
+        }
+    }
+    producer.flush().await.unwrap();
+}
+
+/// Waits until exactly `workers` run the job, and have committed two more epochs.
+async fn commit_with(cluster: &TestCluster, workers: usize) {
+    let mut since = None;
+    for _ in 0..600 {
+        let report = cluster.report().await.filter(|report| report.workers.len() == workers);
+        match report.map(|report| report.committed.0) {
+            Some(epoch) if epoch >= *since.get_or_insert(epoch) + 2 => return,
+            Some(_) => {}
+            None => since = None,
+        }
+        cluster.simulation().sleep(Duration::from_millis(200)).await;
+    }
+    panic!("the job does not commit on {workers} workers");
+}
+
+fn ask_oracle(folder: &Path, query: &str) -> Vec<String> {
+    let oracle = concat!(env!("CARGO_MANIFEST_DIR"), "/oracle/oracle.py");
+    let status = Command::new("python3").args([oracle, "sqlite"]).arg(folder).arg(query).status();
+    assert!(status.expect("python3 is installed: see scripts/install-test-tools").success());
+    let rows = std::fs::read_to_string(folder.join(format!("{query}.rows"))).unwrap();
+    let mut rows: Vec<String> = rows.lines().map(String::from).collect();
+    assert!(rows.len() >= 5, "{query} has too few rows to show anything");
+    rows.sort();
+    rows
+}
