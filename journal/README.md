@@ -13,6 +13,7 @@ ones to quote.
 | [boot-gate](boot-gate.md) | voters that come back with an old or an empty disk |
 | [extents](extents.md) | bulk storage, and what a byte costs |
 | [balance](balance.md) | moving copies back to an emptied store |
+| [s3](s3.md) | snapshots in a bucket, and deleting from it with no clock and no fence |
 | **The log and the ledger** | |
 | [log](log.md) | a sequencer in the catalog, and an index that leaves it |
 | [ledger](ledger.md) | whole epochs, and what a row costs |
