@@ -64,7 +64,6 @@ impl S3Server {
         let process = self.process.insert(process);
         while TcpStream::connect(self.address).is_err() {
             assert!(process.try_wait().unwrap().is_none(), "s3s-fs has stopped");
-            #[expect(clippy::disallowed_methods, reason = "it is a real process")]
             std::thread::sleep(Duration::from_millis(10));
         }
     }
