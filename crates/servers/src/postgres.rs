@@ -46,6 +46,11 @@ impl Server {
         for statement in ["CREATE ROLE weir LOGIN", "CREATE DATABASE weir OWNER weir"] {
             succeed(server.psql("postgres").args(["-c", statement]));
         }
+        // After a crash the server syncs every file, and half of them are the templates'.
+        for template in ["template0", "template1"] {
+            server.query(&format!("ALTER DATABASE {template} IS_TEMPLATE false"));
+            server.query(&format!("DROP DATABASE {template}"));
+        }
         server
     }
 

@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use weir_runtime::real;
 
 use super::{CONFIG_FILE, LocalCluster};
@@ -73,6 +73,11 @@ impl LocalCluster {
                 return Some(Err(error));
             }
             let status = self.status();
+            if let Some(refusal) = lasting_refusal(&status) {
+                return Some(Err(anyhow!(
+                    "the cluster is up, but its job {refusal}\nIt keeps trying: see `weir status`"
+                )));
+            }
             let is_serving = |machine: &&Machine| !status.ailing.contains(&machine.name) && takes_clients(machine);
             (status.epoch.is_some() && machines.iter().all(is_serving) && condition(&status)).then_some(Ok(status))
         });
@@ -103,6 +108,15 @@ impl LocalCluster {
             Ok(())
         })
     }
+}
+
+/// What a sink has answered three times in a row. Waiting would only hide it.
+fn lasting_refusal(status: &Status) -> Option<&str> {
+    let job = status.job.as_ref()?;
+    let problem = job.problem.as_deref().filter(|problem| problem.starts_with("cannot open the sink"))?;
+    let repeats =
+        job.recoveries.iter().rev().take_while(|recovery| recovery.cause == problem && recovery.took.is_none());
+    (repeats.count() >= 3).then_some(problem)
 }
 
 fn takes_clients(machine: &Machine) -> bool {

@@ -1,4 +1,5 @@
 use async_trait::async_trait;
+use tokio_postgres::{Client, NoTls};
 use weir_testing::conformance::sink::{Store, check, on_real_host};
 
 use super::*;
@@ -7,7 +8,8 @@ use super::*;
 fn postgres_conforms() {
     let server = Server::start(SETTINGS);
     on_real_host(async |host| {
-        let store = Database { host, connection: connection(&server), server: RefCell::new(server) };
+        let reader = RefCell::new(reader(&host, server.port).await);
+        let store = Database { host, connection: connection(&server), server: RefCell::new(server), reader };
         println!("{} faults", check(&store.host, &store).await.unwrap());
     });
 }
@@ -16,6 +18,21 @@ struct Database {
     host: Host,
     connection: Postgres,
     server: RefCell<Server>,
+    reader: RefCell<Rc<Client>>,
+}
+
+async fn reader(host: &Host, port: u16) -> Rc<Client> {
+    let (client, socket) =
+        tokio_postgres::connect(&format!("host=127.0.0.1 port={port} user=weir"), NoTls).await.unwrap();
+    host.spawn(socket).detach();
+    Rc::new(client)
+}
+
+impl Database {
+    async fn numbers(&self, query: &str) -> Result<Vec<i64>> {
+        let reader = self.reader.borrow().clone();
+        Ok(reader.query(query, &[]).await?.iter().map(|row| row.get(0)).collect())
+    }
 }
 
 #[async_trait(?Send)]
@@ -26,21 +43,16 @@ impl Store for Database {
     }
 
     async fn read(&self) -> Result<Vec<i64>> {
-        Ok(self
-            .server
-            .borrow()
-            .query("SELECT number FROM numbers")
-            .lines()
-            .map(str::parse)
-            .collect::<Result<_, _>>()?)
+        self.numbers("SELECT number FROM numbers").await
     }
 
     async fn pending(&self) -> Result<usize> {
-        Ok(self.server.borrow().query("SELECT count(*) FROM pg_prepared_xacts").parse()?)
+        Ok(self.numbers("SELECT count(*) FROM pg_prepared_xacts").await?[0] as usize)
     }
 
     async fn crash(&self) {
         self.server.borrow_mut().kill();
         self.server.borrow_mut().restart();
+        self.reader.replace(reader(&self.host, self.connection.port).await);
     }
 }
