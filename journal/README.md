@@ -36,6 +36,8 @@ ones to quote.
 | [slow-links](slow-links.md) | four ways in which one slightly slow machine set the log's pace |
 | [traps](traps.md) | other systems' bugs, as our tests |
 | [independent-check](independent-check.md) | the promises, checked on separate machines by somebody else |
+| **Other systems** | |
+| [postgres](postgres.md) | whole epochs and a fence on prepared transactions, and the suite for sinks |
 | **What does it cost?** | |
 | [baseline](baseline.md) | the first version, beside Flink |
 | [measuring](measuring.md) | counting lag and CPU on machines that are elsewhere, and that die |

@@ -99,7 +99,8 @@ impl Server {
     fn psql(&self, database: &str) -> Command {
         let mut psql = Command::new(program("psql"));
         psql.args(["-XqAt", "-h", "127.0.0.1", "-p", &self.port.to_string(), "-U", "postgres", "-d", database]);
-        psql.env("PGCLIENTENCODING", "UTF8");
+        // What a test sets up must survive a kill, whatever the server's default.
+        psql.env("PGCLIENTENCODING", "UTF8").env("PGOPTIONS", "-c synchronous_commit=on");
         psql
     }
 
