@@ -1,14 +1,17 @@
 package nexmark;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import org.apache.flink.api.common.functions.OpenContext;
+import org.apache.flink.api.common.state.ValueState;
+import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.streaming.api.datastream.DataStream;
-import org.apache.flink.streaming.api.functions.windowing.WindowFunction;
-import org.apache.flink.streaming.api.windowing.assigners.SlidingEventTimeWindows;
+import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
 import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
-import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.util.Collector;
 
@@ -53,8 +56,7 @@ public final class Q5 {
     static DataStream<String> define(DataStream<Event> events) {
         return events.transform("count locally", TypeInformation.of(Count.class), new CountLocally())
             .keyBy(count -> count.auction, Types.LONG)
-            .window(SlidingEventTimeWindows.of(Duration.ofMillis(SIZE_MS), Duration.ofMillis(SLIDE_MS)))
-            .reduce((a, b) -> Count.of(a.start, a.auction, a.bids + b.bids), new NameWindow())
+            .process(new SlidingCounts())
             .transform("top locally", TypeInformation.of(Top.class), new TopLocally())
             .keyBy(top -> top.start, Types.LONG)
             .window(TumblingEventTimeWindows.of(Duration.ofMillis(SLIDE_MS)))
@@ -76,9 +78,43 @@ public final class Q5 {
         @Override long timestamp(Count count) { return count.start + SLIDE_MS - 1; }
     }
 
-    private static final class NameWindow implements WindowFunction<Count, Count, Long, TimeWindow> {
-        @Override public void apply(Long auction, TimeWindow window, Iterable<Count> sum, Collector<Count> out) {
-            out.collect(Count.of(window.getStart(), auction, sum.iterator().next().bids));
+    /** Sliding windows from slices, with one entry and one timer for an auction. Flink's own assigner keeps five of each for a slice. */
+    private static final class SlidingCounts extends KeyedProcessFunction<Long, Count, Count> {
+        /** The end of the next window to fire, and then each slice's start and bids. */
+        private transient ValueState<long[]> state;
+
+        @Override public void open(OpenContext context) {
+            state = getRuntimeContext().getState(new ValueStateDescriptor<>("slices", PrimitiveArrayTypeInfo.LONG_PRIMITIVE_ARRAY_TYPE_INFO));
+        }
+
+        @Override public void processElement(Count count, Context context, Collector<Count> out) throws IOException {
+            long[] held = state.value();
+            if (held == null) held = new long[] {Long.MAX_VALUE};
+            int at = 1;
+            while (at < held.length && held[at] != count.start) at += 2;
+            if (at == held.length) {
+                state.update(held = Arrays.copyOf(held, at + 2));
+                held[at] = count.start;
+            }
+            held[at + 1] += count.bids;
+            if (count.start + SLIDE_MS < held[0]) context.timerService().registerEventTimeTimer((held[0] = count.start + SLIDE_MS) - 1);
+        }
+
+        @Override public void onTimer(long time, OnTimerContext context, Collector<Count> out) throws IOException {
+            long[] held = state.value();
+            if (held == null) return;
+            while (held[0] != Long.MAX_VALUE && held[0] - 1 <= context.timerService().currentWatermark()) {
+                long end = held[0], bids = 0, next = Long.MAX_VALUE;
+                for (int at = 1; at < held.length; at += 2) {
+                    if (held[at] >= end - SIZE_MS && held[at] < end) bids += held[at + 1];
+                    if (held[at] >= end + SLIDE_MS - SIZE_MS) next = Math.min(next, Math.max(end, held[at]) + SLIDE_MS);
+                }
+                out.collect(Count.of(end - SIZE_MS, context.getCurrentKey(), bids));
+                held[0] = next;
+            }
+            // Spent slices go with the last one, which suits auctions: they are short.
+            if (held[0] == Long.MAX_VALUE) state.clear();
+            else context.timerService().registerEventTimeTimer(held[0] - 1);
         }
     }
 
