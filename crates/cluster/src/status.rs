@@ -26,7 +26,7 @@ pub(crate) const QUORUM_PATIENCE: Duration = Duration::from_secs(3);
 /// A report on a cluster. Its `Display` is a table, and its JSON is what `weir status --json` prints.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
-    /// The log's brokers.
+    /// The log's brokers, or those of the Apache Kafka that stands in for it.
     #[serde(serialize_with = "as_one_string")]
     pub kafka: Vec<Address>,
     /// The ledger's nodes, or the PostgreSQL server that stands in for them.
@@ -104,7 +104,10 @@ impl Status {
         let is_awake = |list: &Vec<Process>| list.first().is_some_and(|process| !process.paused);
         let console = config.machines[lists.iter().position(is_awake).unwrap_or(0)].address(Role::Machine);
         let mut status = Status {
-            kafka: config.addresses(Role::Log),
+            kafka: match &config.connections.kafka {
+                Some(kafka) => kafka.brokers.clone(),
+                None => config.addresses(Role::Log),
+            },
             ledger: match &config.connections.postgres {
                 Some(postgres) => vec![Address::new(&postgres.host, postgres.port)],
                 None => config.addresses(Role::Ledger),
