@@ -1,0 +1,133 @@
+//! A real broker, written to by its own Java client.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use weir::connections::Kafka;
+use weir::log::Topic;
+use weir::{Partitions, Reader, Source};
+use weir_kafka::{Client, TopicPartition};
+use weir_servers::kafka::{Broker, JavaClient};
+use weir_testing::conformance::source::{Host, Input, check, on_real_host};
+
+use crate::{Decode, decode, security};
+
+/// No reader may yield it.
+const ABORTED: u64 = 999_999;
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// One test, since a broker takes long to start.
+#[test]
+fn apache_kafka_is_a_source() {
+    let broker = Broker::start();
+    let (java, kafka) = (broker.java_client(), Kafka::at(broker.address.clone()));
+    on_real_host(async |host| {
+        let checks = async {
+            a_missing_topic_is_not_created(&host, &kafka).await;
+            an_open_transaction_holds_back_what_follows_it(&host, &kafka, &java).await;
+            compacted_gaps_are_passed(&host, &kafka, &java).await;
+            security::check(&host, &broker, &java).await;
+
+            java.run("create suite 2");
+            let kafka = Kafka { group: Some("progress".into()), ..security::logging_in(&broker) };
+            let input = Outside { host: host.clone(), kafka, broker: RefCell::new(broker), java };
+            println!("{} faults", check(&host, &input).await.unwrap());
+        };
+        host.timeout(Duration::from_secs(600), checks).await.unwrap();
+    });
+}
+
+/// All that a new job would read now.
+pub async fn read_all(host: &Host, kafka: &Kafka, name: &str) -> anyhow::Result<Vec<u64>> {
+    let topic = Topic::outside(host, kafka, name, decode);
+    topic.insist_on(&topic.identity().await?.unwrap());
+    let (mut reader, mut records) = (topic.open(topic.start().await?), Vec::new());
+    while reader.backlog() != Some(0) {
+        poll_fn(|task| reader.poll_read(task, &mut records)).await?;
+    }
+    topic.release(&reader.offsets(0)).await?;
+    Ok(records)
+}
+
+async fn a_missing_topic_is_not_created(host: &Host, kafka: &Kafka) {
+    for _ in 0..2 {
+        let error = read_all(host, kafka, "absent").await.unwrap_err().to_string();
+        assert!(error.contains("Kafka has no topic `absent`"), "{error}");
+    }
+}
+
+async fn an_open_transaction_holds_back_what_follows_it(host: &Host, kafka: &Kafka, java: &JavaClient) {
+    java.run("create open 1; send - open 0 1; begin slow; send slow open 0 2; send - open 0 3");
+    java.run(&format!("begin doomed; send doomed open 0 {ABORTED}; abort doomed"));
+    let kafka = Kafka { group: Some("watchers".into()), ..kafka.clone() };
+    assert_eq!(read_all(host, &kafka, "open").await.unwrap(), [1]);
+    let (client, partition) = (Client::outside(host, &kafka), [TopicPartition::new("open", 0)]);
+    assert_eq!(client.fetch_offsets("watchers", &partition).await.unwrap(), [Some(1)]);
+
+    java.run("commit slow; begin doomed; send doomed open 0 4; commit doomed");
+    // A transaction's marker is written a moment after its commit returns.
+    while read_all(host, &kafka, "open").await.unwrap().last() != Some(&4) {
+        host.sleep(PAUSE).await;
+    }
+    assert_eq!(read_all(host, &kafka, "open").await.unwrap(), [1, 2, 3, 4]);
+}
+
+async fn compacted_gaps_are_passed(host: &Host, kafka: &Kafka, java: &JavaClient) {
+    java.run("create compact 1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
+    for numbers in ["1 2 3 4", "2 4", "2 4 5", "6"] {
+        java.run(&format!("send - compact 0 {numbers}"));
+        host.sleep(PAUSE).await;
+    }
+    while read_all(host, kafka, "compact").await.unwrap().len() > 6 {
+        host.sleep(PAUSE).await;
+    }
+    assert_eq!(read_all(host, kafka, "compact").await.unwrap(), [1, 3, 2, 4, 5, 6]);
+}
+
+struct Outside {
+    host: Host,
+    kafka: Kafka,
+    broker: RefCell<Broker>,
+    java: JavaClient,
+}
+
+#[async_trait(?Send)]
+impl Input for Outside {
+    type Source = Topic<Decode>;
+
+    fn connect(&self) -> Topic<Decode> {
+        Topic::outside(&self.host, &self.kafka, "suite", decode)
+    }
+
+    /// The records of a committed transaction lie between records of an aborted one.
+    async fn append(&self, partition: u32, numbers: &[u64]) {
+        let numbers = Vec::from_iter(numbers.iter().map(u64::to_string)).join(" ");
+        let [good, bad] = ["good", "bad"].map(|name| format!("{name}-{}", self.host.random()));
+        let noise = format!("send {bad} suite {partition} {ABORTED}");
+        self.java.run(&format!("begin {good}; begin {bad}; {noise}; send {good} suite {partition} {numbers}"));
+        self.java.run(&format!("{noise}; abort {bad}; commit {good}"));
+    }
+
+    async fn crash(&self) {
+        self.broker.borrow_mut().kill();
+        self.host.sleep(PAUSE).await;
+        self.broker.borrow_mut().resume();
+    }
+
+    async fn add_partition(&self) -> Option<u32> {
+        self.java.run("grow suite 3");
+        Some(2)
+    }
+
+    async fn delete_before(&self, partition: u32, offset: i64) -> bool {
+        self.java.run(&format!("cut suite {partition} {offset}"));
+        true
+    }
+
+    async fn replace(&self) -> bool {
+        self.java.run("delete suite; create suite 2");
+        true
+    }
+}

@@ -1,0 +1,14 @@
+//! The built-in sources, and the suite that judges them.
+
+mod apache_kafka;
+mod built_in;
+mod planted;
+mod security;
+
+use weir::log::Record;
+
+type Decode = fn(Record<'_>) -> u64;
+
+fn decode(record: Record<'_>) -> u64 {
+    str::from_utf8(record.value.unwrap()).unwrap().parse().unwrap()
+}
