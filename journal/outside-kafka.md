@@ -50,5 +50,8 @@ The suite for sources injects 70 faults into Weir's log, and 79 into Apache Kafk
 second depends on how often calls wait). Both passed the first time, which proves little of a new suite. So a source in
 memory is given ten flaws, one at a time, and the suite must name each.
 
+The test on a real cluster failed at its first step. With a wrong password, `weir up` sat waiting for a first epoch, though
+`weir status` already said why none would come. It now returns after two failed starts, and prints the cause.
+
 Not covered: more than one Apache Kafka broker, so no change of leader there; and a log that is cut back and grows past the
 job's offset between two fetches, which would need leader epochs in the checkpoint.

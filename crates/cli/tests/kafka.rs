@@ -32,6 +32,7 @@ fn a_job_reads_each_committed_record_once_or_says_why_it_stops() {
     succeed(&folder, "up --dir data --machines 1 --workers 2 --interval 500ms --connections good.toml");
     let cluster = LocalCluster::open(WEIR, &folder.path().join("data")).unwrap().stopping_on_drop().unwrap();
 
+    assert_eq!(cluster.status().kafka, std::slice::from_ref(&broker.with_sasl));
     await_problem(&cluster, "cannot log in to Kafka as `reader`");
     std::fs::write(&password, PASSWORD).unwrap();
     await_problem(&cluster, "Kafka has no topic");

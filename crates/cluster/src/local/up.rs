@@ -13,12 +13,15 @@ use super::{CONFIG_FILE, LocalCluster};
 use crate::{Machine, Role, Status, machine};
 
 const PATIENCE: Duration = Duration::from_secs(120);
+/// So many failed starts of a job are no accident.
+const ATTEMPTS: usize = 2;
 const BILLING_TOPICS: [&str; 3] = ["readings", "contracts", "prices"];
 
 impl LocalCluster {
     /// Starts every machine that is down, and waits until they serve and, if there is a job, an epoch is visible.
     ///
-    /// A job that awaits an import is not waited for.
+    /// A job that awaits an import is not waited for, nor one that keeps failing on an outside Kafka: its topics may
+    /// be yet to be made, and the status says what is wrong.
     pub fn up(&self) -> Result<Status> {
         let started = self.start_missing()?;
         self.wait_for_machines(&started, |status| status.unready_stores == 0)?;
@@ -26,7 +29,9 @@ impl LocalCluster {
             self.create_topics()?;
         }
         self.wait_for_machines(&started, |status| {
-            self.config.workers() == 0 || status.awaits_import || status.epoch > Some(0)
+            let keeps_failing = status.job.as_ref().is_some_and(|job| job.recoveries.len() > ATTEMPTS);
+            let waits_for_kafka = self.config.connections.kafka.is_some() && keeps_failing;
+            self.config.workers() == 0 || status.awaits_import || status.epoch > Some(0) || waits_for_kafka
         })
     }
 
