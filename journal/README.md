@@ -29,7 +29,6 @@ ones to quote.
 | [real-machines](real-machines.md) | the runs on 45 and 125 machines. News of saturation lost: it is in `4744b79` |
 | [scale](scale.md) | what broke between 120 workers and 1,000 |
 | [new-job](new-job.md) | `weir new`, what its builds cost, and a tutorial that is a test |
-| [outside-kafka](outside-kafka.md) | a log that deletes, grows and is replaced under the job |
 | **Is it right?** | |
 | [verifier](verifier.md) | a second checker, which shares no code with the job |
 | [simulator](simulator.md) | seeded faults on the real code, and the bugs that they found |
@@ -38,6 +37,7 @@ ones to quote.
 | [traps](traps.md) | other systems' bugs, as our tests |
 | [independent-check](independent-check.md) | the promises, checked on separate machines by somebody else |
 | **Other systems** | |
+| [outside-kafka](outside-kafka.md) | a log that deletes, grows and is replaced under the job |
 | [postgres](postgres.md) | whole epochs and a fence on prepared transactions, and the suite for sinks |
 | **What does it cost?** | |
 | [baseline](baseline.md) | the first version, beside Flink |

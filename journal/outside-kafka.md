@@ -51,7 +51,7 @@ second depends on how often calls wait). Both passed the first time, which prove
 memory is given ten flaws, one at a time, and the suite must name each.
 
 The test on a real cluster failed at its first step. With a wrong password, `weir up` sat waiting for a first epoch, though
-`weir status` already said why none would come. It now returns after two failed starts, and prints the cause.
+`weir status` already said why none would come. It now fails with the cause once a source has refused three times.
 
 Not covered: more than one Apache Kafka broker, so no change of leader there; and a log that is cut back and grows past the
 job's offset between two fetches, which would need leader epochs in the checkpoint.

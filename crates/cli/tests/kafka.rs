@@ -29,7 +29,8 @@ fn a_job_reads_each_committed_record_once_or_says_why_it_stops() {
     std::fs::write(folder.path().join("good.toml"), &section).unwrap();
     std::fs::write(folder.path().join("bad.toml"), section.replace("SCRAM-SHA-256", "GSSAPI")).unwrap();
     fail(&folder, "up --dir data --connections bad.toml", "SCRAM-SHA-512");
-    succeed(&folder, "up --dir data --machines 1 --workers 2 --interval 500ms --connections good.toml");
+    let up = "up --dir data --machines 1 --workers 2 --interval 500ms --connections good.toml";
+    fail(&folder, up, "cannot log in to Kafka as `reader`");
     let cluster = LocalCluster::open(WEIR, &folder.path().join("data")).unwrap().stopping_on_drop().unwrap();
 
     assert_eq!(cluster.status().kafka, std::slice::from_ref(&broker.with_sasl));

@@ -13,15 +13,12 @@ use super::{CONFIG_FILE, LocalCluster};
 use crate::{Machine, Role, Status, machine};
 
 const PATIENCE: Duration = Duration::from_secs(120);
-/// So many failed starts of a job are no accident.
-const ATTEMPTS: usize = 2;
 const BILLING_TOPICS: [&str; 3] = ["readings", "contracts", "prices"];
 
 impl LocalCluster {
     /// Starts every machine that is down, and waits until they serve and, if there is a job, an epoch is visible.
     ///
-    /// A job that awaits an import is not waited for, nor one that keeps failing on an outside Kafka: its topics may
-    /// be yet to be made, and the status says what is wrong.
+    /// A job that awaits an import is not waited for.
     pub fn up(&self) -> Result<Status> {
         let started = self.start_missing()?;
         self.wait_for_machines(&started, |status| status.unready_stores == 0)?;
@@ -29,9 +26,7 @@ impl LocalCluster {
             self.create_topics()?;
         }
         self.wait_for_machines(&started, |status| {
-            let keeps_failing = status.job.as_ref().is_some_and(|job| job.recoveries.len() > ATTEMPTS);
-            let waits_for_kafka = self.config.connections.kafka.is_some() && keeps_failing;
-            self.config.workers() == 0 || status.awaits_import || status.epoch > Some(0) || waits_for_kafka
+            self.config.workers() == 0 || status.awaits_import || status.epoch > Some(0)
         })
     }
 
@@ -115,10 +110,12 @@ impl LocalCluster {
     }
 }
 
-/// What a sink has answered three times in a row. Waiting would only hide it.
+/// What a source or a sink has answered three times in a row. Waiting would only hide it.
 fn lasting_refusal(status: &Status) -> Option<&str> {
     let job = status.job.as_ref()?;
-    let problem = job.problem.as_deref().filter(|problem| problem.starts_with("cannot open the sink"))?;
+    let is_refusal =
+        |problem: &&str| ["cannot open the source", "cannot open the sink"].iter().any(|it| problem.starts_with(it));
+    let problem = job.problem.as_deref().filter(is_refusal)?;
     let repeats =
         job.recoveries.iter().rev().take_while(|recovery| recovery.cause == problem && recovery.took.is_none());
     (repeats.count() >= 3).then_some(problem)
