@@ -137,7 +137,8 @@ impl Consumer {
         self.backlog() == Some(0)
     }
 
-    /// Whether a broker has just now said that the partition at `index` has nothing at `offset` or later.
+    /// Whether a broker has just now said that the partition at `index` has nothing at `offset` or later, not
+    /// even in or behind a transaction that is still open.
     pub fn is_at_end(&self, index: usize, offset: i64) -> bool {
         let Ends { host, trusted_for, heard } = &*self.ends;
         heard[index].get().is_some_and(|(end, at)| end <= offset && host.now() - at <= *trusted_for)
@@ -288,7 +289,8 @@ impl Fetcher {
         }
         Error::check(data.error_code, format_args!("to read {partition}"))?;
         let high_watermark = if data.last_stable_offset >= 0 { data.last_stable_offset } else { data.high_watermark };
-        self.ends.heard[index].set(Some((high_watermark, self.ends.host.now())));
+        // Not the stable offset: records that an open transaction holds back are on their way.
+        self.ends.heard[index].set(Some((data.high_watermark, self.ends.host.now())));
         let (batches, next_offset) = committed_batches(data, offset).map_err(|cause| Error::Unreadable {
             partition: partition.clone(),
             offset,

@@ -9,6 +9,7 @@ use weir_kafka::{
     TopicPartition, partition_for_key,
 };
 use weir_runtime::{Address, Host};
+use weir_servers::kafka::JavaClient;
 
 #[test]
 fn the_client_works_with_apache_kafka() {
@@ -18,6 +19,7 @@ fn the_client_works_with_apache_kafka() {
         let checks = async {
             write_and_read_every_codec(&client).await;
             read_only_committed_transactions(&host, &client, &broker.address).await;
+            know_when_a_partition_is_at_its_end(&host, &client, &broker.java_client()).await;
         };
         host.timeout(Duration::from_secs(180), checks).await.unwrap();
     });
@@ -66,6 +68,29 @@ async fn read_only_committed_transactions(host: &Host, client: &Client, broker: 
     }
     assert_eq!(read(client, &partition[0], 0).await.unwrap(), ["first", "last"]);
     assert!(client.list_offsets(&partition, Position::Latest).await.unwrap()[0] > 1_000, "nothing was aborted");
+}
+
+/// Event time lets go of a partition that is at its end, and what then turns up in it is late.
+async fn know_when_a_partition_is_at_its_end(host: &Host, client: &Client, java: &JavaClient) {
+    let reach = async |offset: i64| {
+        let assignment = vec![(TopicPartition::new("ends", 0), 0)];
+        let mut consumer = Consumer::new(client, ConsumerSettings::default(), assignment);
+        while consumer.next().await.unwrap().next_offset < offset {}
+        consumer
+    };
+    let until_at_end = async |offset: i64| {
+        let consumer = reach(offset).await;
+        while !consumer.is_at_end(0, offset) {
+            host.sleep(Duration::from_millis(100)).await;
+        }
+    };
+    // Each transaction takes an offset for its record, and one for its marker.
+    java.run("create ends 1; begin a; send a ends 0 kept; commit a; begin a; send a ends 0 dropped; abort a");
+    until_at_end(4).await;
+    java.run("begin a; send a ends 0 open; send - ends 0 waiting");
+    assert!(!reach(4).await.is_at_end(0, 4), "records wait behind an open transaction");
+    java.run("commit a");
+    until_at_end(7).await;
 }
 
 fn begin_transaction(broker: &Address, lines: &str) -> Child {
