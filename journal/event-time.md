@@ -12,8 +12,8 @@ Flink sends watermarks as messages of their own, several times a second, on ever
 they start again from nothing after a recovery. That buys results between checkpoints. Here no result can be seen
 before a commit, so there would be nothing to buy.
 
-So a barrier carries two numbers and a flag: the lowest offer of a partition that is not idle, the highest offer of any,
-and whether timers were left behind. They merge by minimum, maximum and "or", so hearing one twice does no harm. That is
+So a barrier carries three numbers: the lowest offer of a partition that is not idle, the highest offer of any, and the
+first stage that left timers behind. They merge by minimum and maximum, so hearing one twice does no harm. That is
 what lets a relay on the grid speak for its whole row. Asking the coordinator instead would have cost a round trip
 before anything could fire.
 
@@ -95,8 +95,35 @@ caught:
 | sources read while timers are left | the storm |
 | timers fire without room, or all at once (two faults) | the storm |
 
+## What a second reader found
+
+Someone who had not written this code read it, and wrote a test for each suspicion before changing anything.
+
+**A second result for one window.** While left-over timers fired, `Stream::timed` judged by the old watermark. A record
+that an operator made up in `end_epoch` could then open a window that had just fired. In the first test, 3,000 windows
+gave 3,013 results, and 3,020 with crashes. Options:
+
+- Do not call `end_epoch` in those epochs. Operators rely on it to emit what has changed before each snapshot.
+- Judge by the target whenever the job is behind. Then the results of the left-over timers are themselves late. Tried:
+  the model fails.
+- What was built: the barrier's flag became the first stage that has timers left, and the checkpoint keeps the furthest
+  such stage. All stages before it have fired everything, so they judge by the target. No stage after it has fired
+  anything, and a `Timed` stream always crosses an exchange before it meets a timer, so the others keep the old
+  watermark. It must be the furthest and not the latest, since `end_epoch` can set timers that put an earlier stage
+  behind again. The test fails without that too.
+
+It costs one more comparison for each batch in `timed`.
+
+**An open transaction looked like an empty partition.** The consumer took Kafka's last stable offset for the end. With a
+transaction open for longer than `idle_after`, the partition would be idle, and the records in it and behind it late.
+Shown on Apache Kafka, at the consumer. The end is now the high watermark. The price: a producer that hangs holds the
+job's watermark until Kafka aborts its transaction.
+
+**Suspected, and found right:** six crashes and changes of workers inside one barrier's timers; markers and aborted
+records at a partition's end; a partition that is added; a record on the very edge of a session that has fired; a
+join's last partner; the earliest time, with the widest windows and bounds.
+
 ## Known weaknesses
 
 - Nothing slows a partition that runs ahead during a catch-up, so more windows are open than need be.
-- While left-over timers fire, `Stream::timed` still judges by the old watermark. An operator that makes up records in
-  `end_epoch`, with no input or timer as their cause, could then reach a window that has just fired.
+- Whether a partition is quiet is read off its offset. So one whose records are all rejected or aborted is never idle.

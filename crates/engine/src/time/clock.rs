@@ -3,6 +3,7 @@ use std::cell::Cell;
 use serde::{Deserialize, Serialize};
 
 use super::FURTHEST;
+use crate::protocol::Stage;
 
 /// One worker's view of the job's event time. Between two epochs, all workers have the same [`Position`].
 ///
@@ -23,7 +24,8 @@ pub(super) struct Position {
     watermark: i64,
     /// Timers up to here are due.
     target: i64,
-    is_behind: bool,
+    /// While the job is behind, the last stage that may have fired any. All before it have fired theirs.
+    behind_at: Option<Stage>,
 }
 
 /// What some workers know of event time. A barrier carries it, and hearing the same twice changes nothing.
@@ -33,13 +35,13 @@ pub(crate) struct Reading {
     pub(super) slowest: Option<i64>,
     /// The highest watermark of any partition.
     pub(super) fastest: Option<i64>,
-    /// Whether timers that are due were left for a later epoch.
-    pub(super) is_behind: bool,
+    /// The first stage that has left timers that are due for a later epoch.
+    pub(super) behind_at: Option<Stage>,
 }
 
 impl Default for Position {
     fn default() -> Position {
-        Position { watermark: -FURTHEST, target: -FURTHEST, is_behind: false }
+        Position { watermark: -FURTHEST, target: -FURTHEST, behind_at: None }
     }
 }
 
@@ -48,7 +50,7 @@ impl Reading {
         Reading {
             slowest: self.slowest.into_iter().chain(other.slowest).min(),
             fastest: self.fastest.max(other.fastest),
-            is_behind: self.is_behind || other.is_behind,
+            behind_at: self.behind_at.into_iter().chain(other.behind_at).min(),
         }
     }
 }
@@ -58,6 +60,15 @@ impl Clock {
         self.position.get().watermark
     }
 
+    /// The time before which a record that sets out from `stage` is late.
+    ///
+    /// While the job is behind, that is the target for the stages whose successors may have fired up to it. The others
+    /// still have timers to fire, whose results must be let through.
+    pub fn watermark_after(&self, stage: Stage) -> i64 {
+        let Position { watermark, target, behind_at } = self.position.get();
+        if behind_at > Some(stage) { target } else { watermark }
+    }
+
     /// The watermark, once it has moved.
     pub fn known_watermark(&self) -> Option<i64> {
         Some(self.watermark()).filter(|&watermark| watermark > -FURTHEST)
@@ -65,7 +76,7 @@ impl Clock {
 
     /// Whether timers of an earlier barrier have yet to fire.
     pub fn is_behind(&self) -> bool {
-        self.position.get().is_behind
+        self.position.get().behind_at.is_some()
     }
 
     /// What the next barrier carries.
@@ -81,13 +92,13 @@ impl Clock {
     /// Up to when timers fire, in a stage that has heard its barriers. None do after one has been left behind,
     /// since its output may be their input.
     pub fn due(&self) -> Option<i64> {
-        (!self.reading.get().is_behind).then(|| self.target())
+        self.reading.get().behind_at.is_none().then(|| self.target())
     }
 
     /// Says whether timers that are due are left behind. Some fire in each epoch anyway, so that the job gets on.
-    pub fn leaves_timers(&self, is_memory_short: bool) -> bool {
+    pub fn leaves_timers(&self, stage: Stage, is_memory_short: bool) -> bool {
         let is_behind = self.has_fired.get() && is_memory_short;
-        self.hear(Reading { is_behind, ..Reading::default() });
+        self.hear(Reading { behind_at: is_behind.then_some(stage), ..Reading::default() });
         is_behind
     }
 
@@ -97,9 +108,11 @@ impl Clock {
 
     /// Moves on, after the last stage has heard whether anybody is behind.
     pub fn end_epoch(&self) {
-        let (target, is_behind) = (self.target(), self.reading.take().is_behind);
-        let watermark = if is_behind { self.watermark() } else { target };
-        self.position.set(Position { watermark, target, is_behind });
+        let (target, left_at) = (self.target(), self.reading.take().behind_at);
+        // An earlier stage may fall behind again, with timers that were set since. What has fired stays fired.
+        let behind_at = left_at.and(left_at.max(self.position.get().behind_at));
+        let watermark = if behind_at.is_some() { self.watermark() } else { target };
+        self.position.set(Position { watermark, target, behind_at });
         self.has_fired.set(false);
     }
 

@@ -84,9 +84,9 @@ impl<T: 'static> Stream<T> {
     pub fn timed(self, mut time_of: impl FnMut(&T) -> i64 + 'static) -> (Timed<T>, Stream<T>) {
         self.pipeline.require_watermarks(&self.origin);
         let late = self.follower(self.stage).required("late records");
-        let (context, diverted) = (self.pipeline.context().clone(), late.pipe.clone());
+        let (context, stage, diverted) = (self.pipeline.context().clone(), self.stage, late.pipe.clone());
         let in_time = self.then("timed", move |batch, output| {
-            let watermark = context.clock.watermark();
+            let watermark = context.clock.watermark_after(stage);
             for record in batch.drain(..) {
                 match time_of(&record) {
                     time if time < watermark => diverted.push(record),

@@ -165,7 +165,7 @@ impl SourceTimes {
             }
             let is_idle = now - position.1 >= self.watermarks.idle_after && input.is_at_end(partition, offset);
             let offer = highest.get(&partition).unwrap_or(&-FURTHEST) - milliseconds(self.watermarks.lateness);
-            Reading { slowest: (!is_idle).then_some(offer), fastest: Some(offer), is_behind: false }
+            Reading { slowest: (!is_idle).then_some(offer), fastest: Some(offer), behind_at: None }
         });
         offers.fold(Reading::default(), Reading::merge)
     }

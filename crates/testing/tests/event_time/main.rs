@@ -1,5 +1,7 @@
 //! Watermarks, timers, windows and joins on the simulated cluster.
 
+mod edges;
+mod made_up;
 mod model;
 mod storm;
 mod watermarks;
@@ -80,4 +82,25 @@ fn rescale(cluster: &TestCluster, alive: usize) {
     let workers: Vec<_> = processes.filter(|process| process.name().contains("worker")).collect();
     workers[alive..].iter().for_each(|worker| worker.stop());
     workers[..alive].iter().filter(|worker| !worker.is_running()).for_each(|worker| worker.start());
+}
+
+/// Crashes one part after another and changes the number of workers, each time just after timers were left behind.
+async fn disturb_storm(cluster: &TestCluster) {
+    let simulation = cluster.simulation();
+    let times_left = || simulation.times_reached("timers-wait-for-the-next-epoch");
+    for step in 0..6 {
+        let (times, epoch) = (times_left(), cluster.epoch().await);
+        while cluster.epoch().await == epoch {
+            simulation.sleep(Duration::from_millis(1)).await;
+        }
+        simulation.until(60 * SECOND, "timers are left behind", || times_left() > times).await;
+        match step {
+            0 => simulation.crash_at("worker-after-snapshot"),
+            1 => rescale(cluster, 2),
+            2 => simulation.crash_at("coordinator-after-decision"),
+            3 => rescale(cluster, 5),
+            4 => cluster.crash_a_machine(),
+            _ => simulation.crash_at("worker-before-snapshot"),
+        }
+    }
 }

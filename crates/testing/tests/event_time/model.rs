@@ -8,7 +8,7 @@ use weir::{
 };
 use weir_testing::{TestCluster, run_with};
 
-use crate::{Event, PARTITIONS, SECOND, advance, read, rescale, send, settings, write};
+use crate::{Event, PARTITIONS, SECOND, advance, disturb_storm, read, rescale, send, settings, write};
 
 const LATENESS: i64 = 300;
 const GAP: i64 = 150;
@@ -205,5 +205,28 @@ fn results_equal_the_model_when_a_barrier_has_more_timers_than_fit_in_an_epoch()
     run_with(Settings { memory_budget: 4_000, batch_records: 3, ..settings() }, job, async |cluster| {
         check(cluster, 5).await;
         assert!(cluster.simulation().times_reached("timers-wait-for-the-next-epoch") > 20);
+    });
+}
+
+#[test]
+fn results_equal_the_model_when_one_barrier_has_all_the_timers_and_faults_come_while_they_fire() {
+    let settings = Settings { memory_budget: 4_000, batch_records: 3, most_direct_workers: Some(1), ..settings() };
+    run_with(settings, job, async |cluster| {
+        let mut sent = Vec::new();
+        for (side, topic) in (0..).zip(["left", "right"]) {
+            let events: Vec<_> = (0..ROUNDS * EVENTS_IN_A_ROUND).map(|number| draw(cluster, number, side)).collect();
+            sent.push(events.iter().map(|(_, event)| *event).collect::<Vec<_>>());
+            // The first partition stays empty, and so holds the watermark.
+            send(cluster, topic, events.into_iter().map(|(partition, event)| (partition.max(1), event))).await;
+        }
+        advance(cluster, "left", END).await;
+        cluster.commit().await;
+        advance(cluster, "right", END).await;
+        disturb_storm(cluster).await;
+        cluster.simulation().sleep(60 * SECOND).await;
+        let (rows, mut lines) = (cluster.rows("lines").await, expected(&sent[0], &sent[1]));
+        lines.sort();
+        let difference = rows.iter().zip(&lines).find(|(row, line)| row != line);
+        assert_eq!((difference, rows.len()), (None, lines.len()));
     });
 }

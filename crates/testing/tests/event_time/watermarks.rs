@@ -104,6 +104,31 @@ fn a_partition_whose_broker_is_silent_is_not_idle() {
 }
 
 #[test]
+fn a_new_partition_holds_the_watermark_once_found_and_only_its_records_from_before_that_are_late() {
+    run_with(settings(), counting(Duration::MAX), async |cluster| {
+        let send_to_new = async |time: i64| {
+            let mut keys = (0..).map(|number: u32| number.to_string());
+            let key = keys.find(|key| weir_kafka::partition_for_key(key.as_bytes(), 5) == 4).unwrap();
+            cluster.send("events", &key, format!("{time} {time} 0")).await;
+        };
+        send_times(cluster, &[(0, 500), (0, 1500), (0, 9000), (1, 9000), (2, 9000), (3, 1000)]).await;
+        assert_eq!(cluster.rows("lines").await, ["1 from 0"]);
+        cluster.log().grow_topic("events", 5).await.unwrap();
+        send_to_new(999).await;
+        send_to_new(1000).await;
+        assert_eq!(cluster.rows("lines").await, ["1 from 0", "late 999"]);
+
+        let keys = (0..100).map(|number| number.to_string());
+        let old = keys.filter(|key| weir_kafka::partition_for_key(key.as_bytes(), 5) < 4);
+        cluster.send_all("events", old.map(|key| (key, "-1 9000 -1"))).await;
+        assert_eq!(rows_after(cluster, 10 * SECOND).await, ["1 from 0", "late 999"]);
+        send_to_new(1999).await;
+        send_to_new(2000).await;
+        assert_eq!(cluster.rows("lines").await, ["1 from 0", "4 from 1000", "late 999"]);
+    });
+}
+
+#[test]
 fn absurd_times_are_rejected_and_move_nothing() {
     run_with(settings(), counting(Duration::MAX), async |cluster| {
         let tomorrow = cluster.simulation().host().wall_clock_ms() + 86_400_000;

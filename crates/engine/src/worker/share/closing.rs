@@ -101,7 +101,7 @@ impl Share {
                 }
             }
             if let Some(watermark) = self.context.clock.due().filter(|&watermark| placed.node.is_due(watermark)) {
-                if !self.context.clock.leaves_timers(closing.is_curtailed) {
+                if !self.context.clock.leaves_timers(closing.stage, closing.is_curtailed) {
                     return self.fire(dataflow, place, watermark, later_work);
                 }
                 faults::reached("timers-wait-for-the-next-epoch");
