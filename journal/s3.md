@@ -69,3 +69,17 @@ real workers, the coordinator and the server.
 - The real test waits almost a minute for the last garbage to go. We blamed the sweep, which rested ten times as long as
   it had run, and made it rest by the pages that it listed. That is simpler and stays, but sweeps took about 10 ms. The
   wait matches the minute for which the session of a killed import keeps its holds, counted from the voters' restart.
+
+## What a review found
+
+Each fault was shown by a failing test before it was mended. None was found in the sweep, in late requests or in reads.
+
+- **A session token could reach `weir status` and the logs.** We cut a refusal's text at its first `<`, and a proxy may
+  answer in JSON or plain text. Now only the HTTP status of such a refusal is shown.
+- **`AWS_ENDPOINT_URL_S3` overrode `endpoint`.** A machine with that variable would have sent state to another server.
+- **Nothing noticed a bucket that was newer than the catalog.** Stores show when the voters have gone back, but with
+  outside Kafka and PostgreSQL they are empty. Names would then be used again. The LIST before each recovery now takes
+  the 1,000 objects after the manifest, and the job waits if one was never allocated. That costs two queries. It is a
+  net and not a promise: the sweep goes on, and takes such an object once the catalog has counted past its id.
+- **The story of spoiled objects only ever reached the manifest**, since it spoils them all. Another now spares the
+  manifest, and really removes the rest. It passed at once.

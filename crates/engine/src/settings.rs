@@ -2,6 +2,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_catalog::job::Checkpoint;
 use weir_meta::Meta;
 use weir_runtime::{Address, Host};
 use weir_state::{Bucket, Depot, Objects};
@@ -93,10 +94,10 @@ impl Environment {
         Environment { bucket: Some(bucket), ..self }
     }
 
-    /// Fails if the job has a bucket that cannot be used just now.
-    pub async fn check_bucket(&self) -> anyhow::Result<()> {
+    /// Fails if the job has a bucket that cannot be used just now, or that has got further than the catalog.
+    pub async fn check_bucket(&self, latest: Option<Checkpoint>) -> anyhow::Result<()> {
         let Some(bucket) = &self.bucket else { return Ok(()) };
-        Ok(bucket.check().await?)
+        Ok(bucket.check(latest.map(|latest| latest.manifest.extent)).await?)
     }
 
     pub(crate) fn bucket_problem(&self) -> Option<String> {

@@ -35,7 +35,7 @@ impl Committer {
         // One command fences and reads, so a decision that is still on its way is either seen here or refused.
         let (generation, latest) = self.environment.meta.execute(BeginGeneration).await?;
         faults::crash_point("coordinator-after-new-generation");
-        self.environment.check_bucket().await?;
+        self.environment.check_bucket(latest).await?;
         let mut manifest = match latest {
             Some(checkpoint) => self.read(checkpoint).await?,
             None => Manifest::default(),

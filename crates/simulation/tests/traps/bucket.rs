@@ -99,6 +99,59 @@ fn a_job_waits_for_objects_that_are_damaged_swapped_cut_short_or_missing() {
     });
 }
 
+/// The story above spoils every object, so only the manifest is ever read. Here the workers meet the harm.
+#[test]
+fn a_job_waits_for_state_that_is_damaged_or_really_gone_though_its_manifest_is_sound() {
+    check_seeds(0..8, async |simulation| {
+        // A trial that begins without a bucket has no watcher, which would take the removal for the job's doing.
+        let trial = running(&simulation, false).await;
+        trial.cluster.uses_bucket.set(true);
+        restart(&trial);
+        trial.expect_progress().await;
+        simulation.sleep(SECOND * 10).await;
+        let (bucket, way) = (&trial.cluster.bucket, simulation.seed() % 4);
+        bucket.set_away(true);
+        simulation.sleep(SECOND * 10).await;
+        let latest = trial.cluster.query(JobState).await.latest;
+        let manifest = format!("{:016x}", latest.unwrap().manifest.extent.0);
+        let sound = bucket.with_contents(|contents| contents.clone());
+        let spoil = |((name, bytes), other): ((&String, &Bytes), &Bytes)| match way {
+            _ if name.ends_with(&manifest) => Some((name.clone(), bytes.clone())),
+            0 => Some((name.clone(), bytes.iter().map(|byte| !byte).collect())),
+            1 => Some((name.clone(), other.clone())),
+            2 => Some((name.clone(), bytes.slice(..bytes.len().min(100)))),
+            _ => None,
+        };
+        let spoiled = sound.iter().zip(sound.values().cycle().skip(1)).filter_map(spoil).collect();
+        bucket.with_contents(|contents| *contents = spoiled);
+        bucket.set_away(false);
+        expect_refusal(&simulation, &trial, if way == 3 { "is missing" } else { "is damaged" }).await;
+        assert_eq!(trial.cluster.query(JobState).await.latest, latest);
+
+        // The manifest is not put back, so it must have been left alone.
+        bucket.with_contents(|contents| contents.extend(sound.into_iter().filter(|it| !it.0.ends_with(&manifest))));
+        trial.expect_progress().await;
+        trial.finish().await;
+    });
+}
+
+/// With outside Kafka and PostgreSQL the stores are empty, so only the bucket can show that the voters went back.
+#[test]
+fn a_job_does_not_start_on_a_bucket_that_knows_more_than_the_voters() {
+    check_seeds(0..4, async |simulation| {
+        let trial = running(&simulation, true).await;
+        let bucket = &trial.cluster.bucket;
+        let newest = bucket.with_contents(|contents| contents.keys().next_back().cloned()).unwrap();
+        let of_lost_future = newest.replace("/00010000", "/00010001");
+        bucket.with_contents(|contents| contents.insert(of_lost_future.clone(), Bytes::new()));
+        expect_refusal(&simulation, &trial, "is newer than the catalog").await;
+
+        assert!(bucket.with_contents(|contents| contents.remove(&of_lost_future)).is_some());
+        trial.expect_progress().await;
+        trial.finish().await;
+    });
+}
+
 #[test]
 fn reads_share_requests_and_a_sweep_takes_only_what_is_dead() {
     check_seeds(0..1, async |simulation| {

@@ -14,7 +14,7 @@ use std::rc::Rc;
 use async_trait::async_trait;
 use bytes::{Buf, Bytes};
 use tokio::sync::Semaphore;
-use weir_catalog::extents::{ExtentId, Span};
+use weir_catalog::extents::{DeadObjects, ExtentId, Locate, Span};
 use weir_meta::Meta;
 use weir_runtime::Host;
 use weir_runtime::faults::crash_point;
@@ -24,6 +24,8 @@ use self::retry::Troubles;
 
 /// The most reads that one process has under way.
 const READS_IN_FLIGHT: usize = 32;
+/// The most that S3 lists, or deletes, in one request.
+const PAGE: usize = 1000;
 
 /// The four requests that a [`Bucket`] is built on.
 ///
@@ -90,10 +92,29 @@ impl Bucket {
         Written { span, hold }
     }
 
-    /// Whether the bucket exists, and lets this process look into it. This tries only once.
-    pub async fn check(&self) -> Result<(), ObjectError> {
-        let listing = self.objects.list(&self.folder, None, 1);
-        self.attempt("use", retry::LEAST_PATIENCE, listing).await.map(drop)
+    /// Whether the bucket exists, lets this process look into it, and is no newer than the catalog. This tries only once.
+    ///
+    /// It looks at one page of the objects, those after `manifest`. Voters that have gone back would name them again.
+    pub async fn check(&self, manifest: Option<ExtentId>) -> Result<(), ObjectError> {
+        let after = manifest.map(|manifest| self.name_of(manifest));
+        let listing = self.objects.list(&self.folder, after.as_deref(), PAGE);
+        let names = self.attempt("use", retry::LEAST_PATIENCE, listing).await?;
+        let listed = names.iter().filter_map(|name| self.object_called(name)).filter(|it| it.is_object()).collect();
+        let Some(object) = self.never_allocated(listed).await else { return Ok(()) };
+        Err(ObjectError(format!(
+            "the object {} in {} is newer than the catalog, so the voters have old disks, or a copy of this cluster \
+             uses the folder. Put the right disks back, or a copy of the folder that is as old as they are",
+            self.name_of(object),
+            self.objects.location()
+        )))
+    }
+
+    /// One of `objects` that is neither alive nor dead. They are asked for in that order, since one may die meanwhile.
+    async fn never_allocated(&self, objects: Vec<ExtentId>) -> Option<ExtentId> {
+        let locations = self.meta.query(Locate(objects.clone())).await;
+        let absent: Vec<_> = objects.into_iter().zip(locations).filter(|it| it.1.is_none()).map(|it| it.0).collect();
+        let dead = self.meta.query(DeadObjects(absent.clone())).await;
+        absent.into_iter().find(|object| !dead.contains(object))
     }
 
     /// What is amiss with this process's requests, if anything.

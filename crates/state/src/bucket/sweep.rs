@@ -10,10 +10,8 @@ use std::time::Duration;
 use weir_catalog::extents::DeadObjects;
 use weir_runtime::faults::crash_point;
 
-use super::Bucket;
+use super::{Bucket, PAGE};
 
-/// The most that S3 lists, or deletes, in one request.
-const PAGE: usize = 1000;
 /// However large the bucket is, listing it costs about a request a second at most.
 const REST_PER_PAGE: Duration = Duration::from_secs(1);
 

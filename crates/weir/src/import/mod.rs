@@ -84,7 +84,7 @@ pub fn run(
     std::thread::scope(|scope| {
         in_session(launch, async |environment| {
             check_admitted(environment, part).await?;
-            environment.check_bucket().await?;
+            environment.check_bucket(None).await?;
             // Dropping the senders tells the threads to let go of what they wrote, or to stop writing it.
             let (_endings, ended): (Vec<_>, Vec<_>) = (0..shares).map(|_| oneshot::channel()).unzip();
             for (thread, (share, ended)) in shares_of(part, shares).zip(ended).enumerate() {

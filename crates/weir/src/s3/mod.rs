@@ -1,6 +1,8 @@
 //! Snapshots in S3, through the `object_store` crate. Retries, checksums and deletion are the engine's.
 
 mod credentials;
+#[cfg(test)]
+mod tests;
 
 use std::error::Error;
 use std::ops::Range;
@@ -39,7 +41,7 @@ pub struct S3Objects {
 impl S3Objects {
     pub fn new(settings: &S3) -> S3Objects {
         let location = format!("s3://{}/{}", settings.bucket, settings.prefix);
-        S3Objects { location, client: client(settings) }
+        S3Objects { location, client: client(AmazonS3Builder::from_env(), settings) }
     }
 
     async fn send<T: Send + 'static, Reply: Future<Output = object_store::Result<T>> + Send + 'static>(
@@ -99,8 +101,9 @@ impl Objects for S3Objects {
     }
 }
 
-fn client(settings: &S3) -> Result<Arc<dyn ObjectStore>, ObjectError> {
-    let mut builder = AmazonS3Builder::from_env()
+/// What `settings` say overrides what the environment has put into `defaults`.
+fn client(defaults: AmazonS3Builder, settings: &S3) -> Result<Arc<dyn ObjectStore>, ObjectError> {
+    let mut builder = defaults
         .with_bucket_name(&settings.bucket)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), format!("{}s", LONGEST_REQUEST.as_secs()));
@@ -112,7 +115,9 @@ fn client(settings: &S3) -> Result<Arc<dyn ObjectStore>, ObjectError> {
         if !address.is_some_and(|address| is_made_of(address, "-._:/[]")) {
             return Err(ObjectError("`endpoint` in `[s3]` must be like https://HOST or http://HOST:PORT".to_owned()));
         }
-        builder = builder.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http://"));
+        // `with_endpoint` would give way to `AWS_ENDPOINT_URL_S3`.
+        builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
+        builder = builder.with_allow_http(endpoint.starts_with("http://"));
     }
     if let Some(region) = &settings.region {
         builder = builder.with_region(region);
@@ -133,9 +138,7 @@ fn explain(error: &object_store::Error) -> ObjectError {
     let Some(code) = code_of(error) else {
         let causes = std::iter::successors(Some(error as &dyn Error), |&error| error.source());
         let cause = causes.last().expect("an error is its own first cause").to_string();
-        return ObjectError(
-            cause.split(['<', '\n']).next().unwrap_or_default().trim_end_matches([':', ' ']).to_owned(),
-        );
+        return ObjectError(without_body(&cause));
     };
     let advice = match code.as_str() {
         "NoSuchBucket" => ". Create the bucket, or correct `bucket` in `[s3]`",
@@ -150,7 +153,16 @@ fn explain(error: &object_store::Error) -> ObjectError {
     ObjectError(format!("the server says {code}{advice}"))
 }
 
+/// The library puts the body of a refusal behind its status. A proxy's need not be XML.
+fn without_body(cause: &str) -> String {
+    match cause.split_once("status code: ") {
+        Some((_, status)) => format!("the server says {}", status.split(':').next().unwrap_or_default()),
+        None => cause.split(['<', '\n']).next().unwrap_or_default().trim_end_matches([':', ' ']).to_owned(),
+    }
+}
+
 /// The library gives S3's error code only as part of its text, and takes a missing bucket for a missing object.
 fn code_of(error: &object_store::Error) -> Option<String> {
-    Some(error.to_string().split_once("<Code>")?.1.split_once("</Code>")?.0.to_owned())
+    let code = error.to_string().split_once("<Code>")?.1.split_once("</Code>")?.0.to_owned();
+    is_made_of(&code, ".").then_some(code)
 }
