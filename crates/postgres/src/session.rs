@@ -1,20 +1,17 @@
 //! Connections: logging in, and telling a slow server from a silent one.
 
 use std::cell::Cell;
-use std::path::Path;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
+use anyhow::{Context, Result, anyhow};
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
 use tokio_postgres::config::SslMode;
-use tokio_postgres::{Client, Config, SimpleQueryMessage};
+use tokio_postgres::{Client, Config, Error, NoTls, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use weir_engine::connections::Postgres;
-use weir_runtime::Host;
+use weir_runtime::{Host, Tls};
 
 use crate::names::private_schema;
 
@@ -28,9 +25,9 @@ const SILENT_PERIODS: u32 = 2;
 /// statement must see all that was committed before it. Only a wait for a lock ends, so that it is reported.
 const OPTIONS: &str = "-c default_transaction_isolation=read\\ committed -c statement_timeout=0 -c lock_timeout=30s \
                        -c idle_in_transaction_session_timeout=0 -c jit=off";
-/// A stricter `synchronous_commit` than `on` is left as it is.
-const GREETING: &str = "SELECT pg_backend_pid(),
-    CASE current_setting('synchronous_commit') WHEN 'off' THEN set_config('synchronous_commit', 'on', false) END";
+/// Anything less than `on` lets a power cut, or a failover to a synchronous standby, lose what was acknowledged.
+const GREETING: &str = "SELECT pg_backend_pid(), set_config('synchronous_commit',
+    CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, false)";
 
 pub(crate) struct Server {
     pub host: Host,
@@ -59,9 +56,10 @@ impl Server {
 
     /// No fixed limit would do: an epoch that takes longer to publish would be tried for ever.
     async fn silence(&self, session: &Session, process: &str) {
+        // With `track_activities = off` the state is always `disabled`, and the wait still tells.
         let question = format!(
             "SELECT 1 FROM pg_stat_activity
-             WHERE pid = {process} AND state = 'active' AND wait_event_type IS DISTINCT FROM 'Client'"
+             WHERE pid = {process} AND state IN ('active', 'disabled') AND wait_event_type IS DISTINCT FROM 'Client'"
         );
         let is_busy = async || {
             let asking = self.connect("weir:watch", async |other| other.run(&question).await);
@@ -79,10 +77,9 @@ impl Server {
         let connection = self.connection.clone();
         // Files are read each time, so that a password or a certificate can be replaced while the job runs.
         let (mut config, tls) = tokio::task::spawn_blocking(move || configure(&connection)).await??;
-        let connecting = self.host.timeout(PATIENCE, config.application_name(name).connect(tls));
-        let (client, socket) = connecting.await.context("it does not answer")?.context("cannot log in")?;
+        let connecting = self.host.timeout(PATIENCE, log_in(config.application_name(name), tls));
+        let (client, mut socket) = connecting.await.context("it does not answer")?.context("cannot log in")?;
         let session = Session { client, has_progressed: Cell::new(false) };
-        let mut socket = Box::pin(socket);
         let outcome = {
             let mut work = pin!(work(&session));
             tokio::select! {
@@ -121,7 +118,7 @@ impl Session {
     }
 }
 
-fn configure(connection: &Postgres) -> Result<(Config, MakeRustlsConnect)> {
+fn configure(connection: &Postgres) -> Result<(Config, Option<Tls>)> {
     let Postgres { host, port, database, schema, user, password_file, tls } = connection;
     let mut config = Config::new();
     config.host(host).port(*port).dbname(database).user(user);
@@ -131,22 +128,19 @@ fn configure(connection: &Postgres) -> Result<(Config, MakeRustlsConnect)> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         config.password(text.trim_end_matches(['\r', '\n']));
     }
-    let roots = tls.as_ref().map_or(Ok(RootCertStore::empty()), |tls| authorities(tls.ca_file.as_deref()))?;
-    #[allow(deprecated, reason = "it lacks post-quantum key exchange, but the other provider needs cmake to build")]
-    let tls = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()));
-    let tls = tls.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
-    Ok((config, MakeRustlsConnect::new(tls)))
+    Ok((config, tls.as_ref().map(Tls::load).transpose()?))
 }
 
-fn authorities(file: Option<&Path>) -> Result<RootCertStore> {
-    let certificates = match file {
-        Some(path) => CertificateDer::pem_file_iter(path)
-            .and_then(Iterator::collect)
-            .with_context(|| format!("cannot read certificates from {}", path.display()))?,
-        None => rustls_native_certs::load_native_certs().certs,
-    };
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(certificates);
-    ensure!(!roots.is_empty(), "there is no authority to trust: set `ca_file` to a PEM file that holds one");
-    Ok(roots)
+/// The future does the client's I/O, and ends when the connection does.
+async fn log_in(config: &Config, tls: Option<Tls>) -> Result<(Client, LocalBoxFuture<'static, Result<(), Error>>)> {
+    Ok(match tls {
+        Some(tls) => {
+            let (client, socket) = config.connect(MakeRustlsConnect::new(tls.config())).await?;
+            (client, socket.boxed_local())
+        }
+        None => {
+            let (client, socket) = config.connect(NoTls).await?;
+            (client, socket.boxed_local())
+        }
+    })
 }

@@ -26,6 +26,14 @@ BEGIN
     END IF;
 END $$;
 
+CREATE FUNCTION check_head(state job, next_epoch bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF state.head < next_epoch - 1 THEN
+        RAISE 'the job is at epoch %, and this database only at epoch %. It has lost what it committed, or is not the '
+            'one that the job began with. The job waits until that one is back', next_epoch, state.head;
+    END IF;
+END $$;
+
 CREATE FUNCTION fence(caller text, generation bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM check_fence(job, caller, generation) FROM job FOR UPDATE;
@@ -39,6 +47,8 @@ BEGIN
     IF epoch <= (SELECT head FROM job) THEN
         RAISE 'epoch % is visible already, so nothing can be added to it', epoch;
     END IF;
+    -- An epoch that was decided in an older database could be published neither there nor in the right one.
+    PERFORM check_head(job, epoch) FROM job;
     INSERT INTO receipts VALUES (generation, epoch, writer);
 END $$;
 
@@ -61,10 +71,8 @@ BEGIN
             RAISE 'epoch % is visible already, with other contents than its checkpoint has', new_epoch;
         END IF;
         RETURN;
-    ELSIF state.head < new_epoch - 1 THEN
-        RAISE 'the job is at epoch %, and this database only at epoch %. It has lost what it committed, or is not the '
-            'one that the job began with. The job waits until that one is back', new_epoch, state.head;
     END IF;
+    PERFORM check_head(state, new_epoch);
 
     SELECT array_agg(writer) INTO lost FROM (
         SELECT * FROM unnest(generations, writers) AS decided (generation, writer)

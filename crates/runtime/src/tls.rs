@@ -47,6 +47,11 @@ impl Tls {
         Ok(Tls(Arc::new(config)))
     }
 
+    /// The same rules, for a library that opens its own connections.
+    pub fn config(&self) -> ClientConfig {
+        ClientConfig::clone(&self.0)
+    }
+
     /// Whether `error` means that one side rejects the other, rather than that the connection broke.
     pub fn is_rejection(error: &io::Error) -> bool {
         use rustls::Error::{AlertReceived, InvalidCertificate, PeerIncompatible};

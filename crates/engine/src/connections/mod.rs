@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub use weir_kafka::{Mechanism, OutsideKafka as Kafka, Sasl};
 pub use weir_runtime::TlsFiles;
 
-pub use self::postgres::{Postgres, PostgresTls};
+pub use self::postgres::Postgres;
 pub use self::s3::S3;
 
 /// The outside systems that a job uses. For each that is left out, it uses the built-in part.

@@ -2,6 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
+use weir_runtime::TlsFiles;
 
 /// The section `[postgres]`: a PostgreSQL server that takes the job's tables.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,15 +23,7 @@ pub struct Postgres {
     /// A file that holds its password, at the same absolute path on every machine.
     pub password_file: Option<PathBuf>,
     /// With this, connections are encrypted, and the server's certificate must be valid for `host`.
-    pub tls: Option<PostgresTls>,
-}
-
-/// The section `[postgres.tls]`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct PostgresTls {
-    /// The authorities to trust, in PEM, at the same absolute path on every machine. Without it, the system's.
-    pub ca_file: Option<PathBuf>,
+    pub tls: Option<TlsFiles>,
 }
 
 impl Postgres {
@@ -41,7 +34,8 @@ impl Postgres {
             is_plain && self.schema.len() <= 58 && self.schema.starts_with(|first: char| first.is_ascii_lowercase()),
             "`postgres.schema` must be 1 to 58 small letters, digits and underscores, starting with a letter"
         );
-        let mut files = self.password_file.iter().chain(self.tls.iter().flat_map(|tls| &tls.ca_file));
+        let of_tls = self.tls.iter().flat_map(|tls| [&tls.ca_file, &tls.certificate_file, &tls.key_file]);
+        let mut files = of_tls.chain([&self.password_file]).flatten();
         ensure!(files.all(|path| path.is_absolute()), "the files in `postgres` must be paths that start with /");
         Ok(())
     }

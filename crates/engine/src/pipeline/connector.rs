@@ -76,6 +76,7 @@ pub trait Reader<T>: 'static {
 pub trait Sink: 'static {
     /// On a worker: takes all that was written since the last call, at once, and then makes it durable and
     /// invisible as `transaction`. From then on it must never expire. Fails if the generation is fenced.
+    /// The epoch before it is already visible.
     fn pre_commit(&self, transaction: Transaction) -> LocalBoxFuture<'static, anyhow::Result<()>>;
 
     /// On a worker: the memory taken by what was written since the last pre-commit.

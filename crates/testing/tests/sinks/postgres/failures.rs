@@ -3,14 +3,10 @@
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
-use weir::connections::PostgresTls;
+use weir::connections::TlsFiles;
 use weir_testing::conformance::sink::on_real_host;
 
 use super::*;
-
-fn one_row(rows: &mut RowBuffer) {
-    rows.upsert().integer(1).finish().unwrap();
-}
 
 #[test]
 fn too_few_prepared_transactions_are_refused_by_the_name_of_the_setting() {
@@ -81,7 +77,7 @@ fn a_transaction_that_is_finished_by_hand_stops_the_job() {
 fn tls_is_verified_and_the_password_comes_from_a_file() {
     let (mut server, mut stranger) = (Server::start(SETTINGS), Server::start(""));
     let (authority, folder) = (server.demand_tls_and("open sesame"), tempfile::tempdir().unwrap());
-    let trusting = |ca_file| Some(PostgresTls { ca_file });
+    let trusting = |ca_file| Some(TlsFiles { ca_file, ..TlsFiles::default() });
     let password = folder.path().join("password");
     let (host, password_file, tls) = ("localhost".into(), Some(password.clone()), trusting(Some(authority)));
     let right = Postgres { host, password_file, tls, ..connection(&server) };
@@ -101,6 +97,25 @@ fn tls_is_verified_and_the_password_comes_from_a_file() {
         job.fence(1).await.unwrap();
         job.write_epoch(1, one_row).await;
         assert_eq!(server.query("SELECT * FROM numbers"), "1|1");
+    });
+}
+
+#[test]
+fn a_certificate_is_shown_to_a_server_that_asks_for_one() {
+    let mut server = Server::start(SETTINGS);
+    let authority = server.demand_tls_and("unused");
+    let rules = "host all postgres 127.0.0.1/32 trust\nhostssl all weir 127.0.0.1/32 trust clientcert=verify-ca\n";
+    std::fs::write(authority.with_file_name("pg_hba.conf"), rules).unwrap();
+    server.query("ALTER SYSTEM SET ssl_ca_file = 'authority.crt'");
+    server.kill();
+    server.restart();
+    let [certificate_file, key_file] = ["server.crt", "server.key"].map(|name| Some(authority.with_file_name(name)));
+    let anonymous = TlsFiles { ca_file: Some(authority), ..TlsFiles::default() };
+    on_real_host(async |host| {
+        let using = |tls| Postgres { host: "localhost".into(), tls: Some(tls), ..connection(&server) };
+        let fence = async |tls| Process::new(&host, &using(tls), numbers()).fence(1).await;
+        assert_fails(fence(anonymous.clone()).await, "requires a valid client certificate");
+        fence(TlsFiles { certificate_file, key_file, ..anonymous }).await.unwrap();
     });
 }
 

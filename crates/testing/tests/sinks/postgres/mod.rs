@@ -2,6 +2,7 @@
 
 mod conformance;
 mod failures;
+mod hazards;
 mod tables;
 
 use std::cell::RefCell;
@@ -28,6 +29,10 @@ fn connection(server: &Server) -> Postgres {
 
 fn numbers() -> TableSchema {
     TableSchema::new("numbers").column("number", ColumnType::BigInt)
+}
+
+fn one_row(rows: &mut RowBuffer) {
+    rows.upsert().integer(1).finish().unwrap();
 }
 
 /// A process that writes one table.
