@@ -70,3 +70,27 @@ the first try. The worst lag was 11.1 s (limit 90), and the longest gap between 
 
 With prepared transactions off, `weir up` at first waited its whole two minutes before it showed the error. That is PostgreSQL's
 default, so every new user would have met it. It now gives up when the sink has refused three times in the same words.
+
+## An independent check
+
+Someone who had not written the sink looked for ways to break it. Three suspicions were right. Each has a test in `hazards.rs`
+that failed before its fix.
+
+| fault | fix |
+| --- | --- |
+| The sink keeps no connection, so it did not notice a restore between two barriers. Workers prepared in the older database, and the checkpoint completed. That epoch could be published neither there nor in the right database, so "bring the database back" did not work | a worker refuses to prepare unless the epoch before is visible |
+| Only `synchronous_commit = off` was raised. Under `local` or `remote_write`, a failover to a synchronous standby could lose a decided transaction | all but `remote_apply` become `on`. The test reads the setting; no failover was run |
+| With `track_activities = off`, a call that took more than 6 s counted as silent | the state `disabled` counts as active |
+
+Two were wrong, and their tests passed at once. An old coordinator that waits for the fence's lock cannot lower the fence. And no name
+is cut short, confused with one of the sink's own, or taken for SQL.
+
+One is open, and only reasoned. A command that locks `SCHEMA_weir.job`, such as `VACUUM FULL`, waits behind a prepared transaction.
+If the job recovers just then, its fence waits behind that command, until someone cancels it.
+
+**The test of TLS.** Its set-up was replayed alone: set a password, change a setting, SIGKILL. With `synchronous_commit = off` the password
+was lost 17 times in 20, and with the change 0 times in 20. So the cause is real, and the test's assertions are unchanged. But nothing
+had shown that the sink overrides the setting, since `PREPARE` always syncs and recovery repeats a lost publication. Now a test does.
+
+**The audit at full size,** once each. At commit 86946f3, before these fixes: 15 strikes, all 21 promises held, the worst lag was 7.1 s and
+the longest gap 6.7 s. At 85ba487 with the fixes: all 21 held, with 6.9 s and 6.3 s. The sink's 14 tests also pass as a user who is not root.
