@@ -6,6 +6,7 @@
 use std::marker::PhantomData;
 
 use serde::de::{Deserialize, DeserializeOwned, DeserializeSeed, Deserializer, MapAccess, Visitor};
+use wide::{CmpEq, CmpLt, i8x16};
 
 pub(super) fn object<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
     let mut text = Text { rest: value, last_word: u64::from_le_bytes(*value.last_chunk()?), has_ended: false };
@@ -55,11 +56,11 @@ impl<'de> Text<'de> {
         Ok(string)
     }
 
-    /// Like [`Text::string`], eight bytes at a time. That pays for values, which may be long, and not for names.
+    /// Like [`Text::string`], sixteen bytes at a time. That pays for values, which may be long, and not for names.
     #[inline(always)]
     fn long_string(&mut self) -> Result<&'de [u8], Declined> {
         self.skip_to(b'"')?;
-        let (string, rest) = self.rest.split_at(plain_length(self.rest, self.last_word));
+        let (string, rest) = self.rest.split_at(plain_length(self.rest).ok_or(Declined)?);
         self.rest = rest.strip_prefix(b"\"").ok_or(Declined)?;
         Ok(string)
     }
@@ -99,22 +100,28 @@ fn leading_number(text: &[u8], last_word: u64) -> (u64, usize) {
     (0, usize::MAX)
 }
 
-/// How many of the bytes that `text` starts with are [plain](IS_PLAIN).
+/// How many of the bytes that `text` starts with are [plain](IS_PLAIN), if any follows that is not.
 #[inline(never)]
-fn plain_length(text: &[u8], last_word: u64) -> usize {
+fn plain_length(text: &[u8]) -> Option<usize> {
     let mut skipped = 0;
-    loop {
-        // A borrow or a carry can mark a plain byte, but only above one that is rightly marked.
-        let bytes = word(text, skipped, last_word);
-        let below = |bytes: u64, limit: u8| bytes.wrapping_sub(EACH * u64::from(limit));
-        let equal = |byte: u8| below(bytes ^ (EACH * u64::from(byte)), 1);
-        let marks =
-            (bytes | bytes.wrapping_add(EACH) | below(bytes, b' ') | equal(b'"') | equal(b'\\')) & (EACH * 0x80);
-        if marks != 0 {
-            return skipped + marks.trailing_zeros() as usize / 8;
+    while let Some(bytes) = text[skipped..].first_chunk() {
+        if let Some(place) = first_not_plain(*bytes) {
+            return Some(skipped + place);
         }
-        skipped += 8;
+        skipped += 16;
     }
+    // The end is looked at along with some bytes before it, which are known to be plain.
+    let Some(bytes) = text.last_chunk() else { return text.iter().position(|&byte| !IS_PLAIN[usize::from(byte)]) };
+    first_not_plain(*bytes).map(|place| text.len() - 16 + place)
+}
+
+#[inline(always)]
+fn first_not_plain(bytes: [u8; 16]) -> Option<usize> {
+    // As signed numbers, bytes beyond ASCII are below a space too.
+    let bytes = i8x16::from(bytes.map(u8::cast_signed));
+    let equal = |byte: u8| bytes.cmp_eq(i8x16::splat(byte.cast_signed()));
+    let marks = (bytes.cmp_lt(i8x16::splat(0x20)) | equal(0x7f) | equal(b'"') | equal(b'\\')).move_mask();
+    (marks != 0).then(|| marks.trailing_zeros() as usize)
 }
 
 /// The eight bytes of `text` after the first `skipped`, with zeros for those past its end.
