@@ -47,3 +47,4 @@ ones to quote.
 | [backlog](backlog.md) | catching up: finding state, JSON, and fresh pages |
 | [memory](memory.md) | three allocators by size, and what else was resident for nothing |
 | [cost-of-output](cost-of-output.md) | the sink, merges and readers, and where the other roles' CPU goes |
+| [nexmark](nexmark.md) | jobs that are not billing, an oracle in SQL, and a fair Flink |
