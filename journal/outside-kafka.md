@@ -53,5 +53,18 @@ memory is given ten flaws, one at a time, and the suite must name each.
 The test on a real cluster failed at its first step. With a wrong password, `weir up` sat waiting for a first epoch, though
 `weir status` already said why none would come. It now fails with the cause once a source has refused three times.
 
-Not covered: more than one Apache Kafka broker, so no change of leader there; and a log that is cut back and grows past the
-job's offset between two fetches, which would need leader epochs in the checkpoint.
+## A broker that no longer leads
+
+We had assumed that such a broker refuses a fetch. Apache Kafka's do not: since version 11 of the request any replica
+answers, unless the fetch names a leader epoch that is not the broker's. Ours named none. A review found this, and two
+stand-in brokers that behave so showed three faults:
+
+- A reader stayed with the old leader. If that replica stopped following, the reader stood still, and said nothing.
+- Old metadata led a reader to a lagging replica, whose "out of range" was reported as lost records.
+- On a detour, a lagging replica's end made a partition idle, so that event time could pass records that were yet to come.
+
+Fetches now name the newest epoch heard of, and only the leader's word makes a partition idle. The filter for aborted
+transactions was tried from every offset of a made-up log, with answers cut at every byte. It had no fault.
+
+Not covered: a change of leader among real Apache Kafka brokers, as the tests start only one; and a log that is cut back and
+grows past the job's offset between two fetches, which would need leader epochs in the checkpoint.

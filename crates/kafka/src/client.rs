@@ -33,6 +33,8 @@ pub struct Metadata {
     pub leaders: BTreeMap<String, Vec<Option<Address>>>,
     /// The ids of those that have one. Weir's log gives none, as it never deletes a topic.
     pub ids: BTreeMap<String, TopicId>,
+    /// For each partition of the topics that have an id, its leader's epoch, which grows with every election.
+    pub epochs: BTreeMap<String, Vec<i32>>,
 }
 
 /// Tells a topic from every other that has had its name.
@@ -200,18 +202,21 @@ impl Metadata {
         for broker in &response.brokers {
             brokers.insert(broker.node_id, broker_address(&broker.host, broker.port)?);
         }
-        let (mut leaders, mut ids) = (BTreeMap::new(), BTreeMap::new());
+        let (mut leaders, mut ids, mut epochs) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for mut topic in response.topics {
             let name = topic.name.unwrap_or_default().to_string();
             if topic.error_code != ErrorCode::UnknownTopicOrPartition.code() {
                 Error::check(topic.error_code, format_args!("to describe the topic `{name}`"))?;
                 topic.partitions.sort_by_key(|partition| partition.partition_index);
                 let addresses = topic.partitions.iter().map(|partition| brokers.get(&partition.leader_id).cloned());
-                ids.extend((!topic.topic_id.is_nil()).then(|| (name.clone(), topic.topic_id)));
+                if !topic.topic_id.is_nil() {
+                    ids.insert(name.clone(), topic.topic_id);
+                    epochs.insert(name.clone(), topic.partitions.iter().map(|it| it.leader_epoch).collect());
+                }
                 leaders.insert(name, addresses.collect());
             }
         }
-        Ok(Metadata { brokers: brokers.into_values().collect(), leaders, ids })
+        Ok(Metadata { brokers: brokers.into_values().collect(), leaders, ids, epochs })
     }
 }
 

@@ -19,8 +19,8 @@ pub(crate) trait Lanes {
     /// Serves `partitions` through `broker`, until something goes wrong or `stop` is notified.
     async fn serve(&self, broker: &Address, partitions: Vec<usize>, stop: &Notify) -> Result<(), Error>;
 
-    /// Fails if `metadata` shows that there is no point in going on.
-    fn check(&self, _metadata: &Metadata) -> Result<(), Error> {
+    /// Sees `metadata` before it is acted on, and fails if it shows that there is no point in going on.
+    fn observe(&self, _metadata: &Metadata) -> Result<(), Error> {
         Ok(())
     }
 }
@@ -63,7 +63,7 @@ pub(crate) async fn route(client: &Client, partitions: &[TopicPartition], lanes:
                 lookup.get_or_insert_with(|| look_up(pause));
             }
             metadata = async { lookup.as_mut().expect("the branch is guarded").await }, if lookup.is_some() => {
-                let wanted = match metadata.and_then(|metadata| lanes.check(&metadata).map(|()| metadata)) {
+                let wanted = match metadata.and_then(|metadata| lanes.observe(&metadata).map(|()| metadata)) {
                     Ok(metadata) => by_leader(partitions.iter().map(|partition| metadata.leader(partition))),
                     Err(error) => return error,
                 };

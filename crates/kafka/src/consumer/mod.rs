@@ -1,3 +1,8 @@
+#[cfg(test)]
+mod leader_tests;
+#[cfg(test)]
+mod tests;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -19,6 +24,8 @@ use crate::{Batch, BatchError, Client, Error, ErrorCode, Metadata, TopicId, Topi
 pub(crate) const READ_COMMITTED: i8 = 1;
 /// The first version of a fetch that names topics by their ids.
 const FETCH_BY_ID: i16 = 13;
+/// As a leader's epoch, this asks the broker to check nothing.
+const ANY_EPOCH: i32 = -1;
 /// A fetch that names this as its rack asks a broker for partitions that it does not lead, since their leader is out of
 /// the consumer's reach. Weir's brokers all can serve it, and Apache Kafka's if they have a replica.
 pub const DETOUR_RACK: &str = "weir-detour";
@@ -97,6 +104,7 @@ impl Consumer {
             ends: ends.clone(),
             client: client.clone(),
             cursors: assignment.iter().map(|(_, offset)| Cell::new((*offset, None))).collect(),
+            epochs: vec![Cell::new(ANY_EPOCH); assignment.len()],
             partitions: assignment.into_iter().map(|(partition, _)| partition).collect(),
             patience: Default::default(),
             unreached: Default::default(),
@@ -158,6 +166,9 @@ struct Fetcher {
     partitions: Vec<TopicPartition>,
     /// Like [`Consumer::progress`], for what was sent to `output`.
     cursors: Vec<Cell<(i64, Option<i64>)>>,
+    /// The newest leader epoch heard of, for each partition of a topic that is read by its id. Without it in the fetch,
+    /// a broker of Apache Kafka that no longer leads goes on answering from its replica, however far that lags.
+    epochs: Vec<Cell<i32>>,
     ends: Rc<Ends>,
     /// Longer limits, for brokers whose last fetch got no answer in time.
     patience: RefCell<BTreeMap<Address, Duration>>,
@@ -175,9 +186,18 @@ impl Lanes for Fetcher {
         }
     }
 
-    fn check(&self, metadata: &Metadata) -> Result<(), Error> {
+    fn observe(&self, metadata: &Metadata) -> Result<(), Error> {
         let gone = self.settings.topic_ids.iter().find(|(name, id)| metadata.ids.get(*name) != Some(id));
-        gone.map_or(Ok(()), |(name, _)| Err(Error::TopicDeleted(name.clone())))
+        if let Some((name, _)) = gone {
+            return Err(Error::TopicDeleted(name.clone()));
+        }
+        for (TopicPartition { topic, partition }, newest) in self.partitions.iter().zip(&self.epochs) {
+            let epochs = metadata.epochs.get(topic).filter(|_| self.settings.topic_ids.contains_key(topic));
+            if let Some(&epoch) = epochs.and_then(|epochs| epochs.get(*partition as usize)) {
+                newest.set(newest.get().max(epoch));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -218,7 +238,7 @@ impl Fetcher {
             let request = self.request(&order).with_rack_id(StrBytes::from_static_str(rack));
             let response = self.patiently(broker, connection.call_in(version, &request)).await?;
             self.patience.borrow_mut().remove(broker);
-            let (stretches, outcome) = self.read(response, &indexes);
+            let (stretches, outcome) = self.read(response, &indexes, rack == DETOUR_RACK);
             // Partitions that were served go last, so that a size limit starves none.
             let served: BTreeSet<_> = stretches.iter().filter(|s| !s.batches.is_empty()).map(|s| s.index).collect();
             order.sort_by_key(|index| served.contains(index));
@@ -241,6 +261,7 @@ impl Fetcher {
         let entries = order.iter().map(|&index| {
             let entry = FetchPartition::default()
                 .with_partition(self.partitions[index].partition)
+                .with_current_leader_epoch(self.epochs[index].get())
                 .with_fetch_offset(self.cursors[index].get().0)
                 .with_partition_max_bytes(narrow(self.settings.max_partition_bytes));
             (&self.partitions[index], entry)
@@ -264,6 +285,7 @@ impl Fetcher {
         &self,
         response: FetchResponse,
         indexes: &BTreeMap<(&str, i32), usize>,
+        is_detour: bool,
     ) -> (Vec<Fetched>, Result<(), Error>) {
         let mut outcome = Error::check(response.error_code, "a fetch");
         let mut stretches = Vec::new();
@@ -272,7 +294,7 @@ impl Fetcher {
             let name = by_id.map_or(topic.topic.as_str(), |(name, _)| name);
             for data in topic.partitions {
                 let Some(&index) = indexes.get(&(name, data.partition_index)) else { continue };
-                match self.read_partition(index, data) {
+                match self.read_partition(index, data, is_detour) {
                     Ok(new) if (new.next_offset, Some(new.high_watermark)) == self.cursors[index].get() => {}
                     Ok(new) => stretches.push(new),
                     Err(error) => outcome = Err(error),
@@ -282,15 +304,18 @@ impl Fetcher {
         (stretches, outcome)
     }
 
-    fn read_partition(&self, index: usize, data: PartitionData) -> Result<Fetched, Error> {
+    fn read_partition(&self, index: usize, data: PartitionData, is_detour: bool) -> Result<Fetched, Error> {
         let (partition, offset) = (&self.partitions[index], self.cursors[index].get().0);
         if data.error_code == ErrorCode::OffsetOutOfRange.code() {
             return Err(Error::OffsetOutOfRange { partition: partition.clone(), offset });
         }
         Error::check(data.error_code, format_args!("to read {partition}"))?;
         let high_watermark = if data.last_stable_offset >= 0 { data.last_stable_offset } else { data.high_watermark };
-        // Not the stable offset: records that an open transaction holds back are on their way.
-        self.ends.heard[index].set(Some((data.high_watermark, self.ends.host.now())));
+        // Any of Weir's brokers knows the end. A replica of Apache Kafka may be cut off from its leader too.
+        if !is_detour || self.epochs[index].get() == ANY_EPOCH {
+            // Not the stable offset: records that an open transaction holds back are on their way.
+            self.ends.heard[index].set(Some((data.high_watermark, self.ends.host.now())));
+        }
         let (batches, next_offset) = committed_batches(data, offset).map_err(|cause| Error::Unreadable {
             partition: partition.clone(),
             offset,

@@ -1,0 +1,130 @@
+//! Two stand-ins for Apache Kafka's brokers. As there, a replica serves any fetch that names no other leader epoch.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
+use kafka_protocol::messages::metadata_response::{
+    MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
+};
+use kafka_protocol::messages::{BrokerId, FetchRequest, FetchResponse, MetadataResponse, ResponseHeader};
+use kafka_protocol::protocol::{Decodable, Encodable, Request, StrBytes, decode_request_header_from_buffer};
+use weir_runtime::{Address, Connection, Host};
+
+use super::tests::batch;
+use crate::client::topic_name;
+use crate::{Client, Consumer, ConsumerSettings, ErrorCode, TopicId, TopicPartition};
+
+const ID: TopicId = TopicId::from_u128(1);
+
+#[test]
+fn a_reader_leaves_a_leader_that_has_become_a_lagging_replica() {
+    with_brokers(2, async |host, cluster| {
+        let mut consumer = cluster.consumer(host, 0);
+        assert_eq!(consumer.next().await.unwrap().next_offset, 3);
+        cluster.epoch.set(1);
+        assert_eq!(consumer.next().await.unwrap().next_offset, 6);
+    });
+}
+
+#[test]
+fn old_news_of_the_leader_does_not_put_an_offset_out_of_range() {
+    with_brokers(2, async |host, cluster| {
+        cluster.epoch.set(1);
+        cluster.stale_answers.set(3);
+        assert_eq!(cluster.consumer(host, 5).next().await.unwrap().next_offset, 6);
+    });
+}
+
+#[test]
+fn a_replica_cannot_say_that_a_partition_is_at_its_end() {
+    with_brokers(1, async |host, cluster| {
+        cluster.epoch.set(1);
+        let mut consumer = cluster.consumer(host, 0);
+        assert_eq!(consumer.next().await.unwrap().next_offset, 3);
+        assert!(!consumer.is_at_end(0, 3), "the leader, which is out of reach, has more");
+    });
+}
+
+/// Runs `test` while the first `reachable` brokers listen.
+fn with_brokers(reachable: usize, test: impl AsyncFnOnce(&Host, &Cluster)) {
+    weir_runtime::real::run(".".as_ref(), async |host| {
+        let sockets = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = sockets.map(|socket| Address::new("127.0.0.1", socket.local_addr().unwrap().port()));
+        let cluster = Rc::new(Cluster { addresses, epoch: Cell::new(0), stale_answers: Cell::new(0) });
+        let mut serving = Vec::new();
+        for broker in 0..reachable {
+            let mut listener = host.listen(&cluster.addresses[broker], 1 << 20).await.unwrap();
+            let (spawner, cluster) = (host.clone(), cluster.clone());
+            serving.push(host.spawn(async move {
+                let mut connections = Vec::new();
+                loop {
+                    connections.push(spawner.spawn(cluster.clone().serve(broker, listener.accept().await)));
+                }
+            }));
+        }
+        host.timeout(Duration::from_secs(20), test(&host, &cluster)).await.expect("the reader is stuck");
+    });
+}
+
+/// One partition, of which broker 0 has three records and broker 1 has six.
+struct Cluster {
+    addresses: [Address; 2],
+    /// The leader's epoch, and also its number.
+    epoch: Cell<i32>,
+    /// How many more descriptions will be those of epoch 0.
+    stale_answers: Cell<u32>,
+}
+
+impl Cluster {
+    fn consumer(&self, host: &Host, offset: i64) -> Consumer {
+        let settings = ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), ..Default::default() };
+        let client = Client::new(host, vec![self.addresses[0].clone()]);
+        Consumer::new(&client, settings, vec![(TopicPartition::new("topic", 0), offset)])
+    }
+
+    async fn serve(self: Rc<Self>, broker: usize, mut link: Connection) {
+        while let Ok(mut frame) = link.receiver.receive().await {
+            let header = decode_request_header_from_buffer(&mut frame).unwrap();
+            let (version, mut answer) = (header.request_api_version, BytesMut::new());
+            ResponseHeader::default().with_correlation_id(header.correlation_id).encode(&mut answer, 1).unwrap();
+            if header.request_api_key == FetchRequest::KEY {
+                let request = FetchRequest::decode(&mut frame, version).unwrap();
+                self.fetch(broker, &request).encode(&mut answer, version).unwrap();
+            } else {
+                self.describe().encode(&mut answer, version).unwrap();
+            }
+            let _ = link.sender.send(vec![vec![answer.freeze()]]).await;
+        }
+    }
+
+    fn describe(&self) -> MetadataResponse {
+        let is_stale = self.stale_answers.replace(self.stale_answers.get().saturating_sub(1)) > 0;
+        let epoch = if is_stale { 0 } else { self.epoch.get() };
+        let brokers = (0..).zip(&self.addresses).map(|(id, address)| {
+            let broker = MetadataResponseBroker::default().with_node_id(BrokerId(id)).with_port(address.port.into());
+            broker.with_host(StrBytes::from_string(address.host.clone()))
+        });
+        let partition = MetadataResponsePartition::default().with_leader_id(BrokerId(epoch)).with_leader_epoch(epoch);
+        let topic = MetadataResponseTopic::default().with_name(Some(topic_name("topic"))).with_topic_id(ID);
+        MetadataResponse::default()
+            .with_brokers(brokers.collect())
+            .with_topics(vec![topic.with_partitions(vec![partition])])
+    }
+
+    fn fetch(&self, broker: usize, request: &FetchRequest) -> FetchResponse {
+        let (wanted, end) = (&request.topics[0].partitions[0], [3, 6][broker]);
+        let data = if (0..self.epoch.get()).contains(&wanted.current_leader_epoch) {
+            PartitionData::default().with_error_code(ErrorCode::FencedLeaderEpoch.code())
+        } else if wanted.fetch_offset > end {
+            PartitionData::default().with_error_code(ErrorCode::OffsetOutOfRange.code())
+        } else {
+            let records = Bytes::from_iter((wanted.fetch_offset..end).flat_map(|offset| batch((offset, 1, -1, 0))));
+            PartitionData::default().with_high_watermark(end).with_records(Some(records))
+        };
+        let topic = FetchableTopicResponse::default().with_topic_id(ID).with_partitions(vec![data]);
+        FetchResponse::default().with_responses(vec![topic])
+    }
+}
