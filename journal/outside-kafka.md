@@ -41,6 +41,10 @@ a second. It takes what the watcher has found. A new coordinator's watcher looks
 
 A new partition starts at offset 0, and not at its oldest record. If retention has been there first, the fetch fails.
 
+A job that waited for an import held its input only once. A partition added during the wait could expire, and the job then
+began at its oldest record, without a word. It now renews the hold every 5 s. The first test of this passed without the fix:
+the log expires in order, so held records in the old partition had kept the new one's too.
+
 Weir's own log could not add partitions, as a topic was one run of ids. It is now a list of runs. That also lets the
 simulator crash machines around the moment when a partition is noticed.
 

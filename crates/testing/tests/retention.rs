@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
 use weir::{Pipeline, Settings};
-use weir_kafka::{Position, TopicPartition};
+use weir_kafka::{Position, TopicPartition, partition_for_key};
 use weir_log::SimulatedBrokers;
 use weir_simulator::Process;
 use weir_testing::{Retention, TestCluster, run_with_retention};
@@ -117,6 +117,22 @@ fn a_job_holds_its_input_while_it_waits_for_an_import() {
         send(cluster, 0..10).await;
         cluster.simulation().sleep(LONG_PAST_RETENTION).await;
         assert_eq!(oldest_kept(cluster).await, 0);
+    });
+}
+
+/// The first partition stays empty, since the log expires in order and a held record keeps all later ones.
+#[test]
+fn a_partition_that_is_added_during_an_import_is_held_too() {
+    run_with_retention(Settings { awaits_import: true, ..settings() }, RETENTION, copying, async |cluster| {
+        cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+        cluster.log().grow_topic("numbers", 2).await.unwrap();
+        cluster.simulation().sleep(SECOND).await;
+        let key = (0..10).map(|key| key.to_string()).find(|key| partition_for_key(key.as_bytes(), 2) == 1).unwrap();
+        cluster.send_all("numbers", (0..10).map(|number| (key.clone(), number.to_string()))).await;
+        cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+        let added = [TopicPartition::new("numbers", 1)];
+        assert!(cluster.log().list_offsets(&added, Position::Latest).await.unwrap()[0] > 0);
+        assert_eq!(cluster.log().list_offsets(&added, Position::Earliest).await.unwrap(), [0]);
     });
 }
 

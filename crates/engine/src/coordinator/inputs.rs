@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -68,12 +69,15 @@ impl Inputs {
         }
     }
 
-    /// Makes the sources keep all that they have, for a job that cannot start yet.
-    pub async fn hold(&self) {
-        for (name, source) in &self.sources {
-            if let Err(error) = source.start().await {
-                tracing::warn!("the source `{name}` may drop records before the job starts: {error:#}");
+    /// Makes the sources keep all that they have, in new partitions too, for a job that cannot start yet.
+    pub async fn keep_holding(&self) -> Infallible {
+        loop {
+            for (name, source) in &self.sources {
+                if let Err(error) = source.start().await {
+                    tracing::warn!("the source `{name}` may drop records before the job starts: {error:#}");
+                }
             }
+            self.host.sleep(WATCH_PERIOD).await;
         }
     }
 

@@ -67,7 +67,11 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
     if settings.awaits_import && meta.query(ImportState).await != ImportProgress::Over {
         tracing::info!("the job waits for its state to be imported");
         // An import may take longer than the input is kept.
-        futures::join!(committer.inputs.hold(), crate::import::await_import(environment));
+        tokio::select! {
+            biased;
+            never = committer.inputs.keep_holding() => return never,
+            () = crate::import::await_import(environment) => {}
+        }
     }
     loop {
         let mut current = meta.query(CurrentCoordinator).await;
