@@ -41,7 +41,12 @@ fn the_benchmark_finds_q5_right_on_real_processes() {
 }
 
 fn check(name: &'static str) {
-    let partitions: Vec<Vec<String>> = (0..WORKLOAD.partitions).map(|it| WORKLOAD.partition(it).collect()).collect();
+    let mut partitions: Vec<Vec<String>> =
+        (0..WORKLOAD.partitions).map(|it| WORKLOAD.partition(it).collect()).collect();
+    for (number, records) in (0..).zip(&mut partitions) {
+        let tick = records.pop();
+        records.extend(edge_cases(number).into_iter().chain(tick));
+    }
     let time = |record: &String| serde_json::from_str::<serde_json::Value>(record).unwrap()["date_time"].as_i64();
     assert!(!partitions[0].iter().map(time).is_sorted(), "the events should be out of order");
     let folder = tempfile::tempdir().unwrap();
@@ -69,6 +74,13 @@ fn check(name: &'static str) {
         assert_eq!(cluster.rows(name).await, expected);
     };
     weir_testing::run(move |pipeline| query.lay_out(pipeline), story);
+}
+
+/// What chance does not give: bids on the edges of windows, a session's gap apart, and tied across partitions.
+fn edge_cases(partition: u32) -> [String; 2] {
+    [1_600_000_200_000i64, 1_600_000_210_000].map(|time| {
+        format!(r#"{{"kind":"bid","auction":{partition},"bidder":{partition},"price":7,"date_time":{time}}}"#)
+    })
 }
 
 async fn send(cluster: &TestCluster, partitions: &[Vec<String>], part: usize) {
