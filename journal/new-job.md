@@ -51,3 +51,17 @@ checks that each quotation is in the job's source. Only step 1, the build of Wei
 first run of `weir::main_with_import` as a real program, and that worked unchanged.
 
 The cost is a debug build of the job's dependencies, once: about 1 GB in `target/tmp/tutorial-build`, which later runs reuse.
+
+## A newcomer's trial
+
+Somebody who had not seen the code followed the tutorial alone, from a fresh clone of `914a1be`, on 20 cores at a load average of 33
+to 50. They ran its blocks by script, so the times leave out reading and typing. Building Weir took 9 minutes, and 66 of CPU. From `weir new`
+to the first row in `psql` took 45 s. Three rebuilds after an edit took 2.1, 2.3 and 2.3 s. So with few cores, Weir's own build breaks
+our aim of ten minutes, and a job's does not.
+
+These mistakes still get poor answers:
+
+- Without `--job`, `weir up` runs the billing job and does not say so. Adding it later is refused, without naming the option.
+- `weir up` on a running cluster does not say that a rebuilt job needs `weir down` first.
+- `kcat` waits in silence on a mistyped topic.
+- `weir up` and `weir status` print why a job cannot commit, but exit with 0.
