@@ -44,7 +44,7 @@ q8 keeps 8% of the events, so it is mostly reading. Its median run, in ns an eve
 
 | | Weir | Flink and Kafka |
 | --- | --- | --- |
-| engine | 422 | 1,669 |
+| engine | 422 | 1,652 |
 | serving the log | 336 | 365 |
 
 The engine is four times cheaper, and the log no cheaper. In a profile of a trial, before the last JSON step, half of the workers'
