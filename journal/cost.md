@@ -66,3 +66,16 @@ the standard run from 1.42 times the baseline to 1.59 by the medians, and its me
 gathering the sink's rows into their order 39, lz4 33, the aggregate 30, decoding 26, encoding the snapshot 25 plus its
 serializers. None is over a tenth of the workers' time. The next real gain would be to do less: each bill is now written
 twice an epoch, once as state and once as a row.
+
+## Did outside systems and event time slow the billing job?
+
+Not that we can show. Thousand readings per CPU-second, all verified:
+
+| | before | after |
+| --- | --- | --- |
+| the standard run, in turn, on a quiet computer (`3c96076`, `ab630c8`) | 675, 713, 709 | 703, 714, 717 |
+| 80 s, in turn on 12 cores beside the tests (`ab0669c`, then the tests' own build of `515e8ae`) | 848, 808, 678 | 816, 743, 652 |
+| 70 s, at the same time on halves of a quiet computer, swapping halves (`ab0669c`, `61a9b9b`) | 667, 654, 618, 672 | 638, 638, 664, 677 |
+
+The first row lacks the later fixes and the JSON reader's wider scan. The second is 4 to 8% worse each time, which is why we made the third.
+There the means are 653 and 654, and pairs differ by up to 7% either way. A loss of a few percent could hide in that.
