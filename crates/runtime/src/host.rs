@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use futures::future::{AbortHandle, Abortable, Either, LocalBoxFuture, select};
 use tokio::sync::oneshot;
 
-use crate::{Address, Connection, Disk, Listener, Moment, TimedOut, Tls};
+use crate::{Address, Connection, Credentials, Disk, Listener, Moment, TimedOut, Tls};
 
 /// A process's handle on the world. Clones are cheap, and stay on the process's one thread.
 #[derive(Clone)]
@@ -72,18 +72,37 @@ impl Host {
     }
 
     /// Listens on `address`. A connection that brings a frame of over `largest_frame` bytes fails.
+    ///
+    /// A host with [credentials](Host::credentials) takes only callers that hold one of the cluster's certificates.
     pub async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
         self.0.listen(address, largest_frame).await
     }
 
-    /// Connects to `address`, which may take for ever. The limit is as in [`Host::listen`].
+    /// Like [`Host::listen`], but also for callers without a certificate. See [`Listener::accept_with_standing`].
+    pub async fn listen_publicly(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
+        self.0.listen_publicly(address, largest_frame).await
+    }
+
+    /// Connects to a process of this cluster, which may take for ever. The limit is as in [`Host::listen`].
+    ///
+    /// If the host has [credentials](Host::credentials), each side shows the other its certificate.
     pub async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
         self.0.connect(address, largest_frame).await
     }
 
-    /// Like [`Host::connect`], inside TLS. Only real hosts can.
+    /// Connects to an outside system without TLS, whatever credentials the host has.
+    pub async fn connect_plainly(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
+        self.0.connect_plainly(address, largest_frame).await
+    }
+
+    /// Connects inside TLS, by the rules of `tls` and not those of the cluster. Only real hosts can.
     pub async fn connect_securely(&self, address: &Address, largest_frame: usize, tls: &Tls) -> io::Result<Connection> {
         self.0.connect_securely(address, largest_frame, tls).await
+    }
+
+    /// What this process proves itself with, if its cluster is secured.
+    pub fn credentials(&self) -> Option<Credentials> {
+        self.0.credentials()
     }
 
     /// The process's own folder.
@@ -109,11 +128,23 @@ pub trait Platform {
     fn spawn(&self, future: LocalBoxFuture<'static, ()>);
     /// See [`Host::listen`].
     async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>>;
+    /// See [`Host::listen_publicly`].
+    async fn listen_publicly(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
+        self.listen(address, largest_frame).await
+    }
     /// See [`Host::connect`].
     async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection>;
+    /// See [`Host::connect_plainly`].
+    async fn connect_plainly(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
+        self.connect(address, largest_frame).await
+    }
     /// See [`Host::connect_securely`].
     async fn connect_securely(&self, _address: &Address, _largest_frame: usize, _tls: &Tls) -> io::Result<Connection> {
         Err(io::Error::new(io::ErrorKind::Unsupported, "this network has no TLS"))
+    }
+    /// See [`Host::credentials`].
+    fn credentials(&self) -> Option<Credentials> {
+        None
     }
     /// See [`Host::disk`].
     fn disk(&self) -> Rc<dyn Disk>;

@@ -4,6 +4,7 @@
 //! stands on the operating system ([`real`]). In the simulator it stands on a seeded model of one, so
 //! the very same code runs under faults that replay exactly.
 
+mod credentials;
 mod disk;
 pub mod faults;
 mod host;
@@ -13,8 +14,9 @@ pub mod rpc;
 mod time;
 mod tls;
 
+pub use credentials::Credentials;
 pub use disk::{Disk, Durability, File};
 pub use host::{Host, Platform, Task};
-pub use network::{Address, Connection, Frame, FrameReceiver, FrameSender, Listener};
+pub use network::{Address, Connection, Frame, FrameReceiver, FrameSender, Listener, Standing};
 pub use time::{Backoff, Moment, TimedOut};
 pub use tls::{Tls, TlsFiles};

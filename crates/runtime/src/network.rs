@@ -62,6 +62,11 @@ pub trait FrameSender {
 pub trait FrameReceiver {
     /// The next frame. A closed connection is an error, as is a frame over the limit. Cancelling loses nothing.
     async fn receive(&mut self) -> io::Result<Bytes>;
+
+    /// Changes the limit for frames that have not begun to arrive, so that a [stranger](Standing) can be given less.
+    ///
+    /// It does nothing on networks that have no strangers.
+    fn limit_frames(&mut self, _largest_frame: usize) {}
 }
 
 /// A port that takes connections until it is dropped.
@@ -69,4 +74,27 @@ pub trait FrameReceiver {
 pub trait Listener {
     /// The next connection. Cancelling loses nothing.
     async fn accept(&mut self) -> Connection;
+
+    /// The same, with what is known of the caller. Only [public ports](crate::Host::listen_publicly) have strangers.
+    async fn accept_with_standing(&mut self) -> (Connection, Standing) {
+        (self.accept().await, Standing::Trusted)
+    }
+}
+
+/// What is known of a caller before it says anything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It has all rights: it holds one of the cluster's certificates, or the cluster is not secured.
+    Trusted,
+    /// It has none until it logs in.
+    Stranger,
+}
+
+impl Standing {
+    /// That of the caller on a connection that [`public_server`](crate::Credentials::public_server) has accepted.
+    pub fn of(connection: &rustls::ServerConnection) -> Standing {
+        // A certificate proves nothing until the handshake has shown that the caller has its key.
+        let is_proven = !connection.is_handshaking() && connection.peer_certificates().is_some_and(|it| !it.is_empty());
+        if is_proven { Standing::Trusted } else { Standing::Stranger }
+    }
 }

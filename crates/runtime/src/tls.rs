@@ -66,7 +66,7 @@ impl Tls {
     }
 }
 
-fn roots(ca_file: Option<&Path>) -> io::Result<RootCertStore> {
+pub(crate) fn roots(ca_file: Option<&Path>) -> io::Result<RootCertStore> {
     let mut roots = RootCertStore::empty();
     match ca_file {
         Some(path) => {
@@ -80,12 +80,12 @@ fn roots(ca_file: Option<&Path>) -> io::Result<RootCertStore> {
     Ok(roots)
 }
 
-fn certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
+pub(crate) fn certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
     let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
     let all = all.map_err(|cause| unusable(path, cause))?;
     if all.is_empty() { Err(unusable(path, "it holds no certificate in PEM format")) } else { Ok(all) }
 }
 
-fn unusable(path: &Path, cause: impl std::fmt::Display) -> io::Error {
+pub(crate) fn unusable(path: &Path, cause: impl std::fmt::Display) -> io::Error {
     io::Error::other(format!("cannot use {}: {cause}", path.display()))
 }

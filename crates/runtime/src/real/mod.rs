@@ -19,13 +19,20 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::Instant;
 
-use crate::{Address, Connection, Disk, Host, Listener, Moment, Platform, Tls, faults};
+use network::Guard;
+
+use crate::{Address, Connection, Credentials, Disk, Host, Listener, Moment, Platform, Tls, faults};
 
 /// The most threads that wait on the disk at once.
 const DISK_THREADS: usize = 16;
 
 /// Runs `main` on this thread, with `folder` as its disk, and cancels its tasks when it returns.
 pub fn run<T>(folder: &Path, main: impl AsyncFnOnce(Host) -> T) -> T {
+    run_as(folder, None, main)
+}
+
+/// Like [`run`]. With `credentials`, all that the host says to its cluster travels inside mutual TLS.
+pub fn run_as<T>(folder: &Path, credentials: Option<Credentials>, main: impl AsyncFnOnce(Host) -> T) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(DISK_THREADS)
@@ -36,7 +43,7 @@ pub fn run<T>(folder: &Path, main: impl AsyncFnOnce(Host) -> T) -> T {
     if let Some(observer) = Environment::read(control.clone()) {
         faults::observe(Some(Rc::new(observer)));
     }
-    let sound = Rc::new(OperatingSystem { started: Instant::now(), folder: folder.to_owned() });
+    let sound = Rc::new(OperatingSystem { started: Instant::now(), folder: folder.to_owned(), credentials });
     let host = match control {
         None => Host::new(sound),
         Some(control) => Host::new(Rc::new(injected::Afflicted { sound, control })),
@@ -58,6 +65,7 @@ fn allow_many_files() {
 struct OperatingSystem {
     started: Instant,
     folder: PathBuf,
+    credentials: Option<Credentials>,
 }
 
 #[async_trait(?Send)]
@@ -95,15 +103,30 @@ impl Platform for OperatingSystem {
     }
 
     async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
-        network::listen(address, largest_frame).await
+        network::listen(address, largest_frame, self.credentials().map(Guard::Internal)).await
+    }
+
+    async fn listen_publicly(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
+        network::listen(address, largest_frame, self.credentials().map(Guard::Public)).await
     }
 
     async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
+        match &self.credentials {
+            Some(credentials) => network::connect_as(address, largest_frame, credentials).await,
+            None => network::connect(address, largest_frame).await,
+        }
+    }
+
+    async fn connect_plainly(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
         network::connect(address, largest_frame).await
     }
 
     async fn connect_securely(&self, address: &Address, largest_frame: usize, tls: &Tls) -> io::Result<Connection> {
-        network::connect_securely(address, largest_frame, tls).await
+        network::connect_securely(address, largest_frame, tls.0.clone()).await
+    }
+
+    fn credentials(&self) -> Option<Credentials> {
+        self.credentials.clone()
     }
 
     fn disk(&self) -> Rc<dyn Disk> {

@@ -18,7 +18,7 @@ use futures::future::LocalBoxFuture;
 use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Connection, Disk, Listener, Moment, Platform, Tls};
+use crate::{Address, Connection, Credentials, Disk, Listener, Moment, Platform, Tls};
 
 /// The environment variable that names a process's file of [`Faults`].
 pub const VARIABLE: &str = "WEIR_FAULTS";
@@ -141,12 +141,24 @@ impl Platform for Afflicted {
         self.sound.listen(address, largest_frame).await
     }
 
+    async fn listen_publicly(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
+        self.sound.listen_publicly(address, largest_frame).await
+    }
+
+    async fn connect_plainly(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
+        network::connect(self, address, self.sound.connect_plainly(address, largest_frame)).await
+    }
+
     async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
         network::connect(self, address, self.sound.connect(address, largest_frame)).await
     }
 
     async fn connect_securely(&self, address: &Address, largest_frame: usize, tls: &Tls) -> io::Result<Connection> {
         network::connect(self, address, self.sound.connect_securely(address, largest_frame, tls)).await
+    }
+
+    fn credentials(&self) -> Option<Credentials> {
+        self.sound.credentials()
     }
 
     fn disk(&self) -> Rc<dyn Disk> {

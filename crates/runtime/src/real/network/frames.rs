@@ -1,91 +1,28 @@
+//! Frames on a stream of bytes.
+
 use std::io::{self, IoSlice};
 use std::ops::Range;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::{Buf, BufMut, Bytes};
-use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio_rustls::TlsConnector;
 
-use super::file::{LEAST_DIRECT_BYTES, ending_on_page};
-use crate::{Address, Connection, Frame, FrameReceiver, FrameSender, Listener, Tls};
+use super::port::Seat;
+use crate::real::file::{LEAST_DIRECT_BYTES, ending_on_page};
+use crate::{Connection, Frame, FrameReceiver, FrameSender};
 
 /// Small frames arrive several to a read. What does not fit here is read straight into its own buffer.
 const READ_AHEAD: usize = 8 << 10;
 const LENGTH_BYTES: usize = 4;
-/// All workers may call one process at once. Those that the kernel has no room for try again only after a second.
-const WAITING_CALLS: u32 = 4096;
 
-pub(super) async fn listen(address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
-    // A machine's own name often resolves to loopback on the machine itself, where nobody else could reach it.
-    let is_literal = address.host == "localhost" || address.host.parse::<std::net::IpAddr>().is_ok();
-    let interface = if is_literal { address.host.as_str() } else { "0.0.0.0" };
-    let listener = bind(interface, address.port)
-        .await
-        .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
-    Ok(Box::new(Port { listener, largest_frame }))
-}
-
-/// Listens on the first address of `interface` that can be had.
-async fn bind(interface: &str, port: u16) -> io::Result<TcpListener> {
-    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in tokio::net::lookup_host((interface, port)).await? {
-        outcome = outcome.or_else(|_| {
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            socket.set_reuseaddr(true)?;
-            socket.bind(address)?;
-            socket.listen(WAITING_CALLS)
-        });
-    }
-    outcome
-}
-
-pub(super) async fn connect(address: &Address, largest_frame: usize) -> io::Result<Connection> {
-    frame(TcpStream::connect((address.host.as_str(), address.port)).await?, largest_frame)
-}
-
-pub(super) async fn connect_securely(address: &Address, largest_frame: usize, tls: &Tls) -> io::Result<Connection> {
-    let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
-    let stream = TcpStream::connect((address.host.as_str(), address.port)).await?;
-    stream.set_nodelay(true)?;
-    let stream = TlsConnector::from(tls.0.clone()).connect(name, stream).await?;
-    Ok(frame_halves(tokio::io::split(stream), largest_frame))
-}
-
-fn frame(stream: TcpStream, largest_frame: usize) -> io::Result<Connection> {
-    stream.set_nodelay(true)?;
-    Ok(frame_halves(stream.into_split(), largest_frame))
-}
-
-fn frame_halves(
+/// A connection over the two halves of a stream. It keeps `seat` for as long as it can be read.
+pub(super) fn connection(
     (reader, writer): (impl AsyncRead + Unpin + 'static, impl AsyncWrite + Unpin + 'static),
     largest_frame: usize,
+    seat: Option<Seat>,
 ) -> Connection {
-    let receiver = Receiver { reader, largest_frame, ahead: Vec::new(), taken: 0, partial: None };
+    let receiver = Receiver { reader, largest_frame, ahead: Vec::new(), taken: 0, partial: None, _seat: seat };
     Connection { sender: Box::new(Sender(writer)), receiver: Box::new(receiver) }
-}
-
-struct Port {
-    listener: TcpListener,
-    largest_frame: usize,
-}
-
-#[async_trait(?Send)]
-impl Listener for Port {
-    async fn accept(&mut self) -> Connection {
-        loop {
-            match self.listener.accept().await.and_then(|(stream, _)| frame(stream, self.largest_frame)) {
-                Ok(connection) => return connection,
-                Err(error) => {
-                    // Usually the process is out of file descriptors, which only time can cure.
-                    tracing::warn!("cannot accept a connection: {error}");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                }
-            }
-        }
-    }
 }
 
 struct Sender<W>(W);
@@ -120,6 +57,7 @@ struct Receiver<R> {
     taken: usize,
     /// The frame that is arriving, and where in its buffer it lies. Kept here so that a cancelled call loses nothing.
     partial: Option<(Vec<u8>, Range<usize>)>,
+    _seat: Option<Seat>,
 }
 
 #[async_trait(?Send)]
@@ -139,6 +77,10 @@ impl<R: AsyncRead + Unpin> FrameReceiver for Receiver<R> {
         let frame = Bytes::from(std::mem::take(frame)).slice(place.clone());
         self.partial = None;
         Ok(frame)
+    }
+
+    fn limit_frames(&mut self, largest_frame: usize) {
+        self.largest_frame = largest_frame;
     }
 }
 

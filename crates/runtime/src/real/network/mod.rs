@@ -1,0 +1,76 @@
+//! TCP, bare or inside TLS.
+
+mod complaints;
+mod encrypted;
+mod frames;
+mod port;
+
+use std::io;
+use std::sync::Arc;
+
+use rustls::ClientConfig;
+use rustls::pki_types::ServerName;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio_rustls::TlsConnector;
+
+use encrypted::Socket;
+pub(super) use port::Guard;
+use port::Port;
+
+use crate::{Address, Connection, Credentials, Listener, Tls};
+
+/// All workers may call one process at once. Those that the kernel has no room for try again only after a second.
+const WAITING_CALLS: u32 = 4096;
+
+pub(super) async fn listen(address: &Address, largest: usize, guard: Option<Guard>) -> io::Result<Box<dyn Listener>> {
+    // A machine's own name often resolves to loopback on the machine itself, where nobody else could reach it.
+    let is_literal = address.host == "localhost" || address.host.parse::<std::net::IpAddr>().is_ok();
+    let interface = if is_literal { address.host.as_str() } else { "0.0.0.0" };
+    let listener = bind(interface, address.port)
+        .await
+        .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
+    Ok(Box::new(Port::new(listener, largest, guard)))
+}
+
+/// Listens on the first address of `interface` that can be had.
+async fn bind(interface: &str, port: u16) -> io::Result<TcpListener> {
+    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in tokio::net::lookup_host((interface, port)).await? {
+        outcome = outcome.or_else(|_| {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            socket.listen(WAITING_CALLS)
+        });
+    }
+    outcome
+}
+
+pub(super) async fn connect(address: &Address, largest_frame: usize) -> io::Result<Connection> {
+    Ok(frames::connection(dial(address).await?.into_split(), largest_frame, None))
+}
+
+/// Connects to another process of a secured cluster. Callers only retry, so a refusal is logged here.
+pub(super) async fn connect_as(address: &Address, largest: usize, own: &Credentials) -> io::Result<Connection> {
+    connect_securely(address, largest, own.client()).await.inspect_err(|error| {
+        if Tls::is_rejection(error) && complaints::is_due() {
+            tracing::error!("{address} is not trusted: {}", crate::credentials::explain(error));
+        }
+    })
+}
+
+pub(super) async fn connect_securely(
+    address: &Address,
+    largest_frame: usize,
+    config: Arc<ClientConfig>,
+) -> io::Result<Connection> {
+    let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
+    let stream = TlsConnector::from(config).connect(name, Socket::new(dial(address).await?)).await?;
+    Ok(frames::connection(encrypted::split(stream.into()), largest_frame, None))
+}
+
+async fn dial(address: &Address) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect((address.host.as_str(), address.port)).await?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
