@@ -13,7 +13,6 @@ mod offsets;
 mod outside;
 mod producer;
 mod routing;
-mod scram;
 mod security;
 
 use std::fmt;

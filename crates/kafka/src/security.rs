@@ -8,8 +8,8 @@ use kafka_protocol::messages::{SaslAuthenticateRequest, SaslHandshakeRequest};
 use kafka_protocol::protocol::StrBytes;
 use serde::{Deserialize, Serialize};
 use weir_runtime::{Address, Host, Tls, TlsFiles};
+use weir_security::scram::{Hash, Opening};
 
-use crate::scram::{Hash, Opening};
 use crate::{Connection, Error, ErrorCode};
 
 /// Who a client logs in as.
