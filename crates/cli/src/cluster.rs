@@ -289,6 +289,6 @@ impl Machine {
             });
         }
         let Place { config, name, dir } = self.place;
-        machine::run(&config, &name, &dir)
+        machine::run(&config, &name, &dir, weir_console::serve)
     }
 }

@@ -187,9 +187,11 @@ fn the_console_shrugs_off_garbage() {
         let _ = stream.write_all(request).and_then(|()| stream.read_to_string(&mut response));
         response
     };
-    assert_eq!(ask(&[0xff; 100_000]), "");
-    assert!(ask(b"GET /nothing HTTP/1.1\r\n\r\n").starts_with("HTTP/1.1 404"));
-    assert!(ask(b"GET / HTTP/1.1\r\nHost: weir\r\n\r\n").contains("The cluster is whole."));
+    let get = |path| ask(format!("GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").as_bytes());
+    let to_garbage = ask(&[0xff; 100_000]);
+    assert!(to_garbage.is_empty() || to_garbage.starts_with("HTTP/1.1 400"), "{to_garbage}");
+    assert!(get("/nothing").starts_with("HTTP/1.1 404"));
+    assert!(get("/status.json").contains(r#""missing_copies":0"#));
 }
 
 #[test]

@@ -16,7 +16,7 @@ use weir_meta::{VoterStatus, Voters};
 use weir_runtime::{Address, Host};
 
 use crate::machine::PROCESSES_PATH;
-use crate::{Config, Machine, Node, Process, Role, http};
+use crate::{Config, Machine, Node, Peers, Process, Role};
 
 /// How long a process may take to say how it is.
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
@@ -88,7 +88,8 @@ impl Status {
     /// Machines that have none of the `known` processes are asked for theirs.
     pub(crate) async fn gather(host: &Host, config: &Config, known: Vec<Process>) -> Status {
         let voters = Voters::new(host, config.id, &config.addresses(Role::Meta));
-        let lists = join_all(config.machines.iter().map(|machine| processes_of(host, machine, &known)));
+        let peers = Peers::new(config);
+        let lists = join_all(config.machines.iter().map(|machine| processes_of(host, &peers, machine, &known)));
         let (lists, votes, job) = tokio::join!(lists, voters.status(PROBE_PATIENCE), ask_coordinators(host, config));
         let may_have_quorum = votes.iter().flatten().filter(|vote| !vote.is_gated).count() > votes.len() / 2;
         let answer = match may_have_quorum {
@@ -241,13 +242,12 @@ async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
     Ok(Catalog { sessions: sessions?, stores: stores?, log: log?.0, epoch: epoch?.0, import: import? })
 }
 
-async fn processes_of(host: &Host, machine: &Machine, known: &[Process]) -> Vec<Process> {
+async fn processes_of(host: &Host, peers: &Peers, machine: &Machine, known: &[Process]) -> Vec<Process> {
     let own: Vec<_> = known.iter().filter(|process| process.machine == machine.name).cloned().collect();
     if !own.is_empty() {
         return own;
     }
-    let page = host.timeout(PROBE_PATIENCE, http::get(&machine.address(Role::Machine), PROCESSES_PATH)).await;
-    page.ok().flatten().and_then(|page| serde_json::from_str(&page).ok()).unwrap_or_default()
+    host.timeout(PROBE_PATIENCE, peers.get(machine, PROCESSES_PATH)).await.ok().flatten().unwrap_or_default()
 }
 
 fn explain_waiting(import: &ImportProgress) -> String {

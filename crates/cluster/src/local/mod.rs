@@ -79,6 +79,11 @@ impl LocalCluster {
         dir.join(CONFIG_FILE).exists()
     }
 
+    /// Where the description of the cluster in `dir` is.
+    pub fn config_path(dir: &Path) -> PathBuf {
+        dir.join(CONFIG_FILE)
+    }
+
     /// Describes and formats a new cluster in `dir`, on ports that are free. It starts nothing.
     pub fn create(weir: impl AsRef<Path>, dir: &Path, layout: &Layout) -> Result<LocalCluster> {
         LocalCluster::create_spread(weir, dir, layout, Spread::default())

@@ -22,10 +22,12 @@ pub(super) struct Gauge {
 
 /// What a machine's processes have used since it last started, including those that have died.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Reading {
+pub struct Reading {
     /// Differs each time that the machine starts, when all counts go back to 0.
     pub life: u64,
+    /// How long ago that was.
     pub uptime: Duration,
+    /// By role.
     pub roles: BTreeMap<Role, Usage>,
     /// Each process has a few besides its connections.
     pub sockets: BTreeMap<Role, u64>,

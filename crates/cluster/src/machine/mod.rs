@@ -2,24 +2,25 @@
 //!
 //! Each process works in a sub-folder of its own, and writes its messages to `logs/NAME.log`.
 
-mod console;
 mod folder;
 mod gauge;
+mod site;
 mod supervisor;
 
+use std::net::TcpListener;
 use std::path::Path;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::net::TcpListener;
 use weir_runtime::real;
 
-pub(crate) use console::{PROCESSES_PATH, USAGE_PATH};
 use folder::Folder;
 pub(crate) use folder::{log_path, open_log};
-pub(crate) use gauge::Reading;
+pub use gauge::Reading;
+pub use site::{PROCESSES_PATH, Site, USAGE_PATH};
 use supervisor::Program;
 
 use crate::{Config, Machine, Node, Role};
@@ -30,7 +31,14 @@ const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 ///
 /// This program must be `weir`, since it is run again for each role. A `dir` that is missing or empty is a machine
 /// that has lost its disk, and catches up from the others.
-pub fn run(config_path: &Path, name: &str, dir: &Path) -> Result<()> {
+///
+/// `console` serves the machine's console port. If it ends, so does the machine.
+pub fn run(
+    config_path: &Path,
+    name: &str,
+    dir: &Path,
+    console: impl AsyncFnOnce(Rc<Site>, TcpListener) -> Result<()>,
+) -> Result<()> {
     let config = Config::load(config_path)?;
     let machine = config.machine(name)?;
     let folder = Folder::take(dir, &config, machine)?;
@@ -43,16 +51,19 @@ pub fn run(config_path: &Path, name: &str, dir: &Path) -> Result<()> {
 
     real::run(&folder.path, async |host| {
         let address = machine.address(Role::Machine);
-        let listener = TcpListener::bind((address.host.as_str(), address.port)).await.with_context(|| {
+        let listener = TcpListener::bind((address.host.as_str(), address.port)).with_context(|| {
             format!("cannot listen on {address}: stop what uses that port, or change `host` or `ports.console`")
         })?;
-        tracing::info!("machine {name} is starting {} processes; its console is http://{address}", programs.len());
-        tokio::join!(
-            join_all(programs.iter().map(|program| program.keep_running(&folder))),
-            console::serve(&host, listener, &config, machine, &folder.path),
-            trim_logs(&folder, machine),
-        );
-        Ok(())
+        tracing::info!("machine {name} is starting {} processes; its console is on {address}", programs.len());
+        let site = Rc::new(Site::new(&host, &config, machine, &folder.path));
+        let supervise = async {
+            tokio::join!(
+                join_all(programs.iter().map(|program| program.keep_running(&folder))),
+                trim_logs(&folder, machine)
+            );
+            Ok(())
+        };
+        tokio::try_join!(console(site, listener), supervise).map(drop)
     })
 }
 

@@ -15,7 +15,7 @@ use weir_runtime::Host;
 
 use crate::machine::{Reading, USAGE_PATH};
 use crate::status::{QUORUM_PATIENCE, ask_coordinators};
-use crate::{Config, Machine, Role, Usage, http};
+use crate::{Config, Machine, Peers, Role, Usage};
 
 /// Asks all machines at once what they use, and keeps totals that survive their restarts.
 ///
@@ -24,6 +24,7 @@ pub struct Monitor<'a> {
     host: Host,
     config: &'a Config,
     voters: Voters,
+    peers: Peers,
     started: Instant,
     accounts: Vec<Account>,
 }
@@ -60,6 +61,7 @@ impl<'a> Monitor<'a> {
             host: host.clone(),
             config,
             voters: Voters::new(host, config.id, &config.addresses(Role::Meta)),
+            peers: Peers::new(config),
             started: Instant::now(),
             accounts: config.machines.iter().map(|_| Account::default()).collect(),
         }
@@ -84,8 +86,7 @@ impl<'a> Monitor<'a> {
     }
 
     async fn ask(&self, machine: &Machine) -> Option<Reading> {
-        let page = self.host.timeout(QUORUM_PATIENCE, http::get(&machine.address(Role::Machine), USAGE_PATH)).await;
-        serde_json::from_str(&page.ok()??).ok()
+        self.host.timeout(QUORUM_PATIENCE, self.peers.get(machine, USAGE_PATH)).await.ok()?
     }
 }
 

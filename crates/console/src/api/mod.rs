@@ -1,0 +1,18 @@
+//! The routes, one file for each area.
+
+mod health;
+mod pages;
+mod status;
+
+use crate::Routes;
+
+const AREAS: &[fn(Routes) -> Routes] = &[
+    // One a line, in alphabetical order.
+    health::routes,
+    pages::routes,
+    status::routes,
+];
+
+pub(crate) fn routes() -> Routes {
+    AREAS.iter().fold(Routes::default(), |routes, add| add(routes))
+}

@@ -1,0 +1,48 @@
+//! The way from a handler to the machine's own thread, whose `Host` and clients cannot leave it.
+
+use std::rc::Rc;
+
+use futures::StreamExt;
+use futures::future::LocalBoxFuture;
+use tokio::sync::{mpsc, oneshot};
+use weir_cluster::machine::Site;
+
+use crate::Failure;
+
+const MOST_RUNNING: usize = 64;
+const MOST_WAITING: usize = 256;
+
+type Errand = Box<dyn FnOnce(Rc<Site>) -> LocalBoxFuture<'static, ()> + Send>;
+
+/// Sends work to the machine's thread.
+#[derive(Clone)]
+pub(crate) struct Bridge(mpsc::Sender<Errand>);
+
+impl Bridge {
+    /// The future does the work, and ends when the last bridge is dropped.
+    pub fn to(site: Rc<Site>) -> (Bridge, impl Future<Output = ()>) {
+        let (sender, mut receiver) = mpsc::channel::<Errand>(MOST_WAITING);
+        let errands = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
+        (Bridge(sender), errands.for_each_concurrent(MOST_RUNNING, move |errand| errand(site.clone())))
+    }
+
+    /// Runs `work` on the machine's thread. It is cancelled if the client leaves, as if the machine had crashed.
+    pub async fn ask<T, Work>(&self, work: impl FnOnce(Rc<Site>) -> Work + Send + 'static) -> Result<T, Failure>
+    where
+        T: Send + 'static,
+        Work: Future<Output = T> + 'static,
+    {
+        let (mut sender, answer) = oneshot::channel();
+        let errand: Errand = Box::new(move |site| {
+            Box::pin(async move {
+                tokio::select! {
+                    biased;
+                    () = sender.closed() => {}
+                    outcome = work(site) => drop(sender.send(outcome)),
+                }
+            })
+        });
+        self.0.try_send(errand).map_err(|_| Failure::unavailable("this machine has too many requests: try again"))?;
+        answer.await.map_err(|_| Failure::unavailable("this machine is stopping: ask another"))
+    }
+}

@@ -1,0 +1,149 @@
+//! How commands reach a running cluster.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::StreamExt;
+use reqwest::{Method, RequestBuilder};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::runtime::Runtime;
+use weir_cluster::{Config, LocalCluster, Machine, Role};
+
+use crate::reply::Explanation;
+
+/// Longer than a machine takes to find that it has no quorum.
+const PROBE_PATIENCE: Duration = Duration::from_secs(5);
+const PROBES_AT_ONCE: usize = 5;
+const PATIENCE: Duration = Duration::from_secs(600);
+
+/// Calls a cluster's API, through any machine that answers. Its methods block, so call them outside any async runtime.
+pub struct Client {
+    config: Config,
+    login: Option<Login>,
+    http: reqwest::Client,
+    runtime: Runtime,
+}
+
+/// A user of a secured cluster.
+pub struct Login {
+    /// The user's name.
+    pub user: String,
+    /// The user's password.
+    pub password: String,
+}
+
+/// The arguments by which a command names a running cluster, and logs in.
+#[derive(clap::Args)]
+pub struct Target {
+    /// The folder of a cluster on this computer
+    #[arg(long, required_unless_present = "config", conflicts_with = "config")]
+    dir: Option<PathBuf>,
+    /// The description of a cluster of real machines
+    #[arg(long)]
+    config: Option<PathBuf>,
+    /// Who to log in as, if the cluster is secured
+    #[arg(long, requires = "password_file")]
+    user: Option<String>,
+    /// A file that holds this user's password
+    #[arg(long, value_name = "FILE", requires = "user")]
+    password_file: Option<PathBuf>,
+}
+
+impl Target {
+    /// The cluster's folder, if it is on this computer.
+    pub fn dir(&self) -> Option<&std::path::Path> {
+        self.dir.as_deref()
+    }
+
+    /// Reads the cluster's description.
+    pub fn config(&self) -> Result<Config> {
+        let path = self.config.clone().or(self.dir.as_deref().map(LocalCluster::config_path));
+        Config::load(&path.context("name a cluster, with --dir or --config")?)
+    }
+
+    /// A client of that cluster.
+    pub fn client(&self) -> Result<Client> {
+        Client::new(&self.config()?, self.login()?)
+    }
+
+    fn login(&self) -> Result<Option<Login>> {
+        let (Some(user), Some(path)) = (&self.user, &self.password_file) else { return Ok(None) };
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Some(Login { user: user.clone(), password: text.trim_end_matches(['\r', '\n']).to_owned() }))
+    }
+}
+
+impl Client {
+    /// Connects to nothing yet.
+    pub fn new(config: &Config, login: Option<Login>) -> Result<Client> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let http = reqwest::Client::builder().no_proxy().tls_built_in_root_certs(false).pool_max_idle_per_host(0);
+        Ok(Client { config: config.clone(), login, http: http.build()?, runtime })
+    }
+
+    /// The cluster's description.
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    /// Reads `path`, which may have parameters.
+    pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.runtime.block_on(async {
+            let machine = self.choose().await?;
+            answer(self.request(machine, Method::GET, path), machine, "Try again").await
+        })
+    }
+
+    /// Sends `request` to `path`, once. If the machine fails meanwhile, the error says that the outcome is unknown.
+    pub fn post<Request: Serialize, T: DeserializeOwned>(&self, path: &str, request: &Request) -> Result<T> {
+        self.runtime.block_on(async {
+            let machine = self.choose().await?;
+            let advice = "What you asked for may or may not have happened: see `weir status`";
+            answer(self.request(machine, Method::POST, path).json(request), machine, advice).await
+        })
+    }
+
+    /// The first machine that is ready, or else one that answers at all, and so can say what is wrong.
+    async fn choose(&self) -> Result<&Machine> {
+        let probe = async |machine| {
+            let response = self.request(machine, Method::GET, "/ready").timeout(PROBE_PATIENCE).send().await;
+            (machine, response.map(|response| response.status().is_success()))
+        };
+        let mut probes = futures::stream::iter(&self.config.machines).map(probe).buffer_unordered(PROBES_AT_ONCE);
+        let (mut unready, mut last_error) = (None, None);
+        while let Some((machine, outcome)) = probes.next().await {
+            match outcome {
+                Ok(true) => return Ok(machine),
+                Ok(false) => unready = unready.or(Some(machine)),
+                Err(error) => last_error = Some(error),
+            }
+        }
+        let cause = last_error.map(|error| format!("{:#}", anyhow::Error::new(error))).unwrap_or_default();
+        unready.with_context(|| format!("no machine of the cluster answers, so nothing was done. Is it up? ({cause})"))
+    }
+
+    fn request(&self, machine: &Machine, method: Method, path: &str) -> RequestBuilder {
+        let url = format!("http://{}{path}", machine.address(Role::Machine));
+        let request = self.http.request(method, url).timeout(PATIENCE);
+        match &self.login {
+            Some(Login { user, password }) => request.basic_auth(user, Some(password)),
+            None => request,
+        }
+    }
+}
+
+async fn answer<T: DeserializeOwned>(request: RequestBuilder, machine: &Machine, advice: &str) -> Result<T> {
+    let silence = || format!("machine {} did not answer. {advice}", machine.name);
+    let response = request.send().await.with_context(silence)?;
+    let (status, body) = (response.status(), response.bytes().await.with_context(silence)?);
+    if status.is_success() {
+        let puzzle = || format!("cannot understand the answer of machine {}: does it run another Weir?", machine.name);
+        return serde_json::from_slice(&body).with_context(puzzle);
+    }
+    match serde_json::from_slice(&body) {
+        Ok(Explanation { error }) => bail!("{error}"),
+        Err(_) => bail!("machine {} answers {status}", machine.name),
+    }
+}

@@ -1,0 +1,70 @@
+//! What handlers take and give. Every failure has the same form: `{"error": "what happened, and what to do"}`.
+
+use axum::Json;
+use axum::extract::{FromRequest, FromRequestParts, Query, Request};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub(crate) type Reply<T> = Result<Json<T>, Failure>;
+
+/// Why a request was not served.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    status: StatusCode,
+    message: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Explanation {
+    pub error: String,
+}
+
+impl Failure {
+    pub(crate) fn new(status: StatusCode, message: impl Into<String>) -> Failure {
+        Failure { status, message: message.into() }
+    }
+
+    /// The same request may succeed later, or on another machine.
+    pub(crate) fn unavailable(message: impl Into<String>) -> Failure {
+        Failure::new(StatusCode::SERVICE_UNAVAILABLE, message)
+    }
+}
+
+impl From<anyhow::Error> for Failure {
+    fn from(error: anyhow::Error) -> Failure {
+        Failure::new(StatusCode::UNPROCESSABLE_ENTITY, format!("{error:#}"))
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        (self.status, Json(Explanation { error: self.message })).into_response()
+    }
+}
+
+/// A request's JSON body.
+pub struct Body<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, state: &S) -> Result<Body<T>, Failure> {
+        let parsed = Json::from_request(request, state).await;
+        parsed.map(|Json(body)| Body(body)).map_err(|error| Failure::new(error.status(), error.body_text()))
+    }
+}
+
+/// The parameters in a request's URL.
+pub struct Params<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Params<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Params<T>, Failure> {
+        let parsed = Query::try_from_uri(&parts.uri);
+        parsed.map(|Query(params)| Params(params)).map_err(|error| Failure::new(error.status(), error.body_text()))
+    }
+}

@@ -1,0 +1,83 @@
+//! The table of routes. There is no way to add one without saying who may use it.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::handler::Handler;
+use axum::http::{Method, StatusCode};
+use axum::middleware::from_fn_with_state;
+use axum::routing::{MethodRouter, get, post};
+
+use crate::guard::{self, Guard};
+use crate::{Bridge, Failure};
+
+/// Something that a console serves.
+#[derive(Clone, Debug)]
+pub struct Route {
+    /// `GET`, which never changes anything, or `POST`.
+    pub method: Method,
+    /// Where.
+    pub path: &'static str,
+    /// Who may use it on a secured cluster.
+    pub access: Access,
+}
+
+/// Who may use a route on a secured cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Anybody who reaches the port.
+    Public,
+    /// Users with the right to read.
+    Read,
+    /// Users with the right to administer. Each use is logged.
+    Administer,
+}
+
+#[derive(Default)]
+pub(crate) struct Routes(Vec<(Route, MethodRouter<Bridge>)>);
+
+#[allow(dead_code)]
+impl Routes {
+    /// A `GET` that needs no login.
+    pub fn public<T: 'static>(self, path: &'static str, handler: impl Handler<T, Bridge>) -> Routes {
+        self.with(Route { method: Method::GET, path, access: Access::Public }, get(handler))
+    }
+
+    /// A `GET` for readers.
+    pub fn read<T: 'static>(self, path: &'static str, handler: impl Handler<T, Bridge>) -> Routes {
+        self.with(Route { method: Method::GET, path, access: Access::Read }, get(handler))
+    }
+
+    /// A `POST` for readers, which changes nothing.
+    pub fn query<T: 'static>(self, path: &'static str, handler: impl Handler<T, Bridge>) -> Routes {
+        self.with(Route { method: Method::POST, path, access: Access::Read }, post(handler))
+    }
+
+    /// A `POST` for administrators.
+    pub fn change<T: 'static>(self, path: &'static str, handler: impl Handler<T, Bridge>) -> Routes {
+        self.with(Route { method: Method::POST, path, access: Access::Administer }, post(handler))
+    }
+
+    fn with(mut self, route: Route, handler: MethodRouter<Bridge>) -> Routes {
+        self.0.push((route, handler));
+        self
+    }
+
+    pub fn list(self) -> Vec<Route> {
+        self.0.into_iter().map(|(route, _)| route).collect()
+    }
+
+    pub fn into_router(self, guard: Arc<Guard>, bridge: Bridge) -> Router {
+        let add = |router: Router<Bridge>, (route, handler): (Route, MethodRouter<Bridge>)| {
+            let admit = from_fn_with_state((guard.clone(), route.access), guard::admit);
+            router.route(route.path, handler.route_layer(admit))
+        };
+        (self.0.into_iter().fold(Router::new(), add))
+            .fallback(async || Failure::new(StatusCode::NOT_FOUND, "there is no such page"))
+            .method_not_allowed_fallback(async || {
+                Failure::new(StatusCode::METHOD_NOT_ALLOWED, "pages are read with GET, and changes are made with POST")
+            })
+            .layer(from_fn_with_state(guard, guard::screen))
+            .with_state(bridge)
+    }
+}
