@@ -115,6 +115,7 @@ impl Options {
         let Options { machines, workers, partitions, interval, worker_memory_mib, .. } = *self;
         Layout {
             connections: Default::default(),
+            is_secure: false,
             machines,
             workers,
             settings: Settings {

@@ -103,7 +103,7 @@ pub enum Role {
 
 /// A random number that tells a cluster from all others. It is also the secret that places keys, so the
 /// cluster's users must not see it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct ClusterId(pub u128);
 
@@ -182,9 +182,10 @@ impl fmt::Display for Role {
     }
 }
 
-impl fmt::Display for ClusterId {
+/// It has no `Display`, and this shows only what every message is marked with, so it cannot slip into a log.
+impl fmt::Debug for ClusterId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:032x}", self.0)
+        write!(formatter, "ClusterId(of realm {:016x})", self.realm().0)
     }
 }
 
@@ -207,6 +208,6 @@ impl TryFrom<String> for ClusterId {
 
 impl From<ClusterId> for String {
     fn from(id: ClusterId) -> String {
-        id.to_string()
+        format!("{:032x}", id.0)
     }
 }

@@ -25,6 +25,9 @@ pub struct Up {
     machines: Option<u16>,
     #[command(flatten)]
     options: Options,
+    /// Give a new cluster certificates and users, so that every port speaks only TLS: see docs/security.md
+    #[arg(long)]
+    secure: bool,
     /// Start a new cluster's job from these files. For billing they are CSV: see docs/import.md
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "history")]
     import: Vec<PathBuf>,
@@ -127,9 +130,15 @@ impl Up {
         say!("The cluster in {} is up.", self.dir.display())?;
         say!("  log      kcat -b {broker} -L")?;
         let postgres = cluster.config().connections.postgres.as_ref();
-        let (user, database) = postgres.map_or(("weir", "weir"), |postgres| (&postgres.user, &postgres.database));
+        let reader = if cluster.config().security.is_some() { weir_security::Authority::READER } else { "weir" };
+        let (user, database) = postgres.map_or((reader, "weir"), |postgres| (&postgres.user, &postgres.database));
         say!("  ledger   psql -h {} -p {} -U {user} {database}", ledger.host, ledger.port)?;
         say!("  console  {}", status.console)?;
+        if let Some(security) = &cluster.config().security {
+            let root = security.credentials.display();
+            say!("It is secured. Clients must trust {root}/authority.pem, and log in with")?;
+            say!("one of the passwords in {root}/passwords. docs/security.md shows how.")?;
+        }
         status.problems.iter().try_for_each(|problem| say!("{problem}"))?;
         Ok(())
     }
@@ -138,7 +147,8 @@ impl Up {
         let machines = self.machines.unwrap_or(Layout::default().machines);
         let workers = self.options.workers.unwrap_or(machines);
         let connections = self.options.connections()?.unwrap_or_default();
-        let layout = Layout { machines, workers, connections, settings: self.options.settings(Settings::default())? };
+        let settings = self.options.settings(Settings::default())?;
+        let layout = Layout { machines, workers, connections, is_secure: self.secure, settings };
         LocalCluster::create_spread(current_exe()?, &self.dir, &layout, self.options.spread())
     }
 
@@ -151,6 +161,7 @@ impl Up {
         let is = |chosen: Option<NonZero<usize>>, count| chosen.is_none_or(|chosen| chosen.get() == count);
         let agrees = self.machines.is_none_or(|machines| usize::from(machines) == config.machines.len())
             && self.options.workers.is_none_or(|workers| u32::from(workers) == config.workers())
+            && (!self.secure || config.security.is_some())
             && is(self.options.zones, zones_of(config))
             && is(self.options.brokers, config.addresses(Role::Log).len())
             && is(self.options.ledgers, config.addresses(Role::Ledger).len())
@@ -234,7 +245,9 @@ impl Configure {
         if zones < 5 {
             say!("With fewer than five zones, the loss of one may stop the cluster: see docs/guarantees.md.")?;
         }
-        say!("Copy it to each machine, and there:")?;
+        say!("Make its certificates and first users:")?;
+        say!("  weir credentials create --config {path}")?;
+        say!("Then copy it to each machine, with that machine's credentials, and there:")?;
         say!("  weir format  --config {path} --name mN --dir DATA    # once, to found the cluster")?;
         say!("  weir machine --config {path} --name mN --dir DATA    # at every boot")?;
         Ok(())
@@ -275,6 +288,9 @@ impl Format {
 pub struct Machine {
     #[command(flatten)]
     place: Place,
+    /// Listen beyond loopback without credentials. Whoever reaches the ports can then read and change everything
+    #[arg(long)]
+    insecure: bool,
     /// End when standard input does, so as not to outlive a test or a demo
     #[arg(long, hide = true)]
     until_input_ends: bool,
@@ -289,6 +305,10 @@ impl Machine {
             });
         }
         let Place { config, name, dir } = self.place;
+        if !self.insecure {
+            let config = Config::load(&config)?;
+            config.check_exposure(config.machine(&name)?)?;
+        }
         machine::run(&config, &name, &dir, weir_console::serve)
     }
 }

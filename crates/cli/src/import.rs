@@ -67,6 +67,7 @@ impl Import {
             Some(dir) => LocalCluster::open(current_exe()?, &dir)?.config().clone(),
             None => Config::load(&self.config.context("give --dir or --config")?)?,
         };
+        config.operator_credentials()?;
         if self.discard_parts {
             return weir::import::discard_parts(&config.import_launch(None));
         }
@@ -137,7 +138,7 @@ impl Input {
             (Source::Files(files), Some(job)) => {
                 check_build(job)?;
                 let mut command = Command::new(job);
-                command.args(["import", "--launch", &serde_json::to_string(&config.import_launch(options.part))?]);
+                command.arg("import").env(weir::Launch::VARIABLE, config.import_launch(options.part).to_variable());
                 command.args(["--options", &serde_json::to_string(&options)?, "--"]).args(files);
                 let status = command.status().with_context(|| format!("cannot run {}", job.display()))?;
                 ensure!(status.success(), "the job's import failed ({status})");

@@ -2,6 +2,7 @@
 
 mod clients;
 mod cluster;
+mod credentials;
 mod import;
 mod measure;
 mod new;
@@ -51,6 +52,9 @@ enum Command {
     Chaos(weir_chaos::Options),
     /// Write a cluster.toml for real machines.
     Configure(cluster::Configure),
+    /// Make or renew a cluster's certificates and first users. See docs/security.md.
+    #[command(subcommand)]
+    Credentials(credentials::Command),
     /// Prepare a real machine's folder, once, when its cluster is founded.
     ///
     /// Never do this for a machine that has lost its disk. Just run it: it catches up from the others.
@@ -97,6 +101,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Measure(measure) => measure.run(),
         Command::Chaos(options) => weir_chaos::run(&current_exe()?, &options),
         Command::Configure(configure) => configure.run(),
+        Command::Credentials(credentials) => credentials.run(),
         Command::Format(format) => format.run(),
         Command::Machine(machine) => machine.run(),
         Command::Role(role) => role.run(),

@@ -21,25 +21,15 @@ pub enum Command {
     #[command(hide = true)]
     Ledger(Place),
     #[command(hide = true)]
-    Coordinator(Billing),
+    Coordinator,
     #[command(hide = true)]
-    Worker(Billing),
+    Worker,
 }
 
 /// This program doubles as that of the billing job.
-#[derive(Args)]
-pub struct Billing {
-    #[arg(long)]
-    launch: String,
-}
-
-impl Billing {
-    fn run(&self) -> Result<()> {
-        let launch: weir::Launch = serde_json::from_str(&self.launch)?;
-        let job = weir::Job::new(weir_billing::billing);
-        let Err(error) = real::run(&std::env::current_dir()?, async |host| launch.run(host, job).await);
-        Err(error)
-    }
+fn billing() -> Result<()> {
+    let Err(error) = weir::Launch::from_environment()?.serve(weir::Job::new(weir_billing::billing));
+    Err(error)
 }
 
 #[derive(Args)]
@@ -58,7 +48,7 @@ impl Command {
             Command::Store(place) => place.serve(Role::Store, store),
             Command::Log(place) => place.serve(Role::Log, log),
             Command::Ledger(place) => place.serve(Role::Ledger, ledger),
-            Command::Coordinator(billing) | Command::Worker(billing) => billing.run(),
+            Command::Coordinator | Command::Worker => billing(),
         }
     }
 }
@@ -100,14 +90,18 @@ impl Place {
     fn vote(&self) -> Result<()> {
         let config = Config::load(&self.config)?;
         let voter = config.voter(config.machine(&self.name)?).context("this machine is not a voter")?;
-        Err(real::run(&std::env::current_dir()?, async |host| weir_meta::serve(&host, voter).await).into())
+        self.on_host(&config, async |host| Err(weir_meta::serve(&host, voter).await.into()))
+    }
+
+    fn on_host(&self, config: &Config, main: impl AsyncFnOnce(Host) -> Result<()>) -> Result<()> {
+        real::run_as(&std::env::current_dir()?, config.credentials(config.machine(&self.name)?)?, main)
     }
 
     /// Joins the cluster, and runs `role_main` until it fails or the session ends.
     fn serve(&self, role: Role, role_main: impl AsyncFnOnce(Host, Meta, &Config) -> Result<()>) -> Result<()> {
         let config = Config::load(&self.config)?;
         let identity = config.identity(config.machine(&self.name)?, role.into()).context("this role does not join")?;
-        real::run(&std::env::current_dir()?, async |host| {
+        self.on_host(&config, async |host| {
             let meta = Meta::join(&host, identity).await;
             tokio::select! {
                 ended = meta.ended() => Err(ended.into()),

@@ -48,7 +48,7 @@ fn audit(meters: u32, seconds: u64, settings: Settings) {
         Server::start("max_prepared_transactions = 3\ndefault_transaction_isolation = 'repeatable read'");
     create_topics(&kafka, settings.partitions);
     let sections = format!("[kafka]\nbrokers = ['{}']\n{}{}", kafka.address, section(&postgres), s3.section());
-    let layout = Layout { machines: 3, workers: 3, connections: parse(&sections), settings };
+    let layout = Layout { machines: 3, workers: 3, connections: parse(&sections), settings, ..Layout::default() };
     let cluster = LocalCluster::temporary(WEIR, &layout).unwrap();
 
     let mut command = Command::new(format!("{PROJECT}/audit/audit"));

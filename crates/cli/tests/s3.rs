@@ -109,8 +109,13 @@ fn cluster(section: &str, awaits_import: bool) -> LocalCluster {
     std::fs::write(&file, section).unwrap();
     let settings =
         Settings { interval: Duration::from_millis(500), partitions: 3, awaits_import, ..Settings::default() };
-    let layout =
-        Layout { machines: 3, workers: 2, connections: Config::load_connections(file.path()).unwrap(), settings };
+    let layout = Layout {
+        machines: 3,
+        workers: 2,
+        connections: Config::load_connections(file.path()).unwrap(),
+        settings,
+        ..Layout::default()
+    };
     LocalCluster::create_temporary(WEIR, &layout).unwrap()
 }
 

@@ -28,7 +28,7 @@ mod usage;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-pub use config::{Config, Machine, Node, Ports, Role, Settings, Spread};
+pub use config::{Config, Machine, Node, Ports, Role, Security, Settings, Spread};
 pub use http::Peers;
 pub use local::{Backup, Layout, LocalCluster};
 pub use monitor::{MachineUsage, Monitor, Observation};

@@ -82,7 +82,14 @@ impl Status {
     }
 
     pub(crate) fn with_processes(config: &Config, known: Vec<Process>) -> Status {
-        weir_runtime::real::run(".".as_ref(), async |host| Status::gather(&host, config, known).await)
+        let (credentials, refusal) = match config.operator_credentials() {
+            Ok(credentials) => (credentials, None),
+            Err(error) => (None, Some(format!("No machine can be asked: {error:#}."))),
+        };
+        let gather = async |host| Status::gather(&host, config, known).await;
+        let mut status = weir_runtime::real::run_as(".".as_ref(), credentials, gather);
+        status.problems.splice(..0, refusal);
+        status
     }
 
     /// Machines that have none of the `known` processes are asked for theirs.
@@ -119,7 +126,7 @@ impl Status {
             epoch: catalog.as_ref().map(|catalog| catalog.epoch),
             awaits_import: config.settings.awaits_import
                 && catalog.as_ref().is_some_and(|it| it.import != ImportProgress::Over),
-            problems: problem.into_iter().collect(),
+            problems: problem.into_iter().chain(host.credentials().and_then(|it| it.warning())).collect(),
             processes: lists.concat(),
             job: None,
             ailing: Vec::new(),

@@ -52,6 +52,11 @@ impl Connection {
         Ok(Connection { link, sent: 0, received: 0 })
     }
 
+    pub(crate) async fn open_plainly(host: &Host, broker: &Address) -> Result<Connection, Error> {
+        let link = host.connect_plainly(broker, LARGEST_RESPONSE).await.map_err(Error::unanswered)?;
+        Ok(Connection { link, sent: 0, received: 0 })
+    }
+
     pub(crate) async fn open_securely(host: &Host, broker: &Address, tls: &Tls) -> Result<Connection, Error> {
         let link = host.connect_securely(broker, LARGEST_RESPONSE, tls).await.map_err(Error::from_link)?;
         Ok(Connection { link, sent: 0, received: 0 })

@@ -41,6 +41,8 @@ pub enum Mechanism {
 /// What every connection of a client goes through before its first request.
 #[derive(Default)]
 pub(crate) struct Security {
+    /// Whether the brokers are not this cluster's, and so know nothing of the host's credentials.
+    is_outside: bool,
     tls_files: Option<TlsFiles>,
     /// Kept only while it works, so that renewed certificates are taken up.
     tls: RefCell<Option<Tls>>,
@@ -49,12 +51,13 @@ pub(crate) struct Security {
 
 impl Security {
     pub fn new(tls_files: Option<TlsFiles>, sasl: Option<Sasl>) -> Security {
-        Security { tls_files, tls: RefCell::default(), sasl }
+        Security { is_outside: true, tls_files, tls: RefCell::default(), sasl }
     }
 
     pub async fn connect(&self, host: &Host, broker: &Address) -> Result<Connection, Error> {
         let mut connection = match &self.tls_files {
             Some(files) => Connection::open_securely(host, broker, &self.tls(files)?).await?,
+            None if self.is_outside => Connection::open_plainly(host, broker).await?,
             None => Connection::open(host, broker).await?,
         };
         if let Some(sasl) = &self.sasl {

@@ -1,8 +1,10 @@
-//! Who may do what: users, their rights, and how they prove who they are.
+//! Who may do what: certificates, users, their rights, and how they prove who they are.
 
+mod authority;
 mod rights;
 pub mod scram;
 mod users;
 
+pub use authority::Authority;
 pub use rights::{Right, Rights};
 pub use users::{Caller, Login, USERS_FILE, Users, UsersFile, new_password};

@@ -220,7 +220,13 @@ impl TestCluster {
     fn launch(&self, machine: &Machine, role: Role, index: u32, port: u16) {
         let (job, settings) = (self.job.clone(), self.settings.clone());
         let identity = self.base.voters.identity(machine, role, index, Some(port));
-        let launch = Launch { identity, kafka: self.brokers.addresses(), settings, connections: Default::default() };
+        let launch = Launch {
+            identity,
+            kafka: self.brokers.addresses(),
+            settings,
+            connections: Default::default(),
+            credentials: None,
+        };
         machine.run(&format!("{role}-{index}"), async move |host| launch.clone().run(host, job.clone()).await);
     }
 

@@ -4,12 +4,13 @@ use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::Parser;
 use serde::{Deserialize, Serialize};
 use weir_catalog::sessions::Role;
 use weir_engine::{Connections, Environment, Job, Pipeline, Settings};
 use weir_meta::{Crowd, Identity, Meta};
-use weir_runtime::{Address, Host};
+use weir_runtime::{Address, Credentials, Host};
 
 use crate::import::{self, Import};
 use crate::s3::S3Objects;
@@ -29,9 +30,33 @@ pub struct Launch {
     /// The outside systems that stand in for built-in ones.
     #[serde(default)]
     pub connections: Connections,
+    /// The folder with the process's certificate, if the cluster is secured.
+    #[serde(default)]
+    pub credentials: Option<PathBuf>,
 }
 
 impl Launch {
+    /// The environment variable that carries it. It holds the cluster's id, and any user can read a command line.
+    pub const VARIABLE: &str = "WEIR_LAUNCH";
+
+    /// What this process was told.
+    pub fn from_environment() -> anyhow::Result<Launch> {
+        let text = std::env::var(Launch::VARIABLE).ok();
+        let text = text.context("only Weir can start a job's program: use `weir up --dir D --job PATH`")?;
+        serde_json::from_str(&text).context("the machine and the job's program are of different builds of Weir")
+    }
+
+    /// The value for [`Launch::VARIABLE`].
+    pub fn to_variable(&self) -> String {
+        serde_json::to_string(self).expect("settings can always be written as JSON")
+    }
+
+    /// Runs `main` on this thread, on a host that the cluster trusts.
+    pub fn on_host<T>(&self, main: impl AsyncFnOnce(Host) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let credentials = self.credentials.as_deref().map(Credentials::load).transpose()?;
+        weir_runtime::real::run_as(Path::new("."), credentials, main)
+    }
+
     /// Joins the cluster and plays the part. Returns only if the process has to start again.
     pub async fn run(self, host: Host, job: Job) -> anyhow::Result<Infallible> {
         let role = self.identity.role;
@@ -43,6 +68,11 @@ impl Launch {
             Role::Coordinator => weir_engine::coordinate(environment, job).await,
             other => anyhow::bail!("a job's program cannot be a {other}"),
         }
+    }
+
+    /// Does [`Launch::run`] on this thread.
+    pub fn serve(self, job: Job) -> anyhow::Result<Infallible> {
+        self.on_host(async |host| self.clone().run(host, job).await)
     }
 
     pub(crate) fn environment(&self, host: &Host, meta: Meta) -> Environment {
@@ -61,9 +91,6 @@ impl Launch {
 struct Arguments {
     /// `worker` or `coordinator`, for those who read a list of processes, or else `import`.
     role: String,
-    /// What the machine tells this process, as JSON.
-    #[arg(long, value_parser = |text: &str| serde_json::from_str::<Launch>(text))]
-    launch: Launch,
     /// How to import, as JSON.
     #[arg(long, value_parser = |text: &str| serde_json::from_str::<import::Options>(text))]
     options: Option<import::Options>,
@@ -100,10 +127,10 @@ pub fn main_with_import(
     if arguments.role != "import" {
         return serve(arguments, Job::new(lay_out));
     }
-    let Arguments { launch, options, files, .. } = arguments;
-    let Err(error) =
-        import::run(&launch, options.unwrap_or_default(), lay_out, async |import| fill(import, &files).await)
-    else {
+    let Arguments { options, files, .. } = arguments;
+    let fill = async |import: &Import| fill(import, &files).await;
+    let run = |launch| import::run(&launch, options.unwrap_or_default(), lay_out, fill);
+    let Err(error) = Launch::from_environment().and_then(run) else {
         return ExitCode::SUCCESS;
     };
     eprintln!("error: {error:#}");
@@ -116,8 +143,8 @@ fn start() -> Arguments {
     Arguments::parse()
 }
 
-fn serve(Arguments { role, launch, .. }: Arguments, job: Job) -> ExitCode {
-    let Err(error) = weir_runtime::real::run(Path::new("."), async |host| launch.run(host, job).await);
+fn serve(Arguments { role, .. }: Arguments, job: Job) -> ExitCode {
+    let Err(error) = Launch::from_environment().and_then(|launch| launch.serve(job));
     tracing::error!("the {role} stops: {error:#}");
     ExitCode::FAILURE
 }

@@ -32,9 +32,9 @@ pub struct Plan {
     pub far_end: Address,
 }
 
-pub fn main(launch: &str) -> Result<()> {
+pub fn main() -> Result<()> {
     tracing_subscriber::fmt().with_ansi(false).with_writer(std::io::stderr).init();
-    let launch: Launch = serde_json::from_str(launch)?;
+    let launch = Launch::from_environment()?;
     let plan: Plan = serde_json::from_str(&std::env::var(PLAN_VARIABLE).context("only the driver can run this job")?)?;
     let is_victim = launch.identity.address.as_ref() == Some(&plan.victim);
     let Err(error) = real::run(Path::new("."), async |mut host| {

@@ -18,9 +18,9 @@ use clap::Parser;
 use crate::options::Options;
 
 fn main() -> Result<()> {
-    match &std::env::args().collect::<Vec<_>>()[..] {
-        [_, _role, flag, launch] if flag == "--launch" => job::main(launch),
-        _ => compare(&Options::parse()),
+    match std::env::var_os(weir::Launch::VARIABLE) {
+        Some(_) => job::main(),
+        None => compare(&Options::parse()),
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod check;
 mod role;
+mod security;
 mod spread;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ use weir_meta::Identity;
 use weir_runtime::Address;
 
 pub use role::{Node, Role};
+pub use security::Security;
 pub use spread::Spread;
 
 /// The description of a cluster.
@@ -31,6 +33,8 @@ pub struct Config {
     /// What applies to all machines.
     #[serde(default)]
     pub settings: Settings,
+    /// Where the credentials are. Without it nothing is encrypted, and nobody has to log in.
+    pub security: Option<Security>,
     /// The outside systems that stand in for built-in ones, each a section of its own.
     #[serde(flatten)]
     pub connections: Connections,
@@ -155,7 +159,12 @@ impl Config {
     /// Reads and checks a file.
     pub fn load(path: &Path) -> Result<Config> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        text.parse().with_context(|| format!("{} is not a valid description of a cluster", path.display()))
+        let mut config: Config =
+            text.parse().with_context(|| format!("{} is not a valid description of a cluster", path.display()))?;
+        if let Some(security) = &mut config.security {
+            security.credentials = path.canonicalize()?.with_file_name("").join(&security.credentials);
+        }
+        Ok(config)
     }
 
     /// Reads a file that has only the sections for outside systems.
@@ -220,13 +229,13 @@ impl Config {
         if let Some(home) = part.and_then(|part| self.home_of(part)) {
             (identity.machine, identity.zone) = (home.name.clone(), home.zone().to_owned());
         }
-        self.launch(identity)
+        self.launch(identity, self.operator_folder())
     }
 
-    /// What the job's program is told when it is started as `identity`.
-    pub(crate) fn launch(&self, identity: Identity) -> weir::Launch {
+    /// What the job's program is told when it is started as `identity`, with a folder of `credentials`.
+    pub(crate) fn launch(&self, identity: Identity, credentials: Option<PathBuf>) -> weir::Launch {
         let (kafka, connections) = (self.addresses(Role::Log), self.connections.clone());
-        weir::Launch { identity, kafka, settings: self.job_settings(), connections }
+        weir::Launch { identity, kafka, settings: self.job_settings(), connections, credentials }
     }
 
     /// The machine that this computer is, whose store can take the first copy of `part` without the network.

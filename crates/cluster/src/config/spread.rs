@@ -66,7 +66,13 @@ impl Config {
         // In a large cluster the voters' machines have enough to do, so their turn comes last.
         let first = if count > SMALL_CLUSTER { core } else { 0 };
         hosting.iter().cycle().skip(first).take(workers.into()).for_each(|&index| machines[index].workers += 1);
-        Ok(Config { id: ClusterId(rand::random()), settings, connections: Default::default(), machines })
+        Ok(Config {
+            id: ClusterId(rand::random()),
+            settings,
+            security: None,
+            connections: Default::default(),
+            machines,
+        })
     }
 }
 

@@ -19,7 +19,7 @@ use weir_runtime::Address;
 pub use levers::Backup;
 
 use crate::process::ProcessTable;
-use crate::{Config, Ports, Process, Role, Settings, Spread, Status, machine};
+use crate::{Config, Ports, Process, Role, Security, Settings, Spread, Status, machine};
 
 const CONFIG_FILE: &str = "cluster.toml";
 
@@ -46,13 +46,21 @@ pub struct Layout {
     pub workers: u16,
     /// The outside systems that stand in for built-in ones.
     pub connections: Connections,
+    /// Whether it gets credentials, and so speaks only TLS.
+    pub is_secure: bool,
     /// The rest.
     pub settings: Settings,
 }
 
 impl Default for Layout {
     fn default() -> Layout {
-        Layout { machines: 5, workers: 5, connections: Connections::default(), settings: Settings::default() }
+        Layout {
+            machines: 5,
+            workers: 5,
+            connections: Connections::default(),
+            is_secure: false,
+            settings: Settings::default(),
+        }
     }
 }
 
@@ -112,6 +120,10 @@ impl LocalCluster {
         }
         for machine in &config.machines {
             machine::format(&config, &machine.name, &dir.join(&machine.name))?;
+        }
+        config.security = layout.is_secure.then(Security::default);
+        if let Some(security) = &config.security {
+            config.create_credentials(&dir.join(&security.credentials))?;
         }
         // Written last: from here on, a folder that is missing is one that was wiped.
         config.save(&dir.join(CONFIG_FILE))?;

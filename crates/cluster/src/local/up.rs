@@ -20,6 +20,8 @@ impl LocalCluster {
     ///
     /// A job that awaits an import is not waited for.
     pub fn up(&self) -> Result<Status> {
+        // Without them, machines that serve would seem to be down.
+        self.config.operator_credentials()?;
         let started = self.start_missing()?;
         self.wait_for_machines(&started, |status| status.unready_stores == 0)?;
         if self.config.settings.job.is_none() {
@@ -97,7 +99,7 @@ impl LocalCluster {
     }
 
     fn create_topics(&self) -> Result<()> {
-        real::run(&self.dir, async |host| {
+        real::run_as(&self.dir, self.config.operator_credentials()?, async |host| {
             let client = weir_kafka::Client::new(&host, self.kafka());
             for topic in BILLING_TOPICS {
                 let creating = client.create_topic(topic, self.config.settings.partitions as i32);

@@ -41,6 +41,7 @@ pub fn run(
 ) -> Result<()> {
     let config = Config::load(config_path)?;
     let machine = config.machine(name)?;
+    let credentials = config.credentials(machine)?;
     let folder = Folder::take(dir, &config, machine)?;
     let (weir, config_path) = (std::env::current_exe()?, config_path.canonicalize()?);
     let programs: Vec<_> = machine.nodes().map(|node| program(&weir, &config_path, &config, machine, node)).collect();
@@ -49,7 +50,7 @@ pub fn run(
     let most_files = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files })?;
 
-    real::run(&folder.path, async |host| {
+    real::run_as(&folder.path, credentials, async |host| {
         let address = machine.address(Role::Machine);
         let listener = TcpListener::bind((address.host.as_str(), address.port)).with_context(|| {
             format!("cannot listen on {address}: stop what uses that port, or change `host` or `ports.console`")
@@ -83,15 +84,15 @@ fn program(weir: &Path, config_path: &Path, config: &Config, machine: &Machine, 
     let role = node.role.name().into();
     if matches!(node.role, Role::Coordinator | Role::Worker) {
         let path = config.settings.job.clone().unwrap_or_else(|| weir.into());
-        return Program { node, path, arguments: vec![role, "--launch".into(), launch(config, machine, node).into()] };
+        return Program { node, path, arguments: vec![role], launch: Some(launch(config, machine, node)) };
     }
     let arguments = vec![role, "--config".into(), config_path.into(), "--name".into(), (&machine.name).into()];
-    Program { node, path: weir.into(), arguments }
+    Program { node, path: weir.into(), arguments, launch: None }
 }
 
 fn launch(config: &Config, machine: &Machine, node: Node) -> String {
     let identity = config.identity(machine, node).expect("a job's processes join the cluster");
-    serde_json::to_string(&config.launch(identity)).expect("settings can always be written as JSON")
+    config.launch(identity, config.credentials_folder(machine)).to_variable()
 }
 
 async fn trim_logs(folder: &Folder, machine: &Machine) {

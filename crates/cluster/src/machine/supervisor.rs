@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tokio::process::Command;
+use weir::Launch;
 use weir_allocator::HEAP_TUNING;
 
 use super::folder::{Folder, open_log};
@@ -24,6 +25,8 @@ pub(super) struct Program {
     pub node: Node,
     pub path: PathBuf,
     pub arguments: Vec<OsString>,
+    /// The value of [`Launch::VARIABLE`], for a job's program.
+    pub launch: Option<String>,
 }
 
 impl Program {
@@ -54,6 +57,7 @@ impl Program {
 
         let mut command = Command::new(&self.path);
         command.args(&self.arguments).current_dir(home).env(NODE_VARIABLE, &name).kill_on_drop(true);
+        command.envs(self.launch.iter().map(|launch| (Launch::VARIABLE, launch)));
         if std::env::var_os(HEAP_TUNING.0).is_none() {
             command.env(HEAP_TUNING.0, HEAP_TUNING.1);
         }

@@ -15,6 +15,7 @@ use loaded::Loaded;
 
 /// How long a renewed certificate may go unnoticed.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+const WARNING_DAYS: u64 = 30;
 
 /// The certificates and key in one folder. Clones are cheap, and new connections take up files that have changed.
 #[derive(Clone)]
@@ -66,6 +67,14 @@ impl Credentials {
     /// When the certificate expires.
     pub fn expiry(&self) -> SystemTime {
         self.current().loaded.expiry
+    }
+
+    /// What to tell the operator, once the certificate has a month or less to go.
+    pub fn warning(&self) -> Option<String> {
+        let days = self.expiry().duration_since(SystemTime::now()).unwrap_or_default().as_secs() / (24 * 3600);
+        let folder = self.folder().display();
+        let warning = || format!("The certificate in {folder} has {days} days left: run `weir credentials renew`.");
+        (days < WARNING_DAYS).then(warning)
     }
 
     /// The rules for one call to a port of the cluster, which show this certificate.

@@ -43,8 +43,13 @@ impl Cluster {
         let job = Job::new(move |pipeline| crate::job::lay_out(pipeline, records_a_second));
         let launch = |machine: &Machine, role, index: usize, port| {
             let identity = cluster.base.voters.identity(machine, role, index as u32, Some(port));
-            let launch =
-                Launch { identity, kafka: Vec::new(), settings: settings.clone(), connections: Default::default() };
+            let launch = Launch {
+                identity,
+                kafka: Vec::new(),
+                settings: settings.clone(),
+                connections: Default::default(),
+                credentials: None,
+            };
             let job = job.clone();
             machine.run(&format!("{role}-{index}"), async move |host| launch.clone().run(host, job.clone()).await);
         };

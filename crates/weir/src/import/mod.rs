@@ -33,7 +33,6 @@ mod progress;
 
 use std::num::NonZero;
 use std::panic::AssertUnwindSafe;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -46,7 +45,7 @@ use weir_engine::import::{BuiltShare, build_share, check_admitted, join_parts, p
 pub use weir_engine::import::{Import, ImportedArchive, ImportedState};
 use weir_engine::{Environment, Job, Pipeline};
 use weir_meta::Meta;
-use weir_runtime::{Host, real};
+use weir_runtime::Host;
 
 pub use self::lines::read_lines;
 use self::progress::Progress;
@@ -165,7 +164,7 @@ async fn gather(built: &mut mpsc::Receiver<Result<BuiltShare>>, shares: usize) -
 
 /// Runs `work` on this thread, in a session of its own. Leaving it frees whatever was written and not published.
 fn in_session(launch: &Launch, work: impl AsyncFnOnce(&Environment) -> Result<()>) -> Result<()> {
-    real::run(Path::new("."), async |host: Host| {
+    launch.on_host(async |host: Host| {
         let joining = host.timeout(JOINING_PATIENCE, Meta::join(&host, launch.identity.clone()));
         let meta = joining.await.context("cannot reach the cluster: see `weir status`")?;
         let environment = launch.environment(&host, meta.clone());

@@ -1,0 +1,124 @@
+//! The commands that make and renew certificates.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use weir_cluster::{Config, Security};
+use weir_security::Authority;
+
+use crate::output::say;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Secure a cluster: make its authority, a folder for each machine and for operators, and its first users.
+    Create(Place),
+    /// Make the folder of a machine that is new, or has a new host.
+    Issue(Issue),
+    /// Give every machine and the operators a new key and certificate.
+    Renew(Signing),
+}
+
+#[derive(Args)]
+pub struct Place {
+    /// The folder of a cluster on this computer
+    #[arg(long, conflicts_with = "config")]
+    dir: Option<PathBuf>,
+    /// The cluster.toml of real machines
+    #[arg(long, default_value = "cluster.toml")]
+    config: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Signing {
+    #[command(flatten)]
+    place: Place,
+    /// How long the certificates last [default: 730days]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    valid_for: Option<Duration>,
+}
+
+#[derive(Args)]
+pub struct Issue {
+    #[command(flatten)]
+    signing: Signing,
+    /// The machine's name, or `operator` for operators' computers
+    #[arg(long)]
+    name: String,
+    /// The name or IP address at which others reach it [default: as in cluster.toml]
+    #[arg(long)]
+    host: Option<String>,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Command::Create(place) => create(&place.config_file()),
+            Command::Issue(issue) => issue.run(),
+            Command::Renew(signing) => {
+                let folders = signing.open()?.1.renew()?;
+                folders.iter().try_for_each(|folder| say!("Renewed {}", folder.display()))?;
+                Ok(say!("Copy each folder to its holder. Running processes take it up, with no restart.")?)
+            }
+        }
+    }
+}
+
+fn create(path: &Path) -> Result<()> {
+    let config = Config::load(path)?;
+    let root = match &config.security {
+        Some(security) => security.credentials.clone(),
+        None => path.with_file_name(Security::default().credentials),
+    };
+    config.create_credentials(&root)?;
+    if config.security.is_none() {
+        add_section(path).with_context(|| format!("cannot add [security] to {}", path.display()))?;
+    }
+    let (root, path) = (root.display(), path.display());
+    say!("The cluster in {path} is secured. In {root}:")?;
+    say!("  NAME/           each machine's own: copy only that one to it, along with the changed {path}")?;
+    say!("  operator/       for a computer that runs `weir status` or `weir import`. It has all rights")?;
+    say!("  authority.pem   for every client to trust")?;
+    say!("  passwords/      of the users admin, producer and reader")?;
+    say!("  authority.key   signs certificates: keep it safe, and off the machines")?;
+    Ok(say!("Machines that are running without credentials must all be restarted. See docs/security.md.")?)
+}
+
+/// Appends, so that the operator's comments stay.
+fn add_section(path: &Path) -> std::io::Result<()> {
+    let mut file = File::options().append(true).open(path)?;
+    file.write_all(format!("\n[security]\ncredentials = {:?}\n", Security::default().credentials).as_bytes())?;
+    file.sync_all()
+}
+
+impl Place {
+    fn config_file(&self) -> PathBuf {
+        self.dir.as_ref().map_or_else(|| self.config.clone(), |dir| dir.join("cluster.toml"))
+    }
+}
+
+impl Signing {
+    fn open(&self) -> Result<(Config, Authority)> {
+        let config = Config::load(&self.place.config_file())?;
+        let authority = config.authority()?.issuing_for(self.valid_for.unwrap_or(Authority::LIFETIME));
+        Ok((config, authority))
+    }
+}
+
+impl Issue {
+    fn run(self) -> Result<()> {
+        let (config, authority) = self.signing.open()?;
+        let folder = match (self.name.as_str(), &self.host) {
+            (Authority::OPERATOR, None) => authority.issue_to_operator()?,
+            (name, Some(host)) => authority.issue_to_machine(name, host)?,
+            (name, None) => {
+                let machine = config.machine(name).context("give --host for a machine that is new")?;
+                authority.issue_to_machine(name, &machine.host)?
+            }
+        };
+        Ok(say!("Wrote {}. Copy it to its holder, into the same place beside cluster.toml.", folder.display())?)
+    }
+}

@@ -1,0 +1,79 @@
+#![allow(clippy::disallowed_methods, reason = "certificates live by the real clock")]
+
+use std::os::unix::fs::PermissionsExt;
+use std::time::SystemTime;
+
+use super::*;
+use crate::Users;
+
+fn new_authority() -> (tempfile::TempDir, Authority) {
+    let dir = tempfile::tempdir().unwrap();
+    let authority = Authority::create(&dir.path().join("credentials")).unwrap();
+    (dir, authority)
+}
+
+fn complaint(folder: &Path) -> String {
+    Credentials::load(folder).err().expect("it should be refused").to_string()
+}
+
+#[test]
+fn a_machine_gets_the_users_and_nothing_that_signs_or_logs_in() {
+    let (_dir, authority) = new_authority();
+    let folder = authority.issue_to_machine("m1", "10.0.0.1").unwrap();
+    let mut files: Vec<_> = fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+    files.sort();
+    assert_eq!(files, ["authority.pem", "certificate.pem", "host", "key.pem", "users.toml"]);
+
+    let password_file = Authority::password_file(&authority.root, Authority::READER);
+    for secret in [&password_file, &authority.root.join(KEY_FILE), &folder.join("key.pem"), &folder, &authority.root] {
+        assert_eq!(secret.metadata().unwrap().permissions().mode() & 0o077, 0, "{secret:?}");
+    }
+    let users = Users::open(folder.join(USERS_FILE));
+    let login = users.check_password(Authority::READER, fs::read_to_string(password_file).unwrap().trim()).unwrap();
+    assert_eq!(users.rights(&login).unwrap().iter().collect::<Vec<_>>(), [Right::Read]);
+    assert!(Authority::create(&authority.root).is_err(), "an authority must never be overwritten");
+}
+
+#[test]
+fn a_certificate_is_good_only_for_its_host() {
+    let (_dir, authority) = new_authority();
+    let machine = Credentials::load(&authority.issue_to_machine("m1", "one.example").unwrap()).unwrap();
+    let operator = Credentials::load(&authority.issue_to_operator().unwrap()).unwrap();
+    machine.check_host("one.example").unwrap();
+    for refusal in [machine.check_host("two.example"), operator.check_host("one.example")] {
+        assert!(refusal.unwrap_err().to_string().contains("is for another host"));
+    }
+}
+
+#[test]
+fn each_wrong_folder_says_what_is_wrong() {
+    let ((_dir, ours), (_other_dir, theirs)) = (new_authority(), new_authority());
+    let (own, foreign) = (ours.issue_to_operator().unwrap(), theirs.issue_to_operator().unwrap());
+    fs::copy(foreign.join("key.pem"), own.join("key.pem")).unwrap();
+    assert!(complaint(&own).contains("not the key of the certificate"));
+    fs::copy(foreign.join("certificate.pem"), own.join("certificate.pem")).unwrap();
+    assert!(complaint(&own).contains("from another authority"));
+    fs::remove_file(own.join("certificate.pem")).unwrap();
+    assert!(complaint(&own).contains("certificate.pem"));
+
+    ours.issuing_for(Duration::ZERO).issue_to_operator().unwrap();
+    std::thread::sleep(Duration::from_millis(1100));
+    assert!(complaint(&own).contains("has expired: run `weir credentials renew`"));
+}
+
+#[test]
+fn a_running_process_takes_up_a_renewal_and_survives_a_broken_one() {
+    let (_dir, authority) = new_authority();
+    let authority = authority.issuing_for(Duration::from_secs(3600));
+    let folder = authority.issue_to_machine("m1", "one.example").unwrap();
+    let credentials = Credentials::load(&folder).unwrap();
+    let hours_left = || {
+        std::thread::sleep(Duration::from_millis(1100));
+        credentials.expiry().duration_since(SystemTime::now()).unwrap().as_secs().div_ceil(3600)
+    };
+    fs::write(folder.join("key.pem"), "half a file").unwrap();
+    assert_eq!(hours_left(), 1);
+    assert_eq!(authority.issuing_for(Duration::from_secs(7200)).renew().unwrap(), [folder]);
+    assert_eq!(hours_left(), 2);
+    credentials.check_host("one.example").unwrap();
+}
