@@ -29,7 +29,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 pub use config::{Config, Machine, Node, Ports, Role, Security, Settings, Spread};
-pub use http::Peers;
+pub use http::{Peers, console_client};
 pub use local::{Backup, Layout, LocalCluster};
 pub use monitor::{MachineUsage, Monitor, Observation};
 pub use process::Process;

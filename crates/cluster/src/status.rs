@@ -95,7 +95,7 @@ impl Status {
     /// Machines that have none of the `known` processes are asked for theirs.
     pub(crate) async fn gather(host: &Host, config: &Config, known: Vec<Process>) -> Status {
         let voters = Voters::new(host, config.id, &config.addresses(Role::Meta));
-        let peers = Peers::new(config);
+        let peers = Peers::new(host);
         let lists = join_all(config.machines.iter().map(|machine| processes_of(host, &peers, machine, &known)));
         let (lists, votes, job) = tokio::join!(lists, voters.status(PROBE_PATIENCE), ask_coordinators(host, config));
         let may_have_quorum = votes.iter().flatten().filter(|vote| !vote.is_gated).count() > votes.len() / 2;
@@ -110,7 +110,8 @@ impl Status {
         };
 
         let is_awake = |list: &Vec<Process>| list.first().is_some_and(|process| !process.paused);
-        let console = config.machines[lists.iter().position(is_awake).unwrap_or(0)].address(Role::Machine);
+        let console =
+            config.machines[lists.iter().position(is_awake).unwrap_or(0)].console_url(host.credentials().is_some());
         let mut status = Status {
             kafka: match &config.connections.kafka {
                 Some(kafka) => kafka.brokers.clone(),
@@ -120,7 +121,7 @@ impl Status {
                 Some(postgres) => vec![Address::new(&postgres.host, postgres.port)],
                 None => config.addresses(Role::Ledger),
             },
-            console: format!("http://{console}"),
+            console,
             missing_copies: catalog.as_ref().map(|catalog| catalog.stores.missing_copies),
             catching_up: votes.iter().filter(|vote| vote.is_none_or(|vote| vote.is_catching_up)).count(),
             epoch: catalog.as_ref().map(|catalog| catalog.epoch),

@@ -39,7 +39,7 @@ impl Site {
             host: host.clone(),
             dir: dir.to_owned(),
             voters: Voters::new(host, config.id, &config.addresses(Role::Meta)),
-            peers: Peers::new(config),
+            peers: Peers::new(host),
             config: Rc::new(config.clone()),
             machine: machine.clone(),
             gauge: RefCell::new(Gauge::new()),

@@ -61,7 +61,7 @@ impl<'a> Monitor<'a> {
             host: host.clone(),
             config,
             voters: Voters::new(host, config.id, &config.addresses(Role::Meta)),
-            peers: Peers::new(config),
+            peers: Peers::new(host),
             started: Instant::now(),
             accounts: config.machines.iter().map(|_| Account::default()).collect(),
         }
