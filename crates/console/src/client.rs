@@ -9,7 +9,8 @@ use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
-use weir_cluster::{Config, LocalCluster, Machine, Role};
+use weir_cluster::{Config, LocalCluster, Machine, console_client};
+use weir_runtime::{Tls, TlsFiles};
 
 use crate::reply::Explanation;
 
@@ -43,7 +44,7 @@ pub struct Target {
     /// The description of a cluster of real machines
     #[arg(long)]
     config: Option<PathBuf>,
-    /// Who to log in as, if the cluster is secured
+    /// Who to log in as, if the cluster is secured [default: show the operator's certificate]
     #[arg(long, requires = "password_file")]
     user: Option<String>,
     /// A file that holds this user's password
@@ -76,11 +77,16 @@ impl Target {
 }
 
 impl Client {
-    /// Connects to nothing yet.
+    /// Connects to nothing yet. On a secured cluster, one without a `login` shows the operator's certificate.
     pub fn new(config: &Config, login: Option<Login>) -> Result<Client> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let http = reqwest::Client::builder().no_proxy().tls_built_in_root_certs(false).pool_max_idle_per_host(0);
-        Ok(Client { config: config.clone(), login, http: http.build()?, runtime })
+        let tls = match (&login, config.authority_file()) {
+            (None, None) => None,
+            (Some(_), None) => bail!("the cluster is not secured, so it has no users: leave out --user"),
+            (Some(_), ca_file) => Some(Tls::load(&TlsFiles { ca_file, ..TlsFiles::default() })?.config()),
+            (None, Some(_)) => config.operator_credentials()?.map(|credentials| (*credentials.client()).clone()),
+        };
+        Ok(Client { config: config.clone(), login, http: console_client(tls), runtime })
     }
 
     /// The cluster's description.
@@ -125,7 +131,7 @@ impl Client {
     }
 
     fn request(&self, machine: &Machine, method: Method, path: &str) -> RequestBuilder {
-        let url = format!("http://{}{path}", machine.address(Role::Machine));
+        let url = machine.console_url(self.config.security.is_some()) + path;
         let request = self.http.request(method, url).timeout(PATIENCE);
         match &self.login {
             Some(Login { user, password }) => request.basic_auth(user, Some(password)),
