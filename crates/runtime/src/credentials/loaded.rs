@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
@@ -44,7 +45,9 @@ impl Loaded {
         let expiry = check_now(&*required, &certificate)
             .map_err(|cause| unusable(&folder.join(Credentials::CERTIFICATE_FILE), explain(&cause)))?;
 
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        // A server takes P-384 whenever it is offered, which makes the storm of calls in a recovery several times dearer.
+        let offer = CryptoProvider { kx_groups: vec![kx_group::X25519], ..CryptoProvider::clone(&provider) };
+        let mut client = ClientConfig::builder_with_provider(Arc::new(offer))
             .with_protocol_versions(&[&TLS13])
             .expect("ring has TLS 1.3")
             .with_webpki_verifier(server_verifier.clone())

@@ -1,6 +1,4 @@
-//! What the certificates say. All keys are ECDSA on P-256, which browsers, Java, libpq and librdkafka all accept.
-
-#![allow(clippy::disallowed_methods, reason = "certificates live by the real clock, and are never simulated")]
+//! What the certificates say.
 
 use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
@@ -15,6 +13,11 @@ use rcgen::{
 const AUTHORITY_LIFETIME: Duration = Duration::from_secs(30 * 365 * 24 * 3600);
 /// A machine whose clock is behind must not refuse a new certificate.
 const BACKDATING: Duration = Duration::from_secs(24 * 3600);
+
+/// Browsers, Java, libpq and librdkafka all accept P-256. The library's default, P-384, makes handshakes far dearer.
+pub(super) fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
+}
 
 pub(super) fn of_authority(key: &KeyPair) -> Result<String> {
     Ok(authority(key).self_signed(key)?.pem())

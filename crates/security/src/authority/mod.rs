@@ -54,7 +54,7 @@ impl Authority {
     pub fn create(root: &Path) -> Result<Authority> {
         ensure!(!root.exists(), "{} exists. Nothing was changed. Move it away to start over", root.display());
         make_folder(&root.join(PASSWORDS_FOLDER))?;
-        let key = KeyPair::generate()?;
+        let key = certificates::new_key()?;
         write_secret(&root.join(KEY_FILE), key.serialize_pem())?;
         write_secret(&root.join(Credentials::AUTHORITY_FILE), certificates::of_authority(&key)?)?;
         let first_users = [
@@ -125,7 +125,7 @@ impl Authority {
     }
 
     fn issue(&self, name: &str, host: Option<&str>) -> Result<PathBuf> {
-        let (folder, key) = (self.root.join(name), KeyPair::generate()?);
+        let (folder, key) = (self.root.join(name), certificates::new_key()?);
         let certificate = certificates::of_holder(&self.key, &key, name, host, self.lifetime)?;
         make_folder(&folder)?;
         self.copy(Credentials::AUTHORITY_FILE, &folder)?;

@@ -1,5 +1,3 @@
-#![allow(clippy::disallowed_methods, reason = "certificates live by the real clock")]
-
 use std::os::unix::fs::PermissionsExt;
 use std::time::SystemTime;
 

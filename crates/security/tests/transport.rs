@@ -1,0 +1,195 @@
+//! Mutual TLS on real sockets: whom a port lets in, and that frames behave as they do on a bare one.
+
+use std::io::{ErrorKind, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use weir_runtime::{Address, Connection, Credentials, Host, Listener, Standing, Tls, TlsFiles, real};
+use weir_security::Authority;
+
+const LARGEST_FRAME: usize = 1 << 20;
+const MOMENT: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The folders of one machine of this cluster, of its operator, and of a machine of another cluster.
+struct Folders {
+    own: PathBuf,
+    operator: PathBuf,
+    foreign: PathBuf,
+    authority: Authority,
+}
+
+fn check(test: impl AsyncFnOnce(Host, &Folders)) {
+    let dir = tempfile::tempdir().unwrap();
+    let [ours, theirs] = ["ours", "theirs"].map(|name| Authority::create(&dir.path().join(name)).unwrap());
+    let [own, foreign] = [&ours, &theirs].map(|authority| authority.issue_to_machine("m1", "127.0.0.1").unwrap());
+    let folders = Folders { own, operator: ours.issue_to_operator().unwrap(), foreign, authority: ours };
+    real::run_as(dir.path(), Some(Credentials::load(&folders.own).unwrap()), async |host| {
+        host.timeout(PATIENCE, test(host.clone(), &folders)).await.unwrap();
+    });
+}
+
+/// A caller that trusts the authority in `trusted`, and shows the certificate in `shown`.
+fn caller(trusted: &Path, shown: Option<&Path>) -> Tls {
+    let files = TlsFiles {
+        ca_file: Some(trusted.join(Credentials::AUTHORITY_FILE)),
+        certificate_file: shown.map(|folder| folder.join(Credentials::CERTIFICATE_FILE)),
+        key_file: shown.map(|folder| folder.join(Credentials::KEY_FILE)),
+    };
+    Tls::load(&files).unwrap()
+}
+
+fn free_address() -> Address {
+    Address::new("127.0.0.1", TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port())
+}
+
+async fn pair(host: &Host) -> (Connection, Connection) {
+    let address = free_address();
+    let mut listener = host.listen(&address, LARGEST_FRAME).await.unwrap();
+    let (client, server) = futures::join!(host.connect(&address, LARGEST_FRAME), listener.accept());
+    (client.unwrap(), server)
+}
+
+/// Tells every caller its standing.
+async fn greet(mut listener: Box<dyn Listener>) {
+    loop {
+        let (mut connection, standing) = listener.accept_with_standing().await;
+        _ = connection.sender.send(vec![vec![format!("{standing:?}").into()]]).await;
+    }
+}
+
+/// What the port takes `tls` for, or nothing if one side rejects the other.
+async fn standing(host: &Host, address: &Address, tls: &Tls) -> Option<Standing> {
+    let call = async { host.connect_securely(address, LARGEST_FRAME, tls).await?.receiver.receive().await };
+    let greeting = call.await.inspect_err(|error| assert!(Tls::is_rejection(error), "{error}")).ok()?;
+    Some(if greeting == "Trusted" { Standing::Trusted } else { Standing::Stranger })
+}
+
+#[test]
+fn only_a_public_port_takes_strangers_and_none_takes_a_foreign_or_expired_certificate() {
+    check(async |host, Folders { own, operator, foreign, .. }| {
+        let authority = Authority::open(own.parent().unwrap()).unwrap().issuing_for(Duration::ZERO);
+        let lapsed = authority.issue_to_machine("m2", "127.0.0.1").unwrap();
+        host.sleep(Duration::from_millis(1100)).await;
+        let internal = free_address();
+        let _internal = host.spawn(greet(host.listen(&internal, LARGEST_FRAME).await.unwrap()));
+        let public = free_address();
+        let _public = host.spawn(greet(host.listen_publicly(&public, LARGEST_FRAME).await.unwrap()));
+        for (shown, expected) in [
+            (Some(own), [Some(Standing::Trusted); 2]),
+            (Some(operator), [Some(Standing::Trusted); 2]),
+            (None, [None, Some(Standing::Stranger)]),
+            (Some(foreign), [None, None]),
+            (Some(&lapsed), [None, None]),
+        ] {
+            let tls = caller(own, shown.map(PathBuf::as_path));
+            let found = [standing(&host, &internal, &tls).await, standing(&host, &public, &tls).await];
+            assert_eq!(found, expected, "{shown:?}");
+        }
+    });
+}
+
+#[test]
+fn a_caller_refuses_a_server_of_another_cluster_or_host_and_an_operator_as_a_server() {
+    check(async |host, Folders { own, operator, foreign, authority }| {
+        let elsewhere = authority.issue_to_machine("m2", "10.0.0.2").unwrap();
+        for (folder, is_accepted) in [(own, true), (foreign, false), (&elsewhere, false), (operator, false)] {
+            let (address, folder) = (free_address(), folder.clone());
+            let (is_listening, listening) = futures::channel::oneshot::channel();
+            let (_alive, ended) = futures::channel::oneshot::channel::<()>();
+            let place = address.clone();
+            std::thread::spawn(move || {
+                real::run_as(&folder, Some(Credentials::load(&folder).unwrap()), async |host| {
+                    let _greeting = host.spawn(greet(host.listen_publicly(&place, LARGEST_FRAME).await.unwrap()));
+                    is_listening.send(()).unwrap();
+                    _ = ended.await;
+                });
+            });
+            listening.await.unwrap();
+            let outcome = host.connect(&address, LARGEST_FRAME).await.map(drop);
+            assert_eq!(
+                outcome.map_err(|error| Tls::is_rejection(&error)),
+                if is_accepted { Ok(()) } else { Err(true) }
+            );
+        }
+    });
+}
+
+#[test]
+fn idle_callers_cannot_shut_a_port_or_pile_up() {
+    const IDLE_CALLERS: usize = 2100;
+    check(async |host, folders| {
+        let address = free_address();
+        let _greeting = host.spawn(greet(host.listen(&address, LARGEST_FRAME).await.unwrap()));
+        let mut idle: Vec<_> = (0..IDLE_CALLERS).map(|_| TcpStream::connect(address.to_string()).unwrap()).collect();
+        idle[0].write_all(&[22, 3, 1]).unwrap();
+        let tls = caller(&folders.own, Some(&folders.own));
+        assert_eq!(standing(&host, &address, &tls).await, Some(Standing::Trusted));
+
+        let is_open = |socket: &TcpStream| {
+            socket.set_nonblocking(true).unwrap();
+            socket.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+        };
+        assert!(!is_open(&idle[0]) && is_open(&idle[IDLE_CALLERS - 1]), "only the oldest should have made room");
+        while is_open(&idle[IDLE_CALLERS - 1]) {
+            host.sleep(MOMENT).await;
+        }
+    });
+}
+
+#[test]
+fn frames_cross_both_ways_at_once_through_cancelled_receives() {
+    let frame = |number: usize| {
+        let length = [0, 1, 16_380, 16_385, 200_000, LARGEST_FRAME][number % 6];
+        Bytes::from_iter((0..length).map(|index| ((index + number) % 251) as u8))
+    };
+    let converse = async |Connection { mut sender, mut receiver }| {
+        let pieces = |frame: Bytes| vec![frame.slice(..frame.len() / 3), frame.slice(frame.len() / 3..)];
+        let sending = async { sender.send((0..120).map(frame).map(pieces).collect()).await.unwrap() };
+        let receiving = async {
+            for number in 0..120 {
+                let received = match receiver.receive().now_or_never() {
+                    Some(at_once) => at_once,
+                    None => receiver.receive().await,
+                };
+                assert!(received.unwrap() == frame(number));
+            }
+        };
+        futures::join!(sending, receiving);
+    };
+    check(async |host, _| {
+        let (client, server) = pair(&host).await;
+        futures::join!(converse(client), converse(server));
+    });
+}
+
+#[test]
+fn a_peer_that_does_not_read_holds_the_sender_back() {
+    const FRAMES: usize = 128;
+    check(async |host, _| {
+        let (mut client, mut server) = pair(&host).await;
+        let frames = vec![vec![Bytes::from(vec![7; LARGEST_FRAME])]; FRAMES];
+        let mut sending = host.spawn(async move { client.sender.send(frames).await });
+        assert!(host.timeout(MOMENT * 5, &mut sending).await.is_err());
+        for _ in 0..FRAMES {
+            server.receiver.receive().await.unwrap();
+        }
+        sending.await.unwrap();
+    });
+}
+
+#[test]
+fn each_direction_closes_by_itself() {
+    check(async |host, _| {
+        let (Connection { mut sender, mut receiver }, mut server) = pair(&host).await;
+        sender.send(vec![vec!["last".into()]]).await.unwrap();
+        drop(sender);
+        assert_eq!(server.receiver.receive().await.unwrap(), "last");
+        assert_eq!(server.receiver.receive().await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+        server.sender.send(vec![vec!["still open this way".into()]]).await.unwrap();
+        assert_eq!(receiver.receive().await.unwrap(), "still open this way");
+    });
+}
