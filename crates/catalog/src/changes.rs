@@ -133,6 +133,11 @@ struct Sender {
 }
 
 impl History {
+    /// The [`Context::running_ms`] of the latest change.
+    pub(crate) fn running_ms(&self) -> u64 {
+        self.running_ms
+    }
+
     /// Why the catalog has stopped, if it has.
     pub fn halted(&self) -> Option<Rewound> {
         self.halted

@@ -174,6 +174,7 @@ queries! {
     // The ledger.
     ledger::Head,
     ledger::ListPrepared,
+    ledger::SurveyWaiting,
     ledger::ReadView,
     ledger::CountRuns,
     ledger::Claims,

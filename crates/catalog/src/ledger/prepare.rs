@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
@@ -32,6 +33,8 @@ impl fmt::Display for TransactionId {
 pub(super) struct Transaction {
     pub tables: Vec<TableFiles>,
     pub committed: bool,
+    /// By [`Context::running_ms`].
+    pub prepared_at_ms: u64,
 }
 
 impl Transaction {
@@ -97,7 +100,7 @@ pub struct Prepare {
 impl Command for Prepare {
     type Reply = Result<Retention, Refusal>;
 
-    fn apply(self, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         catalog.ledger.check_unused(self.id)?;
         for written in &self.tables {
             let table = catalog.ledger.tables.get(&written.table).filter(|table| table.schema.validate().is_ok());
@@ -108,7 +111,7 @@ impl Command for Prepare {
         }
         self.check_files(&catalog.extents)?;
         self.written.into_iter().for_each(|span| catalog.extents.confirm(span));
-        let transaction = Transaction { tables: self.tables, committed: false };
+        let transaction = Transaction { tables: self.tables, committed: false, prepared_at_ms: context.running_ms };
         transaction.extents().into_iter().for_each(|extent| catalog.extents.retain(extent));
         catalog.ledger.transactions.insert(self.id, transaction);
         Ok(catalog.ledger.retention)
@@ -191,5 +194,28 @@ impl Query for ListPrepared {
     fn answer(&self, catalog: &Catalog) -> Self::Reply {
         let transactions = catalog.ledger.transactions.iter();
         transactions.filter(|(_, transaction)| !transaction.committed).map(|(id, _)| *id).collect()
+    }
+}
+
+/// Asks about the transactions that are pre-committed, and neither visible nor aborted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SurveyWaiting;
+
+/// Output that is durable, and that readers cannot see yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiting {
+    /// How many transactions.
+    pub transactions: usize,
+    /// How long the oldest has waited, to within the two seconds between ticks. Zero if there is none.
+    pub longest: Duration,
+}
+
+impl Query for SurveyWaiting {
+    type Reply = Waiting;
+
+    fn answer(&self, catalog: &Catalog) -> Waiting {
+        let (now_ms, transactions) = (catalog.history.running_ms(), &catalog.ledger.transactions);
+        let ages_ms = transactions.values().map(|transaction| now_ms.saturating_sub(transaction.prepared_at_ms));
+        Waiting { transactions: transactions.len(), longest: Duration::from_millis(ages_ms.max().unwrap_or(0)) }
     }
 }
