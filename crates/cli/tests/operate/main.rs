@@ -1,0 +1,6 @@
+//! Watching, changing and securing a cluster of real processes.
+
+#[path = "../command/mod.rs"]
+#[allow(dead_code)]
+mod command;
+mod http;
