@@ -297,6 +297,10 @@ pub struct Machine {
 }
 
 impl Machine {
+    pub fn name(&self) -> &str {
+        &self.place.name
+    }
+
     pub fn run(self) -> Result<()> {
         if self.until_input_ends {
             std::thread::spawn(|| {

@@ -11,11 +11,9 @@ mod program;
 mod roles;
 
 use std::env::current_exe;
-use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::Parser;
-use tracing_subscriber::EnvFilter;
 
 use output::say;
 
@@ -67,20 +65,16 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    let default_level = if matches!(command, Command::Machine(_) | Command::Role(_)) { "info" } else { "error" };
-    let filter = EnvFilter::try_from_env("WEIR_LOG").unwrap_or_else(|_| default_level.into());
-    let is_terminal = std::io::stderr().is_terminal();
-    let messages = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    // A full disk must not stop a process merely because it cannot complain.
-    messages.with_ansi(is_terminal).log_internal_errors(false).init();
+    let machine = match &command {
+        Command::Machine(machine) => Some(machine.name().to_owned()),
+        Command::Role(role) => role.machine(),
+        _ => None,
+    };
+    weir::logs::start(machine.as_deref());
 
-    match run(command) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    let Err(error) = run(command) else { return ExitCode::SUCCESS };
+    weir::logs::tell_of_failure(&error);
+    ExitCode::FAILURE
 }
 
 fn run(command: Command) -> anyhow::Result<()> {

@@ -41,6 +41,16 @@ pub struct Place {
 }
 
 impl Command {
+    /// The machine that started this process.
+    pub fn machine(&self) -> Option<String> {
+        match self {
+            Command::Meta(place) | Command::Store(place) | Command::Log(place) | Command::Ledger(place) => {
+                Some(place.name.clone())
+            }
+            Command::Coordinator | Command::Worker => weir::Launch::machine(),
+        }
+    }
+
     /// Returns only with an error.
     pub fn run(self) -> Result<()> {
         match self {

@@ -9,11 +9,9 @@ use std::path::{Path, PathBuf};
 
 use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
+pub(crate) use weir::logs::NODE_VARIABLE;
 
 use crate::config::{Machine, Role};
-
-/// The variable in which a machine tells a process its name, like `worker-3`.
-pub(crate) const NODE_VARIABLE: &str = "WEIR_NODE";
 
 /// A running process of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

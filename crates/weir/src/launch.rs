@@ -46,6 +46,11 @@ impl Launch {
         serde_json::from_str(&text).context("the machine and the job's program are of different builds of Weir")
     }
 
+    /// The machine that started this process, if one did.
+    pub fn machine() -> Option<String> {
+        Launch::from_environment().ok().map(|launch| launch.identity.machine)
+    }
+
     /// The value for [`Launch::VARIABLE`].
     pub fn to_variable(&self) -> String {
         serde_json::to_string(self).expect("settings can always be written as JSON")
@@ -138,8 +143,7 @@ pub fn main_with_import(
 }
 
 fn start() -> Arguments {
-    let level = tracing_subscriber::EnvFilter::try_from_env("WEIR_LOG").unwrap_or_else(|_| "info".into());
-    tracing_subscriber::fmt().with_env_filter(level).with_ansi(false).with_writer(std::io::stderr).init();
+    crate::logs::start(Launch::machine().as_deref());
     Arguments::parse()
 }
 

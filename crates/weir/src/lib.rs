@@ -71,6 +71,7 @@ pub mod json;
 mod launch;
 pub mod ledger;
 pub mod log;
+pub mod logs;
 mod s3;
 
 pub use anyhow::{Error, Result};

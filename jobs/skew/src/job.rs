@@ -33,7 +33,7 @@ pub struct Plan {
 }
 
 pub fn main() -> Result<()> {
-    tracing_subscriber::fmt().with_ansi(false).with_writer(std::io::stderr).init();
+    weir::logs::start(Launch::machine().as_deref());
     let launch = Launch::from_environment()?;
     let plan: Plan = serde_json::from_str(&std::env::var(PLAN_VARIABLE).context("only the driver can run this job")?)?;
     let is_victim = launch.identity.address.as_ref() == Some(&plan.victim);

@@ -181,7 +181,8 @@ impl Coordinator {
                 for (member, deployment) in run.members.iter().zip(deployments) {
                     self.effects.push_back(Effect::Send(member.session, Order::Deploy(Box::new(deployment))));
                 }
-                tracing::info!("{generation} starts from {} on {} workers", checkpoint.epoch, run.members.len());
+                let (epoch, workers) = (checkpoint.epoch.0, run.members.len());
+                tracing::info!(generation = generation.0, epoch, workers, "a generation starts from a checkpoint");
                 self.phase = Phase::Running(run);
             }
             Phase::Running(run) => {
@@ -286,6 +287,8 @@ impl Coordinator {
         };
         let report =
             CheckpointReport { committed_at_ms, decision, commit, total: now - *injected_at, ..report.clone() };
+        let took_ms = report.total.as_millis() as u64;
+        tracing::info!(generation = run.generation.0, epoch = run.epoch.0, took_ms, "an epoch is committed");
         push_bounded(&mut self.report.checkpoints, report, KEPT_CHECKPOINTS);
         (self.report.committed, self.report.problem, self.failures) = (run.epoch, None, 0);
 
@@ -324,7 +327,8 @@ impl Coordinator {
     }
 
     fn restart(&mut self, now: Moment, cause: String, pause: Duration) {
-        tracing::warn!("going back to the latest checkpoint: {cause}");
+        let (generation, epoch) = (self.report.generation.0, self.report.committed.0);
+        tracing::warn!(generation, epoch, "going back to the latest checkpoint: {cause}");
         let recovery = RecoveryReport { began_at_ms: self.wall_clock_ms(now), cause, took: None };
         push_bounded(&mut self.report.recoveries, recovery, KEPT_RECOVERIES);
         let preparing = Phase::Preparing { recovered: None, not_before: now + pause };

@@ -146,7 +146,7 @@ impl Worker {
         let host = self.environment.host.clone();
         let task = self.environment.host.spawn(async move {
             let Err(failure) = running.run(deployment, &switchboard).await;
-            tracing::warn!("{generation} cannot go on: {failure}");
+            tracing::warn!(generation = generation.0, "this worker cannot go on: {failure}");
             if let Failure::PeerLost(..) = failure {
                 host.sleep(RIGHT_OF_WAY).await;
             }

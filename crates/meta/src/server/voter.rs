@@ -103,7 +103,7 @@ impl Voter {
                 self.apply_events();
             }
         } else if let Some(term) = self.state.replica.leading() {
-            tracing::info!("leading in term {term}");
+            tracing::info!(term, "leading the voters");
             self.leadership = Some(Leadership::new(term, &self.state.catalog));
         }
         if let Some(leadership) = &mut self.leadership {

@@ -1,0 +1,83 @@
+//! Where the messages of Weir's programs go, and in what form.
+//!
+//! [`main`](crate::main) sets this up. `WEIR_LOG` chooses the messages, as in `debug` or `info,weir_store=debug`.
+//! With `WEIR_LOG_FORMAT=json` each is one line of JSON, which also says what machine and process it is from.
+
+use std::fmt;
+use std::io::{IsTerminal, stderr};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tracing::{Event, Subscriber};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::{self, Writer};
+use tracing_subscriber::fmt::{FmtContext, FormatEvent, FormatFields};
+use tracing_subscriber::registry::LookupSpan;
+
+/// The variable in which a machine tells a process its name, like `worker-3`.
+pub const NODE_VARIABLE: &str = "WEIR_NODE";
+const FORMAT_VARIABLE: &str = "WEIR_LOG_FORMAT";
+
+static IS_JSON: AtomicBool = AtomicBool::new(false);
+
+/// Sends this process's messages to standard error. One that is no part of a `machine` tells only of errors.
+///
+/// # Panics
+///
+/// If it is called twice.
+pub fn start(machine: Option<&str>) {
+    let level = if machine.is_some() { "info" } else { "error" };
+    let filter = EnvFilter::try_from_env("WEIR_LOG").unwrap_or_else(|_| level.into());
+    // A full disk must not stop a process merely because it cannot complain.
+    let messages = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
+    match (machine, std::env::var(FORMAT_VARIABLE).as_deref()) {
+        (Some(machine), Ok("json")) => {
+            messages.with_ansi(false).event_format(JsonLines::of(machine)).init();
+            IS_JSON.store(true, Ordering::Relaxed);
+            std::panic::set_hook(Box::new(|panic| tracing::error!("{panic}")));
+        }
+        (_, format) => {
+            messages.with_ansi(stderr().is_terminal()).init();
+            if format.is_ok_and(|format| !["", "text", "json"].contains(&format)) {
+                tracing::error!("{FORMAT_VARIABLE} must be `text` or `json`, and is taken for `text`");
+            }
+        }
+    }
+}
+
+/// Says why this process is about to end.
+pub fn tell_of_failure(error: &anyhow::Error) {
+    match IS_JSON.load(Ordering::Relaxed) {
+        true => tracing::error!("{error:#}"),
+        false => eprintln!("error: {error:#}"),
+    }
+}
+
+/// The library's JSON, with the fields that are the same for the whole process put first.
+struct JsonLines {
+    /// An object without its closing brace.
+    opening: String,
+    rest: format::Format<format::Json>,
+}
+
+impl JsonLines {
+    fn of(machine: &str) -> JsonLines {
+        let process = std::env::var(NODE_VARIABLE).unwrap_or_else(|_| "machine".into());
+        let role = process.split('-').next();
+        let mut opening = serde_json::json!({ "machine": machine, "role": role, "process": process }).to_string();
+        opening.pop();
+        let rest = format::format().json().flatten_event(true).with_current_span(false).with_span_list(false);
+        JsonLines { opening, rest }
+    }
+}
+
+impl<S, N> FormatEvent<S, N> for JsonLines
+where
+    S: Subscriber + for<'a> LookupSpan<'a>,
+    N: for<'a> FormatFields<'a> + 'static,
+{
+    fn format_event(&self, context: &FmtContext<'_, S, N>, mut out: Writer<'_>, event: &Event<'_>) -> fmt::Result {
+        let mut line = String::new();
+        self.rest.format_event(context, Writer::new(&mut line), event)?;
+        write!(out, "{},{}", self.opening, line.strip_prefix('{').ok_or(fmt::Error)?)
+    }
+}
