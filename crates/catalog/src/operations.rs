@@ -141,6 +141,9 @@ commands! {
     job::ImportCheckpoint,
     job::StagePart,
     job::DiscardParts,
+    job::Upgrade,
+    job::TakeSavepoint,
+    job::DeleteSavepoint,
 
     // Objects.
     extents::AllocateObject,
@@ -183,6 +186,10 @@ queries! {
     job::CurrentCoordinator,
     job::JobState,
     job::ImportState,
+    job::JobRelease,
+    job::LatestCheckpoint,
+    job::ListSavepoints,
+    job::CheckpointWanted,
 
     // Objects.
     extents::DeadObjects,

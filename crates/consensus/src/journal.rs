@@ -1,4 +1,4 @@
-//! A voter's one file: its owner, a snapshot, and then ballots and entries in the order in which they came.
+//! A voter's one file: its format, its owner, a snapshot, and then ballots and entries in the order in which they came.
 //!
 //! Each record follows its length and its checksum. Reading stops at the first bad one. There is no need to
 //! tell a torn tail from damage in the middle: either leaves an older state, which the gate is there for.
@@ -8,6 +8,7 @@ use crc_fast::CrcAlgorithm;
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::reached;
+use weir_runtime::{Format, UnknownFormat};
 
 use crate::LogId;
 use crate::gate::Memory;
@@ -24,15 +25,27 @@ pub struct Owner {
     pub slot: usize,
 }
 
-/// The journal is another voter's.
+/// It covers what the entries and the snapshot hold too: the catalog's commands and state, and so also how the extents
+/// that the catalog names are laid out.
+const FORMAT: Format = Format { name: "the voter's journal", version: 1 };
+
+/// The journal is sound, but not for this voter to read.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "it belongs to {found}, and this is {expected}. Nothing was changed. Correct the configuration, or start with an \
-     empty folder"
-)]
-pub struct ForeignJournal {
-    found: Owner,
-    expected: Owner,
+pub enum ForeignJournal {
+    /// It is another voter's.
+    #[error(
+        "it belongs to {found}, and this is {expected}. Nothing was changed. Correct the configuration, or start with \
+         an empty folder"
+    )]
+    Owner {
+        /// Whose it is.
+        found: Owner,
+        /// Who reads it.
+        expected: Owner,
+    },
+    /// Another version of Weir wrote it.
+    #[error(transparent)]
+    Format(#[from] UnknownFormat),
 }
 
 /// What a voter has promised.
@@ -49,6 +62,8 @@ pub(crate) enum Record {
     Snapshot(LogId, Bytes),
     Ballot(Ballot),
     Entry(LogId, Bytes),
+    /// Always the first. Its place in this list, and how a record is framed, must never change.
+    Format(u32),
 }
 
 const HEADER_BYTES: usize = 8;
@@ -61,6 +76,7 @@ pub fn founding_journal(owner: Owner) -> Bytes {
 /// A journal that holds just this state.
 pub(crate) fn whole(owner: Owner, ballot: &Ballot, log: &Log) -> Vec<u8> {
     let mut journal = Vec::new();
+    Record::Format(FORMAT.version).add_to(&mut journal);
     Record::Owner(owner).add_to(&mut journal);
     // The ballot comes after, so that a voter whose snapshot is damaged counts as empty.
     Record::Snapshot(log.snapshot_id, log.snapshot.clone()).add_to(&mut journal);
@@ -73,10 +89,16 @@ pub(crate) fn whole(owner: Owner, ballot: &Ballot, log: &Log) -> Vec<u8> {
 pub(crate) fn read(expected: Owner, mut journal: &[u8]) -> Result<(Ballot, Log), ForeignJournal> {
     let mut ballot = Ballot { term: 0, vote: 0, gate: Memory::blank(expected.voters) };
     let mut log = Log::new(expected.voters);
+    match Record::take_from(&mut journal) {
+        Some(Record::Format(version)) => FORMAT.check(version)?,
+        // Before there were versions, a journal began with its owner.
+        Some(_) => FORMAT.check(0)?,
+        None => {}
+    }
     while let Some(record) = Record::take_from(&mut journal) {
         match record {
-            Record::Owner(found) if found != expected => return Err(ForeignJournal { found, expected }),
-            Record::Owner(_) => {}
+            Record::Owner(found) if found != expected => return Err(ForeignJournal::Owner { found, expected }),
+            Record::Owner(_) | Record::Format(_) => {}
             Record::Snapshot(id, snapshot) => log.restore(id, snapshot),
             Record::Ballot(newer) => ballot = newer,
             Record::Entry(LogId { term, index }, data) => log.put(Entry { term, index, data, ..Entry::default() }),
@@ -112,7 +134,7 @@ impl Record {
             return None;
         }
         *journal = rest;
-        Some(postcard::from_bytes(body).expect("the journal was written by another version of Weir: run that one"))
+        Some(postcard::from_bytes(body).expect("a sound record of a known format can be read"))
     }
 }
 
@@ -127,5 +149,23 @@ fn checksum(body: &[u8]) -> u32 {
 impl std::fmt::Display for Owner {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "voter {} of {} in cluster {:016x}", self.slot + 1, self.voters, self.cluster)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_journal_of_another_format_is_taken_neither_for_damaged_nor_for_empty() {
+        let owner = Owner { cluster: 1, voters: 3, slot: 0 };
+        assert!(read(owner, &founding_journal(owner)).is_ok());
+        for (first, version) in [(Record::Format(2), 2), (Record::Owner(owner), 0)] {
+            let mut journal = Vec::new();
+            first.add_to(&mut journal);
+            journal.extend(b"whatever that version writes");
+            let refusal = read(owner, &journal).err().expect("it is refused").to_string();
+            assert!(refusal.starts_with(&format!("the voter's journal has format {version},")), "{refusal}");
+        }
     }
 }

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::TokenRange;
 use weir_catalog::extents::ExtentId;
 use weir_catalog::job::{Epoch, Generation};
+use weir_runtime::Format;
+
+use crate::layout::Layout;
 
 /// For each source by name, and each of its partitions, the first offset that has not been read.
 pub type Offsets = BTreeMap<String, BTreeMap<u32, i64>>;
@@ -34,6 +37,8 @@ pub(crate) struct Manifest {
     /// By the name of their sink.
     pub transactions: BTreeMap<String, Vec<Transaction>>,
     pub state: Vec<StatePart>,
+    /// That of the program which took it.
+    pub layout: Layout,
 }
 
 /// One worker's share of one piece of state.
@@ -55,8 +60,9 @@ pub(crate) struct WorkerSnapshot {
     pub state: Vec<StatePart>,
 }
 
-/// Starts an encoded manifest, and names its format.
-const FORMAT: &[u8] = b"weir checkpoint 2\n";
+const FORMAT: Format = Format { name: "the checkpoint", version: 3 };
+/// An encoded manifest begins with a line of this, its own version, and that of the state which it lists.
+const HEADING: &str = "weir checkpoint ";
 
 impl Manifest {
     pub fn assemble(epoch: Epoch, snapshots: impl IntoIterator<Item = WorkerSnapshot>) -> Manifest {
@@ -78,13 +84,38 @@ impl Manifest {
         self.state.iter().flat_map(|part| &part.extents).copied().collect()
     }
 
+    /// Leaves out the states and sources of these `names`.
+    pub fn forget(&mut self, names: &BTreeSet<String>) {
+        self.state.retain(|part| !names.contains(&part.name));
+        self.offsets.retain(|source, _| !names.contains(source));
+        self.identities.retain(|source, _| !names.contains(source));
+    }
+
     pub fn encode(&self) -> Bytes {
-        postcard::to_extend(self, FORMAT.to_vec()).expect("a manifest can always be encoded").into()
+        let heading = format!("{HEADING}{} {}\n", FORMAT.version, weir_state::FORMAT.version);
+        postcard::to_extend(self, heading.into_bytes()).expect("a manifest can always be encoded").into()
     }
 
     pub fn decode(bytes: &[u8]) -> anyhow::Result<Manifest> {
-        let body = bytes.strip_prefix(FORMAT);
-        let body = body.ok_or_else(|| anyhow::anyhow!("another version of Weir wrote it; run that version"))?;
-        Ok(postcard::from_bytes(body)?)
+        let mut lines = bytes.splitn(2, |&byte| byte == b'\n');
+        let heading = String::from_utf8_lossy(lines.next().unwrap_or_default());
+        let mut versions = heading.strip_prefix(HEADING).unwrap_or("unknown").split(' ');
+        for format in [FORMAT, weir_state::FORMAT] {
+            format.check(versions.next().unwrap_or("unknown"))?;
+        }
+        Ok(postcard::from_bytes(lines.next().unwrap_or_default())?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_manifest_or_state_of_another_format_is_refused() {
+        assert!(Manifest::decode(&Manifest::default().encode()).is_ok());
+        let refusal = |bytes: &[u8]| Manifest::decode(bytes).unwrap_err().to_string();
+        assert!(refusal(b"weir checkpoint 2\n").starts_with("the checkpoint has format 2,"));
+        assert!(refusal(b"weir checkpoint 3 9\n").starts_with("the job's saved state has format 9,"));
     }
 }

@@ -11,11 +11,13 @@ mod coordinator;
 mod dataflow;
 mod exchange;
 pub mod import;
+mod layout;
 mod link;
 mod pipeline;
 mod protocol;
 pub mod report;
 mod settings;
+pub mod stored;
 mod time;
 mod worker;
 
@@ -27,7 +29,7 @@ pub use pipeline::{
     Archive, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Interrupt, Job, Keyed, Operator, Output,
     Partitions, Pipeline, Reader, Replica, Setup, SideOutput, Sink, Source, State, Stream,
 };
-pub use settings::{Environment, Settings};
+pub use settings::{Environment, ProgramId, Settings};
 pub use time::{Expiring, Rejected, Timed, Timers, Watermarks, Window, Windows};
 pub use weir_state::{ObjectError, Objects};
 pub use worker::work;

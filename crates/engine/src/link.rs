@@ -88,7 +88,7 @@ impl Receiver {
     }
 
     fn read_number(&self, frame: &mut Bytes) -> Option<u64> {
-        let is_ours = frame.try_get_u32().ok()?.to_be_bytes() == TAG && frame.try_get_u64().ok()? == self.realm.0;
+        let is_ours = rpc::origin(TAG, self.realm, frame) == rpc::Origin::Ours;
         frame.try_get_u64().ok().filter(|_| is_ours)
     }
 }

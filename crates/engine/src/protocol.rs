@@ -9,6 +9,7 @@ use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::Address;
 
+use crate::ProgramId;
 use crate::checkpoint::{Identities, Offsets, StatePart, WorkerSnapshot};
 use crate::exchange::{Routes, Shipment};
 use crate::report::ArchiveReport;
@@ -28,8 +29,9 @@ pub(crate) struct EdgeId(pub usize);
 /// The first message on a connection to a worker.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Hello {
-    /// Names the session that it means, since a new process may have taken over the port.
-    Coordinator(SessionId),
+    /// Names the session that it means, since a new process may have taken over the port. A worker that is
+    /// another program hangs up, so no generation mixes two.
+    Coordinator(SessionId, ProgramId),
     Peer {
         generation: Generation,
         from: WorkerIndex,

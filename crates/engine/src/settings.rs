@@ -2,7 +2,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::job::Checkpoint;
+use weir_catalog::job::{Checkpoint, ReleaseId};
 use weir_meta::Meta;
 use weir_runtime::{Address, Host};
 use weir_state::{Bucket, Depot, Objects};
@@ -35,6 +35,17 @@ pub struct Settings {
     pub kept_changes: Duration,
     /// Whether the job waits for an [import](crate::import), rather than starting with no state.
     pub awaits_import: bool,
+    /// Which program this process is.
+    pub program: ProgramId,
+}
+
+/// What a machine tells a job's program about itself. All processes of a generation have the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramId {
+    /// The release that it was started as.
+    pub release: ReleaseId,
+    /// The digest of its file.
+    pub digest: Option<String>,
 }
 
 impl Default for Settings {
@@ -50,6 +61,7 @@ impl Default for Settings {
             batch_transactions: 128,
             kept_changes: Duration::from_secs(2 * 3600),
             awaits_import: false,
+            program: ProgramId::default(),
         }
     }
 }

@@ -5,12 +5,13 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use weir_catalog::log::{Entry, FindRecords, Page, StagedPage, Want};
 use weir_kafka::{Batch, ErrorCode};
+use weir_runtime::Format;
 use weir_runtime::faults::reached;
 use weir_store::ReadError;
 
 use crate::broker::Broker;
 
-const PAGE_FORMAT: u8 = 1;
+const PAGE_FORMAT: Format = Format { name: "a page of the log's index", version: 1 };
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// For each want, neighbouring batches from the first that can satisfy it. None, if there is none or if its offset
@@ -87,7 +88,7 @@ fn place_batches(entry: &Entry, bytes: Bytes) -> Vec<Batch> {
 }
 
 pub(crate) fn encode_page(Page { partition, entries }: &Page) -> (StagedPage, Vec<u8>) {
-    let bytes = postcard::to_extend(entries, vec![PAGE_FORMAT]).expect("entries can always be encoded");
+    let bytes = postcard::to_extend(entries, vec![PAGE_FORMAT.version as u8]).expect("entries can always be encoded");
     let (oldest, newest) = (entries[0], entries[entries.len() - 1]);
     let staged = StagedPage {
         partition: *partition,
@@ -100,6 +101,16 @@ pub(crate) fn encode_page(Page { partition, entries }: &Page) -> (StagedPage, Ve
 }
 
 fn decode_page(bytes: &[u8]) -> Vec<Entry> {
-    assert_eq!(bytes[0], PAGE_FORMAT, "a newer version of Weir wrote this log's index; run that version");
+    // A broker keeps nothing, so stopping it is harmless, and better than telling readers that records are gone.
+    PAGE_FORMAT.check(bytes[0]).unwrap_or_else(|unknown| panic!("{unknown}"));
     postcard::from_bytes(&bytes[1..]).expect("the store has verified the page")
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    #[should_panic(expected = "a page of the log's index has format 2,")]
+    fn a_page_of_another_format_is_not_read() {
+        super::decode_page(&[2, 0]);
+    }
 }

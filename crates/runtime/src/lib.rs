@@ -7,6 +7,7 @@
 mod credentials;
 mod disk;
 pub mod faults;
+mod format;
 mod host;
 mod network;
 pub mod real;
@@ -16,6 +17,7 @@ mod tls;
 
 pub use credentials::Credentials;
 pub use disk::{Disk, Durability, File};
+pub use format::{Format, UnknownFormat};
 pub use host::{Host, Platform, Task};
 pub use network::{Address, Connection, Frame, FrameReceiver, FrameSender, Listener, Standing};
 pub use time::{Backoff, Moment, TimedOut};

@@ -231,3 +231,23 @@ fn a_finished_simulation_frees_its_processes() {
     });
     assert_eq!((witness.get(), Rc::strong_count(&witness)), (1, 1));
 }
+
+#[test]
+fn a_message_of_another_version_is_not_heard_and_both_sides_know_why() {
+    struct LaterEcho;
+
+    impl Service for LaterEcho {
+        const TAG: [u8; 4] = *b"ech2";
+        const LARGEST_MESSAGE: usize = Echo::LARGEST_MESSAGE;
+        type Request = u64;
+        type Reply = u64;
+    }
+
+    simulate(0, async |simulation| {
+        let pair = Pair::new(&simulation);
+        simulation.sleep(SECOND).await;
+        let client = Client::<LaterEcho>::new(&simulation.host(), Realm(1), pair.client.address().clone());
+        assert!(client.call(&1, Vec::new(), SECOND).await.is_err());
+        assert_eq!((pair.heard.borrow().len(), simulation.times_reached("message-of-another-version")), (0, 2));
+    });
+}

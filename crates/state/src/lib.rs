@@ -16,16 +16,22 @@ mod encoding;
 mod index;
 mod memory;
 mod prefetch;
+mod shape;
 mod storage;
 mod table;
 
 pub use archive::{
-    Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup,
+    Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup, scan_archive,
 };
 pub use bucket::{Bucket, ObjectError, Objects};
 pub use depot::{Depot, DepotWriter};
 pub use encoding::{EncodingError, decode, encode, try_decode};
 pub use index::Hash32;
 pub use memory::{MemoryFiles, Traffic};
+pub use shape::Shape;
 pub use storage::{FileWriter, Files, Holds, StateError, Storage};
 pub use table::{Entry, Table, TableManifest, TableSnapshot, Turn};
+
+/// The encoding of keys and values, of tables' deltas, of archives' runs and of their manifests. A checkpoint builds on
+/// files of those before it, so its own manifest names this version for all of them.
+pub const FORMAT: weir_runtime::Format = weir_runtime::Format { name: "the job's saved state", version: 1 };

@@ -26,6 +26,7 @@
 //! });
 //! ```
 
+mod changes;
 pub mod conformance;
 
 use std::cell::{Cell, RefCell};
@@ -44,6 +45,8 @@ use weir_log::SimulatedBrokers;
 use weir_simulator::{Machine, Simulation};
 use weir_store::SimulatedCluster;
 
+use self::changes::Programs;
+
 const MACHINES: usize = 5;
 const COORDINATOR_PORT: u16 = 7100;
 const FIRST_WORKER_PORT: u16 = 7200;
@@ -52,9 +55,11 @@ const POLL: Duration = Duration::from_millis(100);
 
 /// Runs `test` against a new cluster of five machines with one worker each, which runs the job `lay_out`.
 pub fn run(lay_out: impl Fn(&Pipeline) + 'static, test: impl AsyncFnOnce(&TestCluster) + 'static) {
-    let settings =
-        Settings { workers: MACHINES, interval: Duration::from_secs(1), partitions: 4, ..Settings::default() };
-    run_with(settings, lay_out, test);
+    run_with(usual_settings(), lay_out, test);
+}
+
+fn usual_settings() -> Settings {
+    Settings { workers: MACHINES, interval: Duration::from_secs(1), partitions: 4, ..Settings::default() }
 }
 
 /// Like [`run`], with other settings.
@@ -96,7 +101,7 @@ pub fn run_with_retention(
 pub struct TestCluster {
     simulation: Simulation,
     base: SimulatedCluster,
-    job: Job,
+    programs: Rc<Programs>,
     settings: Settings,
     brokers: SimulatedBrokers,
     client: Client,
@@ -108,6 +113,11 @@ pub struct TestCluster {
 }
 
 impl TestCluster {
+    /// The cluster of [`run`] in a simulation of the caller's, for a test under many seeds.
+    pub async fn on(simulation: Simulation, lay_out: impl Fn(&Pipeline) + 'static) -> TestCluster {
+        TestCluster::start(simulation, usual_settings(), Retention::default(), Job::new(lay_out)).await
+    }
+
     async fn start(simulation: Simulation, settings: Settings, retention: Retention, job: Job) -> TestCluster {
         let base = SimulatedCluster::start(&simulation, MACHINES).await;
         let brokers =
@@ -115,7 +125,7 @@ impl TestCluster {
         let cluster = TestCluster {
             client: Client::new(&simulation.host(), brokers.addresses()),
             reader: Reader::new(simulation.host(), base.meta.clone(), base.store.clone()),
-            job,
+            programs: Programs::beginning_with(job),
             settings: settings.clone(),
             timestamp_ms: Cell::new(0),
             sent: Rc::default(),
@@ -218,7 +228,7 @@ impl TestCluster {
     }
 
     fn launch(&self, machine: &Machine, role: Role, index: u32, port: u16) {
-        let (job, settings) = (self.job.clone(), self.settings.clone());
+        let (programs, settings) = (self.programs.clone(), self.settings.clone());
         let identity = self.base.voters.identity(machine, role, index, Some(port));
         let launch = Launch {
             identity,
@@ -227,7 +237,7 @@ impl TestCluster {
             connections: Default::default(),
             credentials: None,
         };
-        machine.run(&format!("{role}-{index}"), async move |host| launch.clone().run(host, job.clone()).await);
+        machine.run(&format!("{role}-{index}"), async move |host| programs.run(launch.clone(), host).await);
     }
 
     async fn covering_snapshot(&self) -> Snapshot {

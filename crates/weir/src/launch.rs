@@ -12,6 +12,7 @@ use weir_engine::{Connections, Environment, Job, Pipeline, Settings};
 use weir_meta::{Crowd, Identity, Meta};
 use weir_runtime::{Address, Credentials, Host};
 
+use crate::ask::Question;
 use crate::import::{self, Import};
 use crate::s3::S3Objects;
 
@@ -94,11 +95,14 @@ impl Launch {
 #[derive(Parser)]
 #[command(name = "weir-job", version = BUILD)]
 struct Arguments {
-    /// `worker` or `coordinator`, for those who read a list of processes, or else `import`.
+    /// `worker` or `coordinator`, for those who read a list of processes, or else `import` or `ask`.
     role: String,
     /// How to import, as JSON.
     #[arg(long, value_parser = |text: &str| serde_json::from_str::<import::Options>(text))]
     options: Option<import::Options>,
+    /// What is asked, as JSON.
+    #[arg(long, value_parser = |text: &str| serde_json::from_str::<Question>(text))]
+    question: Option<Question>,
     /// What to import.
     files: Vec<PathBuf>,
 }
@@ -114,13 +118,13 @@ struct Arguments {
 ///     weir::main(job)
 /// }
 /// ```
-pub fn main(lay_out: impl Fn(&Pipeline) + 'static) -> ExitCode {
+pub fn main(lay_out: impl Fn(&Pipeline) + Clone + Sync + 'static) -> ExitCode {
     let arguments = start();
     if arguments.role == "import" {
         eprintln!("error: this job cannot import: its program must call `weir::main_with_import`");
         return ExitCode::FAILURE;
     }
-    serve(arguments, Job::new(lay_out))
+    serve(arguments, lay_out)
 }
 
 /// The whole `main` of a job that can also [start from files](crate::import), which `fill` reads.
@@ -130,7 +134,7 @@ pub fn main_with_import(
 ) -> ExitCode {
     let arguments = start();
     if arguments.role != "import" {
-        return serve(arguments, Job::new(lay_out));
+        return serve(arguments, lay_out);
     }
     let Arguments { options, files, .. } = arguments;
     let fill = async |import: &Import| fill(import, &files).await;
@@ -147,8 +151,16 @@ fn start() -> Arguments {
     Arguments::parse()
 }
 
-fn serve(Arguments { role, .. }: Arguments, job: Job) -> ExitCode {
-    let Err(error) = Launch::from_environment().and_then(|launch| launch.serve(job));
+fn serve(
+    Arguments { role, question, .. }: Arguments,
+    lay_out: impl Fn(&Pipeline) + Clone + Sync + 'static,
+) -> ExitCode {
+    let outcome = Launch::from_environment().and_then(|launch| {
+        let Some(question) = question else { return launch.serve(Job::new(lay_out)).map(drop) };
+        question.answer_aloud(&launch, lay_out);
+        Ok(())
+    });
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
     tracing::error!("the {role} stops: {error:#}");
     ExitCode::FAILURE
 }

@@ -125,6 +125,21 @@ impl<T: Row> Destination<T> for Table<T> {
         format!("table {}", T::schema().name)
     }
 
+    fn columns(&self) -> Option<String> {
+        let TableSchema { columns, key_columns, deletes, .. } = T::schema();
+        let described = columns.iter().enumerate().map(|(place, column)| {
+            let remark = if place < key_columns {
+                " key"
+            } else if column.nullable {
+                " nullable"
+            } else {
+                ""
+            };
+            format!("{} {:?}{remark}", column.name, column.kind)
+        });
+        Some(described.chain(deletes.then(|| "deletes".to_owned())).collect::<Vec<_>>().join(", "))
+    }
+
     fn write(&mut self, rows: &[T]) -> anyhow::Result<()> {
         let buffer = &mut self.buffers.borrow_mut()[self.index];
         for row in rows {

@@ -66,6 +66,8 @@
 //! | connect another system | [`Source`], [`Sink`] |
 //! | test all that, with crashes | the crate `weir-testing` |
 
+pub mod ask;
+mod export;
 pub mod import;
 pub mod json;
 mod launch;
@@ -82,6 +84,6 @@ pub use weir_catalog::{Key, Token, Tokenizer};
 pub use weir_engine::connections::{self, Connections};
 pub use weir_engine::{
     Archive, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Environment, Expiring, Interrupt, Job,
-    Keyed, Offsets, Operator, Output, Partitions, Pipeline, QueueBound, Reader, Rejected, Replica, Settings, Setup,
-    SideOutput, Sink, Source, State, Stream, Timed, Timers, Transaction, Watermarks, Window, Windows,
+    Keyed, Offsets, Operator, Output, Partitions, Pipeline, ProgramId, QueueBound, Reader, Rejected, Replica, Settings,
+    Setup, SideOutput, Sink, Source, State, Stream, Timed, Timers, Transaction, Watermarks, Window, Windows,
 };

@@ -9,16 +9,25 @@ mod tariff_join;
 mod units;
 mod validate;
 
-use weir::Pipeline;
 use weir::ledger::Ledger;
+use weir::{Keyed, Pipeline};
 
-use crate::accumulate::Accumulate;
+use crate::accumulate::{Accumulate, BillKey};
 use crate::aggregate::Aggregate;
 use crate::periods::Periods;
+use crate::tables::BillRow;
 use crate::tariff_join::{AcceptPrices, TariffJoin};
 
 /// Lays out the four stages.
 pub fn billing(pipeline: &Pipeline) {
+    billing_with(pipeline, |bills| bills);
+}
+
+/// The bills that have changed, once an epoch.
+pub type Bills = Keyed<BillKey, BillRow>;
+
+/// Like [`billing`], with a `last_stage` of one's own between the bills and the ledger.
+pub fn billing_with(pipeline: &Pipeline, last_stage: fn(Bills) -> Bills) {
     let (rejects, intervals, held) = (pipeline.side_output(), pipeline.side_output(), pipeline.side_output());
 
     let readings = weir::log::read(pipeline, "readings", validate::reading).divert_errors(&rejects);
@@ -41,7 +50,7 @@ pub fn billing(pipeline: &Pipeline) {
         .process("accumulate", Accumulate::new);
 
     let ledger = Ledger::new(pipeline);
-    bills.into_stream().map(|(_key, bill)| bill).write_to(ledger.table());
+    last_stage(bills).into_stream().map(|(_key, bill)| bill).write_to(ledger.table());
     intervals.into_stream().write_to(ledger.table());
     held.into_stream().write_to(ledger.table());
     rejects.into_stream().write_to(ledger.table());

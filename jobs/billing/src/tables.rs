@@ -5,6 +5,7 @@ use weir::ledger::{Cells, Row, TableSchema};
 
 use crate::units::{Account, Charge, Interval, Meter, Month, Usage};
 
+#[derive(Clone)]
 pub struct BillRow {
     pub account: Account,
     pub month: Month,

@@ -5,6 +5,8 @@
 //! the new generation completes another.
 
 mod import;
+mod program;
+mod savepoints;
 
 use std::collections::BTreeSet;
 
@@ -14,6 +16,8 @@ use weir_runtime::faults::{planted, reached};
 pub use self::import::{
     DiscardParts, ImportCheckpoint, ImportPart, ImportPlan, ImportProgress, ImportState, StagePart, StagedParts,
 };
+pub use self::program::{JobRelease, Program, Release, ReleaseId, Upgrade};
+pub use self::savepoints::{CheckpointWanted, DeleteSavepoint, ListSavepoints, Savepoint, TakeSavepoint};
 use crate::extents::{self, ExtentId, Extents, Span};
 use crate::sessions::{Session, SessionId};
 use crate::{Catalog, Command, Context, Query};
@@ -25,18 +29,24 @@ pub struct Job {
     pub coordinator: Option<SessionId>,
     /// Only this generation may complete a checkpoint.
     pub generation: Generation,
-    /// The only checkpoint that is kept. Its output may be visible, so no older one could be used.
+    /// The only checkpoint that the job can start from. Its output may be visible, so no older one could be used.
     pub latest: Option<Checkpoint>,
     /// The extents that the latest checkpoint references.
     extents: BTreeSet<ExtentId>,
     /// The parts of an import that wait for the rest.
     staging: Option<import::Staging>,
+    /// The generation that completed the latest checkpoint. An import counts as generation 0.
+    completed_by: Option<Generation>,
+    release: Release,
+    savepoints: savepoints::Savepoints,
+    checkpoints_asked_for: u64,
 }
 
 impl Job {
-    /// The extents that the latest checkpoint and any staged parts need.
+    /// The extents that the latest checkpoint, the savepoints and any staged parts need.
     pub fn references(&self) -> impl Iterator<Item = ExtentId> {
-        self.extents.iter().copied().chain(self.staging.iter().flat_map(import::Staging::references))
+        let staged = self.staging.iter().flat_map(import::Staging::references);
+        self.extents.iter().copied().chain(self.pinned()).chain(staged)
     }
 }
 
@@ -105,14 +115,32 @@ pub enum Refusal {
     /// A part was replaced or discarded while the parts were being joined.
     #[error("the staged parts have changed")]
     PartsChanged,
+    /// The sender's program is not the job's any more.
+    #[error("the job has been upgraded to another program")]
+    Superseded,
+    /// Another generation has completed a checkpoint since an upgrade was checked.
+    #[error("the job recovered while the new program was being checked. Nothing was changed. Try again")]
+    CheckedAnother,
+    /// A savepoint cannot be called that.
+    #[error("a savepoint's name is 1 to 64 letters, digits, dots, hyphens and underscores")]
+    SavepointName,
+    /// The name is taken.
+    #[error("there is already a savepoint `{0}`: choose another name, or delete it first")]
+    SavepointExists(String),
+    /// The name is not known.
+    #[error("there is no savepoint `{0}`: see `weir savepoint list`")]
+    NoSuchSavepoint(String),
+    /// There is no room for another.
+    #[error("a cluster keeps at most {} savepoints: delete one first", savepoints::MOST_SAVEPOINTS)]
+    TooManySavepoints,
     /// The checkpoint names bytes that are not safely stored.
     #[error("the checkpoint cannot be completed: {0}")]
     Extent(#[from] extents::Refusal),
 }
 
-/// Makes the sender the coordinator, unless another is up, and fences the running generation.
+/// Makes the sender the coordinator, if it is of the current release and no other is up, and fences the running generation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ClaimJob;
+pub struct ClaimJob(pub ReleaseId);
 
 impl Command for ClaimJob {
     /// How far generations have got. It is 1 only for the first claim.
@@ -120,6 +148,10 @@ impl Command for ClaimJob {
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         let job = &mut catalog.job;
+        if self.0 != job.release.id && !planted("upgrade-skips-fence") {
+            reached("old-program-is-refused");
+            return Err(Refusal::Superseded);
+        }
         if job.coordinator.is_some_and(|other| other != context.session && catalog.sessions.is_up(other)) {
             return Err(Refusal::NotCoordinator);
         }
@@ -143,7 +175,10 @@ impl Command for BeginGeneration {
             return Err(Refusal::NotCoordinator);
         }
         job.generation.0 += 1;
-        Ok((job.generation, job.latest))
+        let generation = job.generation;
+        // A program that keeps failing completes no checkpoint, and must be replaceable all the same.
+        job.hand_over();
+        Ok((generation, job.latest))
     }
 }
 
@@ -161,7 +196,7 @@ pub struct CompleteCheckpoint {
 impl Command for CompleteCheckpoint {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, Catalog { job, extents, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+    fn apply(self, Catalog { job, extents, .. }: &mut Catalog, context: &Context) -> Self::Reply {
         let CompleteCheckpoint { generation, checkpoint, extents: needed } = self;
         if generation != job.generation && !planted("decision-skips-fence") {
             reached("stale-decision-is-refused");
@@ -170,7 +205,10 @@ impl Command for CompleteCheckpoint {
         if checkpoint.epoch != job.latest.map_or(Epoch(0), |latest| latest.epoch).next() {
             return Err(Refusal::OutOfTurn(checkpoint.epoch));
         }
-        job.adopt(checkpoint, needed, extents)
+        job.adopt(checkpoint, needed, extents)?;
+        job.pin(Savepoint { checkpoint, taken_at_ms: context.now_ms }, extents);
+        job.hand_over();
+        Ok(())
     }
 }
 
@@ -193,7 +231,7 @@ impl Job {
         needed.insert(checkpoint.manifest.extent);
         needed.difference(&self.extents).for_each(|&extent| extents.retain(extent));
         self.extents.difference(&needed).for_each(|&extent| extents.release(extent));
-        (self.latest, self.extents) = (Some(checkpoint), needed);
+        (self.latest, self.extents, self.completed_by) = (Some(checkpoint), needed, Some(self.generation));
         Ok(())
     }
 }
@@ -207,6 +245,18 @@ impl Query for CurrentCoordinator {
 
     fn answer(&self, catalog: &Catalog) -> Option<Session> {
         catalog.sessions.get(catalog.job.coordinator?).filter(|session| session.is_up).cloned()
+    }
+}
+
+/// Asks for the latest checkpoint, and the generation that completed it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LatestCheckpoint;
+
+impl Query for LatestCheckpoint {
+    type Reply = Option<(Checkpoint, Generation)>;
+
+    fn answer(&self, Catalog { job, .. }: &Catalog) -> Self::Reply {
+        job.latest.zip(job.completed_by)
     }
 }
 

@@ -4,8 +4,10 @@
 //! are committed afterwards, by whichever coordinator gets that far. Every step can be repeated, and a
 //! coordinator that has been replaced can only commit what was decided or abort what never can be.
 
-use anyhow::{Context, bail};
-use weir_catalog::job::{BeginGeneration, Checkpoint, CompleteCheckpoint, Epoch, Generation};
+use std::collections::BTreeSet;
+
+use anyhow::Context;
+use weir_catalog::job::{BeginGeneration, Checkpoint, CompleteCheckpoint, Epoch, Generation, JobRelease};
 use weir_runtime::faults;
 use weir_state::DepotWriter;
 use weir_store::AppenderOptions;
@@ -14,20 +16,23 @@ use super::inputs::Inputs;
 use super::machine::Event;
 use crate::checkpoint::Manifest;
 use crate::dataflow::Outline;
+use crate::layout::Layout;
+use crate::stored::misfit;
 use crate::{Commit, Environment};
 
 pub(super) struct Committer {
     environment: Environment,
     pub job: Outline,
+    layout: Layout,
     pub inputs: Inputs,
     manifests: DepotWriter,
 }
 
 impl Committer {
-    pub fn new(environment: &Environment, job: Outline) -> Committer {
+    pub fn new(environment: &Environment, (layout, job): (Layout, Outline)) -> Committer {
         let manifests = environment.depot().appender(AppenderOptions::default());
         let inputs = Inputs::new(&environment.host, job.sources.clone());
-        Committer { environment: environment.clone(), job, inputs, manifests }
+        Committer { environment: environment.clone(), job, layout, inputs, manifests }
     }
 
     /// Begins a generation, and leaves the sinks with exactly the output of the checkpoint that it starts from.
@@ -40,7 +45,7 @@ impl Committer {
             Some(checkpoint) => self.read(checkpoint).await?,
             None => Manifest::default(),
         };
-        self.check_fit(&manifest)?;
+        let dropped = self.check_fit(&manifest).await?;
 
         for (name, sink) in &self.job.sinks {
             sink.fence(generation).await.with_context(|| format!("cannot open the sink `{name}`"))?;
@@ -55,26 +60,28 @@ impl Committer {
         }
         faults::crash_point("coordinator-after-aborts");
 
+        manifest.forget(&dropped);
         self.inputs.resume(&mut manifest).await?;
         Ok(Event::Recovered(generation, manifest))
     }
 
     /// Completes the checkpoint, and then commits it.
-    pub async fn complete(&self, generation: Generation, manifest: &Manifest) -> anyhow::Result<Event> {
+    pub async fn complete(&self, generation: Generation, mut manifest: Manifest) -> anyhow::Result<Event> {
+        manifest.layout = self.layout.clone();
         let Environment { host, meta, .. } = &self.environment;
         let began = host.now();
         faults::crash_point("coordinator-before-manifest");
         let written = self.manifests.write_parts(&[manifest.encode()]).await;
         let checkpoint = Checkpoint { epoch: manifest.epoch, manifest: written.span };
         if faults::planted("coordinator-commits-before-deciding") {
-            self.commit(manifest).await?;
+            self.commit(&manifest).await?;
         }
         faults::crash_point("coordinator-before-decision");
         meta.execute(CompleteCheckpoint { generation, checkpoint, extents: manifest.extents() }).await?;
         faults::crash_point("coordinator-after-decision");
 
         let decided = host.now();
-        self.commit(manifest).await?;
+        self.commit(&manifest).await?;
         faults::crash_point("coordinator-after-commit");
         Ok(Event::Committed { decision: decided - began, commit: host.now() - decided })
     }
@@ -96,18 +103,14 @@ impl Committer {
         })
     }
 
-    /// Refuses a job that would silently drop part of the checkpoint.
-    fn check_fit(&self, manifest: &Manifest) -> anyhow::Result<()> {
-        let state = manifest.state.iter().map(|part| &part.name).find(|name| !self.job.states.contains(*name));
-        let source = manifest.offsets.keys().find(|name| !self.job.sources.contains_key(*name));
-        let sink = manifest.transactions.keys().find(|name| !self.job.sinks.contains_key(*name));
-        if let Some(name) = state.or(source).or(sink) {
-            bail!(
-                "the checkpoint of {} holds `{name}`, which this job does not have. Nothing was changed. \
-                 Run the job that wrote it, or give the part its old name back",
-                manifest.epoch
-            );
+    /// Refuses a program that would misread the checkpoint, or silently drop part of it. Says what it may drop.
+    async fn check_fit(&self, manifest: &Manifest) -> anyhow::Result<BTreeSet<String>> {
+        let mut changes = manifest.layout.admit(&self.layout, &BTreeSet::new());
+        if changes.is_err()
+            && let Some(program) = self.environment.meta.query(JobRelease).await.program
+        {
+            changes = manifest.layout.admit(&self.layout, &program.drops);
         }
-        Ok(())
+        Ok(changes.with_context(|| misfit(manifest.epoch))?.dropped)
     }
 }

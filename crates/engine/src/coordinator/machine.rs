@@ -67,6 +67,8 @@ pub(super) enum Event {
     Obstructed(String),
     /// The source of this name has new partitions. It never comes while an effect is under way.
     InputGrew(String),
+    /// A savepoint or an upgrade waits for a checkpoint.
+    CheckpointWanted,
     /// [`Coordinator::deadline`] has come.
     Timer,
 }
@@ -128,6 +130,11 @@ impl Coordinator {
             Event::Obstructed(cause) => self.retreat(now, Setback { cause, is_persistent: self.failures > 0 }),
             // Waiting for a commit would let the other partitions run further ahead of the new ones.
             Event::InputGrew(source) => self.restart(now, format!("`{source}` has new partitions"), Duration::ZERO),
+            Event::CheckpointWanted => {
+                if let Phase::Running(run) = &mut self.phase {
+                    run.hurry(now);
+                }
+            }
             Event::Timer => {}
         }
         if self.deadline().is_some_and(|deadline| deadline <= now) {

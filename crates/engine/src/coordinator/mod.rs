@@ -9,6 +9,7 @@ mod inputs;
 mod machine;
 mod roster;
 mod run;
+mod wishes;
 mod workers;
 
 use std::cell::RefCell;
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use tokio::sync::mpsc;
-use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation, ImportProgress, ImportState};
+use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation, ImportProgress, ImportState, Refusal};
 use weir_runtime::{Moment, Task, rpc};
 
 use self::commit::Committer;
@@ -78,7 +79,14 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
         while current.as_ref().is_some_and(|session| session.id != meta.session()) {
             current = meta.watch(CurrentCoordinator, &current).await;
         }
-        let Ok(generation) = meta.execute(ClaimJob).await else { continue };
+        let generation = match meta.execute(ClaimJob(settings.program.release)).await {
+            Ok(generation) => generation,
+            Err(refusal @ Refusal::Superseded) => {
+                tracing::warn!("{refusal}, so this process waits for its machine to replace it");
+                return pending().await;
+            }
+            Err(_) => continue,
+        };
         let is_first_start = generation == Generation(1);
         let (settings, parts) = (settings.clone(), committer.job.parts());
         leading.replace(Some(Coordinator::new(host.now(), host.wall_clock_ms(), settings, parts, is_first_start)));
@@ -101,6 +109,7 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
 async fn lead(environment: &Environment, committer: &Rc<Committer>, leading: &Leading) -> Infallible {
     let host = &environment.host;
     let (events, mut inbox) = mpsc::channel(EVENT_QUEUE);
+    let _wishes = host.spawn(wishes::follow(environment.clone(), events.clone()));
     let workers = Workers::new(environment, events);
     let _following = host.spawn(workers.clone().follow());
     let sweep_period = environment.settings.interval * CHECKPOINTS_BETWEEN_SWEEPS;
@@ -152,7 +161,7 @@ impl Shell<'_> {
             }
             Effect::Complete(generation, manifest) => {
                 self.completing = Some(manifest.offsets.clone());
-                self.step.replace(Box::pin(async move { committer.complete(generation, &manifest).await }))
+                self.step.replace(Box::pin(async move { committer.complete(generation, manifest).await }))
             }
         };
         assert!(previous.is_none(), "two durable steps are under way");

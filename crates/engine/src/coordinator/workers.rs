@@ -92,7 +92,7 @@ impl Workers {
         let greet = async {
             let (sender, mut receiver) =
                 link::open(host, meta.realm(), host.connect(&member.address, link::LARGEST_MESSAGE).await?);
-            sender.send(&Hello::Coordinator(member.session));
+            sender.send(&Hello::Coordinator(member.session, settings.program.clone()));
             sender.send(&Order::Ping);
             receiver.receive::<Notice>().await?;
             anyhow::Ok((Rc::new(sender), receiver))

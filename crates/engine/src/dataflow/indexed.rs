@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use weir_runtime::Host;
 
-use super::{Saved, Snapshot};
+use super::{Contents, Saved, Snapshot};
 
 /// A few milliseconds' worth, so that heartbeats go on.
 const ENTRIES_AT_A_TIME: usize = 8192;
@@ -23,6 +23,10 @@ pub(crate) struct WithIndex(pub Rc<dyn Indexed>, pub Host);
 
 #[async_trait(?Send)]
 impl Saved for WithIndex {
+    fn contents(&self) -> &dyn Contents {
+        self.0.state().contents()
+    }
+
     async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> anyhow::Result<()> {
         self.0.state().restore(descriptions, memory).await?;
         let mut start = 0;

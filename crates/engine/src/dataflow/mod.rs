@@ -1,6 +1,7 @@
 //! One worker's instance of a job: what the pipeline API builds, and what the worker drives.
 
 mod combiner;
+mod contents;
 mod context;
 mod edge;
 mod indexed;
@@ -16,6 +17,8 @@ use std::rc::Rc;
 use weir_catalog::job::Epoch;
 
 pub(crate) use self::combiner::Combiner;
+pub use self::contents::Entry;
+pub(crate) use self::contents::{Contents, Visit};
 pub(crate) use self::context::Context;
 pub(crate) use self::edge::{Edge, Shuffle};
 pub(crate) use self::indexed::{Indexed, WithIndex};
@@ -23,6 +26,8 @@ pub(crate) use self::input::{Input, SourceInput};
 pub(crate) use self::keyed::{Fetch, KeyedNode, Prefetch, Resident};
 pub(crate) use self::pipe::{Flush, Pipe};
 pub(crate) use self::saved::{Cold, Durable, Hot, Saved, SavedState, Snapshot, States, decode_all, encode, save};
+use crate::Environment;
+use crate::layout::{Layout, StateLayout};
 use crate::pipeline::{Partitions, Sink};
 use crate::protocol::Stage;
 use crate::time::SourceTimes;
@@ -37,6 +42,10 @@ pub(crate) struct Dataflow {
     pub nodes: Vec<Placed>,
     pub states: States,
     pub outline: Outline,
+    /// The columns of each destination that has any.
+    pub tables: BTreeMap<String, String>,
+    /// The declared versions of states.
+    pub versions: BTreeMap<String, u32>,
 }
 
 /// What the coordinator needs to know of a job.
@@ -99,6 +108,19 @@ pub(crate) trait Node {
 }
 
 impl Dataflow {
+    pub fn layout(&self, environment: &Environment) -> Layout {
+        let state = |(name, state): (&String, &Rc<dyn Saved>)| {
+            (name.clone(), StateLayout { version: self.versions.get(name).copied(), ..state.contents().layout() })
+        };
+        Layout {
+            program: environment.settings.program.digest.clone(),
+            states: self.states.iter().map(state).collect(),
+            sources: self.outline.sources.keys().cloned().collect(),
+            sinks: self.outline.sinks.keys().cloned().collect(),
+            tables: self.tables.clone(),
+        }
+    }
+
     /// With event time there is one more, which is empty. Its barriers tell all workers whether any has timers left.
     pub fn last_stage(&self) -> Stage {
         let last = self.edges.iter().map(|edge| edge.stage()).max().unwrap_or(Stage::SOURCES);

@@ -13,7 +13,7 @@ use weir_catalog::extents::Span;
 use weir_catalog::{Key, TokenRange};
 use weir_state::{Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, DepotWriter, Holds, Table, TableManifest};
 
-use super::Context;
+use super::{Contents, Context};
 use crate::checkpoint::StatePart;
 use crate::pipeline::contain_panics;
 use crate::protocol::Failure;
@@ -22,6 +22,8 @@ use crate::report::ArchiveReport;
 /// One named piece of state.
 #[async_trait(?Send)]
 pub(crate) trait Saved: Any {
+    fn contents(&self) -> &dyn Contents;
+
     /// Loads this worker's keys from what the checkpoint's workers described. `memory` is an archive's budget.
     async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> anyhow::Result<()>;
 
@@ -104,31 +106,37 @@ pub(crate) struct Hot<K, V> {
     pub table: RefCell<Table<K, V>>,
     pub context: Rc<Context>,
     tokens: TokenRange,
+    pub(super) is_broadcast: bool,
     /// All workers have the same broadcast state, so one saves it.
     is_saved_here: bool,
 }
 
 impl<K: Key, V> Hot<K, V> {
     pub fn keyed(context: &Rc<Context>) -> Hot<K, V> {
-        Hot::new(context, context.tokens(), true)
+        Hot::new(context, context.tokens(), false)
     }
 
     pub fn broadcast(context: &Rc<Context>) -> Hot<K, V> {
-        Hot::new(context, TokenRange::ALL, context.here.0 == 0)
+        Hot::new(context, TokenRange::ALL, true)
     }
 
-    fn new(context: &Rc<Context>, tokens: TokenRange, is_saved_here: bool) -> Hot<K, V> {
+    fn new(context: &Rc<Context>, tokens: TokenRange, is_broadcast: bool) -> Hot<K, V> {
         Hot {
             table: RefCell::new(Table::new(&context.storage, tokens)),
             context: context.clone(),
             tokens,
-            is_saved_here,
+            is_broadcast,
+            is_saved_here: !is_broadcast || context.here.0 == 0,
         }
     }
 }
 
 #[async_trait(?Send)]
 impl<K: Key, V: Serialize + DeserializeOwned + 'static> Saved for Hot<K, V> {
+    fn contents(&self) -> &dyn Contents {
+        self
+    }
+
     async fn restore(&self, descriptions: Vec<Bytes>, _memory: usize) -> anyhow::Result<()> {
         let manifests: Vec<TableManifest> = decode_all(&descriptions)?;
         self.table.replace(Table::restore(&self.context.storage, self.tokens, &manifests).await?);
@@ -181,6 +189,10 @@ impl<K: Key, V: Serialize + DeserializeOwned> Cold<K, V> {
 
 #[async_trait(?Send)]
 impl<K: Key, V: Serialize + DeserializeOwned + 'static> Saved for Cold<K, V> {
+    fn contents(&self) -> &dyn Contents {
+        self
+    }
+
     async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> anyhow::Result<()> {
         let manifests: Vec<ArchiveManifest> = decode_all(&descriptions)?;
         self.reopen(ArchiveOptions { memory_bytes: memory, ..self.options }, &manifests);

@@ -7,6 +7,7 @@
 //! Several computers can each build a *part*: a run of shares, which [`stage`] keeps safe. Once all are in,
 //! [`join_parts`] makes them the checkpoint, again in one command.
 
+mod exported;
 mod publishing;
 
 use std::any::{Any, type_name};
@@ -23,7 +24,7 @@ use weir_store::AppenderOptions;
 
 pub(crate) use self::publishing::await_import;
 pub use self::publishing::{check_admitted, join_parts, publish, stage};
-use crate::checkpoint::StatePart;
+use crate::checkpoint::Manifest;
 use crate::dataflow::{Cold, Context, Dataflow, Hot, SavedState, save};
 use crate::protocol::WorkerIndex;
 use crate::{Data, Environment, Job};
@@ -44,10 +45,12 @@ pub struct Import {
     /// For each archive in use, whether compaction has fallen behind.
     backlogs: RefCell<Vec<Box<dyn Fn() -> bool>>>,
     holds: RefCell<Holds>,
+    /// The offsets of the sources that do not start at their beginning.
+    start: RefCell<Manifest>,
 }
 
 /// A share that is durable, for as long as the [`Holds`] that came with it are kept. It may be sent to another thread.
-pub struct BuiltShare(Vec<StatePart>);
+pub struct BuiltShare(Manifest);
 
 impl Import {
     /// Whether `key` is in this share.
@@ -174,8 +177,8 @@ pub async fn build_share(
     fill: impl AsyncFnOnce(&Import) -> Result<()>,
 ) -> Result<(BuiltShare, Holds)> {
     let context = Context::new(environment, WorkerIndex(share), shares);
-    let (dataflow, (opened, backlogs, holds)) = (job.instantiate(&context)?, Default::default());
-    let import = Import { context, dataflow, progress: Box::new(progress), opened, backlogs, holds };
+    let (dataflow, (opened, backlogs, holds, start)) = (job.instantiate(&context)?, Default::default());
+    let import = Import { context, dataflow, progress: Box::new(progress), opened, backlogs, holds, start };
     fill(&import).await?;
 
     import.dataflow.states.values().for_each(|state| state.freeze());
@@ -183,5 +186,6 @@ pub async fn build_share(
     let SavedState { parts, mut holds, .. } = save(&import.context, &appender, &import.dataflow.states).await?;
     holds.add(&import.holds.borrow());
     (import.progress)(1.0);
-    Ok((BuiltShare(parts), holds))
+    let manifest = Manifest { state: parts, layout: import.dataflow.layout(environment), ..import.start.take() };
+    Ok((BuiltShare(manifest), holds))
 }

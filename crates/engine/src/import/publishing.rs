@@ -82,7 +82,10 @@ async fn join(environment: &Environment, parts: &StagedParts) -> Result<()> {
         let read = async { Manifest::decode(&environment.depot().read(*span).await?) };
         read.await.with_context(|| format!("part {index} cannot be read, so run it again"))
     });
-    let manifest = manifest_of(try_join_all(reads).await?.into_iter().map(|part| BuiltShare(part.state)));
+    let built = try_join_all(reads).await?;
+    let is_alike = built.windows(2).all(|pair| pair[0].layout == pair[1].layout);
+    anyhow::ensure!(is_alike, "the parts were built by programs with different state, so run them again with one");
+    let manifest = manifest_of(built.into_iter().map(BuiltShare));
     let written = write(environment, &manifest).await;
     faults::crash_point("import-parts-before-joining");
     let command = ImportCheckpoint { manifest: written.span, extents: manifest.extents(), joins: Some(parts.clone()) };
@@ -92,7 +95,10 @@ async fn join(environment: &Environment, parts: &StagedParts) -> Result<()> {
 }
 
 fn manifest_of(shares: impl IntoIterator<Item = BuiltShare>) -> Manifest {
-    Manifest { state: shares.into_iter().flat_map(|share| share.0).collect(), ..Manifest::default() }
+    let mut shares = shares.into_iter().map(|share| share.0);
+    let mut manifest = shares.next().unwrap_or_default();
+    manifest.state.extend(shares.flat_map(|share| share.state));
+    manifest
 }
 
 async fn write(environment: &Environment, manifest: &Manifest) -> Written {

@@ -108,6 +108,11 @@ pub trait Destination<T>: 'static {
     /// Names it in errors.
     fn name(&self) -> String;
 
+    /// Describes its columns, if it has any. A program that describes them otherwise cannot take over the job.
+    fn columns(&self) -> Option<String> {
+        None
+    }
+
     /// Adds `records` to the open transaction.
     fn write(&mut self, records: &[T]) -> anyhow::Result<()>;
 }

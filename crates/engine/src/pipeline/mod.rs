@@ -21,6 +21,7 @@ pub use self::state::{Archive, Broadcast, Replica, State};
 pub use self::stream::{Emitter, SideOutput, Stream};
 use crate::Environment;
 use crate::dataflow::{Context, Dataflow, Indexed, Node, Outline, Pipe, Placed, Saved, SourceInput, WithIndex};
+use crate::layout::Layout;
 use crate::protocol::{Failure, Stage, WorkerIndex};
 
 /// What can travel between workers, and be kept as state.
@@ -52,8 +53,9 @@ impl Job {
         Ok(pipeline.0.dataflow.take())
     }
 
-    pub(crate) fn outline(&self, environment: &Environment) -> Result<Outline, Failure> {
-        Ok(self.instantiate(&Context::new(environment, WorkerIndex(0), 1))?.outline)
+    pub(crate) fn outline(&self, environment: &Environment) -> Result<(Layout, Outline), Failure> {
+        let dataflow = self.instantiate(&Context::new(environment, WorkerIndex(0), 1))?;
+        Ok((dataflow.layout(environment), dataflow.outline))
     }
 }
 
@@ -106,6 +108,18 @@ impl Pipeline {
     /// A stream that any number of operators can emit into, beside their main output.
     pub fn side_output<T: 'static>(&self) -> SideOutput<T> {
         SideOutput::new(self)
+    }
+
+    /// Gives the state called `operator/name` a version, which is 0 otherwise. A program cannot carry on from a
+    /// checkpoint that has another.
+    ///
+    /// Weir sees for itself when a state's types change. Raise the version when only their meaning does, such as a
+    /// unit. A type that encodes itself by hand must have one, or no other program can take over.
+    pub fn declare_version(&self, state: &str, version: u32) {
+        self.dataflow().versions.insert(state.to_owned(), version);
+        let name = state.to_owned();
+        let complaint = format!("a version is declared for `{state}`, but the job has no such state");
+        self.require(complaint, move |dataflow| dataflow.states.contains_key(&name));
     }
 
     /// What sources and sinks need in order to reach their systems.

@@ -122,6 +122,7 @@ impl<T: 'static> Stream<T> {
 
     /// Writes each record to `destination`, where readers see it once its epoch commits.
     pub fn write_to(self, mut destination: impl Destination<T>) {
+        self.pipeline.dataflow().tables.extend(destination.columns().map(|columns| (destination.name(), columns)));
         self.attach(destination.name().into(), move |batch| destination.write(batch));
     }
 

@@ -5,14 +5,16 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use weir_catalog::TokenRange;
+use serde_json::Value;
+use weir_catalog::{Token, TokenRange};
 use weir_runtime::Moment;
 use weir_state::Holds;
 
 use super::clock::Position;
 use super::{FURTHEST, Reading, Timed, milliseconds};
 use crate::Stream;
-use crate::dataflow::{Context, Durable, Input, Saved, Snapshot, decode_all, encode};
+use crate::dataflow::{Contents, Context, Durable, Entry, Input, Saved, Snapshot, Visit, decode_all, encode};
+use crate::layout::StateLayout;
 use crate::protocol::Stage;
 
 /// How a source's records move the job's *watermark*: the time before which no more records are expected.
@@ -174,6 +176,10 @@ impl SourceTimes {
 /// Partitions are not dealt out by token, so every worker restores what all have saved, and later keeps its own.
 #[async_trait(?Send)]
 impl Saved for SourceTimes {
+    fn contents(&self) -> &dyn Contents {
+        self
+    }
+
     async fn restore(&self, descriptions: Vec<Bytes>, _memory: usize) -> anyhow::Result<()> {
         for (position, highest) in decode_all::<(Position, BTreeMap<u32, i64>)>(&descriptions)? {
             self.context.clock.restore(position);
@@ -192,5 +198,31 @@ impl Saved for SourceTimes {
         let description = self.frozen.take()?;
         let durable = Durable { tokens: TokenRange::ALL, description, spans: Vec::new(), holds: Holds::default() };
         Some(Box::new(|_| Box::pin(std::future::ready(durable))))
+    }
+}
+
+/// Only the clock is exported. Another cluster's partitions may be other ones, and they speak for themselves.
+#[async_trait(?Send)]
+impl Contents for SourceTimes {
+    fn layout(&self) -> StateLayout {
+        StateLayout::of::<u32, (Position, i64)>("the watermarks of a source")
+    }
+
+    fn locate(&self, _key: &Value) -> Option<Token> {
+        None
+    }
+
+    async fn scan(&self, descriptions: &[Bytes], _range: TokenRange, visit: Visit<'_>) -> anyhow::Result<()> {
+        let saved = decode_all::<(Position, BTreeMap<u32, i64>)>(descriptions)?;
+        saved.iter().try_for_each(|(position, _)| visit(Entry { key: &[], slot: None, value: &encode(position) }))
+    }
+
+    fn show(&self, entry: Entry<'_>) -> anyhow::Result<(Value, String)> {
+        Ok((Value::Null, serde_json::to_string(&postcard::from_bytes::<Position>(entry.value)?)?))
+    }
+
+    fn load(&self, entry: Entry<'_>) -> anyhow::Result<()> {
+        self.context.clock.restore(postcard::from_bytes(entry.value)?);
+        Ok(())
     }
 }

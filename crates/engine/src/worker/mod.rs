@@ -15,7 +15,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use weir_catalog::job::Generation;
-use weir_runtime::{Connection, Task};
+use weir_runtime::{Connection, Task, faults};
 
 use self::peers::Switchboard;
 use self::share::Share;
@@ -79,7 +79,11 @@ impl Worker {
         let Environment { host, meta, .. } = &self.environment;
         let (sender, mut receiver) = link::open(host, meta.realm(), connection);
         match host.timeout(SILENCE, receiver.receive()).await {
-            Ok(Ok((Hello::Coordinator(session), _))) if session == meta.session() => {
+            Ok(Ok((Hello::Coordinator(_, program), _))) if program != self.environment.settings.program => {
+                faults::reached("worker-refuses-other-program");
+                tracing::warn!("the coordinator is another program, {program:?}, so this worker takes no part");
+            }
+            Ok(Ok((Hello::Coordinator(session, _), _))) if session == meta.session() => {
                 let sender = Rc::new(sender);
                 // A worker that is far from the cluster would hold up every checkpoint, so it hangs up.
                 while let Ok(Ok((order, _))) = host.timeout(SILENCE, receiver.receive()).await

@@ -2,6 +2,7 @@
 
 use weir_catalog::extents::Span;
 use weir_catalog::ledger::{Bounds, File};
+use weir_runtime::Format;
 use weir_store::{Appender, Written};
 
 use super::EncodedFile;
@@ -36,7 +37,7 @@ impl<'a> FileSink<'a> {
     /// Adds an index of `files`, of which there is at least one.
     pub async fn push_index(&mut self, files: &[File]) {
         let index = EncodedFile {
-            bytes: postcard::to_stdvec(&(INDEX_FORMAT, files)).expect("files can be encoded").into(),
+            bytes: postcard::to_stdvec(&(INDEX_FORMAT.version, files)).expect("files can be encoded").into(),
             rows: files.iter().map(|file| file.rows as usize).sum(),
             tokens: Bounds::around(files.iter().map(|file| file.tokens)).expect("an index is not empty"),
             first_rank: 0,
@@ -90,13 +91,21 @@ impl<'a> FileSink<'a> {
     }
 }
 
-const INDEX_FORMAT: u8 = 1;
+const INDEX_FORMAT: Format = Format { name: "an index of the ledger's files", version: 1 };
 
 /// The files that an index lists. None of them is an index.
 pub(crate) fn decode_index(bytes: &[u8]) -> Result<Vec<File>, ReadError> {
-    match postcard::from_bytes(bytes) {
-        Ok((INDEX_FORMAT, files)) => Ok(files),
-        Ok((format, _)) => Err(ReadError::Undecodable(format!("an index has format {format}; deploy a newer build"))),
-        Err(error) => Err(ReadError::Undecodable(error.to_string())),
+    let undecodable = |error: postcard::Error| ReadError::Undecodable(error.to_string());
+    let (version, files) = postcard::take_from_bytes::<u32>(bytes).map_err(undecodable)?;
+    INDEX_FORMAT.check(version).map_err(|unknown| ReadError::Undecodable(unknown.to_string()))?;
+    postcard::from_bytes(files).map_err(undecodable)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn an_index_of_another_format_is_not_read() {
+        let refusal = super::decode_index(&[2, 0xff]).unwrap_err().to_string();
+        assert!(refusal.contains("an index of the ledger's files has format 2,"), "{refusal}");
     }
 }

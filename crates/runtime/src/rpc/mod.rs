@@ -5,6 +5,7 @@
 
 mod client;
 mod server;
+mod tag;
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::Serialize;
@@ -13,12 +14,13 @@ use tokio::sync::mpsc;
 
 pub use client::{CallError, Client};
 pub use server::serve;
+pub use tag::{Origin, origin};
 
 use crate::{Frame, FrameSender};
 
 /// One kind of server, by what it is asked and what it answers.
 pub trait Service: 'static {
-    /// Tells this service and this version of its messages from all others.
+    /// Three bytes that tell this service from all others, and a digit that is the version of its messages.
     const TAG: [u8; 4];
     /// The largest message in either direction, in bytes.
     const LARGEST_MESSAGE: usize;
@@ -55,7 +57,7 @@ fn encode<S: Service>(realm: Realm, call: u64, head: &impl Serialize, payload: V
 
 /// The call's number, the head and the payload, or `None` for garbage.
 fn decode<S: Service, Head: DeserializeOwned>(realm: Realm, mut frame: Bytes) -> Option<(u64, Head, Bytes)> {
-    if frame.try_get_u32().ok()?.to_be_bytes() != S::TAG || frame.try_get_u64().ok()? != realm.0 {
+    if origin(S::TAG, realm, &mut frame) != Origin::Ours {
         return None;
     }
     let call = frame.try_get_u64().ok()?;

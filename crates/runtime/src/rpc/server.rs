@@ -4,7 +4,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::{Semaphore, mpsc};
 
-use super::{NO_REPLY, Realm, SEND_QUEUE, Service, decode, drain, encode};
+use super::{NO_REPLY, Origin, Realm, SEND_QUEUE, Service, decode, drain, encode, origin};
 use crate::{Address, Connection, Host};
 
 /// A connection with this many requests under way is not read until one ends.
@@ -50,7 +50,13 @@ async fn converse<S, Answer>(
     let take_requests = async {
         loop {
             let permit = room.clone().acquire_owned().await.ok()?;
-            let (call, request, payload) = decode::<S, _>(realm, receiver.receive().await.ok()?)?;
+            let frame = receiver.receive().await.ok()?;
+            if origin(S::TAG, realm, &mut &frame[..]) == Origin::OtherVersion {
+                // This tells the caller our version, and it then hangs up.
+                replies.send(encode::<S>(realm, NO_REPLY, &(), Vec::new())).await.ok()?;
+                continue;
+            }
+            let (call, request, payload) = decode::<S, _>(realm, frame)?;
             let (answer, replies) = (handler(request, payload), replies.clone());
             if call == NO_REPLY {
                 continue;

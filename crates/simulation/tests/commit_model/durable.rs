@@ -84,7 +84,7 @@ impl Default for Durable {
         assert_eq!(durable.execute(AllocateExtent { avoid: Vec::new(), dislike: Vec::new() }).unwrap().extent, EXTENT);
         durable.execute(ConfirmSpan(Span { extent: EXTENT, offset: 0, length: 1000 })).unwrap();
         durable.execute(Declare(table())).unwrap();
-        durable.execute(ClaimJob).unwrap();
+        durable.execute(ClaimJob(Default::default())).unwrap();
         durable
     }
 }

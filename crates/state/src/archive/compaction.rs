@@ -68,7 +68,7 @@ pub fn unmerged_bytes(runs: &[Rc<Run>]) -> u64 {
     layers(runs).iter().skip(1).map(|layer| bytes_of(layer)).sum()
 }
 
-fn layers(runs: &[Rc<Run>]) -> Vec<Vec<Rc<Run>>> {
+pub fn layers(runs: &[Rc<Run>]) -> Vec<Vec<Rc<Run>>> {
     let mut layers: Vec<Vec<Rc<Run>>> = Vec::new();
     for run in runs {
         let is_apart = |other: &Rc<Run>| other.saved.range.intersection(run.saved.range).is_none();

@@ -17,6 +17,7 @@ mod merge;
 mod part;
 mod position;
 mod run;
+mod scan;
 mod tree;
 mod writer;
 
@@ -33,6 +34,7 @@ pub use self::bulk::BulkWriter;
 pub use self::fetch::Fetched;
 pub use self::manifest::{ArchiveManifest, ArchiveSnapshot};
 use self::position::Position;
+pub use self::scan::scan_archive;
 use self::tree::Tree;
 use crate::Storage;
 use crate::encoding::{decode, encode, expect_end};

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tokio::sync::{Mutex, Notify};
 use weir_catalog::extents::CopyId;
 use weir_runtime::faults::{crash_point, planted, reached};
-use weir_runtime::{Disk, Durability, File, Host};
+use weir_runtime::{Disk, Durability, File, Format, Host};
 
 use crate::blocks::stored_bytes;
 use crate::protocol::Refusal;
@@ -20,6 +20,10 @@ use crate::protocol::Refusal;
 const MOST_IDLE_HANDLES: usize = 2048;
 /// How long an append waits for the one before it, which may have been lost.
 const LONGEST_GAP: Duration = Duration::from_secs(60);
+
+/// A copy is nothing but blocks, and any other kind of block would look like damage. So its format is in its name: a
+/// later one ends in `.extent2`.
+const FORMAT: Format = Format { name: "a copy in the store's folder", version: 1 };
 
 /// The name of a copy's file in its store's folder.
 pub fn file_name(copy: CopyId) -> String {
@@ -55,6 +59,8 @@ impl Files {
     pub(super) async fn list(host: &Host) -> io::Result<(Files, u64)> {
         let disk = host.disk();
         let listing = disk.list().await?;
+        let mut versions = listing.iter().filter_map(|(name, _)| name.rsplit_once(".extent")?.1.parse::<u32>().ok());
+        versions.try_for_each(|version| FORMAT.check(version)).map_err(io::Error::other)?;
         let entries = listing.iter().filter_map(|(name, _)| Some((copy_of_file(name)?, Rc::default()))).collect();
         let files = Files { host: host.clone(), disk, entries: RefCell::new(entries), idle: RefCell::default() };
         Ok((files, listing.iter().map(|(_, length)| length).sum()))

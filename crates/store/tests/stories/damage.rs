@@ -112,3 +112,18 @@ fn a_block_lost_everywhere_is_reported_and_harms_nothing_else() {
         assert!(cluster.store.read(hopeless.span.slice(0..30_000)).await.unwrap() == pattern(1, 30_000));
     });
 }
+
+#[test]
+fn a_store_with_copies_of_another_format_does_not_start_and_deletes_nothing() {
+    check_seeds(0..1, async |simulation| {
+        let cluster = SimulatedCluster::start(&simulation, 3).await;
+        let written = write_alone(&cluster.store, pattern(1, 9000)).await;
+        let store = cluster.machines[0].process("store");
+        store.host().disk().create("000000000099.extent2").await.unwrap();
+        store.crash();
+        drop(written);
+        let files = store.disk().files();
+        simulation.sleep(5 * MINUTE).await;
+        assert!(files.len() == 2 && store.disk().files() == files && store.starts() > 2);
+    });
+}

@@ -163,7 +163,7 @@ async fn gather(built: &mut mpsc::Receiver<Result<BuiltShare>>, shares: usize) -
 }
 
 /// Runs `work` on this thread, in a session of its own. Leaving it frees whatever was written and not published.
-fn in_session(launch: &Launch, work: impl AsyncFnOnce(&Environment) -> Result<()>) -> Result<()> {
+pub(crate) fn in_session<T>(launch: &Launch, work: impl AsyncFnOnce(&Environment) -> Result<T>) -> Result<T> {
     launch.on_host(async |host: Host| {
         let joining = host.timeout(JOINING_PATIENCE, Meta::join(&host, launch.identity.clone()));
         let meta = joining.await.context("cannot reach the cluster: see `weir status`")?;
@@ -171,9 +171,9 @@ fn in_session(launch: &Launch, work: impl AsyncFnOnce(&Environment) -> Result<()
         let outcome = tokio::select! {
             biased;
             outcome = AssertUnwindSafe(work(&environment)).catch_unwind() => {
-                outcome.unwrap_or_else(|_| Err(anyhow::anyhow!("the import panicked")))
+                outcome.unwrap_or_else(|_| Err(anyhow::anyhow!("the job's code panicked")))
             }
-            ended = meta.ended() => Err(ended).context("the import lost touch with the cluster: run it again"),
+            ended = meta.ended() => Err(ended).context("lost touch with the cluster: run this again"),
         };
         let _ = host.timeout(LEAVING_PATIENCE, meta.leave()).await;
         outcome

@@ -1,0 +1,95 @@
+//! Which program runs the job.
+//!
+//! An upgrade is one command, [`Upgrade`]. The new *release* takes over with the command that completes the next
+//! checkpoint or begins the next generation. That same command fences the old program for good, and the machines then
+//! start the new one. So there is no moment at which a crash could leave an upgrade half done.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::faults::{planted, reached};
+
+use super::{Generation, Job, Refusal};
+use crate::{Catalog, Command, Context, Query};
+
+/// Counts a job's upgrades. Release 0 is the program that `cluster.toml` names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReleaseId(pub u64);
+
+/// A program that an upgrade has named.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Program {
+    /// Where every machine had it at the time.
+    pub path: String,
+    /// The SHA-256 of the file, in hexadecimal.
+    pub digest: String,
+    /// The states, sources and tables of the checkpoint that it may do without.
+    pub drops: BTreeSet<String>,
+}
+
+/// The program that runs the job, and the one that is about to.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    /// Only a coordinator of this release may claim the job.
+    pub id: ReleaseId,
+    /// `None` for release 0.
+    pub program: Option<Program>,
+    /// Takes over at the next checkpoint.
+    pub next: Option<Program>,
+}
+
+/// Makes `program` the job's next, in place of any that is still waiting.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Upgrade {
+    /// The new program.
+    pub program: Program,
+    /// The generation whose checkpoint the program was found to fit, if there was a checkpoint.
+    pub fits: Option<Generation>,
+}
+
+impl Command for Upgrade {
+    /// The release that it is or will be.
+    type Reply = Result<ReleaseId, Refusal>;
+
+    fn apply(self, Catalog { job, sessions, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+        // All checkpoints of one generation hold the same kinds of state. Another generation's may not.
+        if self.fits != job.completed_by {
+            reached("upgrade-was-checked-too-early");
+            return Err(Refusal::CheckedAnother);
+        }
+        let id = ReleaseId(job.release.id.0 + 1);
+        job.release.next = Some(self.program);
+        let is_led = job.coordinator.is_some_and(|coordinator| sessions.is_up(coordinator));
+        if is_led && job.completed_by == Some(job.generation) {
+            job.checkpoints_asked_for += 1;
+        } else {
+            reached("upgrade-takes-over-at-once");
+            job.hand_over();
+        }
+        Ok(id)
+    }
+}
+
+impl Job {
+    /// Lets a program that is waiting take over, and fences the old one.
+    pub(super) fn hand_over(&mut self) {
+        let Some(program) = self.release.next.take() else { return };
+        self.release = Release { id: ReleaseId(self.release.id.0 + 1), program: Some(program), next: None };
+        // A job that has never been claimed can still take an import.
+        if self.generation > Generation(0) && !planted("upgrade-skips-fence") {
+            (self.coordinator, self.generation) = (None, Generation(self.generation.0 + 1));
+        }
+    }
+}
+
+/// Asks for the [`Release`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobRelease;
+
+impl Query for JobRelease {
+    type Reply = Release;
+
+    fn answer(&self, catalog: &Catalog) -> Release {
+        catalog.job.release.clone()
+    }
+}

@@ -1,0 +1,104 @@
+//! Checkpoints that are kept under a name, to be looked into or exported. The job never goes back to one.
+//!
+//! Asking for one is a command, and the command that completes the next checkpoint also pins it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Checkpoint, Job, Refusal};
+use crate::extents::{ExtentId, Extents};
+use crate::{Catalog, Command, Context, Query};
+
+/// Each keeps a list of its extents in the catalog.
+pub(super) const MOST_SAVEPOINTS: usize = 32;
+const LONGEST_NAME: usize = 64;
+
+/// A checkpoint that is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Savepoint {
+    /// Which.
+    pub checkpoint: Checkpoint,
+    /// When it was completed, in milliseconds since 1970.
+    pub taken_at_ms: i64,
+}
+
+/// By name. `None` waits for the next checkpoint.
+pub(super) type Savepoints = BTreeMap<String, Option<(Savepoint, BTreeSet<ExtentId>)>>;
+
+/// Asks for a checkpoint soon, and keeps it under this name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TakeSavepoint(pub String);
+
+impl Command for TakeSavepoint {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, Catalog { job, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+        let TakeSavepoint(name) = self;
+        let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+        if !is_plain || !(1..=LONGEST_NAME).contains(&name.len()) {
+            return Err(Refusal::SavepointName);
+        }
+        match job.savepoints.get(&name) {
+            Some(Some(_)) => return Err(Refusal::SavepointExists(name)),
+            None if job.savepoints.len() >= MOST_SAVEPOINTS => return Err(Refusal::TooManySavepoints),
+            Some(None) | None => job.savepoints.insert(name, None),
+        };
+        job.checkpoints_asked_for += 1;
+        Ok(())
+    }
+}
+
+/// Lets go of a savepoint, or stops waiting for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteSavepoint(pub String);
+
+impl Command for DeleteSavepoint {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, Catalog { job, extents, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+        let taken = job.savepoints.remove(&self.0).ok_or(Refusal::NoSuchSavepoint(self.0))?;
+        taken.into_iter().flat_map(|(_, pinned)| pinned).for_each(|extent| extents.release(extent));
+        Ok(())
+    }
+}
+
+impl Job {
+    /// Makes the checkpoint that has just become the latest that of every savepoint which waits.
+    pub(super) fn pin(&mut self, savepoint: Savepoint, extents: &mut Extents) {
+        for waiting in self.savepoints.values_mut().filter(|taken| taken.is_none()) {
+            self.extents.iter().for_each(|&extent| extents.retain(extent));
+            *waiting = Some((savepoint, self.extents.clone()));
+        }
+    }
+
+    pub(super) fn pinned(&self) -> impl Iterator<Item = ExtentId> {
+        self.savepoints.values().flatten().flat_map(|(_, extents)| extents).copied()
+    }
+}
+
+/// Asks for the savepoints by name. `None` waits for the next checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListSavepoints;
+
+impl Query for ListSavepoints {
+    type Reply = BTreeMap<String, Option<Savepoint>>;
+
+    fn answer(&self, catalog: &Catalog) -> Self::Reply {
+        let savepoints = catalog.job.savepoints.iter();
+        savepoints.map(|(name, taken)| (name.clone(), taken.as_ref().map(|(savepoint, _)| *savepoint))).collect()
+    }
+}
+
+/// Asks whether a savepoint or an upgrade waits for a checkpoint. Each new request changes the answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckpointWanted;
+
+impl Query for CheckpointWanted {
+    type Reply = Option<u64>;
+
+    fn answer(&self, Catalog { job, .. }: &Catalog) -> Option<u64> {
+        (job.release.next.is_some() || job.savepoints.values().any(Option::is_none))
+            .then_some(job.checkpoints_asked_for)
+    }
+}

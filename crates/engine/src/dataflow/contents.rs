@@ -1,0 +1,137 @@
+//! Each kind of state, as tools see it: entries that can be read from a checkpoint, shown, and put into an import.
+
+use anyhow::Result;
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde_json::Value;
+use weir_catalog::{Key, Token, TokenRange, Tokenizer};
+use weir_state::{ArchiveManifest, Shape, Table, TableManifest, decode, encode, scan_archive};
+
+use super::{Cold, Context, Hot, decode_all};
+use crate::Data;
+use crate::layout::StateLayout;
+
+/// One encoded value of some state.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Entry<'a> {
+    pub(crate) key: &'a [u8],
+    /// Only an archive has slots.
+    pub(crate) slot: Option<u64>,
+    pub(crate) value: &'a [u8],
+}
+
+pub(crate) type Visit<'a> = &'a mut dyn FnMut(Entry<'_>) -> Result<()>;
+
+#[async_trait(?Send)]
+pub(crate) trait Contents {
+    fn layout(&self) -> StateLayout;
+
+    /// Where the keys lie that are `key`, or begin with it. `None` if no key of this type can be.
+    fn locate(&self, key: &Value) -> Option<Token>;
+
+    /// Visits what a checkpoint's workers have saved in `range`. The state itself is left alone.
+    async fn scan(&self, descriptions: &[Bytes], range: TokenRange, visit: Visit<'_>) -> Result<()>;
+
+    /// The key, and the value as JSON text, which unlike a [`Value`] holds integers of any width.
+    fn show(&self, entry: Entry<'_>) -> Result<(Value, String)>;
+
+    /// Adds `entry`, if its key belongs here.
+    fn load(&self, entry: Entry<'_>) -> Result<()>;
+}
+
+#[async_trait(?Send)]
+impl<K: Key, V: Data> Contents for Hot<K, V> {
+    fn layout(&self) -> StateLayout {
+        StateLayout::of::<K, V>(if self.is_broadcast { "a broadcast table" } else { "a table" })
+    }
+
+    fn locate(&self, key: &Value) -> Option<Token> {
+        locate::<K>(key, &self.context.tokenizer)
+    }
+
+    async fn scan(&self, descriptions: &[Bytes], range: TokenRange, visit: Visit<'_>) -> Result<()> {
+        let manifests: Vec<TableManifest> = decode_all(descriptions)?;
+        let table = Table::<K, V>::restore(&self.context.storage, range, &manifests).await?;
+        let mut bytes = Vec::new();
+        for (number, (key, value)) in table.iter().enumerate() {
+            bytes.clear();
+            encode(key, &mut bytes);
+            let key_bytes = bytes.len();
+            encode(value, &mut bytes);
+            let (key, value) = bytes.split_at(key_bytes);
+            visit(Entry { key, slot: None, value })?;
+            if number % ENTRIES_BETWEEN_YIELDS == 0 {
+                self.context.environment.host.yield_now().await;
+            }
+        }
+        Ok(())
+    }
+
+    fn show(&self, entry: Entry<'_>) -> Result<(Value, String)> {
+        show::<K, V>(entry)
+    }
+
+    fn load(&self, mut entry: Entry<'_>) -> Result<()> {
+        let key: K = decode(&mut entry.key)?;
+        if self.is_broadcast || owns(&self.context, &key) {
+            self.table.borrow_mut().insert(key, decode(&mut entry.value)?);
+        }
+        Ok(())
+    }
+}
+
+#[async_trait(?Send)]
+impl<K: Key, V: Data> Contents for Cold<K, V> {
+    fn layout(&self) -> StateLayout {
+        StateLayout::of::<K, V>("an archive")
+    }
+
+    fn locate(&self, key: &Value) -> Option<Token> {
+        locate::<K>(key, &self.context.tokenizer)
+    }
+
+    async fn scan(&self, descriptions: &[Bytes], range: TokenRange, visit: Visit<'_>) -> Result<()> {
+        let manifests: Vec<ArchiveManifest> = decode_all(descriptions)?;
+        let visit = |key: &[u8], slot, value: &[u8]| visit(Entry { key, slot: Some(slot), value });
+        scan_archive(&self.context.storage, range, &manifests, visit).await
+    }
+
+    fn show(&self, entry: Entry<'_>) -> Result<(Value, String)> {
+        show::<K, V>(entry)
+    }
+
+    fn load(&self, mut entry: Entry<'_>) -> Result<()> {
+        let key: K = decode(&mut entry.key)?;
+        if owns(&self.context, &key) {
+            self.archive.borrow_mut().put(&key, entry.slot.unwrap_or(0), &decode(&mut entry.value)?);
+        }
+        Ok(())
+    }
+}
+
+const ENTRIES_BETWEEN_YIELDS: usize = 8192;
+
+fn owns(context: &Context, key: &impl Key) -> bool {
+    context.tokens().contains(key.token(&context.tokenizer))
+}
+
+/// A pair is placed by its first part, so any value will do for the rest.
+fn locate<K: Key>(wanted: &Value, tokenizer: &Tokenizer) -> Option<Token> {
+    if let Ok(key) = K::deserialize(wanted) {
+        return Some(key.token(tokenizer));
+    }
+    let sample = serde_json::to_value(Shape::of::<K>().1?).ok()?;
+    let firsts = (1..).map(|depth| "/0".repeat(depth)).take_while(|first| sample.pointer(first).is_some());
+    let mut keys = firsts.filter_map(|first| {
+        let mut key = sample.clone();
+        *key.pointer_mut(&first)? = wanted.clone();
+        K::deserialize(key).ok()
+    });
+    Some(keys.next()?.token(tokenizer))
+}
+
+fn show<K: Key, V: Data>(mut entry: Entry<'_>) -> Result<(Value, String)> {
+    let (key, value): (K, V) = (decode(&mut entry.key)?, decode(&mut entry.value)?);
+    let unshowable = |error| Value::from(format!("this value cannot be written as JSON: {error}")).to_string();
+    Ok((serde_json::to_value(key)?, serde_json::to_string(&value).unwrap_or_else(unshowable)))
+}

@@ -1,0 +1,42 @@
+//! Importing what another cluster has exported.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+
+use super::Import;
+use crate::stored::{Entry, Origin};
+
+impl Import {
+    /// Refuses an export that the job would misread, and decides where each source carries on.
+    ///
+    /// A source that is the very one which the savepoint has read carries on at the savepoint's offsets. Any other is
+    /// read from its beginning. That counts twice whatever it has in common with the old one, so it is refused unless
+    /// somebody has said that it `is_new_input`.
+    pub async fn carry_on_from(&self, origin: &Origin, is_new_input: bool) -> Result<()> {
+        let layout = self.dataflow.layout(&self.context.environment);
+        origin.layout.admit(&layout, &BTreeSet::new()).context("this program cannot carry on from the savepoint")?;
+        for (name, offsets) in &origin.offsets {
+            let identity = self.dataflow.outline.sources[name].identity().await;
+            let identity = identity.with_context(|| format!("cannot open the source `{name}`"))?;
+            if let Some(identity) = identity.filter(|identity| origin.identities.get(name) == Some(identity)) {
+                let mut start = self.start.borrow_mut();
+                start.offsets.insert(name.clone(), offsets.clone());
+                start.identities.insert(name.clone(), identity);
+            } else {
+                ensure!(
+                    is_new_input,
+                    "the source `{name}` is not the one that the savepoint has read, so the job would read it from its \
+                     beginning. If it will get no record that the savepoint has counted, say so with --new-input"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds an exported entry to the state `name`, if its key is in this share.
+    pub fn load(&self, name: &str, entry: Entry<'_>) -> Result<()> {
+        let state = self.dataflow.states.get(name).with_context(|| format!("the job has no state called `{name}`"))?;
+        state.contents().load(entry)
+    }
+}

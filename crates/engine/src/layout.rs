@@ -1,0 +1,110 @@
+//! What a job's checkpoints consist of, and whether another program can carry on from them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use weir_catalog::{Key, Token, Tokenizer};
+use weir_state::Shape;
+
+/// All of a job that outlives its program. Every checkpoint records the layout of the program that took it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    /// The digest of the program, if its machine said.
+    pub program: Option<String>,
+    pub states: BTreeMap<String, StateLayout>,
+    pub sources: BTreeSet<String>,
+    pub sinks: BTreeSet<String>,
+    /// The columns of each destination that has any.
+    pub tables: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StateLayout {
+    pub kind: String,
+    pub key: Shape,
+    pub value: Shape,
+    /// The token of a made-up key, which shows a change in how keys are placed.
+    pub placement: Option<Token>,
+    /// What the job has [declared](crate::Pipeline::declare_version).
+    pub version: Option<u32>,
+}
+
+/// How a program that fits a checkpoint differs from the one that took it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes {
+    /// The states, sources and tables that start empty, or at their beginning.
+    pub added: BTreeSet<String>,
+    /// Those that the job does without from now on.
+    pub dropped: BTreeSet<String>,
+}
+
+/// Every reason why a program cannot carry on from a checkpoint.
+#[derive(Debug, thiserror::Error)]
+#[error("{}. Nothing was changed. See docs/changing.md", .0.join("; "))]
+pub(crate) struct Misfit(Vec<String>);
+
+impl Layout {
+    /// Refuses a program that would misread anything of this layout, or lose anything but what it `drops`.
+    pub fn admit(&self, new: &Layout, drops: &BTreeSet<String>) -> Result<Changes, Misfit> {
+        let (old_names, new_names) = (self.names(), new.names());
+        let changes = Changes { added: &new_names - &old_names, dropped: &old_names - &new_names };
+        let lost = changes.dropped.difference(drops).map(|name| {
+            format!(
+                "it holds `{name}`, which this job does not have: give that its old name and parameters back, or \
+                 let it go with `weir upgrade --drop '{name}'`"
+            )
+        });
+        // Only the sink itself can finish what the checkpoint has decided to commit.
+        let sinks = (self.sinks.difference(&new.sinks))
+            .map(|name| format!("it holds `{name}`, which this job does not have, and a sink cannot be dropped"));
+        let tables = self.tables.iter().filter_map(|(name, old)| {
+            let new = new.tables.get(name).filter(|new| *new != old)?;
+            Some(format!("`{name}` had ({old}) and now has ({new}): write the new rows to a table with a new name"))
+        });
+        let states = self.states.keys().filter_map(|name| self.check_state(new, name).err()).flat_map(|it| it.0);
+        let problems: Vec<_> = states.chain(tables).chain(sinks).chain(lost).collect();
+        if problems.is_empty() { Ok(changes) } else { Err(Misfit(problems)) }
+    }
+
+    /// Refuses a program that has the state `name`, and would misread it.
+    pub fn check_state(&self, new: &Layout, name: &str) -> Result<(), Misfit> {
+        let is_same_program = self.program == new.program;
+        let both = self.states.get(name).zip(new.states.get(name));
+        let problem = both.and_then(|(old, new)| old.difference(new, is_same_program));
+        problem.map_or(Ok(()), |problem| Err(Misfit(vec![format!("in the state `{name}`, {problem}")])))
+    }
+
+    fn names(&self) -> BTreeSet<String> {
+        self.states.keys().chain(&self.sources).chain(self.tables.keys()).cloned().collect()
+    }
+}
+
+impl StateLayout {
+    pub fn of<K: Key, V: DeserializeOwned>(kind: &str) -> StateLayout {
+        let (key, sample) = Shape::of::<K>();
+        let placement = sample.map(|key| key.token(&Tokenizer::new(0)));
+        StateLayout { kind: kind.to_owned(), key, value: Shape::of::<V>().0, placement, version: None }
+    }
+
+    fn difference(&self, new: &StateLayout, is_same_program: bool) -> Option<String> {
+        let versions = [self, new].map(|layout| layout.version.unwrap_or(0));
+        let change = if self.kind != new.kind {
+            Some(format!("what was {} is now {}", self.kind, new.kind))
+        } else if versions[0] != versions[1] {
+            Some(format!("the declared version was {} and is now {}", versions[0], versions[1]))
+        } else {
+            let shapes = self.key.difference(&new.key, "key").or_else(|| self.value.difference(&new.value, "value"));
+            shapes.or_else(|| (self.placement != new.placement).then(|| "`Key::token` has changed".to_owned()))
+        };
+        if let Some(change) = change {
+            return Some(format!("{change}: undo that, or keep this state as it was and add one with a new name"));
+        }
+        let is_proved = is_same_program || self.key.is_complete() && self.value.is_complete();
+        (!is_proved && new.version.is_none()).then(|| {
+            "a type encodes itself by hand, so Weir cannot tell whether it has changed: if it has not, say so with \
+             `Pipeline::declare_version` and the version 0"
+                .to_owned()
+        })
+    }
+}

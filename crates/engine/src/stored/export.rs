@@ -1,0 +1,59 @@
+//! Taking a savepoint's state out of its cluster.
+//!
+//! Saved state is ordered by tokens, which differ in every cluster. So it leaves as plain entries, and an import
+//! deals them out again.
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use weir_catalog::job::Epoch;
+
+use super::{Entry, Program, read_savepoint};
+use crate::checkpoint::{Identities, Manifest};
+use crate::layout::Layout;
+use crate::{Environment, Job, Offsets};
+
+/// A savepoint that is being read whole.
+pub struct Export {
+    program: Program,
+    manifest: Manifest,
+}
+
+/// All of a savepoint but its entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Origin {
+    /// The savepoint's epoch, in the cluster that took it.
+    pub epoch: Epoch,
+    /// The state holds the effect of every record before these, and of no other.
+    pub offsets: Offsets,
+    pub(crate) identities: Identities,
+    pub(crate) layout: Layout,
+}
+
+impl Export {
+    /// Opens the savepoint `name`, all of which `job` must be able to read.
+    pub async fn open(environment: &Environment, job: &Job, name: &str) -> Result<Export> {
+        let (program, manifest) = (Program::new(environment, job)?, read_savepoint(environment, name).await?);
+        manifest.layout.states.keys().try_for_each(|name| program.check_reads(&manifest, name))?;
+        Ok(Export { program, manifest })
+    }
+
+    /// What an import must know beside the entries.
+    pub fn origin(&self) -> Origin {
+        let Manifest { epoch, offsets, identities, layout, .. } = &self.manifest;
+        Origin { epoch: *epoch, offsets: offsets.clone(), identities: identities.clone(), layout: layout.clone() }
+    }
+
+    /// The names of its states.
+    pub fn states(&self) -> impl Iterator<Item = &str> {
+        self.manifest.layout.states.keys().map(String::as_str)
+    }
+
+    /// Visits every entry of one of its [states](Export::states), with one worker's share in memory at most.
+    pub async fn for_each(&self, state: &str, mut visit: impl FnMut(Entry<'_>) -> Result<()>) -> Result<()> {
+        let contents = self.program.dataflow.states[state].contents();
+        for part in self.manifest.state.iter().filter(|part| part.name == state) {
+            contents.scan(std::slice::from_ref(&part.description), part.tokens, &mut visit).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,106 @@
+//! What a tool can learn from a complete checkpoint, given the job's code.
+//!
+//! All of it reads immutable files in a session of its own, so the running job takes no part and never waits.
+
+mod export;
+mod lookup;
+mod requests;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, bail};
+use serde::{Deserialize, Serialize};
+use weir_catalog::job::{Checkpoint, Epoch, Generation, LatestCheckpoint, ListSavepoints, Refusal};
+
+pub use self::export::{Export, Origin};
+pub use self::lookup::{Found, FoundEntry, FoundState, Lookup, look_up};
+pub use self::requests::{take_savepoint, upgrade};
+use crate::checkpoint::Manifest;
+pub use crate::dataflow::Entry;
+use crate::dataflow::{Context, Dataflow};
+pub use crate::layout::Changes;
+use crate::layout::Layout;
+use crate::protocol::WorkerIndex;
+use crate::{Environment, Job};
+
+/// How long to read the latest checkpoint before asking whether it still is. Its files may be gone once it is not.
+const PATIENCE: Duration = Duration::from_secs(10);
+const ATTEMPTS: usize = 4;
+
+/// A program can carry on from the latest checkpoint.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Fit {
+    /// The generation that completed that checkpoint, if there is one.
+    pub generation: Option<Generation>,
+    /// How the program differs.
+    pub changes: Changes,
+}
+
+/// Fails unless `job` can carry on from the latest checkpoint, losing nothing but what it `drops`.
+pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<String>) -> Result<Fit> {
+    let program = Program::new(environment, job)?;
+    let fit = with_latest(environment, async |latest| {
+        let Some((checkpoint, generation)) = latest else { return Ok(Fit::default()) };
+        let changes = read(environment, checkpoint).await?.layout.admit(&program.layout, drops);
+        let changes = changes.with_context(|| misfit(checkpoint.epoch))?;
+        Ok(Fit { generation: Some(generation), changes })
+    });
+    fit.await
+}
+
+pub(crate) fn misfit(epoch: Epoch) -> String {
+    format!("this program cannot carry on from the checkpoint of {epoch}")
+}
+
+/// The job's code, which alone knows the types of its state.
+struct Program {
+    dataflow: Dataflow,
+    layout: Layout,
+}
+
+impl Program {
+    fn new(environment: &Environment, job: &Job) -> Result<Program> {
+        let dataflow = job.instantiate(&Context::new(environment, WorkerIndex(0), 1))?;
+        Ok(Program { layout: dataflow.layout(environment), dataflow })
+    }
+
+    /// Fails unless it can read what `manifest` has of the state `name`.
+    fn check_reads(&self, manifest: &Manifest, name: &str) -> Result<()> {
+        let epoch = manifest.epoch;
+        let is_known = self.dataflow.states.contains_key(name);
+        anyhow::ensure!(is_known, "{epoch} holds `{name}`, which this program lacks: use the program that took it");
+        manifest.layout.check_state(&self.layout, name).with_context(|| format!("this program cannot read {epoch}"))
+    }
+}
+
+/// Runs `work` on the latest checkpoint, and again on a newer one if that may be why it failed.
+async fn with_latest<T>(
+    Environment { host, meta, .. }: &Environment,
+    work: impl AsyncFn(Option<(Checkpoint, Generation)>) -> Result<T>,
+) -> Result<T> {
+    let mut latest = meta.query(LatestCheckpoint).await;
+    for _ in 0..ATTEMPTS {
+        let error = match host.timeout(PATIENCE, work(latest)).await {
+            Ok(Ok(done)) => return Ok(done),
+            Ok(Err(error)) => Some(error),
+            Err(_) => None,
+        };
+        let before = std::mem::replace(&mut latest, meta.query(LatestCheckpoint).await);
+        if let Some(error) = error.filter(|error| before == latest || !error.is::<weir_state::StateError>()) {
+            return Err(error);
+        }
+    }
+    bail!("the latest checkpoint cannot be read just now: see `weir status`")
+}
+
+async fn read_savepoint(environment: &Environment, name: &str) -> Result<Manifest> {
+    let savepoint = environment.meta.query(ListSavepoints).await.remove(name);
+    let savepoint = savepoint.ok_or_else(|| Refusal::NoSuchSavepoint(name.to_owned()))?;
+    let savepoint = savepoint.with_context(|| format!("the savepoint `{name}` still waits for a checkpoint"))?;
+    read(environment, savepoint.checkpoint).await
+}
+
+async fn read(environment: &Environment, checkpoint: Checkpoint) -> Result<Manifest> {
+    Manifest::decode(&environment.depot().read(checkpoint.manifest).await?)
+}

@@ -1,0 +1,61 @@
+//! What a type looks like in saved state.
+//!
+//! The [encoding](crate::encode) has no names and no tags, so bytes that were written for one type often decode as
+//! another: two fields change places, or an unsigned number becomes signed and so half as large. Only comparing the
+//! types themselves can tell. A [`Shape`] is found by letting a type deserialize itself from made-up values.
+
+#[cfg(test)]
+mod tests;
+mod tracer;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// A type's name and its parts, as serde sees them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shape {
+    /// Such as `u64`, `list` or `struct Bill`. It is empty if the type's own code kept this part from being reached.
+    kind: String,
+    /// Fields, variants or elements, in the order of the encoding.
+    parts: Vec<(String, Shape)>,
+}
+
+const ENUM: &str = "enum";
+const BYTES: &str = "bytes";
+
+impl Shape {
+    /// The shape of `T`, and a value of it that is the same in every build, if `T` accepts made-up ones.
+    pub fn of<T: DeserializeOwned>() -> (Shape, Option<T>) {
+        tracer::trace()
+    }
+
+    /// Whether it says all there is to say. Not so if the type packs itself into bytes, or refuses made-up values.
+    pub fn is_complete(&self) -> bool {
+        !["", BYTES].contains(&self.kind.as_str()) && self.parts.iter().all(|(_, part)| part.is_complete())
+    }
+
+    /// The first reason why `new` would misread what was saved as this, which is called `path`.
+    ///
+    /// The only change that is harmless is more variants at the end of an enum.
+    pub fn difference(&self, new: &Shape, path: &str) -> Option<String> {
+        if self.kind != new.kind {
+            return Some(format!("`{path}` was {} and is now {}", self.kind(), new.kind()));
+        }
+        let (old_names, new_names) = (self.names(), new.names());
+        if old_names != new_names && !(self.kind.starts_with(ENUM) && new_names.starts_with(&old_names)) {
+            return Some(format!("`{path}` had ({}) and now has ({})", old_names.join(", "), new_names.join(", ")));
+        }
+        self.parts.iter().zip(&new.parts).find_map(|((name, old), (_, new))| match name.as_str() {
+            "" => old.difference(new, path),
+            name => old.difference(new, &format!("{path}.{name}")),
+        })
+    }
+
+    fn kind(&self) -> &str {
+        if self.kind.is_empty() { "unknown" } else { &self.kind }
+    }
+
+    fn names(&self) -> Vec<&str> {
+        self.parts.iter().map(|(name, _)| name.as_str()).collect()
+    }
+}

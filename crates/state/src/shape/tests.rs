@@ -1,0 +1,86 @@
+use std::collections::BTreeMap;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Shape;
+use crate::{decode, encode};
+
+fn difference<Old: DeserializeOwned, New: DeserializeOwned>() -> String {
+    Shape::of::<Old>().0.difference(&Shape::of::<New>().0, "value").unwrap_or_default()
+}
+
+#[derive(Serialize, Deserialize)]
+struct Bill<Cents> {
+    cents: Cents,
+    readings: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Bill")]
+struct Swapped {
+    readings: u64,
+    cents: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Tree<T> {
+    Fork(Box<Tree<T>>, Box<Tree<T>>, T),
+    Many { trees: Vec<Tree<T>> },
+    Leaf,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Tree")]
+enum GrownTree {
+    Fork(Box<GrownTree>, Box<GrownTree>, u8),
+    Many { trees: Vec<GrownTree> },
+    Leaf,
+    Stump,
+}
+
+#[test]
+fn changes_that_would_decode_without_complaint_are_found() {
+    let mut bytes = Vec::new();
+    encode(&Bill { cents: 500u64, readings: 2 }, &mut bytes);
+    assert_eq!(decode::<Bill<i64>>(&mut &bytes[..]).unwrap().cents, 250);
+    assert_eq!(decode::<Swapped>(&mut &bytes[..]).unwrap().cents, 2);
+
+    assert_eq!(difference::<Bill<u64>, Bill<i64>>(), "`value.cents` was u64 and is now i64");
+    assert_eq!(difference::<Bill<u64>, Swapped>(), "`value` had (cents, readings) and now has (readings, cents)");
+    assert_eq!(difference::<Bill<u64>, Bill<u64>>(), "");
+}
+
+#[test]
+fn every_variant_and_element_is_looked_into() {
+    type Deep<T> = (Bill<u8>, Option<Result<Vec<u8>, BTreeMap<String, Result<(), Bill<T>>>>>);
+    assert!(Shape::of::<Deep<u32>>().0.is_complete());
+    assert_eq!(difference::<Deep<u32>, Deep<i32>>(), "`value.1.Err.value.Err.cents` was u32 and is now i32");
+}
+
+#[test]
+fn a_type_may_contain_itself_and_an_enum_may_grow_at_its_end() {
+    assert!(Shape::of::<Tree<u8>>().0.is_complete());
+    assert_eq!(difference::<Tree<u8>, Tree<i8>>(), "`value.Fork.2` was u8 and is now i8");
+    assert_eq!(difference::<Tree<u8>, GrownTree>(), "");
+    assert!(difference::<GrownTree, Tree<u8>>().contains("had (Fork, Many, Leaf, Stump)"));
+}
+
+#[test]
+fn a_shape_knows_when_it_is_not_the_whole_story() {
+    #[derive(Deserialize)]
+    #[serde(try_from = "u8")]
+    struct Even;
+
+    impl TryFrom<u8> for Even {
+        type Error = &'static str;
+
+        fn try_from(number: u8) -> Result<Even, &'static str> {
+            number.is_multiple_of(2).then_some(Even).ok_or("it is odd")
+        }
+    }
+
+    assert!(!Shape::of::<(Even, u8)>().0.is_complete());
+    assert!(Shape::of::<(Option<Even>, u8)>().0.is_complete());
+    assert!(!Shape::of::<Bill<bytes::Bytes>>().0.is_complete());
+}

@@ -1,0 +1,156 @@
+//! What may change with an upgrade, and what may not.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
+use weir::{Data, Pipeline, Watermarks, Windows};
+use weir_testing::{TestCluster, run};
+
+use crate::job::{counts, expect_rounds, note, send_round, settle, version, with};
+
+#[derive(Default, Serialize, Deserialize)]
+struct Sums<Cents> {
+    cents: Cents,
+    readings: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(rename = "Sums")]
+struct Swapped {
+    readings: u64,
+    cents: u64,
+}
+
+struct Narrow;
+
+impl Row for Narrow {
+    fn schema() -> TableSchema {
+        TableSchema::new("counts").key("number", ColumnType::BigInt)
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        cells.integer(0);
+    }
+}
+
+fn noting<V: Data + Default>(name: &'static str, version: Option<u32>) -> impl Fn(&Pipeline) {
+    with(move |pipeline, counts| {
+        version.inspect(|&version| pipeline.declare_version(&format!("{name}/notes"), version));
+        note::<V, _>(counts, name)
+    })
+}
+
+async fn refuse(cluster: &TestCluster, job: impl Fn(&Pipeline) + 'static, why: &str) {
+    let refusal = format!("{:#}", cluster.upgrade(job, &[]).await.expect_err(why));
+    assert!(refusal.contains(why) && refusal.contains("Nothing was changed"), "{refusal}");
+}
+
+#[test]
+fn a_program_that_would_misread_or_lose_anything_is_refused_and_the_job_never_notices() {
+    run(noting::<Sums<u64>>("sum", None), async |cluster| {
+        send_round(cluster).await;
+        settle(cluster).await;
+        let generation = cluster.report().await.unwrap().generation;
+
+        refuse(cluster, noting::<Sums<i64>>("sum", None), "`sum/notes`, `value.cents` was u64 and is now i64").await;
+        refuse(cluster, noting::<Swapped>("sum", None), "had (cents, readings) and now has (readings, cents)").await;
+        refuse(cluster, noting::<Sums<u64>>("total", None), "holds `sum/notes`, which this job does not have").await;
+        refuse(cluster, noting::<Sums<u64>>("sum", Some(1)), "the declared version was 0 and is now 1").await;
+        refuse(cluster, |pipeline| drop(Ledger::new(pipeline)), "holds `numbers`").await;
+        refuse(cluster, |pipeline| drop(counts(pipeline)), "a sink cannot be dropped").await;
+        let narrow = |it: &Pipeline| counts(it).into_stream().map(|_| Narrow).write_to(Ledger::new(it).table());
+        refuse(cluster, narrow, "and now has (number BigInt key)").await;
+
+        send_round(cluster).await;
+        settle(cluster).await;
+        expect_rounds(cluster, 2).await;
+        assert_eq!(cluster.report().await.unwrap().generation, generation);
+    });
+}
+
+#[test]
+fn state_is_dropped_only_on_request_and_starts_empty_if_it_comes_back() {
+    run(version(1), async |cluster| {
+        send_round(cluster).await;
+        cluster.commit().await;
+        let changes = cluster.upgrade(version(0), &["added 0/notes"]).await.unwrap();
+        assert_eq!(Vec::from_iter(changes.dropped), ["added 0/notes"]);
+        settle(cluster).await;
+        let changes = cluster.upgrade(version(1), &[]).await.unwrap();
+        assert_eq!(Vec::from_iter(changes.added), ["added 0/notes"]);
+        settle(cluster).await;
+        assert!(cluster.look_up("added 0", "3", None).await.unwrap().states[0].entries.is_empty());
+        send_round(cluster).await;
+        expect_rounds(cluster, 2).await;
+    });
+}
+
+#[test]
+fn a_type_that_packs_itself_needs_a_declared_version() {
+    run(noting::<Bytes>("packed", None), async |cluster| {
+        cluster.commit().await;
+        refuse(cluster, noting::<Bytes>("packed", None), "encodes itself by hand").await;
+        cluster.upgrade(noting::<Bytes>("packed", Some(0)), &[]).await.unwrap();
+    });
+}
+
+#[test]
+fn windows_cannot_change_their_size() {
+    let windowed = |seconds| {
+        move |pipeline: &Pipeline| {
+            let (times, rejected) =
+                weir::log::read_timed(pipeline, "times", Watermarks::with_lateness(Duration::ZERO), |_| {
+                    Ok::<_, ()>((0, 0u64))
+                });
+            rejected.map(|_| Narrow).write_to(Ledger::new(pipeline).table());
+            drop(times.window("sum", Windows::tumbling(Duration::from_secs(seconds)), |key| (key, ()), |_, ()| ()));
+        }
+    };
+    run(windowed(60), async move |cluster| {
+        cluster.commit().await;
+        refuse(cluster, windowed(30), "holds `sum/windows of 60000 ms every 60000 ms`").await;
+        cluster.upgrade(windowed(60), &[]).await.unwrap();
+    });
+}
+
+#[test]
+fn a_plain_restart_with_other_types_stops_the_job_until_the_old_ones_are_back() {
+    let is_signed = Rc::new(Cell::new(false));
+    let (chosen, old, new) = (is_signed.clone(), noting::<Sums<u64>>("sum", None), noting::<Sums<i64>>("sum", None));
+    run(
+        move |pipeline| if chosen.get() { new(pipeline) } else { old(pipeline) },
+        async move |cluster| {
+            send_round(cluster).await;
+            cluster.commit().await;
+            let restart = async |signed| {
+                is_signed.set(signed);
+                cluster.machines().iter().for_each(|machine| machine.crash());
+                send_round(cluster).await;
+                settle(cluster).await;
+            };
+            restart(true).await;
+            let problem = cluster.report().await.unwrap().problem.unwrap();
+            assert!(problem.contains("`value.cents` was u64 and is now i64"), "{problem}");
+            restart(false).await;
+            expect_rounds(cluster, 3).await;
+        },
+    );
+}
+
+#[test]
+fn a_program_that_keeps_failing_can_be_replaced() {
+    let broken = with(|_, counts| counts.map_values(|count| if count == 2 { panic!("a bug") } else { count }));
+    run(broken, async |cluster| {
+        send_round(cluster).await;
+        cluster.commit().await;
+        send_round(cluster).await;
+        settle(cluster).await;
+        assert!(cluster.report().await.unwrap().problem.unwrap().contains("a bug"));
+        cluster.upgrade(version(1), &[]).await.unwrap();
+        assert!(expect_rounds(cluster, 2).await.iter().all(|versions| versions == &[0, 1]));
+    });
+}

@@ -1,0 +1,86 @@
+//! What the `weir` command and a machine ask of a job's program, because only that knows the types of the state.
+//!
+//! They run it as `PROGRAM ask --question JSON`. It joins the cluster as a tool, and prints its answer or
+//! its refusal as one last line of JSON.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+pub use weir_engine::stored::{Changes, Fit, Found, Lookup, Origin};
+use weir_engine::stored::{check_fit, look_up};
+use weir_engine::{Job, Pipeline};
+
+use crate::import::{self, Import, in_session};
+use crate::{Launch, export};
+
+/// One request to a job's program.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// Whether it can carry on from the latest checkpoint. The answer is a [`Fit`].
+    Check {
+        /// What it may do without.
+        drops: BTreeSet<String>,
+    },
+    /// The answer is a [`Found`].
+    LookUp(Lookup),
+    /// Write a savepoint to a new folder. The answer is its [`Origin`].
+    Export {
+        /// Its name.
+        savepoint: String,
+        /// Where to.
+        folder: PathBuf,
+    },
+    /// Start the job from an export. The answer is its [`Origin`].
+    Import {
+        /// Where it is.
+        folder: PathBuf,
+        /// See [`Import::carry_on_from`].
+        is_new_input: bool,
+        /// How to import.
+        options: import::Options,
+    },
+}
+
+impl Question {
+    /// What asks it of `program`. `launch` has the identity of a tool.
+    pub fn command(&self, program: &Path, launch: &Launch) -> Result<Command> {
+        let mut command = Command::new(program);
+        command.args(["ask", "--question", &serde_json::to_string(self)?]).env(Launch::VARIABLE, launch.to_variable());
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::inherit());
+        Ok(command)
+    }
+
+    /// The answer in what the program has `printed`. Its refusal is an error.
+    pub fn answer_in<T: DeserializeOwned>(printed: &[u8]) -> Result<T> {
+        let line = printed.trim_ascii_end().rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
+        let answer: Result<T, String> = serde_json::from_slice(line)
+            .ok()
+            .context("the program gave no answer. Is it a job whose `main` calls `weir::main`?")?;
+        answer.map_err(anyhow::Error::msg)
+    }
+
+    /// Does what is asked of the job that `lay_out` describes, and prints the outcome.
+    pub fn answer_aloud(self, launch: &Launch, lay_out: impl Fn(&Pipeline) + Clone + Sync + 'static) {
+        let job = Job::new(lay_out.clone());
+        match self {
+            Question::Check { drops } => print(in_session(launch, async |it| check_fit(it, &job, &drops).await)),
+            Question::LookUp(lookup) => print(in_session(launch, async |it| look_up(it, &job, &lookup).await)),
+            Question::Export { savepoint, folder } => {
+                print(in_session(launch, async |it| export::write(it, &job, &savepoint, &folder).await));
+            }
+            Question::Import { folder, is_new_input, options } => print(export::Folder::open(&folder).and_then(|it| {
+                let fill = async |import: &Import| it.read_into(import, is_new_input).await;
+                import::run(launch, options, lay_out, fill).map(|()| it.origin().clone())
+            })),
+        }
+    }
+}
+
+fn print(outcome: Result<impl Serialize>) {
+    let outcome = outcome.map_err(|error| format!("{error:#}"));
+    println!("\n{}", serde_json::to_string(&outcome).expect("an answer can always be written as JSON"));
+}
