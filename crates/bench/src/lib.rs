@@ -35,6 +35,7 @@ fn start_cluster(weir: &Path, dir: Option<&Path>, layout: &Layout) -> Result<(Lo
         None => LocalCluster::create_temporary(weir, layout)?,
     };
     cluster.up()?;
-    let target = Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE };
+    let target =
+        Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE, access: Default::default() };
     Ok((cluster, target))
 }

@@ -64,7 +64,12 @@ fn write(cluster: &LocalCluster, options: &Options) -> Result<u64> {
     let Options { meters, seconds, seed, producers, .. } = *options;
     let program = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/run");
     let workload = Workload::Program(format!("{program} kelvane --meters {meters} --seconds {seconds} --seed {seed}"));
-    let target = Target { kafka: cluster.kafka(), ledger: Vec::new(), patience: Duration::from_secs(60) };
+    let target = Target {
+        kafka: cluster.kafka(),
+        ledger: Vec::new(),
+        patience: Duration::from_secs(60),
+        access: Default::default(),
+    };
     let receipts = Arc::new(Mutex::new(Vec::new()));
     let noted = receipts.clone();
     let note = move |batch: Acknowledged| {

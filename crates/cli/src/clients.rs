@@ -42,13 +42,18 @@ impl Place {
         let config = match (self.dir, self.config) {
             (Some(dir), _) => LocalCluster::open(std::env::current_exe()?, &dir)?.config().clone(),
             (_, Some(path)) => Config::load(&path)?,
-            _ => return Ok(Target { kafka, ledger, patience }),
+            _ => return Ok(Target { kafka, ledger, patience, access: Default::default() }),
         };
         anyhow::ensure!(
             config.connections.postgres.is_none(),
             "this command reads the built-in ledger, and the job writes to PostgreSQL: use audit/audit"
         );
-        Ok(Target { kafka: config.addresses(Role::Log), ledger: config.addresses(Role::Ledger), patience })
+        Ok(Target {
+            kafka: config.addresses(Role::Log),
+            ledger: config.addresses(Role::Ledger),
+            patience,
+            access: Default::default(),
+        })
     }
 }
 

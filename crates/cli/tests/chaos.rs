@@ -128,7 +128,12 @@ fn the_outside_auditor_passes_while_a_worker_the_coordinator_and_a_machine_are_k
     let mut audit = audit.args(["--workload", workload, "--history"]).arg(cluster.dir().join("audit")).spawn().unwrap();
 
     let readings_committed = || {
-        let target = weir_clients::Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE };
+        let target = weir_clients::Target {
+            kafka: cluster.kafka(),
+            ledger: cluster.ledger(),
+            patience: PATIENCE,
+            access: Default::default(),
+        };
         let sql = "SELECT coalesce(sum(readings), 0) FROM bills";
         let sums = weir_clients::block_on(async |_| {
             weir_clients::Ledger::new(&target, 0).query(sql, |row| row.get::<i64>(0)).await

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use weir_kafka::{Client, Position, TopicPartition};
+use weir_kafka::{Position, TopicPartition};
 use weir_oracle::Topic;
 use weir_runtime::Host;
 
@@ -18,7 +18,7 @@ pub type Offsets = BTreeMap<(Topic, i32), i64>;
 impl Target {
     /// Where the log ends now.
     pub async fn log_ends(&self, host: &Host) -> Result<Offsets> {
-        let client = Client::new(host, self.kafka.clone());
+        let client = self.log(host);
         let asking = async {
             let mut partitions = Vec::new();
             for topic in Topic::ALL {

@@ -3,6 +3,7 @@
 //! Nothing here may depend on the engine, its state, or the billing job: a checker that shared their code would share
 //! their mistakes.
 
+mod access;
 mod coverage;
 mod ledger;
 pub mod load;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use weir_runtime::{Address, Host};
 
+pub use access::Access;
 pub use coverage::{Offsets, offsets_by_epoch};
 pub use ledger::{Ledger, Row};
 
@@ -24,6 +26,8 @@ pub struct Target {
     pub ledger: Vec<Address>,
     /// How long the cluster may make no progress before a client gives up.
     pub patience: Duration,
+    /// What gets a client in.
+    pub access: Access,
 }
 
 /// Runs a client on this thread, until it is done.

@@ -6,29 +6,38 @@
 use std::{cell::RefCell, pin::pin, rc::Rc, time::Duration};
 
 use anyhow::{Context, Result};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
+use bytes::Bytes;
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use weir_runtime::{Connection, FrameReceiver, FrameSender};
 
 use crate::api::{self, Answer};
+use crate::door::{Allowance, Guest};
 use crate::{broker::Broker, pace::Pace};
 
 const MOST_UNANSWERED: usize = 1024;
+/// Answers of up to this many bytes wait for each other.
+const SMALL_ANSWERS: usize = 64 << 10;
 /// How long a dismissed client's connection stays open, to tell it that its writes have no outcome yet.
 const FAREWELL: Duration = Duration::from_millis(100);
+/// How long a user's request may take to arrive, once memory is set aside for it.
+const ARRIVAL_PATIENCE: Duration = Duration::from_secs(60);
 
-pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, _seat: OwnedSemaphorePermit) {
+/// The memory of a request, which counts against its connection and against its user until it is answered.
+type Held<'a> = (SemaphorePermit<'a>, Option<SemaphorePermit<'a>>);
+
+pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, guest: Guest) {
     if broker.is_isolated() {
         return;
     }
     let pace = RefCell::default();
     let memory = Semaphore::new(broker.settings.max_batch_bytes);
     let (queue, answers) = mpsc::channel(MOST_UNANSWERED);
-    let mut writing = pin!(write(&mut *link.sender, answers));
+    let mut writing = pin!(write(&mut *link.sender, guest.allowance.as_deref(), answers));
     let outcome = tokio::select! {
         biased;
         () = broker.dismissal.notified() => None,
         outcome = &mut writing => Some(outcome),
-        outcome = read(&broker, &mut *link.receiver, &pace, &memory, queue) => Some(outcome),
+        outcome = read(&broker, &guest, &mut *link.receiver, &pace, &memory, queue) => Some(outcome),
     };
     if outcome.is_none() {
         let _ = broker.host.timeout(FAREWELL, writing).await;
@@ -38,22 +47,36 @@ pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, _seat: Owned
 
 async fn read<'a>(
     broker: &'a Broker,
+    guest: &'a Guest,
     receiver: &mut dyn FrameReceiver,
     pace: &'a RefCell<Pace>,
     memory: &'a Semaphore,
-    queue: mpsc::Sender<(Answer<'a>, SemaphorePermit<'a>)>,
+    queue: mpsc::Sender<(Answer<'a>, Held<'a>)>,
 ) -> Result<()> {
     loop {
-        let frame = receiver.receive().await?;
-        let held = memory.acquire_many(frame.len() as u32).await?;
-        let answer = api::begin(broker, pace, frame).await?;
+        let (frame, allowed) = receive(broker, guest, receiver).await?;
+        let held = (memory.acquire_many(frame.len() as u32).await?, allowed);
+        let rights = guest.caller.rights().context("the user was removed, or has a new password")?;
+        let answer = api::begin(broker, pace, rights, frame).await?;
         queue.send((answer, held)).await.ok().context("the connection has closed")?;
     }
 }
 
+/// A user's request stays in the socket until the user's allowance has room for it.
+async fn receive<'a>(
+    broker: &Broker,
+    guest: &'a Guest,
+    receiver: &mut dyn FrameReceiver,
+) -> Result<(Bytes, Option<SemaphorePermit<'a>>)> {
+    let Some(allowance) = &guest.allowance else { return Ok((receiver.receive().await?, None)) };
+    let allowed = allowance.request_bytes.acquire_many(receiver.next_length().await?.try_into()?).await?;
+    Ok((broker.host.timeout(ARRIVAL_PATIENCE, receiver.receive()).await??, Some(allowed)))
+}
+
 async fn write(
     sender: &mut dyn FrameSender,
-    mut answers: mpsc::Receiver<(Answer<'_>, SemaphorePermit<'_>)>,
+    allowance: Option<&Allowance>,
+    mut answers: mpsc::Receiver<(Answer<'_>, Held<'_>)>,
 ) -> Result<()> {
     // Answers that are ready together, as after a flush, leave in one write.
     let (mut frames, mut bytes) = (Vec::new(), 0);
@@ -71,7 +94,11 @@ async fn write(
             bytes = frame.len() + if frames.is_empty() { 0 } else { bytes };
             frames.push(vec![frame]);
         }
-        if !frames.is_empty() && (answers.is_empty() || bytes > 64 << 10) {
+        if !frames.is_empty() && (answers.is_empty() || bytes > SMALL_ANSWERS) {
+            // The answer is in memory already, so waiting for room would save none.
+            let charged = allowance.filter(|_| bytes > SMALL_ANSWERS);
+            let held = charged.map(|allowance| allowance.answer_bytes.try_acquire_many(bytes as u32));
+            let _held = held.transpose().context("the user leaves too many answers unread")?;
             sender.send(std::mem::take(&mut frames)).await?;
         }
     }

@@ -12,6 +12,7 @@
 mod api;
 mod broker;
 mod connection;
+mod door;
 mod flusher;
 mod group;
 mod history;
@@ -26,10 +27,8 @@ mod tail;
 mod view;
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::{io, rc::Rc, time::Duration};
 
-use tokio::sync::Semaphore;
 pub use weir_catalog::log::{LogPolicy, Retention};
 use weir_meta::Meta;
 use weir_runtime::{Address, Host};
@@ -62,7 +61,8 @@ pub struct Settings {
     pub extents: AppenderOptions,
     /// How long the broker may be out of touch with the catalog before it turns its clients away.
     pub isolation_limit: Duration,
-    /// Further connections are closed at once.
+    /// Further connections are closed at once. In a secured cluster this is for the machines: users have half as many
+    /// more, and each a quarter.
     pub max_connections: usize,
 }
 
@@ -89,7 +89,7 @@ impl Settings {
 ///
 /// Returns only if the port cannot be opened. The caller stops it when the session [ends](Meta::ended).
 pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> io::Result<Infallible> {
-    let mut listener = host.listen(&settings.listen, settings.max_batch_bytes).await?;
+    let listener = host.listen_publicly(&settings.listen, settings.max_batch_bytes).await?;
     meta.execute(settings.policy).await;
     let broker = Rc::new(Broker::new(host.clone(), meta, store, settings));
     broker.survey().await;
@@ -100,11 +100,5 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     let _measuring = host.spawn(load::watch(broker.clone()));
     let _remedying = host.spawn(remedy::run(broker.clone()));
     let _dismissal = broker::Dismissal(broker.clone());
-    let seats = Arc::new(Semaphore::new(broker.settings.max_connections));
-    loop {
-        let link = listener.accept().await;
-        if let Ok(seat) = seats.clone().try_acquire_owned() {
-            host.spawn(connection::serve(broker.clone(), link, seat)).detach();
-        }
-    }
+    Ok(door::keep(broker.clone(), listener).await)
 }

@@ -67,6 +67,13 @@ pub trait FrameReceiver {
     ///
     /// It does nothing on networks that have no strangers.
     fn limit_frames(&mut self, _largest_frame: usize) {}
+
+    /// Waits to learn how long the next frame is, before any memory is taken for it.
+    ///
+    /// It is 0 on networks that have no strangers.
+    async fn next_length(&mut self) -> io::Result<usize> {
+        Ok(0)
+    }
 }
 
 /// A port that takes connections until it is dropped.

@@ -37,10 +37,12 @@ impl SqlState {
     pub const IDLE_IN_TRANSACTION: Self = Self("25P03");
     pub const UNKNOWN_STATEMENT: Self = Self("26000");
     pub const UNKNOWN_USER: Self = Self("28000");
+    pub const WRONG_PASSWORD: Self = Self("28P01");
     pub const UNKNOWN_PORTAL: Self = Self("34000");
     pub const UNKNOWN_SAVEPOINT: Self = Self("3B001");
     pub const UNKNOWN_DATABASE: Self = Self("3D000");
     pub const INVALID_QUERY: Self = Self("42000");
+    pub const NOT_ALLOWED: Self = Self("42501");
     pub const SYNTAX: Self = Self("42601");
     pub const AMBIGUOUS_COLUMN: Self = Self("42702");
     pub const UNKNOWN_COLUMN: Self = Self("42703");

@@ -56,7 +56,8 @@ pub fn run(options: &Options, case: Case, design: Design) -> Result<Run> {
     let job = cluster.wait_until("reporting", PATIENCE, |status| status.job.is_some())?.job.expect("it is reporting");
     producer.join().ok().context("a record did not get the offset that it was meant for")??;
 
-    let target = Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE };
+    let target =
+        Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE, access: Default::default() };
     let epochs = block_on(async |_| check(&mut Ledger::new(&target, 0), traffic, job.committed.0).await)?;
     let busiest_share = traffic.busiest_share(&weir::Tokenizer::new(cluster.config().id.0));
     let ceiling = 1.0 / (busiest_share * options.work.as_secs_f64());

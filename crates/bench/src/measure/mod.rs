@@ -190,7 +190,7 @@ impl MeasureOptions {
         let mut ledger = config.addresses(Role::Ledger);
         let first = self.part.index() as usize % ledger.len().max(1);
         ledger.rotate_left(first);
-        Target { kafka: config.addresses(Role::Log), ledger, patience: self.patience }
+        Target { kafka: config.addresses(Role::Log), ledger, patience: self.patience, access: Default::default() }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use weir_clients::{Offsets, Target};
-use weir_kafka::{BatchReader, Client, Consumer, ConsumerSettings, TopicPartition};
+use weir_kafka::{BatchReader, Consumer, ConsumerSettings, TopicPartition};
 use weir_runtime::Host;
 
 use super::Post;
@@ -43,7 +43,7 @@ impl Follower {
         let partitions: Vec<_> =
             ends.keys().map(|(topic, number)| TopicPartition::new(topic.name(), *number)).collect();
         let assignment = partitions.iter().map(|partition| (partition.clone(), 0)).collect();
-        let consumer = Consumer::new(&Client::new(host, target.kafka.clone()), ConsumerSettings::default(), assignment);
+        let consumer = Consumer::new(&target.log(host), ConsumerSettings::default(), assignment);
         Follower { partitions, consumer, reader: BatchReader::default() }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use weir_clients::load::{Line, Town};
-use weir_kafka::{Client, Error, Producer, ProducerSettings, Receipt, partition_for_key};
+use weir_kafka::{Error, Producer, ProducerSettings, Receipt, partition_for_key};
 use weir_oracle::Topic;
 
 use super::{PRODUCERS, Post};
@@ -25,7 +25,7 @@ const TICK_MS: u64 = 20;
 pub(super) async fn produce(post: &Post, town: Town, shard: u64, settled: Arc<AtomicU64>) -> Result<()> {
     let outbox =
         Rc::new(Outbox { recorder: post.recorder.clone(), producer: shard, pending: RefCell::default(), settled });
-    let client = Client::new(&post.host, post.target.kafka.clone());
+    let client = post.target.log(&post.host);
     let (topics, settler) = (Topic::ALL.map(Topic::name), outbox.clone());
     let starting = Producer::new(&client, ProducerSettings::default(), &topics, move |receipt| settler.settle(receipt));
     let producer = post.host.timeout(post.target.patience, starting).await.context("a producer cannot start")??;

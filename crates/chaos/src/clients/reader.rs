@@ -28,7 +28,12 @@ const TOTALS: &str = "
 pub(super) async fn read(post: &Post, node: usize) -> Result<()> {
     // With no patience and one node, each statement is tried exactly once.
     let address = &post.target.ledger[node];
-    let target = Target { kafka: Vec::new(), ledger: vec![address.clone()], patience: Duration::ZERO };
+    let target = Target {
+        kafka: Vec::new(),
+        ledger: vec![address.clone()],
+        patience: Duration::ZERO,
+        access: Default::default(),
+    };
     let mut ledger = Ledger::new(&target, 0);
     post.until_dismissed(async {
         for turn in node * POLLS_PER_TOTALS / post.target.ledger.len().. {

@@ -12,10 +12,10 @@ use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, TryStreamExt};
 use tokio::time::{sleep, timeout};
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Client, NoTls, SimpleQueryMessage, SimpleQueryRow};
+use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow};
 use weir_runtime::Address;
 
-use crate::Target;
+use crate::{Access, Target};
 
 /// How long a node may take over a trivial request before it is taken for dead.
 const QUICK_ANSWER: Duration = Duration::from_secs(2);
@@ -25,6 +25,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub struct Ledger {
     nodes: Vec<Address>,
     node: usize,
+    access: Access,
     patience: Duration,
     connection: Option<Client>,
 }
@@ -48,7 +49,13 @@ impl Row {
 impl Ledger {
     /// A reader that starts at the node `first_node`, counted round.
     pub fn new(target: &Target, first_node: usize) -> Ledger {
-        Ledger { nodes: target.ledger.clone(), node: first_node, patience: target.patience, connection: None }
+        Ledger {
+            nodes: target.ledger.clone(),
+            node: first_node,
+            access: target.access.clone(),
+            patience: target.patience,
+            connection: None,
+        }
     }
 
     /// The newest epoch, or 0 before the first.
@@ -117,7 +124,7 @@ impl Ledger {
     ) -> Result<Vec<T>> {
         let client = match self.connection.take() {
             Some(client) => client,
-            None => timeout(QUICK_ANSWER, connect(self.address())).await??,
+            None => timeout(QUICK_ANSWER, self.access.connect_to_ledger(self.address())).await??,
         };
         let mut messages = pin!(self.connection.insert(client).simple_query_raw(sql).await?);
         let mut rows = Vec::new();
@@ -140,14 +147,6 @@ impl Ledger {
     }
 }
 
-async fn connect(address: &Address) -> Result<Client> {
-    let mut settings = tokio_postgres::Config::new();
-    let (client, connection) =
-        settings.host(&address.host).port(address.port).user("weir").dbname("weir").connect(NoTls).await?;
-    tokio::spawn(connection);
-    Ok(client)
-}
-
 /// Whether the ledger said that it no longer keeps what was asked for.
 pub(crate) fn is_expired(error: &anyhow::Error) -> bool {
     error.downcast_ref::<tokio_postgres::Error>().and_then(|error| error.code()) == Some(&SqlState::SNAPSHOT_TOO_OLD)
@@ -156,8 +155,8 @@ pub(crate) fn is_expired(error: &anyhow::Error) -> bool {
 /// Whether another node, or a later try, might succeed.
 fn may_pass(error: &anyhow::Error) -> bool {
     match error.downcast_ref::<tokio_postgres::Error>() {
-        // The classes of errors in the statement or its data.
-        Some(error) => error.code().is_none_or(|state| !["0A", "22", "42", "72"].contains(&&state.code()[..2])),
+        // The classes of errors in the login, the statement or its data.
+        Some(error) => error.code().is_none_or(|state| !["0A", "22", "28", "42", "72"].contains(&&state.code()[..2])),
         None => error.is::<tokio::time::error::Elapsed>(),
     }
 }

@@ -20,14 +20,19 @@ enum Node {
 #[test]
 fn a_scan_outlasts_its_patience_and_drops_the_rows_of_failed_tries() {
     let ledger = [Node::Dies, Node::FallsSilent, Node::Trickles].map(start).into();
-    let target = Target { kafka: Vec::new(), ledger, patience: PATIENCE };
+    let target = Target { kafka: Vec::new(), ledger, patience: PATIENCE, access: Default::default() };
     let rows = block_on(async |_| Ledger::new(&target, 0).scan("SELECT n", |row| row.get::<u32>(0)).await);
     assert_eq!(rows.unwrap(), (0..ROWS).collect::<Vec<_>>());
 }
 
 #[test]
 fn a_scan_gives_up_if_no_node_finishes() {
-    let target = Target { kafka: Vec::new(), ledger: vec![start(Node::FallsSilent)], patience: PATIENCE / 8 };
+    let target = Target {
+        kafka: Vec::new(),
+        ledger: vec![start(Node::FallsSilent)],
+        patience: PATIENCE / 8,
+        access: Default::default(),
+    };
     assert!(block_on(async |_| Ledger::new(&target, 0).scan("SELECT n", |row| row.get::<u32>(0)).await).is_err());
 }
 

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use futures::FutureExt;
 use tokio::sync::oneshot;
-use weir_kafka::{Client, Producer, ProducerSettings, Receipt};
+use weir_kafka::{Producer, ProducerSettings, Receipt};
 use weir_oracle::{Part, Topic};
 use weir_runtime::Host;
 
@@ -121,7 +121,7 @@ struct Shard {
 
 impl Shard {
     async fn run(&self, host: &Host, ready: SyncSender<()>, started: oneshot::Receiver<Instant>) -> Result<()> {
-        let (client, observer) = (Client::new(host, self.target.kafka.clone()), self.observer.clone());
+        let (client, observer) = (self.target.log(host), self.observer.clone());
         let on_receipt = move |receipt: Receipt<'_>| acknowledged(&receipt).into_iter().for_each(&*observer);
         let topics = Topic::ALL.map(Topic::name);
         let producer =

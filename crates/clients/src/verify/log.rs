@@ -37,7 +37,7 @@ impl Reader {
         let usual = ConsumerSettings::default();
         let max_partition_bytes = usual.max_partition_bytes.min(ALL_FETCHES_BYTES / ends.len());
         let settings = ConsumerSettings { max_partition_bytes, max_wait: SLOW_ANSWER, ..usual };
-        let client = Client::new(host, target.kafka.clone());
+        let client = target.log(host);
         Reader {
             source: Source { host: host.clone(), client, settings, patience: target.patience },
             cursors: partitions.into_iter().map(|partition| Cursor::new(partition, ends[&partition])).collect(),

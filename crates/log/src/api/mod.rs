@@ -3,8 +3,10 @@
 mod fetch;
 mod groups;
 mod list_offsets;
+mod login;
 mod offsets;
 mod produce;
+mod rights;
 mod topics;
 
 use std::cell::RefCell;
@@ -17,7 +19,10 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use weir_kafka::ErrorCode;
+use weir_security::Rights;
 
+pub(crate) use self::login::log_in;
+use self::rights::Guarded;
 use crate::{broker::Broker, pace::Pace};
 
 /// Decoding can take fifty times a request's size in memory, and only records need much.
@@ -49,42 +54,60 @@ const VERSIONS: &[(ApiKey, i16, i16)] = &[
 pub(crate) type Answer<'a> = LocalBoxFuture<'a, Result<Option<Bytes>>>;
 
 /// Does what cannot wait for a request's turn to be answered.
-pub(crate) async fn begin<'a>(broker: &'a Broker, pace: &'a RefCell<Pace>, frame: Bytes) -> Result<Answer<'a>> {
-    let mut start = frame.clone();
-    let (key, version, correlation_id) = (start.try_get_i16()?, start.try_get_i16()?, start.try_get_i32()?);
-    let key = ApiKey::try_from(key).map_err(|()| anyhow!("request {key} is unknown"))?;
-    let call = Call { version, correlation_id };
-    if !VERSIONS.iter().any(|&(served, min, max)| served == key && (min..=max).contains(&version)) {
-        // A client that is newer than the broker learns from this what to send instead.
-        ensure!(key == ApiKey::ApiVersions, "version {version} of {key:?} is not supported");
-        let response = versions().with_error_code(ErrorCode::UnsupportedVersion.code());
-        return Ok(ready(Call { version: 0, ..call }.encode(&response)).boxed_local());
+pub(crate) async fn begin<'a>(
+    broker: &'a Broker,
+    pace: &'a RefCell<Pace>,
+    rights: Rights,
+    frame: Bytes,
+) -> Result<Answer<'a>> {
+    let (key, call) = Call::read(&frame)?;
+    if !call.is_served(key) {
+        ensure!(key == ApiKey::ApiVersions, "version {} of {key:?} is not supported", call.version);
+        return Ok(ready(call.offer_older(versions(VERSIONS))).boxed_local());
     }
     if key == ApiKey::Produce {
-        return produce::begin(broker, pace, call, call.decode(frame)?).await;
+        return produce::begin(broker, pace, rights, call, call.decode(frame)?).await;
     }
     ensure!(frame.len() <= LARGEST_OTHER_REQUEST, "a request of {} bytes is too large", frame.len());
-    Ok(respond(broker, key, call, frame).boxed_local())
+    Ok(respond(broker, key, Asked { call, frame, rights }).boxed_local())
 }
 
-async fn respond(broker: &Broker, key: ApiKey, call: Call, frame: Bytes) -> Result<Option<Bytes>> {
+async fn respond(broker: &Broker, key: ApiKey, asked: Asked) -> Result<Option<Bytes>> {
+    let version = asked.call.version;
     match key {
-        ApiKey::ApiVersions => call.decode::<ApiVersionsRequest>(frame).and_then(|_| call.encode(&versions())),
-        ApiKey::Fetch => call.encode(&fetch::fetch(broker, call.decode(frame)?).await?),
-        ApiKey::ListOffsets => call.encode(&list_offsets::list(broker, call.decode(frame)?).await?),
-        ApiKey::Metadata => call.encode(&topics::describe(broker, call.decode(frame)?, call.version).await?),
-        ApiKey::CreateTopics => call.encode(&topics::create(broker, call.decode(frame)?).await),
-        ApiKey::CreatePartitions => call.encode(&topics::grow(broker, call.decode(frame)?).await),
-        ApiKey::InitProducerId => call.encode(&produce::new_producer(broker, call.decode(frame)?).await),
-        ApiKey::FindCoordinator => call.encode(&offsets::find_coordinator(broker, call.decode(frame)?)),
-        ApiKey::OffsetCommit => call.encode(&offsets::commit(broker, call.decode(frame)?).await?),
-        ApiKey::OffsetFetch => call.encode(&offsets::fetch(broker, call.decode(frame)?).await?),
-        ApiKey::DeleteGroups => call.encode(&offsets::delete_groups(broker, call.decode(frame)?).await?),
-        ApiKey::JoinGroup => call.encode(&groups::join(broker, call.decode(frame)?).await),
-        ApiKey::SyncGroup => call.encode(&groups::sync(broker, call.decode(frame)?).await),
-        ApiKey::Heartbeat => call.encode(&groups::heartbeat(broker, call.decode(frame)?)),
-        ApiKey::LeaveGroup => call.encode(&groups::leave(broker, call.decode(frame)?)),
+        ApiKey::ApiVersions => asked.serve(async |_: ApiVersionsRequest| Ok(versions(VERSIONS))).await,
+        ApiKey::Fetch => asked.serve(async |it| fetch::fetch(broker, it).await).await,
+        ApiKey::ListOffsets => asked.serve(async |it| list_offsets::list(broker, it).await).await,
+        ApiKey::Metadata => asked.serve(async |it| topics::describe(broker, it, version).await).await,
+        ApiKey::CreateTopics => asked.serve(async |it| Ok(topics::create(broker, it).await)).await,
+        ApiKey::CreatePartitions => asked.serve(async |it| Ok(topics::grow(broker, it).await)).await,
+        ApiKey::InitProducerId => asked.serve(async |it| Ok(produce::new_producer(broker, it).await)).await,
+        ApiKey::FindCoordinator => asked.serve(async |it| Ok(offsets::find_coordinator(broker, it))).await,
+        ApiKey::OffsetCommit => asked.serve(async |it| offsets::commit(broker, it).await).await,
+        ApiKey::OffsetFetch => asked.serve(async |it| offsets::fetch(broker, it).await).await,
+        ApiKey::DeleteGroups => asked.serve(async |it| offsets::delete_groups(broker, it).await).await,
+        ApiKey::JoinGroup => asked.serve(async |it| Ok(groups::join(broker, it).await)).await,
+        ApiKey::SyncGroup => asked.serve(async |it| Ok(groups::sync(broker, it).await)).await,
+        ApiKey::Heartbeat => asked.serve(async |it| Ok(groups::heartbeat(broker, it))).await,
+        ApiKey::LeaveGroup => asked.serve(async |it| Ok(groups::leave(broker, it))).await,
         _ => bail!("{key:?} is not supported"),
+    }
+}
+
+/// A request that waits for its turn, and the rights that its client had when it came.
+struct Asked {
+    call: Call,
+    frame: Bytes,
+    rights: Rights,
+}
+
+impl Asked {
+    async fn serve<R: Guarded>(self, work: impl AsyncFnOnce(R) -> Result<R::Response>) -> Result<Option<Bytes>> {
+        let request: R = self.call.decode(self.frame)?;
+        match request.refusal(self.rights) {
+            Some(refusal) => self.call.encode(&refusal),
+            None => self.call.encode(&work(request).await?),
+        }
     }
 }
 
@@ -96,6 +119,21 @@ struct Call {
 }
 
 impl Call {
+    fn read(mut frame: &[u8]) -> Result<(ApiKey, Call)> {
+        let (key, version, correlation_id) = (frame.try_get_i16()?, frame.try_get_i16()?, frame.try_get_i32()?);
+        let key = ApiKey::try_from(key).map_err(|()| anyhow!("request {key} is unknown"))?;
+        Ok((key, Call { version, correlation_id }))
+    }
+
+    fn is_served(self, key: ApiKey) -> bool {
+        VERSIONS.iter().any(|&(served, min, max)| served == key && (min..=max).contains(&self.version))
+    }
+
+    /// A client that is newer than the broker learns from this what to send instead.
+    fn offer_older(self, versions: ApiVersionsResponse) -> Result<Option<Bytes>> {
+        Call { version: 0, ..self }.encode(&versions.with_error_code(ErrorCode::UnsupportedVersion.code()))
+    }
+
     fn decode<R: Request>(self, mut frame: Bytes) -> Result<R> {
         RequestHeader::decode(&mut frame, R::header_version(self.version))?;
         R::decode(&mut frame, self.version)
@@ -112,8 +150,8 @@ impl Call {
     }
 }
 
-fn versions() -> ApiVersionsResponse {
-    let served = VERSIONS.iter().map(|&(key, min, max)| {
+fn versions(served: &[(ApiKey, i16, i16)]) -> ApiVersionsResponse {
+    let served = served.iter().map(|&(key, min, max)| {
         ApiVersion::default().with_api_key(key as i16).with_min_version(min).with_max_version(max)
     });
     ApiVersionsResponse::default().with_api_keys(served.collect())

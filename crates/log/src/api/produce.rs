@@ -8,8 +8,9 @@ use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, Pr
 use weir_catalog::log::{Fate, NewProducer, PartitionId, ProducerId, Sequence, StagedBatch};
 use weir_kafka::{Batch, BatchError, ErrorCode};
 use weir_runtime::faults::reached;
+use weir_security::Rights;
 
-use super::{Answer, Call, Failure};
+use super::{Answer, Call, Failure, rights::check_producer};
 use crate::{broker::Broker, pace::Pace};
 
 /// After a flush has taken this long, the stores are full or away, and further writes are refused.
@@ -19,12 +20,13 @@ const STUCK: Duration = Duration::from_secs(5);
 pub(super) async fn begin<'a>(
     broker: &'a Broker,
     pace: &'a RefCell<Pace>,
+    rights: Rights,
     call: Call,
     mut request: ProduceRequest,
 ) -> Result<Answer<'a>> {
     let host = &broker.host;
     let deadline = host.now() + Duration::from_millis(request.timeout_ms.clamp(1_000, 30_000) as u64);
-    let admission = admit(broker, &request).await;
+    let admission = admit(broker, rights, &request).await;
     let (mut batches, mut checks) = (Vec::new(), Vec::new());
     for topic in &mut request.topic_data {
         for data in &mut topic.partition_data {
@@ -59,7 +61,8 @@ pub(super) async fn begin<'a>(
 }
 
 /// Waits until the broker can take the request, or says why it cannot.
-async fn admit(broker: &Broker, request: &ProduceRequest) -> Result<(), Failure> {
+async fn admit(broker: &Broker, rights: Rights, request: &ProduceRequest) -> Result<(), Failure> {
+    check_producer(rights)?;
     if !(-1..=1).contains(&request.acks) {
         return Err(ErrorCode::InvalidRequiredAcks.into());
     }

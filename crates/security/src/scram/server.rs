@@ -1,5 +1,7 @@
 use std::fmt;
 use std::num::NonZeroU32;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
@@ -96,6 +98,7 @@ impl Challenge {
         }
         let (keys, transcript) = (&self.credential.keys, format!("{},{unproved}", self.transcript));
         if !bool::from(HASH.digest(&keys.mask(&proof, &transcript)).ct_eq(&keys.stored)) {
+            self.credential.note_failure(&self.user);
             return Err(Refusal::Wrong);
         }
         let message = format!("v={}", BASE64_STANDARD.encode(keys.signature(&transcript)));
@@ -117,6 +120,17 @@ impl Credential {
 
     pub fn matches(&self, password: &str) -> bool {
         Keys::derive(HASH, password, &self.salt, ITERATIONS).0.stored.ct_eq(&self.keys.stored).into()
+    }
+
+    /// Logs at most one failure a second. A name that is no user's is left out, as it may be a password.
+    pub fn note_failure(&self, user: &str) {
+        static LATEST: Mutex<Option<Instant>> = Mutex::new(None);
+        let mut latest = LATEST.lock().expect("a panic ends the process");
+        if latest.is_none_or(|latest| latest.elapsed() >= Duration::from_secs(1)) {
+            *latest = Some(Instant::now());
+            let user = if self.keys.stored == [0; KEY_BYTES] { "(unknown)" } else { user };
+            tracing::warn!(user, "refused a login");
+        }
     }
 
     fn parse(text: &str) -> Option<Credential> {

@@ -61,7 +61,11 @@ impl Users {
     /// Checks a password. Neither the answer nor its timing tells an unknown user from a wrong password.
     pub fn check_password(&self, name: &str, password: &str) -> Option<Login> {
         let credential = self.file(Duration::ZERO).credential(name);
-        credential.matches(password).then(|| Login { name: name.to_owned(), credential })
+        if !credential.matches(password) {
+            credential.note_failure(name);
+            return None;
+        }
+        Some(Login::new(name.to_owned(), credential))
     }
 
     /// Answers a SCRAM client that claims to be `name`, in the same way whether or not there is such a user.

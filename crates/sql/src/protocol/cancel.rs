@@ -6,36 +6,34 @@ use std::rc::Rc;
 
 use futures::FutureExt;
 use tokio::sync::Notify;
+use weir_security::Caller;
 
+#[derive(Default)]
 pub(super) struct Clients {
     by_id: RefCell<HashMap<i32, (i32, Rc<Notify>)>>,
     last_id: Cell<i32>,
-    limit: usize,
 }
 
 /// A client's place among the [`Clients`], until it is dropped.
 pub(super) struct Client {
     pub id: i32,
+    pub caller: Caller,
     signal: Rc<Notify>,
     all: Rc<Clients>,
 }
 
 impl Clients {
-    pub fn new(limit: usize) -> Self {
-        Self { by_id: RefCell::default(), last_id: Cell::new(0), limit }
-    }
-
-    /// Returns `None` if there is no room.
-    pub fn admit(self: &Rc<Self>, secret: i32) -> Option<Client> {
+    /// Returns `None` if there are `limit` clients already.
+    pub fn admit(self: &Rc<Self>, caller: Caller, secret: i32, limit: usize) -> Option<Client> {
         let mut by_id = self.by_id.borrow_mut();
-        if by_id.len() >= self.limit {
+        if by_id.len() >= limit {
             return None;
         }
         let id = (self.last_id.get()..i32::MAX).chain(0..).map(|id| id + 1).find(|id| !by_id.contains_key(id))?;
         self.last_id.set(id);
         let signal = Rc::new(Notify::new());
         by_id.insert(id, (secret, signal.clone()));
-        Some(Client { id, signal, all: self.clone() })
+        Some(Client { id, caller, signal, all: self.clone() })
     }
 
     pub fn cancel(&self, id: i32, secret: i32) {

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::cancel::Client;
 use super::extended::Named;
+use super::login::check_rights;
 use super::wire::Wire;
 use crate::cache::Answer;
 use crate::cursor::Cursor;
@@ -95,6 +96,9 @@ impl Connection {
         } else {
             return Err(wire.close(SqlState::IDLE_IN_TRANSACTION.error("idle in a transaction for too long")).await);
         };
+        if let Err(refusal) = check_rights(&self.link.client.caller) {
+            return Err(wire.close(refusal).await);
+        }
         if was_idle {
             self.link.client.forget_cancellation();
         }

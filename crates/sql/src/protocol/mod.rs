@@ -3,26 +3,27 @@
 mod cancel;
 mod connection;
 mod extended;
+mod login;
 mod startup;
 mod wire;
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
 
-use self::cancel::Clients;
 use self::connection::Connection;
+use self::startup::Door;
 use self::wire::Wire;
 use crate::node::Node;
 
-/// Sockets beyond the limit on clients, so that a full node can still say so, and take cancel requests.
-const SPARE_SOCKETS: usize = 100;
+/// A caller that has not got in yet loses its connection once this many more have come. So holding them open does not
+/// shut the port.
+const MOST_CALLERS: usize = 1024;
 const STARTUP_LIMIT: Duration = Duration::from_secs(5);
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
@@ -37,20 +38,13 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 pub(crate) async fn accept(listener: TcpListener, node: Rc<Node>) -> Infallible {
-    let sockets = Arc::new(Semaphore::new(node.settings.max_connections + SPARE_SOCKETS));
-    let clients = Rc::new(Clients::new(node.settings.max_connections));
+    let door = Rc::new(Door::new(&node));
+    let mut callers = VecDeque::new();
     loop {
-        let permit = sockets.clone().acquire_owned().await.expect("the semaphore is never closed");
         match listener.accept().await {
             Ok((socket, peer)) => {
-                let conversation = converse(socket, node.clone(), clients.clone());
-                let task = node.host.spawn(async move {
-                    let _permit = permit;
-                    if let Err(error) = conversation.await {
-                        tracing::debug!("the connection from {peer} ended: {error}");
-                    }
-                });
-                task.detach();
+                callers.truncate(MOST_CALLERS - 1);
+                callers.push_front(node.host.spawn(receive(socket, peer, node.clone(), door.clone())));
             }
             Err(error) => {
                 tracing::warn!("cannot accept a client: {error}");
@@ -60,11 +54,15 @@ pub(crate) async fn accept(listener: TcpListener, node: Rc<Node>) -> Infallible 
     }
 }
 
-async fn converse(socket: TcpStream, node: Rc<Node>, clients: Rc<Clients>) -> io::Result<()> {
-    let mut wire = Wire::new(socket, node.settings.stall_limit);
-    let greeting = startup::greet(&mut wire, &clients, node.host.random() as i32);
-    match tokio::time::timeout(STARTUP_LIMIT, greeting).await?? {
-        Some((client, variables)) => Connection::new(wire, node, client, variables).run().await,
-        None => Ok(()),
+async fn receive(socket: TcpStream, peer: SocketAddr, node: Rc<Node>, door: Rc<Door>) {
+    let note = move |error: io::Error| tracing::debug!("the connection from {peer} ended: {error}");
+    let greeting = door.greet(Wire::new(socket, node.settings.stall_limit), node.host.random() as i32);
+    match tokio::time::timeout(STARTUP_LIMIT, greeting).await.unwrap_or_else(|late| Err(late.into())) {
+        Ok(Some((wire, client, variables))) => {
+            let connection = Connection::new(wire, node.clone(), client, variables);
+            node.host.spawn(async move { connection.run().await.unwrap_or_else(note) }).detach();
+        }
+        Ok(None) => {}
+        Err(error) => note(error),
     }
 }

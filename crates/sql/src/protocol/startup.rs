@@ -8,68 +8,116 @@ use pgwire::messages::response::{ReadyForQuery, SslResponse, TransactionStatus};
 use pgwire::messages::startup::{
     Authentication, BackendKeyData, NegotiateProtocolVersion, ParameterStatus, SecretKey, Startup,
 };
-use pgwire::messages::{PgWireFrontendMessage, ProtocolVersion};
+use pgwire::messages::{PgWireFrontendMessage, ProtocolVersion, SslNegotiationMetaMessage};
+use weir_runtime::{Credentials, Standing};
+use weir_security::{Caller, USERS_FILE, Users};
 
 use super::cancel::{Client, Clients};
+use super::login::{check_rights, log_in};
 use super::wire::Wire;
 use crate::error::{Result, SqlState};
+use crate::node::Node;
 use crate::variables::{DATABASE, REPORTED, USER, Variables};
 
-/// Lets a client in. Returns `None` if it only came to cancel another's query.
-pub(super) async fn greet(
-    wire: &mut Wire,
-    clients: &Rc<Clients>,
-    secret: i32,
-) -> io::Result<Option<(Client, Variables)>> {
-    let refusal = loop {
-        match wire.receive_opening().await? {
-            // One byte declines both TLS and GSS.
-            PgWireFrontendMessage::SslNegotiation(_) => wire.send(SslResponse::Refuse),
-            PgWireFrontendMessage::CancelRequest(request) => {
-                if let Some(secret) = request.secret_key.as_i32() {
-                    clients.cancel(request.pid, secret);
-                }
-                return Ok(None);
-            }
-            PgWireFrontendMessage::Startup(startup) => match admit(wire, &startup, clients, secret) {
-                Ok(admitted) => return wire.flush().await.map(|()| Some(admitted)),
-                Err(refusal) => break refusal,
-            },
-            _ => break SqlState::PROTOCOL_VIOLATION.error("expected a startup message"),
-        }
-        wire.flush().await?;
-    };
-    Err(wire.close(refusal).await)
+/// Places beyond the limit on clients, so that users cannot lock the cluster's own console out.
+const RESERVED_PLACES: usize = 20;
+
+/// Decides who gets in.
+pub(super) struct Door {
+    clients: Rc<Clients>,
+    limit: usize,
+    /// None if the cluster is not secured.
+    lock: Option<(Credentials, Users)>,
 }
 
-fn admit(wire: &mut Wire, startup: &Startup, clients: &Rc<Clients>, secret: i32) -> Result<(Client, Variables)> {
+impl Door {
+    pub fn new(node: &Node) -> Self {
+        let lock = node.host.credentials().map(|own| (own.clone(), Users::open(own.folder().join(USERS_FILE))));
+        Self { clients: Rc::default(), limit: node.settings.max_connections, lock }
+    }
+
+    /// Lets a client in. Returns `None` if it only came to cancel another's query, which needs no more than the secret.
+    pub async fn greet(&self, mut wire: Wire, secret: i32) -> io::Result<Option<(Wire, Client, Variables)>> {
+        // Known once there is TLS.
+        let mut standing = None;
+        let startup = loop {
+            match (wire.receive_opening().await?, &self.lock) {
+                (PgWireFrontendMessage::SslNegotiation(SslNegotiationMetaMessage::PostgresSsl(_)), Some((own, _)))
+                    if standing.is_none() =>
+                {
+                    let (encrypted, found) = wire.encrypt(own).await?;
+                    (wire, standing) = (encrypted, Some(found));
+                }
+                // One byte declines both TLS and GSS.
+                (PgWireFrontendMessage::SslNegotiation(_), _) => wire.send(SslResponse::Refuse),
+                (PgWireFrontendMessage::CancelRequest(request), _) => {
+                    if let Some(secret) = request.secret_key.as_i32() {
+                        self.clients.cancel(request.pid, secret);
+                    }
+                    return Ok(None);
+                }
+                (PgWireFrontendMessage::Startup(startup), _) => break startup,
+                _ => return Err(wire.close(SqlState::PROTOCOL_VIOLATION.error("expected a startup message")).await),
+            }
+            wire.flush().await?;
+        };
+        let caller = self.identify(&mut wire, &startup, standing).await?;
+        match caller.and_then(|caller| self.admit(&mut wire, &startup, caller, secret)) {
+            Ok((client, variables)) => wire.flush().await.map(|()| Some((wire, client, variables))),
+            Err(refusal) => Err(wire.close(refusal).await),
+        }
+    }
+
+    async fn identify(
+        &self,
+        wire: &mut Wire,
+        startup: &Startup,
+        standing: Option<Standing>,
+    ) -> io::Result<Result<Caller>> {
+        if let Err(refusal) = agree_on_version(wire, startup) {
+            return Ok(Err(refusal));
+        }
+        let user = startup.parameters.get("user").map_or("", String::as_str);
+        let refuse = |message: &str| Err(SqlState::UNKNOWN_USER.error(message));
+        Ok(match (&self.lock, standing) {
+            (None, _) if user == USER => Ok(Caller::Trusted),
+            (None, _) => refuse(&format!("the ledger's only user is \"{USER}\"")),
+            (Some(_), None) => {
+                refuse("this cluster needs TLS: connect with sslmode=verify-full sslrootcert=authority.pem")
+            }
+            (Some(_), Some(Standing::Trusted)) => Ok(Caller::Trusted),
+            (Some((_, users)), Some(Standing::Stranger)) => Ok(log_in(wire, users, user).await?),
+        })
+    }
+
+    fn admit(&self, wire: &mut Wire, startup: &Startup, caller: Caller, secret: i32) -> Result<(Client, Variables)> {
+        check_rights(&caller)?;
+        if startup.parameters.get("database").is_some_and(|database| database != DATABASE) {
+            return Err(SqlState::UNKNOWN_DATABASE.error(format!("the ledger's only database is \"{DATABASE}\"")));
+        }
+        let variables = initial_variables(&startup.parameters)?;
+        let is_machine = self.lock.is_some() && matches!(caller, Caller::Trusted);
+        let client = self.clients.admit(caller, secret, self.limit + if is_machine { RESERVED_PLACES } else { 0 });
+        let client =
+            client.ok_or_else(|| SqlState::TOO_MANY_CONNECTIONS.error("too many clients; try another node"))?;
+
+        wire.send(Authentication::Ok);
+        for (name, value) in REPORTED {
+            wire.send(ParameterStatus::new(name.to_string(), value.to_string()));
+        }
+        wire.send(BackendKeyData::new(client.id, SecretKey::I32(secret)));
+        wire.send(ReadyForQuery::new(TransactionStatus::Idle));
+        Ok((client, variables))
+    }
+}
+
+fn agree_on_version(wire: &mut Wire, startup: &Startup) -> Result<()> {
     if startup.protocol_number_major != 3 {
         return Err(SqlState::NOT_SUPPORTED.error("the ledger speaks version 3 of the protocol"));
     }
-    check_names(&startup.parameters)?;
-    let variables = initial_variables(&startup.parameters)?;
-    let client = clients.admit(secret);
-    let client = client.ok_or_else(|| SqlState::TOO_MANY_CONNECTIONS.error("too many clients; try another node"))?;
-
     let extensions: Vec<_> = startup.parameters.keys().filter(|name| name.starts_with("_pq_.")).cloned().collect();
     if startup.protocol_number_minor > 0 || !extensions.is_empty() {
         wire.send(NegotiateProtocolVersion::new(ProtocolVersion::PROTOCOL3_0.into(), extensions));
-    }
-    wire.send(Authentication::Ok);
-    for (name, value) in REPORTED {
-        wire.send(ParameterStatus::new(name.to_string(), value.to_string()));
-    }
-    wire.send(BackendKeyData::new(client.id, SecretKey::I32(secret)));
-    wire.send(ReadyForQuery::new(TransactionStatus::Idle));
-    Ok((client, variables))
-}
-
-fn check_names(parameters: &BTreeMap<String, String>) -> Result<()> {
-    if parameters.get("user").is_none_or(|user| user != USER) {
-        return Err(SqlState::UNKNOWN_USER.error(format!("the ledger's only user is \"{USER}\"")));
-    }
-    if parameters.get("database").is_some_and(|database| database != DATABASE) {
-        return Err(SqlState::UNKNOWN_DATABASE.error(format!("the ledger's only database is \"{DATABASE}\"")));
     }
     Ok(())
 }

@@ -4,13 +4,15 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use pgwire::messages::data::{FieldDescription, RowDescription};
-use pgwire::messages::response::ErrorResponse;
+use pgwire::messages::response::{ErrorResponse, SslResponse};
 use pgwire::messages::startup::{GssEncRequest, SslRequest};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+use weir_runtime::{Credentials, Standing};
 
 use crate::error::{SqlError, SqlState};
 use crate::values::{Column, Format};
@@ -22,15 +24,42 @@ const READ_BYTES: usize = 4096;
 const FLUSH_BYTES: usize = 32 << 10;
 
 pub(super) struct Wire {
-    socket: TcpStream,
+    socket: Box<dyn Socket>,
     input: BytesMut,
     output: BytesMut,
     stall_limit: Duration,
 }
 
+/// A connection, bare or inside TLS.
+trait Socket: AsyncRead + AsyncWrite + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Socket for S {}
+
 impl Wire {
     pub fn new(socket: TcpStream, stall_limit: Duration) -> Self {
-        Self { socket, input: BytesMut::new(), output: BytesMut::new(), stall_limit }
+        Self { socket: Box::new(socket), input: BytesMut::new(), output: BytesMut::new(), stall_limit }
+    }
+
+    /// Agrees to a request for TLS, and shakes hands.
+    pub async fn encrypt(mut self, credentials: &Credentials) -> io::Result<(Self, Standing)> {
+        if !self.is_drained() {
+            // Anybody on the path could have added those bytes, and they would pass for the client's.
+            return Err(self.close(SqlState::PROTOCOL_VIOLATION.error("plain text after a request for TLS")).await);
+        }
+        self.send(SslResponse::Accept);
+        self.flush().await?;
+        let socket = TlsAcceptor::from(credentials.public_server()).accept(self.socket).await?;
+        let standing = Standing::of(socket.get_ref().1);
+        Ok((Self { socket: Box::new(socket), ..self }, standing))
+    }
+
+    /// The body of a client's message in a SASL exchange.
+    pub async fn receive_proof(&mut self) -> io::Result<Bytes> {
+        let mut frame = self.receive_frame(1, MAX_STARTUP_BYTES).await?;
+        if frame[0] != b'p' {
+            return Err(self.close(SqlState::PROTOCOL_VIOLATION.error("expected a SASL response")).await);
+        }
+        Ok(frame.split_off(5).freeze())
     }
 
     /// One of the messages that open a connection, which have no type byte.
@@ -125,7 +154,7 @@ impl Wire {
             return Ok(());
         }
         let mut both = Buf::chain(&self.output[..], messages);
-        tokio::time::timeout(self.stall_limit, self.socket.write_all_buf(&mut both)).await??;
+        tokio::time::timeout(self.stall_limit, write(&mut self.socket, &mut both)).await??;
         self.output.clear();
         Ok(())
     }
@@ -136,7 +165,7 @@ impl Wire {
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {
-        tokio::time::timeout(self.stall_limit, self.socket.write_all_buf(&mut self.output)).await?
+        tokio::time::timeout(self.stall_limit, write(&mut self.socket, &mut self.output)).await?
     }
 
     /// Tells the client why its connection ends, and returns the error that ends it.
@@ -144,4 +173,10 @@ impl Wire {
         self.send_report("FATAL", &reason);
         self.flush().await.err().unwrap_or_else(|| io::Error::other(reason))
     }
+}
+
+async fn write(socket: &mut Box<dyn Socket>, bytes: &mut impl Buf) -> io::Result<()> {
+    socket.write_all_buf(bytes).await?;
+    // TLS may hold the end back. For a bare socket this does nothing.
+    socket.flush().await
 }

@@ -82,21 +82,33 @@ impl<R: AsyncRead + Unpin> FrameReceiver for Receiver<R> {
     fn limit_frames(&mut self, largest_frame: usize) {
         self.largest_frame = largest_frame;
     }
+
+    async fn next_length(&mut self) -> io::Result<usize> {
+        match &self.partial {
+            Some((_, place)) => Ok(place.len()),
+            None => self.read_length().await,
+        }
+    }
 }
 
 impl<R: AsyncRead + Unpin> Receiver<R> {
-    async fn begin_frame(&mut self) -> io::Result<(Vec<u8>, Range<usize>)> {
+    async fn read_length(&mut self) -> io::Result<usize> {
         while self.ahead.len() - self.taken < LENGTH_BYTES {
             self.ahead.drain(..std::mem::take(&mut self.taken));
             self.ahead.reserve_exact(READ_AHEAD - self.ahead.len());
             some_bytes(self.reader.read_buf(&mut self.ahead).await?)?;
         }
-        let mut unread = &self.ahead[self.taken..];
-        let length = unread.get_u32() as usize;
+        let length = (&self.ahead[self.taken..]).get_u32() as usize;
         if length > self.largest_frame {
             let problem = format!("a frame of {length} bytes is over the limit of {}", self.largest_frame);
             return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
         }
+        Ok(length)
+    }
+
+    async fn begin_frame(&mut self) -> io::Result<(Vec<u8>, Range<usize>)> {
+        let length = self.read_length().await?;
+        let unread = &self.ahead[self.taken + LENGTH_BYTES..];
         // A bulk payload ends its frame. If it is whole pages, this lets it go to the disk from where it lands.
         let mut frame = if length < LEAST_DIRECT_BYTES { Vec::with_capacity(length) } else { ending_on_page(length) };
         let start = frame.len();

@@ -72,7 +72,8 @@ fn catch_up(cluster: &LocalCluster, options: &Options, expected: &[&str]) -> Res
     let records = recording::send(&options.folder, &cluster.kafka())?;
 
     let (table, mut meter) = (options.query.name, UsageMeter::default());
-    let target = Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE };
+    let target =
+        Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE, access: Default::default() };
     block_on(async |host| {
         let mut ledger = Ledger::new(&target, 0);
         let first_epoch = ledger.newest_epoch().await?;

@@ -1,0 +1,86 @@
+//! How a client gets into a cluster.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tokio_postgres::NoTls;
+use tokio_postgres::config::SslMode;
+use tokio_postgres_rustls::MakeRustlsConnect;
+use weir_kafka::{Client, Mechanism, OutsideKafka, Sasl};
+use weir_runtime::{Address, Credentials, Host, Tls, TlsFiles};
+
+use crate::Target;
+
+/// What a client shows at the log's and the ledger's ports. Its files are read when it connects.
+#[derive(Clone, Debug, Default)]
+pub enum Access {
+    /// Nothing, since the cluster is not secured.
+    #[default]
+    Open,
+    /// The certificate in this folder of [`Credentials`], which has all rights.
+    Certificate(PathBuf),
+    /// A user's password.
+    Password {
+        /// The certificate of the cluster's authority.
+        authority_file: PathBuf,
+        /// The user's name.
+        user: String,
+        /// Holds the password, and perhaps a line break.
+        password_file: PathBuf,
+    },
+}
+
+impl From<Option<Credentials>> for Access {
+    fn from(credentials: Option<Credentials>) -> Access {
+        credentials.map_or(Access::Open, |credentials| Access::Certificate(credentials.folder().to_owned()))
+    }
+}
+
+impl Target {
+    /// A client of the log.
+    pub fn log(&self, host: &Host) -> Client {
+        let sasl = match self.access.clone() {
+            Access::Password { user, password_file, .. } => {
+                Some(Sasl { mechanism: Mechanism::ScramSha256, user, password_file })
+            }
+            _ => None,
+        };
+        Client::outside(host, &OutsideKafka { brokers: self.kafka.clone(), group: None, tls: self.access.tls(), sasl })
+    }
+}
+
+impl Access {
+    /// Opens one connection to the ledger's `node`. It has no time limit, and closes when it is dropped.
+    pub async fn connect_to_ledger(&self, node: &Address) -> Result<tokio_postgres::Client> {
+        let mut settings = tokio_postgres::Config::new();
+        settings.host(&node.host).port(node.port).user("weir").dbname("weir");
+        let Some(files) = self.tls() else {
+            let (client, connection) = settings.connect(NoTls).await?;
+            tokio::spawn(connection);
+            return Ok(client);
+        };
+        if let Access::Password { user, password_file, .. } = self {
+            let text = std::fs::read_to_string(password_file);
+            let text = text.with_context(|| format!("cannot read {}", password_file.display()))?;
+            settings.user(user).password(text.trim_end_matches(['\r', '\n']));
+        }
+        let tls = MakeRustlsConnect::new(Tls::load(&files)?.config());
+        let (client, connection) = settings.ssl_mode(SslMode::Require).connect(tls).await?;
+        tokio::spawn(connection);
+        Ok(client)
+    }
+
+    fn tls(&self) -> Option<TlsFiles> {
+        match self {
+            Access::Open => None,
+            Access::Certificate(folder) => Some(TlsFiles {
+                ca_file: Some(folder.join(Credentials::AUTHORITY_FILE)),
+                certificate_file: Some(folder.join(Credentials::CERTIFICATE_FILE)),
+                key_file: Some(folder.join(Credentials::KEY_FILE)),
+            }),
+            Access::Password { authority_file, .. } => {
+                Some(TlsFiles { ca_file: Some(authority_file.clone()), ..TlsFiles::default() })
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! All that a stranger may ask: which versions are served, and to log in with SASL.
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use kafka_protocol::messages::{
+    ApiKey, SaslAuthenticateRequest, SaslAuthenticateResponse, SaslHandshakeRequest, SaslHandshakeResponse,
+};
+use weir_kafka::ErrorCode;
+use weir_runtime::Connection;
+use weir_security::scram::{Greeting, MECHANISM, Refusal};
+use weir_security::{Login, Users};
+
+use super::{Call, VERSIONS, text, versions};
+
+/// librdkafka wants version 0 of the handshake listed, although it then sends 1. Only 1 is served.
+const LOGIN_VERSIONS: &[(ApiKey, i16, i16)] = &[(ApiKey::SaslHandshake, 0, 1), (ApiKey::SaslAuthenticate, 0, 2)];
+
+/// Gives a stranger one try. Any request out of its turn ends the connection, as in Apache Kafka.
+pub(crate) async fn log_in(link: &mut Connection, users: &Users) -> Result<Login> {
+    agree_on_mechanism(link).await?;
+
+    let (call, message) = receive_step(link).await?;
+    let greeting = Greeting::parse(&message);
+    let outcome = greeting.map(|greeting| users.challenge(&greeting.user().to_owned(), greeting));
+    let challenge = answer_step(link, call, outcome).await?;
+
+    let (call, message) = receive_step(link).await?;
+    answer_step(link, call, challenge.verify(&message)).await
+}
+
+async fn agree_on_mechanism(link: &mut Connection) -> Result<()> {
+    loop {
+        let frame = link.receiver.receive().await?;
+        match Call::read(&frame)? {
+            (ApiKey::ApiVersions, call) => {
+                let response = versions(&[VERSIONS, LOGIN_VERSIONS].concat());
+                let is_served = call.is_served(ApiKey::ApiVersions);
+                send(link, if is_served { call.encode(&response)? } else { call.offer_older(response)? }).await?;
+            }
+            (ApiKey::SaslHandshake, call) if call.version == 1 => {
+                let is_offered = call.decode::<SaslHandshakeRequest>(frame)?.mechanism.as_str() == MECHANISM;
+                let code = if is_offered { 0 } else { ErrorCode::UnsupportedSaslMechanism.code() };
+                let response = SaslHandshakeResponse::default().with_mechanisms(vec![text(MECHANISM)]);
+                send(link, call.encode(&response.with_error_code(code))?).await?;
+                ensure!(is_offered, "it asked for another mechanism");
+                return Ok(());
+            }
+            (key, _) => bail!("it sent {key:?} before logging in"),
+        }
+    }
+}
+
+async fn receive_step(link: &mut Connection) -> Result<(Call, Bytes)> {
+    let frame = link.receiver.receive().await?;
+    let (key, call) = Call::read(&frame)?;
+    ensure!(key == ApiKey::SaslAuthenticate, "it sent {key:?} while logging in");
+    Ok((call, call.decode::<SaslAuthenticateRequest>(frame)?.auth_bytes))
+}
+
+async fn answer_step<T>(link: &mut Connection, call: Call, outcome: Result<(T, String), Refusal>) -> Result<T> {
+    let response = SaslAuthenticateResponse::default();
+    let response = match &outcome {
+        Ok((_, message)) => response.with_error_message(None).with_auth_bytes(message.clone().into()),
+        Err(refusal) => {
+            response.with_error_code(ErrorCode::SaslAuthenticationFailed.code()).with_error_message(Some(text(refusal)))
+        }
+    };
+    send(link, call.encode(&response)?).await?;
+    Ok(outcome?.0)
+}
+
+async fn send(link: &mut Connection, frame: Option<Bytes>) -> Result<()> {
+    Ok(link.sender.send(vec![Vec::from_iter(frame)]).await?)
+}

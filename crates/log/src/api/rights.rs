@@ -1,0 +1,153 @@
+//! The right that each request needs, and what it is told without it.
+//!
+//! A request can be served only if it is [`Guarded`], so none is open by oversight. Produce, which is not served in
+//! turn, checks for itself.
+
+use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
+use kafka_protocol::messages::create_topics_response::CreatableTopicResult;
+use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
+use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
+use kafka_protocol::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
+use kafka_protocol::messages::offset_commit_response::{OffsetCommitResponsePartition, OffsetCommitResponseTopic};
+use kafka_protocol::messages::offset_fetch_response::{OffsetFetchResponsePartition, OffsetFetchResponseTopic};
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::Request;
+use weir_catalog::log::HOLD_PREFIX;
+use weir_kafka::ErrorCode;
+use weir_security::{Right, Rights};
+
+use super::{Failure, text};
+
+/// A request that says who may make it.
+pub(super) trait Guarded: Request {
+    /// The answer for one who has only `rights`, or `None` if those are enough.
+    fn refusal(&self, rights: Rights) -> Option<Self::Response>;
+}
+
+pub(super) fn check_producer(rights: Rights) -> Result<(), Failure> {
+    let refusal = || Failure::new(ErrorCode::TopicAuthorizationFailed, lacks(Right::Produce));
+    rights.allow(Right::Produce).then_some(()).ok_or_else(refusal)
+}
+
+/// Moving a hold forward loses records that the job has not read, and making one fills the disks.
+fn may_change(group: &str, rights: Rights) -> bool {
+    rights.allow(Right::Administer) || rights.allow(Right::Read) && !group.starts_with(HOLD_PREFIX)
+}
+
+fn lacks(right: Right) -> String {
+    format!("this user lacks the right to {right}; see `weir user list`")
+}
+
+fn for_topic() -> i16 {
+    ErrorCode::TopicAuthorizationFailed.code()
+}
+
+fn for_group() -> i16 {
+    ErrorCode::GroupAuthorizationFailed.code()
+}
+
+/// Every client needs these to find its way.
+macro_rules! open_to_all_users {
+    ($($request:ty),*) => {$(
+        impl Guarded for $request {
+            fn refusal(&self, _: Rights) -> Option<Self::Response> {
+                None
+            }
+        }
+    )*};
+}
+
+open_to_all_users!(ApiVersionsRequest, MetadataRequest, FindCoordinatorRequest);
+
+macro_rules! for_members {
+    ($($request:ty),*) => {$(
+        impl Guarded for $request {
+            fn refusal(&self, rights: Rights) -> Option<Self::Response> {
+                (!may_change(&self.group_id, rights)).then(|| Self::Response::default().with_error_code(for_group()))
+            }
+        }
+    )*};
+}
+
+for_members!(JoinGroupRequest, SyncGroupRequest, HeartbeatRequest, LeaveGroupRequest);
+
+impl Guarded for InitProducerIdRequest {
+    fn refusal(&self, rights: Rights) -> Option<InitProducerIdResponse> {
+        let code = ErrorCode::ClusterAuthorizationFailed.code();
+        (!rights.allow(Right::Produce)).then(|| InitProducerIdResponse::default().with_error_code(code))
+    }
+}
+
+impl Guarded for FetchRequest {
+    fn refusal(&self, rights: Rights) -> Option<FetchResponse> {
+        let topics = self.topics.iter().map(|topic| {
+            let answer = |number| PartitionData::default().with_partition_index(number).with_error_code(for_topic());
+            let answers = topic.partitions.iter().map(|asked| answer(asked.partition).with_high_watermark(-1));
+            FetchableTopicResponse::default().with_topic(topic.topic.clone()).with_partitions(answers.collect())
+        });
+        (!rights.allow(Right::Read)).then(|| FetchResponse::default().with_responses(topics.collect()))
+    }
+}
+
+impl Guarded for ListOffsetsRequest {
+    fn refusal(&self, rights: Rights) -> Option<ListOffsetsResponse> {
+        let topics = self.topics.iter().map(|topic| {
+            let answer = ListOffsetsPartitionResponse::default().with_error_code(for_topic());
+            let answers = topic.partitions.iter().map(|it| answer.clone().with_partition_index(it.partition_index));
+            ListOffsetsTopicResponse::default().with_name(topic.name.clone()).with_partitions(answers.collect())
+        });
+        (!rights.allow(Right::Read)).then(|| ListOffsetsResponse::default().with_topics(topics.collect()))
+    }
+}
+
+impl Guarded for OffsetCommitRequest {
+    fn refusal(&self, rights: Rights) -> Option<OffsetCommitResponse> {
+        let topics = self.topics.iter().map(|topic| {
+            let answer = OffsetCommitResponsePartition::default().with_error_code(for_group());
+            let answers = topic.partitions.iter().map(|it| answer.clone().with_partition_index(it.partition_index));
+            OffsetCommitResponseTopic::default().with_name(topic.name.clone()).with_partitions(answers.collect())
+        });
+        (!may_change(&self.group_id, rights)).then(|| OffsetCommitResponse::default().with_topics(topics.collect()))
+    }
+}
+
+impl Guarded for OffsetFetchRequest {
+    fn refusal(&self, rights: Rights) -> Option<OffsetFetchResponse> {
+        // Version 1 has no error for the whole request.
+        let topics = self.topics.iter().flatten().map(|topic| {
+            let answer = OffsetFetchResponsePartition::default().with_committed_offset(-1).with_error_code(for_group());
+            let answers = topic.partition_indexes.iter().map(|&number| answer.clone().with_partition_index(number));
+            OffsetFetchResponseTopic::default().with_name(topic.name.clone()).with_partitions(answers.collect())
+        });
+        let may_look = rights.allow(Right::Read) || rights.allow(Right::Administer);
+        (!may_look).then(|| OffsetFetchResponse::default().with_error_code(for_group()).with_topics(topics.collect()))
+    }
+}
+
+/// If any of the groups is refused, none is deleted.
+impl Guarded for DeleteGroupsRequest {
+    fn refusal(&self, rights: Rights) -> Option<DeleteGroupsResponse> {
+        let result = DeletableGroupResult::default().with_error_code(for_group());
+        let results = self.groups_names.iter().map(|group| result.clone().with_group_id(group.clone()));
+        let is_allowed = self.groups_names.iter().all(|group| may_change(group, rights));
+        (!is_allowed).then(|| DeleteGroupsResponse::default().with_results(results.collect()))
+    }
+}
+
+impl Guarded for CreateTopicsRequest {
+    fn refusal(&self, rights: Rights) -> Option<CreateTopicsResponse> {
+        let message = Some(text(lacks(Right::Administer)));
+        let result = CreatableTopicResult::default().with_error_code(for_topic()).with_error_message(message);
+        let results = self.topics.iter().map(|topic| result.clone().with_name(topic.name.clone()));
+        (!rights.allow(Right::Administer)).then(|| CreateTopicsResponse::default().with_topics(results.collect()))
+    }
+}
+
+impl Guarded for CreatePartitionsRequest {
+    fn refusal(&self, rights: Rights) -> Option<CreatePartitionsResponse> {
+        let message = Some(text(lacks(Right::Administer)));
+        let result = CreatePartitionsTopicResult::default().with_error_code(for_topic()).with_error_message(message);
+        let results = self.topics.iter().map(|topic| result.clone().with_name(topic.name.clone()));
+        (!rights.allow(Right::Administer)).then(|| CreatePartitionsResponse::default().with_results(results.collect()))
+    }
+}

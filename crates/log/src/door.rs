@@ -1,0 +1,100 @@
+//! Who gets a connection, and how much each user may take of the broker.
+//!
+//! The cluster's machines, its users and strangers each have room of their own, so no flood of the last two keeps the
+//! job from reading.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::{convert::Infallible, rc::Rc, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use weir_runtime::{Connection, Listener, Standing};
+use weir_security::{Caller, Login, USERS_FILE, Users};
+
+use crate::{api, broker::Broker, connection};
+
+/// A stranger loses its connection once this many more have come. So holding them open does not shut the port.
+const MOST_STRANGERS: usize = 1024;
+const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
+const LARGEST_LOGIN_FRAME: usize = 4 << 10;
+/// For the requests of all of a user's connections together, and as much again for the answers.
+const BYTES_PER_USER: usize = 256 << 20;
+
+/// A client that has been let in.
+pub(crate) struct Guest {
+    pub caller: Caller,
+    /// None for those who are trusted.
+    pub allowance: Option<Rc<Allowance>>,
+    _seat: OwnedSemaphorePermit,
+}
+
+/// What the connections of one user share.
+pub(crate) struct Allowance {
+    pub request_bytes: Semaphore,
+    pub answer_bytes: Semaphore,
+}
+
+/// The way in for those without a certificate.
+struct Reception {
+    broker: Rc<Broker>,
+    users: Users,
+    seats: Arc<Semaphore>,
+    allowances: RefCell<BTreeMap<String, Rc<Allowance>>>,
+}
+
+pub(crate) async fn keep(broker: Rc<Broker>, mut listener: Box<dyn Listener>) -> Infallible {
+    let host = &broker.host;
+    let trusted_seats = Arc::new(Semaphore::new(broker.settings.max_connections));
+    let reception = host.credentials().map(|own| Reception::new(&broker, Users::open(own.folder().join(USERS_FILE))));
+    let mut strangers = VecDeque::new();
+    loop {
+        match listener.accept_with_standing().await {
+            (link, Standing::Trusted) => {
+                if let Ok(seat) = trusted_seats.clone().try_acquire_owned() {
+                    let guest = Guest { caller: Caller::Trusted, allowance: None, _seat: seat };
+                    host.spawn(connection::serve(broker.clone(), link, guest)).detach();
+                }
+            }
+            (link, Standing::Stranger) => {
+                let reception = reception.clone().expect("only a secured port has strangers");
+                strangers.truncate(MOST_STRANGERS - 1);
+                strangers.push_front(host.spawn(reception.receive(link)));
+            }
+        }
+    }
+}
+
+impl Reception {
+    fn new(broker: &Rc<Broker>, users: Users) -> Rc<Reception> {
+        let seats = Arc::new(Semaphore::new(broker.settings.max_connections / 2));
+        Rc::new(Reception { broker: broker.clone(), users, seats, allowances: RefCell::default() })
+    }
+
+    async fn receive(self: Rc<Self>, mut link: Connection) {
+        match self.admit(&mut link).await {
+            Ok(guest) => self.broker.host.spawn(connection::serve(self.broker.clone(), link, guest)).detach(),
+            Err(reason) => tracing::debug!(%reason, "turned a stranger away"),
+        }
+    }
+
+    async fn admit(&self, link: &mut Connection) -> Result<Guest> {
+        link.receiver.limit_frames(LARGEST_LOGIN_FRAME);
+        let login = self.broker.host.timeout(LOGIN_PATIENCE, api::log_in(link, &self.users)).await??;
+        link.receiver.limit_frames(self.broker.settings.max_batch_bytes);
+        let allowance = Some(self.allowance(&login)?);
+        let seat = self.seats.clone().try_acquire_owned().context("the users have too many connections")?;
+        Ok(Guest { caller: Caller::User(self.users.clone(), login), allowance, _seat: seat })
+    }
+
+    /// One user may take half of the users' seats.
+    fn allowance(&self, login: &Login) -> Result<Rc<Allowance>> {
+        let mut allowances = self.allowances.borrow_mut();
+        allowances.retain(|_, allowance| Rc::strong_count(allowance) > 1);
+        let bytes = || Semaphore::new(BYTES_PER_USER.max(2 * self.broker.settings.max_batch_bytes));
+        let fresh = || Rc::new(Allowance { request_bytes: bytes(), answer_bytes: bytes() });
+        let allowance = allowances.entry(login.name().to_owned()).or_insert_with(fresh);
+        let has_room = Rc::strong_count(allowance) <= self.broker.settings.max_connections / 4;
+        has_room.then(|| allowance.clone()).with_context(|| format!("`{}` has too many connections", login.name()))
+    }
+}
