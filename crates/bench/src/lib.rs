@@ -35,7 +35,7 @@ fn start_cluster(weir: &Path, dir: Option<&Path>, layout: &Layout) -> Result<(Lo
         None => LocalCluster::create_temporary(weir, layout)?,
     };
     cluster.up()?;
-    let target =
-        Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE, access: Default::default() };
+    let access = cluster.config().operator_credentials()?.into();
+    let target = Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE, access };
     Ok((cluster, target))
 }

@@ -105,8 +105,8 @@ fn record(weir: &Path, options: &Options, dir: &Path) -> Result<()> {
     };
     let layout = Layout { machines: options.machines, workers: options.workers, settings, ..Layout::default() };
     let cluster = LocalCluster::create(weir, dir, &layout)?.stopping_on_drop()?;
-    let target =
-        Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE, access: Default::default() };
+    let access = cluster.config().operator_credentials()?.into();
+    let target = Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE, access };
     let recorder = Recorder::create(&dir.join(HISTORY_FILE))?;
     println!("Seed {seed}: {} machines and {} workers in {}.", options.machines, options.workers, dir.display());
 

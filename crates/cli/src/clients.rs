@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use weir_clients::Target;
 use weir_clients::load::{self, Plan, Town, Workload};
+use weir_clients::{Access, Target};
 use weir_cluster::{Config, LocalCluster, Role};
 use weir_oracle::{History, Oracle, Part};
 use weir_runtime::Address;
@@ -31,6 +31,15 @@ struct Place {
     /// The ledger's nodes
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", requires = "kafka")]
     ledger: Vec<Address>,
+    /// Who to log in as, if the cluster is secured [default: show the operator's certificate]
+    #[arg(long, requires = "password_file")]
+    user: Option<String>,
+    /// A file that holds this user's password
+    #[arg(long, value_name = "FILE", requires = "user")]
+    password_file: Option<PathBuf>,
+    /// The cluster's authority.pem, for --user with --kafka
+    #[arg(long, value_name = "FILE", requires_all = ["user", "kafka"])]
+    authority_file: Option<PathBuf>,
     /// How long the cluster may make no progress
     #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
     patience: Duration,
@@ -38,22 +47,33 @@ struct Place {
 
 impl Place {
     fn target(self) -> Result<Target> {
-        let Place { kafka, ledger, patience, .. } = self;
-        let config = match (self.dir, self.config) {
-            (Some(dir), _) => LocalCluster::open(std::env::current_exe()?, &dir)?.config().clone(),
-            (_, Some(path)) => Config::load(&path)?,
-            _ => return Ok(Target { kafka, ledger, patience, access: Default::default() }),
+        let patience = self.patience;
+        let config = match (&self.dir, &self.config) {
+            (Some(dir), _) => LocalCluster::open(std::env::current_exe()?, dir)?.config().clone(),
+            (_, Some(path)) => Config::load(path)?,
+            _ => {
+                let access = self.login(self.authority_file.clone())?.unwrap_or_default();
+                return Ok(Target { kafka: self.kafka, ledger: self.ledger, patience, access });
+            }
         };
         anyhow::ensure!(
             config.connections.postgres.is_none(),
             "this command reads the built-in ledger, and the job writes to PostgreSQL: use audit/audit"
         );
-        Ok(Target {
-            kafka: config.addresses(Role::Log),
-            ledger: config.addresses(Role::Ledger),
-            patience,
-            access: Default::default(),
-        })
+        let access = match self.login(config.authority_file())? {
+            Some(login) => login,
+            None => config.operator_credentials()?.into(),
+        };
+        Ok(Target { kafka: config.addresses(Role::Log), ledger: config.addresses(Role::Ledger), patience, access })
+    }
+
+    fn login(&self, authority_file: Option<PathBuf>) -> Result<Option<Access>> {
+        let (Some(user), Some(password_file)) = (self.user.clone(), self.password_file.clone()) else {
+            return Ok(None);
+        };
+        let authority_file =
+            authority_file.context("--user is for a secured cluster, and with --kafka needs --authority-file")?;
+        Ok(Some(Access::Password { authority_file, user, password_file }))
     }
 }
 

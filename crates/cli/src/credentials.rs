@@ -95,7 +95,7 @@ fn add_section(path: &Path) -> std::io::Result<()> {
 }
 
 impl Place {
-    fn config_file(&self) -> PathBuf {
+    pub fn config_file(&self) -> PathBuf {
         self.dir.as_ref().map_or_else(|| self.config.clone(), |dir| dir.join("cluster.toml"))
     }
 }

@@ -9,6 +9,7 @@ mod new;
 mod output;
 mod program;
 mod roles;
+mod users;
 
 use std::env::current_exe;
 use std::process::ExitCode;
@@ -53,6 +54,9 @@ enum Command {
     /// Make or renew a cluster's certificates and first users. See docs/security.md.
     #[command(subcommand)]
     Credentials(credentials::Command),
+    /// Add, remove or list the users of a secured cluster.
+    #[command(subcommand)]
+    User(users::Command),
     /// Prepare a real machine's folder, once, when its cluster is founded.
     ///
     /// Never do this for a machine that has lost its disk. Just run it: it catches up from the others.
@@ -96,6 +100,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Chaos(options) => weir_chaos::run(&current_exe()?, &options),
         Command::Configure(configure) => configure.run(),
         Command::Credentials(credentials) => credentials.run(),
+        Command::User(user) => user.run(),
         Command::Format(format) => format.run(),
         Command::Machine(machine) => machine.run(),
         Command::Role(role) => role.run(),

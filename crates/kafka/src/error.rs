@@ -40,11 +40,13 @@ pub enum Error {
     TopicDeleted(String),
     /// One side of TLS does not accept the other, or the certificates cannot be read.
     #[error(
-        "TLS with Kafka failed: {0}. Check the files in [kafka.tls], and that brokers' certificates name their hosts"
+        "TLS with Kafka failed: {0}. Check the certificate files (for a job, [kafka.tls]), and that brokers' certificates name their hosts"
     )]
     Untrusted(String),
     /// SASL did not succeed.
-    #[error("cannot log in to Kafka as `{user}`: {cause}. Check [kafka.sasl]")]
+    #[error(
+        "cannot log in to Kafka as `{user}`: {cause}. Check the user and its password file (for a job, [kafka.sasl])"
+    )]
     LoginFailed {
         /// Who tried.
         user: String,
@@ -98,6 +100,7 @@ fn advice(code: ErrorCode) -> &'static str {
         ErrorCode::TopicAuthorizationFailed => {
             ". Grant this user the right to it: to consume, that is Read on the topic"
         }
+        ErrorCode::ClusterAuthorizationFailed => ". Grant this user the right to produce",
         ErrorCode::GroupAuthorizationFailed => ". Grant this user Read on the group",
         _ => "",
     }

@@ -39,7 +39,7 @@ pub fn measure(config: &Config, options: &MeasureOptions) -> Result<Measurement>
     options.traffic.check()?;
     ensure!(config.workers() > 0, "this cluster has no workers, and so no lag to measure");
     let agreed_start = options.agreed_start()?;
-    let target = options.target(config);
+    let target = options.target(config)?;
     let before = block_on(async |host| target.log_ends(&host).await)?;
     let receipts = Inbox::default();
     let load = set_up(&target, options, &receipts, agreed_start)?;
@@ -186,11 +186,12 @@ impl Run<'_> {
 
 impl MeasureOptions {
     /// Each part starts at another node of the ledger.
-    fn target(&self, config: &Config) -> Target {
+    fn target(&self, config: &Config) -> Result<Target> {
         let mut ledger = config.addresses(Role::Ledger);
         let first = self.part.index() as usize % ledger.len().max(1);
         ledger.rotate_left(first);
-        Target { kafka: config.addresses(Role::Log), ledger, patience: self.patience, access: Default::default() }
+        let access = config.operator_credentials()?.into();
+        Ok(Target { kafka: config.addresses(Role::Log), ledger, patience: self.patience, access })
     }
 }
 

@@ -32,7 +32,7 @@ pub(super) async fn read(post: &Post, node: usize) -> Result<()> {
         kafka: Vec::new(),
         ledger: vec![address.clone()],
         patience: Duration::ZERO,
-        access: Default::default(),
+        access: post.target.access.clone(),
     };
     let mut ledger = Ledger::new(&target, 0);
     post.until_dismissed(async {
