@@ -144,6 +144,7 @@ commands! {
     job::Upgrade,
     job::TakeSavepoint,
     job::DeleteSavepoint,
+    job::WriteDiary,
 
     // Objects.
     extents::AllocateObject,
@@ -190,6 +191,7 @@ queries! {
     job::LatestCheckpoint,
     job::ListSavepoints,
     job::CheckpointWanted,
+    job::ReadDiary,
 
     // Objects.
     extents::DeadObjects,

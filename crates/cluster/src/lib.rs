@@ -21,6 +21,7 @@ mod http;
 mod local;
 pub mod machine;
 mod monitor;
+mod overview;
 mod process;
 mod status;
 mod usage;
@@ -32,6 +33,7 @@ pub use config::{Config, Machine, Node, Ports, Role, Security, Settings, Spread}
 pub use http::{Peers, console_client};
 pub use local::{Backup, Layout, LocalCluster};
 pub use monitor::{MachineUsage, Monitor, Observation};
+pub use overview::{Diagnosis, Level, MachineOverview, Overview};
 pub use process::Process;
 pub use status::Status;
 pub use usage::{Usage, UsageMeter};

@@ -1,5 +1,6 @@
 //! How a cluster is doing. A report needs no quorum: it then says what it cannot know.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -7,7 +8,7 @@ use futures::future::join_all;
 use serde::{Serialize, Serializer};
 use weir_catalog::changes::Rewound;
 use weir_catalog::extents::{Census, Health};
-use weir_catalog::job::{ImportProgress, ImportState};
+use weir_catalog::job::{Diary, ImportProgress, ImportState, ReadDiary};
 use weir_catalog::ledger::Head;
 use weir_catalog::log::{Layout, Survey};
 use weir_catalog::sessions::{ListSessions, Session};
@@ -16,16 +17,19 @@ use weir_meta::{VoterStatus, Voters};
 use weir_runtime::{Address, Host};
 
 use crate::machine::PROCESSES_PATH;
-use crate::{Config, Machine, Node, Peers, Process, Role};
+use crate::{Config, Diagnosis, Machine, Node, Overview, Peers, Process, Role};
 
 /// How long a process may take to say how it is.
-const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+pub(crate) const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 /// Long enough for an election.
 pub(crate) const QUORUM_PATIENCE: Duration = Duration::from_secs(3);
+pub(crate) const SLOW_CHECKPOINT: &str = "A checkpoint is slow";
 
 /// A report on a cluster. Its `Display` is a table, and its JSON is what `weir status --json` prints.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
+    /// What all the rest comes to. The console's knows the disks too.
+    pub health: Diagnosis,
     /// The log's brokers, or those of the Apache Kafka that stands in for it.
     #[serde(serialize_with = "as_one_string")]
     pub kafka: Vec<Address>,
@@ -49,9 +53,13 @@ pub struct Status {
     pub processes: Vec<Process>,
     /// The job, as its coordinator sees it.
     pub job: Option<JobReport>,
-    /// The machines with a process that is not doing its work.
+    /// What is amiss on each machine with a process that is not doing its work.
     #[serde(skip)]
-    pub(crate) ailing: Vec<String>,
+    pub(crate) ailments: BTreeMap<String, Vec<String>>,
+    #[serde(skip)]
+    pub(crate) stores: Option<Health>,
+    #[serde(skip)]
+    pub(crate) diary: Diary,
     #[serde(skip)]
     pub(crate) unready_stores: usize,
 }
@@ -63,6 +71,7 @@ struct Catalog {
     log: Layout,
     epoch: u64,
     import: ImportProgress,
+    diary: Diary,
 }
 
 impl Status {
@@ -129,9 +138,9 @@ impl Status {
                 && catalog.as_ref().is_some_and(|it| it.import != ImportProgress::Over),
             problems: problem.into_iter().chain(host.credentials().and_then(|it| it.warning())).collect(),
             processes: lists.concat(),
-            job: None,
-            ailing: Vec::new(),
-            unready_stores: 0,
+            stores: catalog.as_ref().map(|catalog| catalog.stores.clone()),
+            diary: catalog.as_ref().map(|catalog| catalog.diary.clone()).unwrap_or_default(),
+            ..Status::default()
         };
         status.mark_leader(Role::Meta, leading_voter(config, &votes));
         for machine in &config.machines {
@@ -155,6 +164,7 @@ impl Status {
                 status.epoch = recovered.map(|job| job.committed.0);
             }
         }
+        status.health = Overview::new(config, &status, &[], host.wall_clock_ms()).health;
         status
     }
 
@@ -169,7 +179,7 @@ impl Status {
         self.mark_leader(Role::Coordinator, Some(machine));
         self.problems.extend(report.problem.iter().map(|problem| format!("The job is not committing: {problem}")));
         self.problems.extend(report.bucket_problem.iter().map(|problem| format!("The bucket fails: {problem}")));
-        self.problems.extend(report.straggler.iter().map(|straggler| format!("A checkpoint is slow: {straggler}")));
+        self.problems.extend(report.straggler.iter().map(|straggler| format!("{SLOW_CHECKPOINT}: {straggler}")));
         self.job = Some(report);
     }
 
@@ -190,7 +200,7 @@ impl Status {
                 machine.nodes().filter_map(describe).collect()
             }
         };
-        self.ailing.extend((!problems.is_empty()).then(|| name.clone()));
+        self.ailments.extend((!problems.is_empty()).then(|| (name.clone(), problems.clone())));
         self.problems.extend(problems);
     }
 
@@ -240,14 +250,15 @@ pub(crate) async fn ask_coordinators<'a>(host: &Host, config: &'a Config) -> Opt
 }
 
 async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
-    let (sessions, stores, log, epoch, import) = tokio::join!(
+    let (sessions, stores, log, epoch, import, diary) = tokio::join!(
         voters.query(ListSessions::default()),
         voters.query(Census),
         voters.query(Survey),
         voters.query(Head),
-        voters.query(ImportState)
+        voters.query(ImportState),
+        voters.query(ReadDiary)
     );
-    Ok(Catalog { sessions: sessions?, stores: stores?, log: log?.0, epoch: epoch?.0, import: import? })
+    Ok(Catalog { sessions: sessions?, stores: stores?, log: log?.0, epoch: epoch?.0, import: import?, diary: diary? })
 }
 
 async fn processes_of(host: &Host, peers: &Peers, machine: &Machine, known: &[Process]) -> Vec<Process> {
@@ -289,8 +300,10 @@ fn explain_no_quorum(votes: &[Option<VoterStatus>]) -> String {
 
 impl fmt::Display for Status {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(out, "{}", self.health.sentence)?;
+        self.health.advice.iter().try_for_each(|advice| writeln!(out, "{advice}"))?;
         if !self.processes.is_empty() {
-            writeln!(out, "{:<10} {:<12} {:>8}  {:<7} FOLDER", "MACHINE", "ROLE", "PID", "")?;
+            writeln!(out, "\n{:<10} {:<12} {:>8}  {:<7} FOLDER", "MACHINE", "ROLE", "PID", "")?;
         }
         for Process { machine, role, pid, dir, leader, paused, .. } in &self.processes {
             let note = [(*paused, "paused"), (*leader, "leader")].into_iter().find(|note| note.0).unwrap_or_default().1;
@@ -337,20 +350,7 @@ mod tests {
     use super::*;
 
     fn watermark_line(watermark_ms: Option<i64>) -> Option<String> {
-        let status = Status {
-            kafka: Vec::new(),
-            ledger: Vec::new(),
-            console: String::new(),
-            missing_copies: None,
-            catching_up: 0,
-            epoch: None,
-            awaits_import: false,
-            problems: Vec::new(),
-            processes: Vec::new(),
-            job: Some(JobReport { watermark_ms, ..JobReport::default() }),
-            ailing: Vec::new(),
-            unready_stores: 0,
-        };
+        let status = Status { job: Some(JobReport { watermark_ms, ..JobReport::default() }), ..Status::default() };
         status.to_string().lines().find_map(|line| Some(line.strip_prefix("watermark")?.trim().to_owned()))
     }
 

@@ -10,6 +10,7 @@ use weir_catalog::job::{Epoch, Generation};
 use weir_runtime::Format;
 
 use crate::layout::Layout;
+use crate::report::Counts;
 
 /// For each source by name, and each of its partitions, the first offset that has not been read.
 pub type Offsets = BTreeMap<String, BTreeMap<u32, i64>>;
@@ -39,6 +40,8 @@ pub(crate) struct Manifest {
     pub state: Vec<StatePart>,
     /// That of the program which took it.
     pub layout: Layout,
+    /// Of all epochs so far.
+    pub counts: Counts,
 }
 
 /// One worker's share of one piece of state.
@@ -58,6 +61,8 @@ pub(crate) struct WorkerSnapshot {
     pub offsets: Offsets,
     pub transactions: Vec<(String, Transaction)>,
     pub state: Vec<StatePart>,
+    /// Of this epoch alone.
+    pub counts: Counts,
 }
 
 const FORMAT: Format = Format { name: "the checkpoint", version: 3 };
@@ -75,6 +80,7 @@ impl Manifest {
                 manifest.transactions.entry(sink).or_default().push(transaction);
             }
             manifest.state.extend(snapshot.state);
+            manifest.counts.add(&snapshot.counts);
         }
         manifest
     }

@@ -43,7 +43,8 @@ pub(crate) enum Hello {
 /// From the coordinator to a worker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Order {
-    Ping,
+    /// With the time on the coordinator's clock.
+    Ping(Duration),
     /// Drop whatever is running, restore, and run as part of this generation.
     Deploy(Box<Deployment>),
     /// Drop this generation, and answer as to a ping.
@@ -114,6 +115,8 @@ pub(crate) enum Progress {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SnapshotCost {
     pub alignment: Duration,
+    /// The part of that for which it worked on records.
+    pub busy: Duration,
     pub pause: Duration,
     pub upload: Duration,
     pub state_bytes: u64,
@@ -139,6 +142,10 @@ pub(crate) enum Failure {
 /// What a worker is doing, as it tells every heartbeat.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Activity {
+    /// The time that came with the ping.
+    pub asked_at: Duration,
+    /// Only some heartbeats carry them.
+    pub gauges: Option<Gauges>,
     pub records_read: u64,
     pub backlog: Option<u64>,
     pub archives: ArchiveReport,
@@ -151,6 +158,26 @@ pub(crate) struct Activity {
     pub awaited: Option<WorkerIndex>,
     /// The channel with the most records in front of its barrier, if the worker is busy rather than held up.
     pub queue: Option<Queue>,
+}
+
+/// What a worker has done since its generation began.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Gauges {
+    /// The time on its own clock.
+    pub at: Duration,
+    pub worked: Duration,
+    /// For each part of the job's graph.
+    pub records: Vec<u64>,
+    pub stages: Vec<StageTimes>,
+    /// For each exchange, the key that has lately arrived most and its share, if it stands out.
+    pub hottest_keys: Vec<Option<(String, f32)>>,
+}
+
+/// For how long a stage has been run, and for how long it had no room for its output.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StageTimes {
+    pub busy: Duration,
+    pub held_back: Duration,
 }
 
 /// Records that wait for an operator.

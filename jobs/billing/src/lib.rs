@@ -53,5 +53,5 @@ pub fn billing_with(pipeline: &Pipeline, last_stage: fn(Bills) -> Bills) {
     last_stage(bills).into_stream().map(|(_key, bill)| bill).write_to(ledger.table());
     intervals.into_stream().write_to(ledger.table());
     held.into_stream().write_to(ledger.table());
-    rejects.into_stream().write_to(ledger.table());
+    rejects.into_stream().count_by("rejects", |reject| reject.reason.name()).write_to(ledger.table());
 }

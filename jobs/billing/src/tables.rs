@@ -73,6 +73,19 @@ pub enum Reason {
     Overlap,
 }
 
+impl Reason {
+    pub fn name(self) -> &'static str {
+        match self {
+            Reason::Malformed => "malformed",
+            Reason::OutOfRange => "out_of_range",
+            Reason::Future => "future",
+            Reason::TooLate => "too_late",
+            Reason::Duplicate => "duplicate",
+            Reason::Overlap => "overlap",
+        }
+    }
+}
+
 impl Row for Reject {
     fn schema() -> TableSchema {
         let table = TableSchema::new("rejects").column("topic", Text);
@@ -80,14 +93,7 @@ impl Row for Reject {
     }
 
     fn write(&self, cells: &mut Cells<'_>) {
-        cells.text(self.topic).integer(self.partition.into()).integer(self.offset).text(match self.reason {
-            Reason::Malformed => "malformed",
-            Reason::OutOfRange => "out_of_range",
-            Reason::Future => "future",
-            Reason::TooLate => "too_late",
-            Reason::Duplicate => "duplicate",
-            Reason::Overlap => "overlap",
-        });
+        cells.text(self.topic).integer(self.partition.into()).integer(self.offset).text(self.reason.name());
     }
 }
 

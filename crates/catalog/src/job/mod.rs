@@ -4,6 +4,7 @@
 //! same step. So once [`BeginGeneration`] has returned, the checkpoint that it named stays the latest until
 //! the new generation completes another.
 
+mod diary;
 mod import;
 mod program;
 mod savepoints;
@@ -13,6 +14,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
+pub use self::diary::{Diary, ReadDiary, Recovery, WriteDiary};
 pub use self::import::{
     DiscardParts, ImportCheckpoint, ImportPart, ImportPlan, ImportProgress, ImportState, StagePart, StagedParts,
 };
@@ -40,6 +42,7 @@ pub struct Job {
     release: Release,
     savepoints: savepoints::Savepoints,
     checkpoints_asked_for: u64,
+    diary: Diary,
 }
 
 impl Job {

@@ -80,7 +80,8 @@ impl LocalCluster {
                     "the cluster is up, but its job {refusal}\nIt keeps trying: see `weir status`"
                 )));
             }
-            let is_serving = |machine: &&Machine| !status.ailing.contains(&machine.name) && takes_clients(machine);
+            let is_serving =
+                |machine: &&Machine| !status.ailments.contains_key(&machine.name) && takes_clients(machine);
             (status.epoch.is_some() && machines.iter().all(is_serving) && condition(&status)).then_some(Ok(status))
         });
         outcome.with_context(|| {

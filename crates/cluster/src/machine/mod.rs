@@ -2,6 +2,7 @@
 //!
 //! Each process works in a sub-folder of its own, and writes its messages to `logs/NAME.log`.
 
+mod disk;
 mod folder;
 mod gauge;
 mod site;
@@ -17,10 +18,11 @@ use futures::future::join_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use weir_runtime::real;
 
+pub use disk::DiskReading;
 use folder::Folder;
 pub(crate) use folder::{log_path, open_log};
 pub use gauge::Reading;
-pub use site::{PROCESSES_PATH, Site, USAGE_PATH};
+pub use site::{DISK_PATH, PROCESSES_PATH, Site, USAGE_PATH};
 use supervisor::Program;
 
 use crate::{Config, Machine, Node, Role};

@@ -1,22 +1,26 @@
 //! What a running machine offers to its console.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
+use futures::future::join_all;
 use weir_catalog::ledger::Head;
 use weir_meta::Voters;
 use weir_runtime::Host;
 
+use super::disk::{DiskGauge, DiskReading};
 use super::gauge::{Gauge, Reading};
 use crate::process::ProcessTable;
-use crate::status::QUORUM_PATIENCE;
-use crate::{Config, Machine, Peers, Process, Role, Status};
+use crate::status::{PROBE_PATIENCE, QUORUM_PATIENCE};
+use crate::{Config, Machine, Overview, Peers, Process, Role, Status};
 
 /// Where a console lists its machine's processes, for the status reports of others.
 pub const PROCESSES_PATH: &str = "/processes.json";
 /// Where it tells what they have used.
 pub const USAGE_PATH: &str = "/usage.json";
+/// Where it tells how full and how slow its disk is.
+pub const DISK_PATH: &str = "/disk.json";
 
 /// The machine that this process supervises. It lives on the supervisor's thread, and works only when asked.
 pub struct Site {
@@ -31,6 +35,9 @@ pub struct Site {
     config: Rc<Config>,
     machine: Machine,
     gauge: RefCell<Gauge>,
+    disk: Rc<DiskGauge>,
+    /// How far the output was last known to cover the input, so that lag goes on growing without a quorum.
+    covers_ms: Cell<Option<i64>>,
 }
 
 impl Site {
@@ -43,6 +50,8 @@ impl Site {
             config: Rc::new(config.clone()),
             machine: machine.clone(),
             gauge: RefCell::new(Gauge::new()),
+            disk: Rc::default(),
+            covers_ms: Cell::new(None),
         }
     }
 
@@ -59,6 +68,22 @@ impl Site {
     /// How the whole cluster is doing. This asks every machine.
     pub async fn status(&self) -> Status {
         Status::gather(&self.host, &self.config(), self.processes()).await
+    }
+
+    /// The status, with every machine's disk, and what it all comes to.
+    pub async fn overview(&self) -> Overview {
+        let config = self.config();
+        let ask = async |machine| self.host.timeout(PROBE_PATIENCE, self.peers.get(machine, DISK_PATH)).await.ok()?;
+        let (mut status, disks) = tokio::join!(self.status(), join_all(config.machines.iter().map(ask)));
+        status.diary.covers_ms = status.diary.covers_ms.or(self.covers_ms.get());
+        let overview = Overview::new(&config, &status, &disks, self.host.wall_clock_ms());
+        self.covers_ms.set(overview.lag.map(|lag| overview.at_ms - lag.as_millis() as i64));
+        overview
+    }
+
+    /// This machine's disk.
+    pub async fn disk(&self) -> std::io::Result<DiskReading> {
+        self.disk.read(&self.host, &self.dir).await
     }
 
     /// Why clients had better use another machine, if they had. This costs the voters one small query.

@@ -1,6 +1,7 @@
 //! The routes, one file for each area.
 
 mod health;
+mod overview;
 mod pages;
 mod status;
 
@@ -9,6 +10,7 @@ use crate::Routes;
 const AREAS: &[fn(Routes) -> Routes] = &[
     // One a line, in alphabetical order.
     health::routes,
+    overview::routes,
     pages::routes,
     status::routes,
 ];

@@ -69,6 +69,13 @@ impl Inputs {
         }
     }
 
+    /// Where the `known` partitions end, for the sources that can tell.
+    pub async fn ends(&self, known: &Offsets) -> anyhow::Result<Offsets> {
+        let sources = self.sources.iter().filter_map(|(name, source)| Some((name, source, known.get(name)?)));
+        let asked = sources.map(async |(name, source, known)| anyhow::Ok((name.clone(), source.ends(known).await?)));
+        Ok(futures::future::try_join_all(asked).await?.into_iter().collect())
+    }
+
     /// Makes the sources keep all that they have, in new partitions too, for a job that cannot start yet.
     pub async fn keep_holding(&self) -> Infallible {
         loop {

@@ -3,6 +3,8 @@
 //! A barrier is never cancelled. Whatever goes wrong, the answer is the same: a new generation, which fences
 //! the old one and starts from the latest complete checkpoint. Timeouts only choose when to do that.
 
+mod reporting;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -11,6 +13,7 @@ use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
 
 use super::cuts::Probes;
+use super::freshness::Freshness;
 use super::roster::{Member, Roster};
 use super::run::{Run, Step};
 use crate::Settings;
@@ -37,6 +40,7 @@ pub(super) struct Coordinator {
     /// What the wall clock read when the steady clock started, for reports.
     clock_start_ms: i64,
     report: JobReport,
+    pub freshness: Freshness,
     effects: VecDeque<Effect>,
 }
 
@@ -109,6 +113,7 @@ impl Coordinator {
             failures: 0,
             clock_start_ms: wall_clock_ms - now.since_start().as_millis() as i64,
             report: JobReport::default(),
+            freshness: Freshness::new(wall_clock_ms),
             effects: VecDeque::new(),
         };
         let cause = if is_first_start { "the job is starting" } else { "a new coordinator has taken over" };
@@ -124,6 +129,8 @@ impl Coordinator {
             Event::Recovered(generation, checkpoint) => {
                 let Phase::Preparing { recovered, .. } = &mut self.phase else { panic!("recovered while running") };
                 (self.report.generation, self.report.committed) = (generation, checkpoint.epoch);
+                self.report.counts = checkpoint.counts.clone();
+                self.freshness.resume(&checkpoint.offsets);
                 *recovered = Some((generation, checkpoint));
             }
             Event::Committed { decision, commit } => self.handle_committed(now, decision, commit),
@@ -158,18 +165,6 @@ impl Coordinator {
     /// By how much to stretch the heartbeats' timeout, so that a machine that is only slow gets a commit done.
     pub fn patience(&self) -> u32 {
         self.failures.saturating_sub(1).clamp(1, 6)
-    }
-
-    pub fn report(&self, now: Moment) -> JobReport {
-        match &self.phase {
-            Phase::Preparing { .. } => self.report.clone(),
-            Phase::Running(run) => {
-                let watermark_ms = run.activities.iter().filter_map(|activity| activity.watermark).min();
-                let bucket_problem = run.activities.iter().find_map(|activity| activity.bucket_problem.clone());
-                let (workers, straggler) = (run.workers(), run.straggler(now));
-                JobReport { watermark_ms, bucket_problem, workers, straggler, ..self.report.clone() }
-            }
-        }
     }
 
     fn act_on_deadline(&mut self, now: Moment) {
@@ -221,7 +216,7 @@ impl Coordinator {
         let Phase::Running(run) = &mut self.phase else { return };
         let Some(worker) = run.place_of(session) else { return };
         match notice {
-            Notice::Pong(activity) => run.activities[worker.0] = activity.map(|it| *it).unwrap_or_default(),
+            Notice::Pong(activity) => run.note_answer(now, worker, activity),
             Notice::About(generation, progress) if generation == run.generation => {
                 self.handle_progress(now, worker, progress);
             }
@@ -256,8 +251,9 @@ impl Coordinator {
                 }
             }
             (Progress::Prepared(epoch, snapshot, cost), _) if epoch == run.epoch => {
-                let manifest = run.collect(worker, *snapshot, cost);
-                self.effects.extend(manifest.map(|manifest| Effect::Complete(run.generation, manifest)));
+                let Some(manifest) = run.collect(worker, *snapshot, cost) else { return };
+                self.freshness.completing = manifest.offsets.clone();
+                self.effects.push_back(Effect::Complete(run.generation, manifest));
             }
             (Progress::Failed(failure), _) => self.handle_failure(now, worker, failure),
             (Progress::Running | Progress::Flooded(_) | Progress::Prepared(..), _) => {}
@@ -292,8 +288,11 @@ impl Coordinator {
         let Step::Completing { injected_at, report, is_hurried, failure } = &mut run.step else {
             panic!("committed {} before it was complete", run.epoch)
         };
-        let report =
-            CheckpointReport { committed_at_ms, decision, commit, total: now - *injected_at, ..report.clone() };
+        let total = now - *injected_at;
+        self.freshness.commit(committed_at_ms, committed_at_ms - total.as_millis() as i64);
+        let covers_ms = self.freshness.covers_ms();
+        let report = CheckpointReport { committed_at_ms, covers_ms, decision, commit, total, ..report.clone() };
+        (self.report.counts, self.report.latest_counts) = (run.counts.clone(), run.latest_counts.clone());
         let took_ms = report.total.as_millis() as u64;
         tracing::info!(generation = run.generation.0, epoch = run.epoch.0, took_ms, "an epoch is committed");
         push_bounded(&mut self.report.checkpoints, report, KEPT_CHECKPOINTS);
@@ -331,12 +330,13 @@ impl Coordinator {
         let pause = (first * (1 << (self.failures - 1).min(10))).min(LONGEST_PAUSE);
         self.report.problem = Some(setback.cause.clone());
         self.restart(now, setback.cause, pause);
+        self.report.recoveries.back_mut().expect("a restart is noted").is_failure = true;
     }
 
     fn restart(&mut self, now: Moment, cause: String, pause: Duration) {
         let (generation, epoch) = (self.report.generation.0, self.report.committed.0);
         tracing::warn!(generation, epoch, "going back to the latest checkpoint: {cause}");
-        let recovery = RecoveryReport { began_at_ms: self.wall_clock_ms(now), cause, took: None };
+        let recovery = RecoveryReport { began_at_ms: self.wall_clock_ms(now), cause, is_failure: false, took: None };
         push_bounded(&mut self.report.recoveries, recovery, KEPT_RECOVERIES);
         let preparing = Phase::Preparing { recovered: None, not_before: now + pause };
         match std::mem::replace(&mut self.phase, preparing) {
@@ -365,7 +365,7 @@ fn tell_all(effects: &mut VecDeque<Effect>, run: &Run, order: Order) {
     effects.extend(run.members.iter().map(|member| Effect::Send(member.session, order.clone())));
 }
 
-fn push_bounded<T>(history: &mut VecDeque<T>, item: T, kept: usize) {
+pub(super) fn push_bounded<T>(history: &mut VecDeque<T>, item: T, kept: usize) {
     if history.len() == kept {
         history.pop_front();
     }

@@ -5,7 +5,10 @@
 
 mod commit;
 mod cuts;
+mod diary;
+mod freshness;
 mod inputs;
+mod loads;
 mod machine;
 mod roster;
 mod run;
@@ -46,8 +49,10 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
     let address = meta.identity().address.as_ref().expect("a coordinator has an address");
     let leading = Leading::default();
     let inspections = rpc::serve::<Inspection, _, _>(host, meta.realm(), address, || {
-        let (environment, leading) = (environment.clone(), leading.clone());
-        move |(), _| ready((leading.borrow().as_ref().map(|machine| report(&environment, machine)), Vec::new()))
+        let (environment, leading, committer) = (environment.clone(), leading.clone(), committer.clone());
+        move |(), _| {
+            ready((leading.borrow().as_ref().map(|machine| report(&environment, machine, &committer)), Vec::new()))
+        }
     });
     tokio::select! {
         biased;
@@ -57,8 +62,8 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
     }
 }
 
-fn report(environment: &Environment, machine: &Coordinator) -> JobReport {
-    let mut report = machine.report(environment.host.now());
+fn report(environment: &Environment, machine: &Coordinator, committer: &Committer) -> JobReport {
+    let mut report = machine.report(environment.host.now(), &committer.job.chart.parts);
     report.bucket_problem = report.bucket_problem.or_else(|| environment.bucket_problem());
     report
 }
@@ -112,6 +117,7 @@ async fn lead(environment: &Environment, committer: &Rc<Committer>, leading: &Le
     let _wishes = host.spawn(wishes::follow(environment.clone(), events.clone()));
     let workers = Workers::new(environment, events);
     let _following = host.spawn(workers.clone().follow());
+    let _noting = host.spawn(diary::keep(environment.clone(), committer.clone(), leading.clone()));
     let sweep_period = environment.settings.interval * CHECKPOINTS_BETWEEN_SWEEPS;
     let _sweeping = environment.bucket.clone().map(|bucket| host.spawn(bucket.keep_sweeping(sweep_period)));
     let mut shell =

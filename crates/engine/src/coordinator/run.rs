@@ -5,12 +5,13 @@ use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
 
+use super::loads::History;
 use super::machine::Setback;
 use super::roster::Member;
 use crate::checkpoint::{Identities, Manifest, Offsets, WorkerSnapshot};
 use crate::exchange::Routes;
 use crate::protocol::{Activity, Deployment, SnapshotCost, WorkerIndex};
-use crate::report::{CheckpointReport, Delay, Straggler, WorkerReport};
+use crate::report::{CheckpointReport, Counts, Delay, Part, Straggler, WorkerReport};
 
 /// A checkpoint that has taken this long is worth explaining.
 const SLOW: Duration = Duration::from_secs(1);
@@ -25,6 +26,10 @@ pub(super) struct Run {
     pub step: Step,
     pub catching_up: BTreeSet<WorkerIndex>,
     pub activities: Vec<Activity>,
+    pub histories: Vec<History>,
+    /// Of all epochs that have been collected, and of the last alone.
+    pub counts: Counts,
+    pub latest_counts: Counts,
     places: BTreeMap<SessionId, WorkerIndex>,
     identities: Identities,
 }
@@ -55,6 +60,7 @@ pub(super) struct Collection {
     pub is_curtailed: bool,
     snapshots: BTreeMap<WorkerIndex, WorkerSnapshot>,
     report: CheckpointReport,
+    longest_busy: Duration,
 }
 
 impl Run {
@@ -64,6 +70,9 @@ impl Run {
             generation,
             places: members.iter().map(|member| member.session).zip(everyone.iter().copied()).collect(),
             activities: vec![Activity::default(); members.len()],
+            histories: vec![History::default(); members.len()],
+            counts: restored.counts.clone(),
+            latest_counts: Counts::default(),
             members,
             epoch: restored.epoch.next(),
             identities: restored.identities.clone(),
@@ -129,6 +138,7 @@ impl Run {
             is_curtailed: false,
             snapshots,
             report,
+            longest_busy: Duration::ZERO,
         });
     }
 
@@ -144,10 +154,16 @@ impl Run {
     /// Notes that `worker` has made its part durable, and gives the manifest once all have.
     pub fn collect(&mut self, worker: WorkerIndex, snapshot: WorkerSnapshot, cost: SnapshotCost) -> Option<Manifest> {
         let slowest = self.name(worker);
-        let Step::Collecting(Collection { injected_at, is_hurried, snapshots, report, .. }) = &mut self.step else {
+        let Step::Collecting(Collection { injected_at, is_hurried, snapshots, report, longest_busy, .. }) =
+            &mut self.step
+        else {
             return None;
         };
         snapshots.insert(worker, snapshot);
+        self.histories[worker.0].note_upload(cost.upload);
+        if cost.busy >= *longest_busy {
+            (*longest_busy, report.busiest) = (cost.busy, slowest.clone());
+        }
         report.alignment = report.alignment.max(cost.alignment);
         report.pause = report.pause.max(cost.pause);
         report.upload = report.upload.max(cost.upload);
@@ -157,6 +173,8 @@ impl Run {
         }
         let mut manifest = Manifest::assemble(self.epoch, std::mem::take(snapshots).into_values());
         manifest.identities = self.identities.clone();
+        self.counts.add(&manifest.counts);
+        self.latest_counts = std::mem::replace(&mut manifest.counts, self.counts.clone());
         if faults::planted("manifest-leaves-out-a-transaction") {
             manifest.transactions.values_mut().filter(|list| list.len() > 1).for_each(|list| _ = list.pop());
         }
@@ -165,14 +183,22 @@ impl Run {
         Some(manifest)
     }
 
-    pub fn workers(&self) -> Vec<WorkerReport> {
-        let report = |(member, activity): (&Member, &Activity)| WorkerReport {
+    pub fn note_answer(&mut self, now: Moment, worker: WorkerIndex, activity: Option<Box<Activity>>) {
+        self.activities[worker.0] = activity.map_or_else(Activity::default, |mut activity| {
+            self.histories[worker.0].note_answer(now - Moment::after_start(activity.asked_at), activity.gauges.take());
+            *activity
+        });
+    }
+
+    pub fn workers(&self, parts: &[Part]) -> Vec<WorkerReport> {
+        let report = |((member, activity), history): ((&Member, &Activity), &History)| WorkerReport {
             name: member.node.to_string(),
             records_read: activity.records_read,
             backlog: activity.backlog,
             archives: activity.archives,
+            load: history.load(parts),
         };
-        self.members.iter().zip(&self.activities).map(report).collect()
+        self.members.iter().zip(&self.activities).zip(&self.histories).map(report).collect()
     }
 
     /// Who holds up a slow checkpoint. That is the busiest worker with records in front of a barrier, or failing

@@ -93,7 +93,7 @@ impl Workers {
             let (sender, mut receiver) =
                 link::open(host, meta.realm(), host.connect(&member.address, link::LARGEST_MESSAGE).await?);
             sender.send(&Hello::Coordinator(member.session, settings.program.clone()));
-            sender.send(&Order::Ping);
+            sender.send(&Order::Ping(host.now().since_start()));
             receiver.receive::<Notice>().await?;
             anyhow::Ok((Rc::new(sender), receiver))
         };
@@ -116,7 +116,7 @@ impl Workers {
                     anyhow::ensure!(missed < MISSED_BEATS * self.patience.get(), "it has stopped answering");
                     missed += 1;
                     next_beat = next_multiple(host.now(), beat, phase);
-                    sender.send(&Order::Ping);
+                    sender.send(&Order::Ping(host.now().since_start()));
                 }
             }
         }

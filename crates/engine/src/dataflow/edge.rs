@@ -46,6 +46,9 @@ pub(crate) trait Edge {
 
     /// The key that has lately arrived most, and its share.
     fn hottest_key(&self) -> Option<(String, f32)>;
+
+    /// Whether so many records have arrived that a small share means something.
+    fn is_well_sampled(&self) -> bool;
 }
 
 impl<K: Key, V: Serialize> Shuffle<K, V> {
@@ -161,5 +164,9 @@ impl<K: Key, V: Serialize + DeserializeOwned> Edge for Shuffle<K, V> {
         samples.iter().for_each(|key| *counts.entry(key).or_default() += 1);
         let (key, count) = counts.into_iter().max_by_key(|&(_, count)| count)?;
         Some((format!("{key:?}"), count as f32 / samples.len() as f32))
+    }
+
+    fn is_well_sampled(&self) -> bool {
+        self.samples.borrow().len() == SAMPLES
     }
 }

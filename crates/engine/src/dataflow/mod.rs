@@ -1,5 +1,6 @@
 //! One worker's instance of a job: what the pipeline API builds, and what the worker drives.
 
+mod chart;
 mod combiner;
 mod contents;
 mod context;
@@ -16,6 +17,7 @@ use std::rc::Rc;
 
 use weir_catalog::job::Epoch;
 
+pub(crate) use self::chart::{Chart, Trace};
 pub(crate) use self::combiner::Combiner;
 pub use self::contents::Entry;
 pub(crate) use self::contents::{Contents, Visit};
@@ -54,6 +56,7 @@ pub(crate) struct Outline {
     pub sources: BTreeMap<String, Rc<dyn Partitions>>,
     pub sinks: BTreeMap<String, Rc<dyn Sink>>,
     pub states: BTreeSet<String>,
+    pub chart: Chart,
 }
 
 impl Outline {

@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use super::Context;
+use super::{Context, Trace};
 
 type Consumer<T> = Box<dyn FnMut(&mut Vec<T>) -> anyhow::Result<()>>;
 
@@ -14,6 +14,7 @@ pub(crate) struct Pipe<T> {
     batch_records: usize,
     batch: RefCell<Vec<T>>,
     consumer: RefCell<Option<(Rc<str>, Consumer<T>)>>,
+    pub trace: Trace,
 }
 
 /// A pipe of any type.
@@ -30,6 +31,7 @@ impl<T> Pipe<T> {
             batch_records,
             batch: RefCell::default(),
             consumer: RefCell::new(None),
+            trace: Trace::default(),
         })
     }
 
@@ -83,6 +85,7 @@ impl<T> Pipe<T> {
 
     /// The graph has no cycles, so the consumer cannot come back to the batch that is borrowed here.
     fn hand_on(&self, batch: &mut Vec<T>) {
+        self.trace.records.set(self.trace.records.get() + batch.len() as u64);
         if let Some((operator, consumer)) = &mut *self.consumer.borrow_mut() {
             self.context.run_as(operator, || consumer(batch));
         }

@@ -41,6 +41,12 @@ pub trait Partitions: 'static {
         Ok(BTreeMap::new())
     }
 
+    /// The offset that the next record of each of the `known` partitions will get, so that lag can include what
+    /// waits unread. The coordinator asks twice in an interval. Without it, lag is only the age of the last commit.
+    async fn ends(&self, _known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {
+        Ok(BTreeMap::new())
+    }
+
     /// Tells this input from any that could take its place under the same name, if one could. Checkpoints keep it,
     /// and the job stops if it changes.
     async fn identity(&self) -> anyhow::Result<Option<String>> {

@@ -5,6 +5,7 @@ use weir_catalog::Key;
 
 use super::{Broadcast, Data, Emitter, Operator, Output, Setup, Stream};
 use crate::dataflow::{Edge, Hot, KeyedNode, Shuffle};
+use crate::report::PartKind;
 
 /// Values with keys, each on the worker that owns its key.
 #[must_use = "a stream that leads nowhere is thrown away"]
@@ -48,6 +49,7 @@ impl<K: Key, V: 'static> Keyed<K, V> {
     pub(crate) fn lead_to(self, operator: &str) -> (Rc<str>, Stream<(K, V)>) {
         let name = self.stream.pipeline.claim(operator);
         self.edges.iter().for_each(|edge| _ = edge.operator().replace(name.clone()));
+        self.stream.chart(&name, PartKind::Operator);
         (name, self.stream)
     }
 
@@ -91,7 +93,9 @@ impl<K: Key, V: 'static> Keyed<K, V> {
 
         let state = Rc::new(Hot::<K, S>::broadcast(pipeline.context()));
         pipeline.add_state(name, state.clone());
-        let broadcast = Broadcast { state: state.clone(), stage: arrived.stage };
+        arrived.chart(name, PartKind::Operator);
+        let part = pipeline.dataflow().outline.chart.newest();
+        let broadcast = Broadcast { state: state.clone(), stage: arrived.stage, part };
         arrived.attach(name.into(), move |batch| {
             let mut table = state.table.borrow_mut();
             batch.drain(..).for_each(|(key, value)| fold(&mut table.entry(&key), value));
@@ -107,6 +111,7 @@ impl<K: Key, V: Data> Keyed<K, V> {
         let stream = from.follower(from.stage.next());
         let shuffle = Rc::new(Shuffle::new(from.pipeline.context(), stream.stage, stream.pipe.clone()));
         from.pipeline.dataflow().edges.push(shuffle.clone());
+        stream.chart("an exchange", PartKind::Exchange);
         (shuffle.clone(), Keyed { stream, edges: vec![shuffle] })
     }
 }

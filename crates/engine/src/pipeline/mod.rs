@@ -23,6 +23,7 @@ use crate::Environment;
 use crate::dataflow::{Context, Dataflow, Indexed, Node, Outline, Pipe, Placed, Saved, SourceInput, WithIndex};
 use crate::layout::Layout;
 use crate::protocol::{Failure, Stage, WorkerIndex};
+use crate::report::PartKind;
 
 /// What can travel between workers, and be kept as state.
 pub trait Data: Serialize + DeserializeOwned + 'static {}
@@ -94,6 +95,7 @@ impl Pipeline {
     pub fn source<S: Source>(&self, name: &str, source: S) -> Stream<S::Record> {
         let (name, source, pipe) = (self.claim(name), Rc::new(source), self.pipe());
         let mut dataflow = self.dataflow();
+        dataflow.outline.chart.add(&name, PartKind::Source, Stage::SOURCES, &pipe.trace);
         dataflow.outline.sources.insert(name.to_string(), source.clone());
         dataflow.inputs.push((name.clone(), Box::new(SourceInput::new(source, pipe.clone()))));
         Stream { pipeline: self.clone(), pipe, stage: Stage::SOURCES, origin: name }

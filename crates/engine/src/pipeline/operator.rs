@@ -132,6 +132,8 @@ pub struct Setup<O: Operator> {
     pub(crate) pipeline: Pipeline,
     pub(crate) operator: Rc<str>,
     pub(super) stage: Rc<Cell<Stage>>,
+    /// Its place in the job's graph.
+    part: usize,
     pub(crate) prefetches: Vec<Prefetch>,
     pub(super) fetches: Vec<Fetch>,
     pub(crate) timers: Option<Rc<PendingTimers<O::Key>>>,
@@ -146,6 +148,7 @@ impl<O: Operator> Setup<O> {
             pipeline: pipeline.clone(),
             operator,
             stage,
+            part: pipeline.dataflow().outline.chart.newest(),
             prefetches: Vec::new(),
             fetches: Vec::new(),
             timers: None,
@@ -179,12 +182,15 @@ impl<O: Operator> Setup<O> {
 
     /// Lets the operator emit into `side_output`.
     pub fn emitter<T: 'static>(&mut self, side_output: &SideOutput<T>) -> Emitter<T> {
-        side_output.emitter(self.stage.clone())
+        let emitter = side_output.emitter(self.stage.clone());
+        emitter.pipe.trace.origins.borrow_mut().insert(self.part);
+        emitter
     }
 
     /// Lets the operator read `broadcast`, and makes its epochs end only after the table's do.
     pub fn read<K, V>(&mut self, broadcast: &Broadcast<K, V>) -> Replica<K, V> {
         self.stage.set(self.stage.get().max(broadcast.stage));
+        self.pipeline.dataflow().outline.chart.parts[self.part].inputs.push(broadcast.part);
         Replica(broadcast.state.clone())
     }
 }

@@ -160,6 +160,8 @@ impl<K: Key, V: Data> Archive<K, V> {
 pub struct Broadcast<K, V> {
     pub(super) state: Rc<Hot<K, V>>,
     pub(super) stage: Stage,
+    /// Its place in the job's graph.
+    pub(super) part: usize,
 }
 
 /// This worker's copy of a [`Broadcast`].

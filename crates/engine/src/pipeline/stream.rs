@@ -7,6 +7,7 @@ use weir_runtime::faults;
 use super::{Data, Destination, Keyed, Pipeline};
 use crate::dataflow::{Combiner, Context, Node, Pipe, Shuffle};
 use crate::protocol::Stage;
+use crate::report::{Counts, PartKind};
 
 /// Records on their way through a job, each on whichever worker it happens to be.
 ///
@@ -51,6 +52,7 @@ impl<T: 'static> Stream<T> {
         let origin = if is_one { self.origin.clone() } else { format!("{} and {}", self.origin, other.origin).into() };
         let merged = Stream { stage, origin, ..self.then("merge", |batch, output| output.pass(batch)) };
         let output = merged.pipe.clone();
+        output.trace.follow(&other.pipe.trace);
         other.feed("merge", move |batch| output.pass(batch));
         merged
     }
@@ -120,15 +122,43 @@ impl<T: 'static> Stream<T> {
         keyed
     }
 
+    /// Counts the records by their `label`, for the console and the metrics, and passes them on.
+    ///
+    /// The counts are saved with each checkpoint, so a record is counted exactly once. Use a few short labels: after
+    /// 64 under one `name`, new ones are counted together.
+    ///
+    /// ```
+    /// # use weir_engine::*;
+    /// # struct Reject { reason: &'static str }
+    /// fn keep(rejects: Stream<Reject>, table: impl Destination<Reject>) {
+    ///     rejects.count_by("rejects", |reject| reject.reason).write_to(table);
+    /// }
+    /// ```
+    pub fn count_by(self, name: &str, label: impl Fn(&T) -> &str + 'static) -> Stream<T> {
+        let counter = self.pipeline.dataflow().outline.chart.counter(name);
+        self.then("count_by", move |batch, output| {
+            batch.iter().for_each(|record| Counts::add_label(&mut counter.borrow_mut(), label(record), 1));
+            output.pass(batch);
+        })
+    }
+
     /// Writes each record to `destination`, where readers see it once its epoch commits.
     pub fn write_to(self, mut destination: impl Destination<T>) {
         self.pipeline.dataflow().tables.extend(destination.columns().map(|columns| (destination.name(), columns)));
+        self.chart(&destination.name(), PartKind::Sink);
         self.attach(destination.name().into(), move |batch| destination.write(batch));
     }
 
     /// An empty stream that comes after this one.
     pub(crate) fn follower<U>(&self, stage: Stage) -> Stream<U> {
-        Stream { pipeline: self.pipeline.clone(), pipe: self.pipeline.pipe(), stage, origin: self.origin.clone() }
+        let pipe = self.pipeline.pipe();
+        pipe.trace.follow(&self.pipe.trace);
+        Stream { pipeline: self.pipeline.clone(), pipe, stage, origin: self.origin.clone() }
+    }
+
+    /// Shows in the job's graph that these records enter a part.
+    pub(super) fn chart(&self, name: &str, kind: PartKind) {
+        self.pipeline.dataflow().outline.chart.add(name, kind, self.stage, &self.pipe.trace);
     }
 
     /// Refuses the job unless this stream, of `what`, is given somewhere to go.
@@ -182,6 +212,7 @@ impl<T: 'static, E: 'static> Stream<Result<T, E>> {
     /// ```
     pub fn divert_errors(self, errors: &SideOutput<E>) -> Stream<T> {
         let errors = errors.emitter(Rc::new(Cell::new(self.stage)));
+        errors.pipe.trace.follow(&self.pipe.trace);
         self.then("divert_errors", move |batch, output| {
             output.extend(batch.drain(..).filter_map(|record| record.map_err(|error| errors.emit(error)).ok()));
         })

@@ -109,7 +109,7 @@ impl Worker {
         let running = self.deployed.borrow().as_ref().map(|deployed| deployed.share.clone());
         let share_of = |generation| running.as_ref().filter(|share| share.generation() == generation);
         match order {
-            Order::Ping => coordinator.send(&Notice::Pong(running.as_ref().map(|share| Box::new(share.activity())))),
+            Order::Ping(at) => coordinator.send(&Notice::Pong(running.as_ref().map(|it| Box::new(it.activity(at))))),
             Order::Deploy(deployment) => self.deploy(*deployment, Rc::downgrade(coordinator)),
             Order::Stop(generation) => {
                 self.deployed.borrow_mut().take_if(|_| share_of(generation).is_some());

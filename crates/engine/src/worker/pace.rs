@@ -1,5 +1,9 @@
 use std::time::Duration;
 
+use weir_runtime::Moment;
+
+use crate::protocol::StageTimes;
+
 /// Far below any heartbeat's timeout, and far above what a full batch takes through quick operators.
 const LONGEST_HELPING: Duration = Duration::from_millis(20);
 
@@ -17,12 +21,15 @@ pub(super) struct Pace {
     giving_way: Duration,
     /// The time spent on helpings since this was last set to zero.
     pub busy: Duration,
+    times: StageTimes,
+    held_back_since: Option<Moment>,
 }
 
 impl Pace {
     /// Starts at one record, since nothing is known of the operators' speed.
     pub fn new(most_records: usize) -> Pace {
-        Pace { records: 1, most_records, last: None, giving_way: Duration::ZERO, busy: Duration::ZERO }
+        let (last, giving_way, busy, times, held_back_since) = Default::default();
+        Pace { records: 1, most_records, last, giving_way, busy, times, held_back_since }
     }
 
     /// The size of the next helping, given whether the last has left room for another.
@@ -44,9 +51,23 @@ impl Pace {
         self.giving_way.is_zero()
     }
 
+    /// Notes whether there is room for the stage's output. The clock is read only when that changes.
+    pub fn note_room(&mut self, has_room: bool, now: impl FnOnce() -> Moment) {
+        match (has_room, self.held_back_since) {
+            (true, Some(_)) => (self.times, self.held_back_since) = (self.times(now()), None),
+            (false, None) => self.held_back_since = Some(now()),
+            _ => {}
+        }
+    }
+
+    pub fn times(&self, now: Moment) -> StageTimes {
+        StageTimes { held_back: self.times.held_back + (now - self.held_back_since.unwrap_or(now)), ..self.times }
+    }
+
     pub fn served(&mut self, records: usize, took: Duration) {
         self.giving_way = took;
         self.busy += took;
+        self.times.busy += took;
         if records > 0 {
             self.last = Some((records, took));
         }

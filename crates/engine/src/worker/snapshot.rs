@@ -17,6 +17,7 @@ use super::Reporter;
 use crate::checkpoint::{Offsets, Transaction, WorkerSnapshot};
 use crate::dataflow::{Context, Dataflow, Saved, States, save};
 use crate::protocol::{Deployment, Failure, Progress, SnapshotCost};
+use crate::report::Counts;
 
 /// An extent lives as long as its newest snapshot, so small ones keep few dead snapshots on disk.
 const EXTENTS: AppenderOptions = AppenderOptions { roll_bytes: 16 << 20, roll_age: Duration::from_secs(120) };
@@ -53,6 +54,7 @@ struct Uploader {
 struct Taken {
     offsets: Offsets,
     states: States,
+    counts: Counts,
     transaction: Transaction,
     pre_commits: Vec<(String, LocalBoxFuture<'static, anyhow::Result<()>>)>,
 }
@@ -66,7 +68,7 @@ impl Snapshots {
     }
 
     /// Fixes the offsets, the state and the output of `epoch`, and starts to make them durable.
-    pub fn take(&self, dataflow: &Dataflow, epoch: Epoch, alignment: Duration) {
+    pub fn take(&self, dataflow: &Dataflow, epoch: Epoch, alignment: Duration, busy: Duration) {
         let uploader = self.uploader.clone();
         assert!(!uploader.is_busy.replace(true), "{epoch} closed before the checkpoint before it was prepared");
         let host = uploader.context.environment.host.clone();
@@ -79,7 +81,7 @@ impl Snapshots {
             match outcome {
                 Ok((snapshot, state_bytes)) => {
                     let pause = longest_step.max(fixed - began);
-                    let cost = SnapshotCost { alignment, pause, upload: host.now() - fixed, state_bytes };
+                    let cost = SnapshotCost { alignment, busy, pause, upload: host.now() - fixed, state_bytes };
                     uploader.is_busy.set(false);
                     uploader.reporter.report(Progress::Prepared(epoch, Box::new(snapshot), cost));
                 }
@@ -110,12 +112,13 @@ impl Uploader {
             Transaction { generation: self.reporter.generation, epoch, writer: self.context.here.0 as u32 };
         let pre_commits =
             dataflow.outline.sinks.iter().map(|(name, sink)| (name.clone(), sink.pre_commit(transaction)));
-        Taken { offsets, states: dataflow.states.clone(), transaction, pre_commits: pre_commits.collect() }
+        let (states, counts) = (dataflow.states.clone(), dataflow.outline.chart.take_counts());
+        Taken { offsets, states, counts, transaction, pre_commits: pre_commits.collect() }
     }
 
     /// Also says how many bytes of tables that wrote.
     async fn make_durable(&self, taken: Taken) -> Result<(WorkerSnapshot, u64), Failure> {
-        let Taken { offsets, states, transaction, pre_commits } = taken;
+        let Taken { offsets, states, counts, transaction, pre_commits } = taken;
         faults::crash_point("worker-before-snapshot");
         let pre_commits =
             try_join_all(pre_commits.into_iter().map(async |(sink, pre_commit)| match pre_commit.await {
@@ -127,7 +130,7 @@ impl Uploader {
         let (saved, transactions) = futures::try_join!(save(&self.context, &self.appender, &states), pre_commits)?;
         self.holds.borrow_mut().add(&saved.holds);
         faults::crash_point("worker-after-snapshot");
-        Ok((WorkerSnapshot { offsets, transactions, state: saved.parts }, saved.table_bytes))
+        Ok((WorkerSnapshot { offsets, transactions, state: saved.parts, counts }, saved.table_bytes))
     }
 }
 

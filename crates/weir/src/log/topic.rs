@@ -104,6 +104,15 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
         self.hold_new(self.ask(self.client.partition_count(&self.name)).await?, known).await
     }
 
+    async fn ends(&self, known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {
+        let partitions: Vec<_> = self.locate(known).into_iter().map(|(partition, _)| partition).collect();
+        Ok(known
+            .keys()
+            .copied()
+            .zip(self.ask(self.client.list_offsets(&partitions, Position::Latest)).await?)
+            .collect())
+    }
+
     async fn identity(&self) -> anyhow::Result<Option<String>> {
         if let Home::BuiltIn { .. } = self.home {
             return Ok(None);

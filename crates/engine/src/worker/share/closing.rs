@@ -80,7 +80,7 @@ impl Share {
     fn end_epoch(&self, dataflow: &Dataflow, alignment: Duration) {
         let epoch = self.epoch.get();
         self.context.clock.end_epoch();
-        self.snapshots.take(dataflow, epoch, alignment);
+        self.snapshots.take(dataflow, epoch, alignment, self.paces.iter().map(|pace| pace.borrow().busy).sum());
         self.exchange.borrow_mut().note_alignment(alignment);
         self.exchange.borrow_mut().lift_barriers(self.now(), epoch);
         self.epoch.set(epoch.next());

@@ -1,6 +1,7 @@
 //! One worker's share of one generation: the loop that moves records, and closes epochs.
 
 mod closing;
+mod gauges;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::convert::Infallible;
@@ -13,6 +14,7 @@ use weir_catalog::job::{Epoch, Generation};
 use weir_runtime::Moment;
 
 use self::closing::Closing;
+use self::gauges::Meter;
 use super::Reporter;
 use super::pace::Pace;
 use super::peers::{Peers, Switchboard};
@@ -46,6 +48,7 @@ pub(super) struct Share {
     is_crowded: Cell<bool>,
     has_caught_up: Cell<bool>,
     records_read: Cell<u64>,
+    meter: Meter,
 }
 
 impl Share {
@@ -77,6 +80,7 @@ impl Share {
             is_crowded: Cell::new(false),
             has_caught_up: Cell::new(false),
             records_read: Cell::new(0),
+            meter: Meter::default(),
         }))
     }
 
@@ -128,12 +132,14 @@ impl Share {
         loop {
             poll_fn(|task| {
                 self.context.waker.register(task.waker());
-                let began = self.now();
+                let (began, mut took) = (self.now(), Duration::ZERO);
                 for round in 0..ROUNDS_IN_A_SLICE {
                     if !contain_panics(&self.context, || self.round(task, peers))? {
                         return if round == 0 { Poll::Pending } else { Poll::Ready(Ok(())) };
                     }
-                    if self.now() - began >= TIME_SLICE {
+                    let before = std::mem::replace(&mut took, self.now() - began);
+                    self.meter.add_work(took - before);
+                    if took >= TIME_SLICE {
                         break;
                     }
                 }
@@ -177,6 +183,7 @@ impl Share {
     ) -> Option<Duration> {
         let mut pace = self.paces[usize::from(stage.0)].borrow_mut();
         let has_room = self.exchange.borrow().has_room_after(stage);
+        pace.note_room(has_room, || self.now());
         let helping = pace.next_helping(has_room);
         if !pace.has_turn(later_work) || !has_room || !self.admits(dataflow, stage) {
             return None;
@@ -272,10 +279,12 @@ impl Share {
         }
     }
 
-    pub fn activity(&self) -> Activity {
+    pub fn activity(&self, asked_at: Duration) -> Activity {
         let (dataflow, exchange) = (self.dataflow.borrow(), self.exchange.borrow());
         let queue = self.closing.get().and_then(|closing| self.queue_at_fault(&dataflow, self.now() - closing.since));
         Activity {
+            asked_at,
+            gauges: self.gauges_if_due(),
             records_read: self.records_read.get(),
             backlog: backlog(&dataflow),
             archives: dataflow.states.values().map(|state| state.archived()).sum(),

@@ -1,15 +1,21 @@
 //! What the coordinator tells those who ask how the job is doing.
 
+mod flow;
+
 use std::collections::VecDeque;
 use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+pub use weir_catalog::job::Recovery as RecoveryReport;
 use weir_catalog::job::{Epoch, Generation};
 use weir_runtime::rpc::{self, Realm};
 use weir_runtime::{Address, Host};
 
-/// The job as its coordinator sees it. The histories go back only as far as this coordinator does.
+pub(crate) use self::flow::shortened;
+pub use self::flow::{Counts, Graph, HotKey, Lag, Load, Part, PartKind, StageReport};
+
+/// The job as its coordinator sees it. Its checkpoints go back only as far as this coordinator does.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct JobReport {
     /// The generation that is running, or that ran last.
@@ -30,6 +36,18 @@ pub struct JobReport {
     pub checkpoints: VecDeque<CheckpointReport>,
     /// The latest restarts of the job, oldest first.
     pub recoveries: VecDeque<RecoveryReport>,
+    /// The time from one barrier to the next.
+    pub interval: Duration,
+    /// How far the output is behind the input.
+    pub lag: Lag,
+    /// What the job consists of, and how records flow through it.
+    pub graph: Graph,
+    /// The hottest first.
+    pub hot_keys: Vec<HotKey>,
+    /// What the job has counted in all committed epochs. It is exact, whatever has failed.
+    pub counts: Counts,
+    /// What it counted in the last epoch that this coordinator committed.
+    pub latest_counts: Counts,
 }
 
 /// One running worker.
@@ -43,6 +61,8 @@ pub struct WorkerReport {
     pub backlog: Option<u64>,
     /// Its cold state.
     pub archives: ArchiveReport,
+    /// How it has lately spent its time.
+    pub load: Load,
 }
 
 /// The size of some archives, and how far their compaction has to go.
@@ -73,6 +93,8 @@ pub struct CheckpointReport {
     pub epoch: Epoch,
     /// When it became visible, in milliseconds since 1970.
     pub committed_at_ms: i64,
+    /// It holds all input that had arrived by then.
+    pub covers_ms: i64,
     /// From a worker's hearing of the barrier until all of its stages had aligned and ended the epoch.
     pub alignment: Duration,
     /// The longest that processing stood still at a time, for the snapshot or for encoding the output.
@@ -89,17 +111,8 @@ pub struct CheckpointReport {
     pub state_bytes: u64,
     /// The worker that finished last.
     pub slowest: String,
-}
-
-/// One restart of the job from its latest checkpoint.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RecoveryReport {
-    /// When it began, in milliseconds since 1970.
-    pub began_at_ms: i64,
-    /// Why.
-    pub cause: String,
-    /// How long it was until all workers ran again, if they did.
-    pub took: Option<Duration>,
+    /// The worker that worked longest between the barrier's injection and its snapshot, while others may have waited.
+    pub busiest: String,
 }
 
 /// The task behind a slow checkpoint.
@@ -161,7 +174,7 @@ pub async fn inspect(host: &Host, realm: Realm, address: Address, limit: Duratio
 pub(crate) struct Inspection;
 
 impl rpc::Service for Inspection {
-    const TAG: [u8; 4] = *b"WJR1";
+    const TAG: [u8; 4] = *b"WJR2";
     const LARGEST_MESSAGE: usize = 16 << 20;
     type Request = ();
     type Reply = Option<JobReport>;

@@ -1,0 +1,65 @@
+//! What a coordinator leaves for its successor, and for whoever asks while there is none. Only people act on it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, Command, Context, Query};
+
+/// How the job has fared.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Diary {
+    /// All input that had arrived by then is committed. In milliseconds since 1970.
+    pub covers_ms: Option<i64>,
+    /// The latest restarts of the job, oldest first.
+    pub recoveries: VecDeque<Recovery>,
+}
+
+/// One restart of the job from its latest checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// When it began, in milliseconds since 1970.
+    pub began_at_ms: i64,
+    /// Why.
+    pub cause: String,
+    /// Whether something went wrong, rather than changed.
+    pub is_failure: bool,
+    /// How long it was until all workers ran again, if they did.
+    pub took: Option<Duration>,
+}
+
+/// Brings the [`Diary`] up to date, if the sender coordinates the job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteDiary {
+    /// See [`Diary::covers_ms`].
+    pub covers_ms: i64,
+    /// All that are to be kept, if they have changed.
+    pub recoveries: Option<VecDeque<Recovery>>,
+}
+
+impl Command for WriteDiary {
+    type Reply = ();
+
+    fn apply(self, Catalog { job, .. }: &mut Catalog, context: &Context) {
+        if job.coordinator != Some(context.session) {
+            return;
+        }
+        job.diary.covers_ms = Some(self.covers_ms);
+        if let Some(recoveries) = self.recoveries {
+            job.diary.recoveries = recoveries;
+        }
+    }
+}
+
+/// Asks for the [`Diary`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadDiary;
+
+impl Query for ReadDiary {
+    type Reply = Diary;
+
+    fn answer(&self, catalog: &Catalog) -> Diary {
+        catalog.job.diary.clone()
+    }
+}

@@ -1,0 +1,197 @@
+//! What can be wrong with a cluster, other than its workers' speed.
+
+use std::time::Duration;
+
+use weir_engine::report::RecoveryReport;
+
+use super::{Finding, Overview, list, outlier, show, show_seconds};
+use crate::{MachineOverview, Role};
+
+/// For this long, a restart may be why the job is behind.
+const RECENTLY_MS: i64 = 60_000;
+const SLOW_SYNC_SECONDS: f64 = 0.2;
+/// Below this, a store takes no new copies, or soon will not.
+const FULL_BYTES: u64 = 256 << 20;
+const LEAST_FREE_SHARE: f64 = 0.02;
+
+const START_MACHINES: &str = "Start the machines that are down. No committed data is lost while they keep their disks.";
+const FREE_SPACE: &str =
+    "Free some space, shorten `retention`, or add a machine. Delete nothing in a machine's folder.";
+
+pub(super) fn no_quorum(overview: &Overview) -> Option<Finding> {
+    (!overview.has_quorum).then_some(())?;
+    let away = names(overview, |machine| machine.roles.contains(&Role::Meta) && !machine.is_up);
+    if !away.is_empty() {
+        return Finding::new(format!("the voters have no quorum: {}", are_down(&away)), START_MACHINES);
+    }
+    let full = names(overview, is_full);
+    if !full.is_empty() {
+        return Finding::new(format!("the voters have no quorum: the disk is full on {}", list(&full)), FREE_SPACE);
+    }
+    let advice = "An election takes a few seconds. If this lasts, look at the network between the voters, and at \
+                  logs/meta.log.";
+    Finding::new("the voters have no quorum, though their machines are up".into(), advice)
+}
+
+pub(super) fn unavailable_files(overview: &Overview) -> Option<Finding> {
+    let count = Some(overview.unavailable_files).filter(|count| *count > 0)?;
+    Finding::new(format!("{} no copy on a running machine", files_have(count)), START_MACHINES)
+}
+
+pub(super) fn awaited_import(overview: &Overview) -> Option<Finding> {
+    overview.awaits_import.then_some(())?;
+    let advice = "Run `weir import`, unless that is running. The log keeps all input until then.";
+    Finding::new("it waits for its first state to be imported".into(), advice)
+}
+
+pub(super) fn full_disk(overview: &Overview) -> Option<Finding> {
+    match &names(overview, is_full)[..] {
+        [] if overview.full_stores == 0 => None,
+        [] => Finding::new(format!("the disk is full on {} of the machines", overview.full_stores), FREE_SPACE),
+        full => Finding::blaming(full[0], format!("the disk is full on {}", list(full)), FREE_SPACE),
+    }
+}
+
+pub(super) fn filling_disk(overview: &Overview) -> Option<Finding> {
+    let filling = names(overview, |machine| {
+        machine.disk.is_some_and(|disk| disk.free_bytes as f64 <= LEAST_FREE_SHARE * disk.used_bytes as f64)
+    });
+    Finding::blaming(filling.first()?, format!("the disk is nearly full on {}", list(&filling)), FREE_SPACE)
+}
+
+pub(super) fn slow_disk(overview: &Overview) -> Option<Finding> {
+    let timed = overview.machines.iter().filter_map(|machine| Some((&machine.name, machine.disk?.sync_time?)));
+    let ((name, _), its, usual) = outlier(timed, |(_, took)| took.as_secs_f64())?;
+    (its >= SLOW_SYNC_SECONDS && its >= 5.0 * usual).then_some(())?;
+    let (its, usual) = (show_seconds(its), show_seconds(usual.max(0.001)));
+    let clause = format!("the disk of {name} is slow: a write takes {its} there, and {usual} elsewhere");
+    Finding::blaming(name, clause, "Look at that disk, and at what else uses it. If it is failing, drain the machine.")
+}
+
+pub(super) fn no_coordinator(overview: &Overview) -> Option<Finding> {
+    (overview.has_job && overview.job.is_none()).then_some(())?;
+    let is_candidate = |machine: &MachineOverview| machine.roles.contains(&Role::Coordinator);
+    if names(overview, |machine| is_candidate(machine) && machine.is_up).is_empty() {
+        let clause = format!("no coordinator leads the job: {}", are_down(&names(overview, is_candidate)));
+        return Finding::new(clause, START_MACHINES);
+    }
+    let advice = "Another takes over within seconds. If none does, see logs/coordinator.log on their machines.";
+    Finding::new("no coordinator leads the job".into(), advice)
+}
+
+pub(super) fn failing_job(overview: &Overview) -> Option<Finding> {
+    let job = overview.job.as_ref()?;
+    if let Some(problem) = &job.bucket_problem {
+        return Finding::new(format!("the bucket fails: {problem}"), "The job goes on once the bucket works again.");
+    }
+    if let Some(problem) = &job.problem {
+        let advice = "It goes back to its last checkpoint and tries again by itself, and nothing is counted twice. If \
+                      this lasts, remove the cause.";
+        return Finding::new(format!("the job has not committed since it failed: {problem}"), advice);
+    }
+    job.workers.is_empty().then_some(())?;
+    Finding::new("the job is waiting for workers".into(), "If this lasts, see the workers' logs on their machines.")
+}
+
+pub(super) fn repeated_failures(overview: &Overview) -> Option<Finding> {
+    let failures: Vec<_> = recent_recoveries(overview).filter(|recovery| recovery.is_failure).collect();
+    let last = failures.last().filter(|_| failures.len() >= 3)?;
+    let clause = format!("the job has failed {} times in a minute, most recently: {}", failures.len(), last.cause);
+    Finding::new(clause, "Look at the machine that the recoveries name, and drain it if it keeps dropping out.")
+}
+
+pub(super) fn recent_recovery(overview: &Overview) -> Option<Finding> {
+    let last = recent_recoveries(overview).max_by_key(|recovery| (recovery.is_failure, recovery.began_at_ms))?;
+    let ago = show(Duration::from_secs(overview.at_ms.abs_diff(last.began_at_ms).div_ceil(1000)));
+    let clause = format!("the job is catching up after it began again {ago} ago: {}", last.cause);
+    Finding::new(clause, "There is nothing to do if the lag is falling.")
+}
+
+pub(super) fn silent_sources(overview: &Overview) -> Option<Finding> {
+    let silence = Some(overview.job.as_ref()?.lag.sources_silent_for).filter(|silence| *silence > overview.promise)?;
+    let clause = format!("the job's input has not answered for {}", show(silence));
+    Finding::new(clause, "Look at the brokers of the log, and at the links to them.")
+}
+
+pub(super) fn slow_checkpoint(overview: &Overview) -> Option<Finding> {
+    let (job, too_long) = (overview.job.as_ref()?, overview.promise / 4);
+    let advice = "Look at the checkpoints' phases. Saving and deciding wait for disks, and committing for the sink.";
+    if let Some(straggler) = job.straggler.as_ref().filter(|straggler| straggler.waited > overview.promise) {
+        return Finding::new(format!("a checkpoint is stuck: {straggler}"), advice);
+    }
+    let last = job.checkpoints.back().filter(|last| last.total > too_long)?;
+    let phases = [
+        (last.alignment, "aligning"),
+        (last.upload, "saving"),
+        (last.decision, "deciding"),
+        (last.commit, "committing"),
+    ];
+    let (took, phase) = phases.into_iter().max()?;
+    Finding::new(
+        format!("checkpoints are slow: the last took {}, {} of it {phase}", show(last.total), show(took)),
+        advice,
+    )
+}
+
+pub(super) fn ailing_machines(overview: &Overview) -> Option<Finding> {
+    let down = names(overview, |machine| !machine.is_up);
+    if let Some(first) = down.first() {
+        return Finding::blaming(
+            first,
+            are_down(&down),
+            "Start it again, or replace it. Its copies are made anew elsewhere.",
+        );
+    }
+    let (machine, problem) = overview.machines.iter().find_map(|it| Some((&it.name, it.problems.first()?)))?;
+    Finding::blaming(machine, uncapitalized(problem), "See that process's log, in the machine's folder under logs/.")
+}
+
+pub(super) fn missing_copies(overview: &Overview) -> Option<Finding> {
+    let advice = "This mends itself. Take no machine away until it has.";
+    match (overview.missing_copies?, overview.catching_up) {
+        (0, 0) => None,
+        (0, voters) => Finding::new(format!("{voters} of the voters may not vote yet"), advice),
+        (count, _) => Finding::new(format!("{} too few copies", files_have(count)), advice),
+    }
+}
+
+/// A checkpoint that takes a second or two is no cause for concern, and its straggler may be anybody.
+pub(super) fn other_problem(overview: &Overview) -> Option<Finding> {
+    let problem = overview.problems.iter().find(|problem| !problem.starts_with(crate::status::SLOW_CHECKPOINT))?;
+    Finding::new(uncapitalized(problem), "`weir status` lists all that is amiss.")
+}
+
+/// What is left when nothing stands out.
+pub(super) fn backlog(overview: &Overview) -> Finding {
+    let records = overview.job.as_ref().map_or(0, |job| job.lag.uncommitted_records);
+    Finding {
+        clause: format!("{records} records wait to be committed, and no one worker or machine stands out"),
+        advice: "If the lag does not fall, look at the graph for the last stage that is held back: the next is slow.",
+        suspect: None,
+    }
+}
+
+fn recent_recoveries(overview: &Overview) -> impl Iterator<Item = &RecoveryReport> {
+    overview.recoveries.iter().filter(|recovery| overview.at_ms - recovery.began_at_ms < RECENTLY_MS)
+}
+
+fn names(overview: &Overview, is_meant: impl Fn(&MachineOverview) -> bool) -> Vec<&str> {
+    overview.machines.iter().filter(|machine| is_meant(machine)).map(|machine| machine.name.as_str()).collect()
+}
+
+fn is_full(machine: &MachineOverview) -> bool {
+    machine.disk.is_some_and(|disk| disk.free_bytes < FULL_BYTES)
+}
+
+fn are_down(names: &[&str]) -> String {
+    format!("{} {} down", list(names), if names.len() == 1 { "is" } else { "are" })
+}
+
+fn files_have(count: u64) -> String {
+    if count == 1 { "1 file has".into() } else { format!("{count} files have") }
+}
+
+fn uncapitalized(sentence: &str) -> String {
+    let mut letters = sentence.chars();
+    letters.next().into_iter().flat_map(char::to_lowercase).chain(letters).collect()
+}

@@ -1,0 +1,153 @@
+//! One sentence on how a cluster is: whether its output is on time, and the one likeliest cause if anything is wrong.
+
+mod causes;
+#[cfg(test)]
+mod tests;
+mod workers;
+
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::Overview;
+
+/// What an [`Overview`] comes to.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Diagnosis {
+    /// How bad it is.
+    pub level: Level,
+    /// What is so, and why.
+    pub sentence: String,
+    /// What to do about it.
+    pub advice: Option<String>,
+    /// The worker or the machine that the sentence blames.
+    pub suspect: Option<String>,
+}
+
+/// How bad things are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Level {
+    /// Nothing is wrong.
+    #[default]
+    Well,
+    /// Output is not late, but something needs a look.
+    Warning,
+    /// Output is later than promised, or has stopped.
+    Critical,
+}
+
+/// Something that is wrong.
+struct Finding {
+    /// Goes after "because" or "but".
+    clause: String,
+    advice: &'static str,
+    suspect: Option<String>,
+}
+
+type Check = fn(&Overview) -> Option<Finding>;
+
+/// What stops or slows the output. A cause comes before anything that it could bring about.
+const HINDRANCES: &[Check] = &[
+    causes::full_disk,
+    causes::no_coordinator,
+    causes::failing_job,
+    causes::repeated_failures,
+    workers::stalling,
+    causes::slow_disk,
+    workers::slow_to_upload,
+    workers::slow_at_work,
+];
+/// What is harmless for as long as the output is on time.
+const EXPLANATIONS: &[Check] = &[
+    causes::silent_sources,
+    workers::overloaded,
+    causes::recent_recovery,
+    workers::all_slow_to_answer,
+    workers::all_busy,
+    causes::slow_checkpoint,
+];
+/// What the cluster rides out.
+const WEAKNESSES: &[Check] =
+    &[causes::ailing_machines, causes::missing_copies, causes::filling_disk, causes::other_problem];
+
+impl Diagnosis {
+    /// Looks at nothing but `overview`.
+    pub(super) fn of(overview: &Overview) -> Diagnosis {
+        if let Some(finding) = causes::no_quorum(overview) {
+            return finding.after(Level::Critical, "Nothing can be written or read, because");
+        }
+        if let Some(finding) = causes::unavailable_files(overview) {
+            return finding.after(Level::Critical, "Some data cannot be read, because");
+        }
+        if let Some(finding) = causes::awaited_import(overview) {
+            return finding.after(Level::Warning, "The job has not started, because");
+        }
+        let first = |lists: &[&[Check]]| lists.concat().iter().find_map(|check| check(overview));
+        // Lag falls at every commit, and the sentence must not flicker with it.
+        let lag = overview.lag.max(overview.job.as_ref().map(|job| job.lag.peak));
+        let promise = show(overview.promise);
+        if let Some(lag) = lag.filter(|lag| *lag > overview.promise) {
+            let finding = first(&[HINDRANCES, EXPLANATIONS, WEAKNESSES]).unwrap_or_else(|| causes::backlog(overview));
+            return finding
+                .after(Level::Critical, &format!("Output is late ({}, promised {promise}) because", show(lag)));
+        }
+        let (opening, all_well) = match lag {
+            Some(lag) => {
+                ("Output is on time, but", format!("output is {} behind at most, of {promise} promised", show(lag)))
+            }
+            None => ("The cluster is up, but", "every machine is up, and no job runs".to_owned()),
+        };
+        match first(&[HINDRANCES, WEAKNESSES]) {
+            Some(finding) => finding.after(Level::Warning, opening),
+            None => Diagnosis { sentence: format!("All is well: {all_well}."), ..Diagnosis::default() },
+        }
+    }
+}
+
+impl Finding {
+    fn new(clause: String, advice: &'static str) -> Option<Finding> {
+        Some(Finding { clause, advice, suspect: None })
+    }
+
+    fn blaming(suspect: &str, clause: String, advice: &'static str) -> Option<Finding> {
+        Some(Finding { clause, advice, suspect: Some(suspect.to_owned()) })
+    }
+
+    fn after(self, level: Level, opening: &str) -> Diagnosis {
+        let sentence = format!("{opening} {}.", self.clause.trim_end_matches('.'));
+        Diagnosis { level, sentence, advice: Some(self.advice.to_owned()), suspect: self.suspect }
+    }
+}
+
+fn show(time: Duration) -> String {
+    match time.as_secs_f64() {
+        ..1.0 => format!("{} ms", time.as_millis()),
+        seconds @ ..9.95 if time.subsec_nanos() > 0 => format!("{seconds:.1} s"),
+        seconds @ ..300.0 => format!("{seconds:.0} s"),
+        seconds @ ..18_000.0 => format!("{:.0} min", seconds / 60.0),
+        seconds => format!("{:.0} h", seconds / 3600.0),
+    }
+}
+
+/// Like "m1, m2, m3 and 5 more".
+fn list(names: &[&str]) -> String {
+    match names {
+        [] => String::new(),
+        [only] => (*only).to_owned(),
+        [most @ .., last] if most.len() < 4 => format!("{} and {last}", most.join(", ")),
+        _ => format!("{} and {} more", names[..3].join(", "), names.len() - 3),
+    }
+}
+
+/// The one with the highest `measure`, that measure, and the median of all the others'.
+fn outlier<T>(all: impl IntoIterator<Item = T>, measure: impl Fn(&T) -> f64) -> Option<(T, f64, f64)> {
+    let mut all: Vec<_> = all.into_iter().map(|one| (measure(&one), one)).collect();
+    all.sort_by(|one, other| one.0.total_cmp(&other.0));
+    let (highest, one) = all.pop()?;
+    Some((one, highest, all.get(all.len() / 2)?.0))
+}
+
+fn show_seconds(seconds: f64) -> String {
+    show(Duration::from_secs_f64(seconds))
+}

@@ -1,0 +1,157 @@
+use weir_engine::report::{HotKey, JobReport, Load, RecoveryReport, WorkerReport};
+
+use super::*;
+use crate::machine::DiskReading;
+use crate::{MachineOverview, Role};
+
+const SLOWED: &str = "worker 0 of m3";
+
+fn milliseconds(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Five machines with a worker each, a fifth busy.
+fn sound() -> Overview {
+    let machine = |number| MachineOverview {
+        name: format!("m{number}"),
+        roles: vec![Role::Meta, Role::Store, Role::Coordinator],
+        is_up: true,
+        disk: Some(DiskReading { used_bytes: 1 << 36, free_bytes: 1 << 36, sync_time: Some(milliseconds(4)) }),
+        ..MachineOverview::default()
+    };
+    let (answer_time, upload) = (milliseconds(2), milliseconds(300));
+    let worker = |number| WorkerReport {
+        name: format!("worker 0 of m{number}"),
+        records_read: 0,
+        backlog: Some(0),
+        archives: Default::default(),
+        load: Load { records_per_second: 1e5, busy: 0.2, backpressure: 0.0, answer_time, upload },
+    };
+    Overview {
+        at_ms: 1_000_000,
+        lag: Some(Duration::from_secs(11)),
+        promise: Duration::from_secs(20),
+        has_quorum: true,
+        has_job: true,
+        missing_copies: Some(0),
+        machines: (1..=5).map(machine).collect(),
+        job: Some(JobReport { workers: (1..=5).map(worker).collect(), ..JobReport::default() }),
+        ..Overview::default()
+    }
+}
+
+#[track_caller]
+fn check(change: impl FnOnce(&mut Overview), level: Level, suspect: Option<&str>, sentence: &str) {
+    let mut overview = sound();
+    change(&mut overview);
+    let diagnosis = Diagnosis::of(&overview);
+    assert_eq!((diagnosis.level, diagnosis.suspect.as_deref(), &*diagnosis.sentence), (level, suspect, sentence));
+}
+
+fn job(overview: &mut Overview) -> &mut JobReport {
+    overview.job.as_mut().unwrap()
+}
+
+fn third(overview: &mut Overview) -> &mut Load {
+    &mut job(overview).workers[2].load
+}
+
+/// Everybody is held back, and has a backlog.
+fn late(overview: &mut Overview) -> &mut Overview {
+    overview.lag = Some(Duration::from_secs(45));
+    for worker in &mut job(overview).workers {
+        (worker.backlog, worker.load.backpressure, worker.load.busy) = (Some(1 << 20), 0.9, 0.1);
+    }
+    overview
+}
+
+fn skew(overview: &mut Overview) {
+    (third(overview).busy, third(overview).records_per_second) = (0.9, 5e5);
+    let (key, operator, worker) = ("Meter(7)".into(), "aggregate".into(), SLOWED.into());
+    job(overview).hot_keys.push(HotKey { key, operator, worker, share: 0.8, records_per_second: 4e5 });
+}
+
+fn fail(overview: &mut Overview, seconds_ago: i64) {
+    let (began_at_ms, cause) = (overview.at_ms - seconds_ago * 1000, format!("lost {SLOWED}"));
+    overview.recoveries.push_back(RecoveryReport { began_at_ms, cause, is_failure: true, took: None });
+}
+
+#[test]
+fn nobody_is_accused_while_all_is_well() {
+    let well = "All is well: output is 11 s behind at most, of 20 s promised.";
+    check(|_| {}, Level::Well, None, well);
+    check(skew, Level::Well, None, well);
+    check(|it| fail(it, 30), Level::Well, None, well);
+    check(|it| it.problems.push("A checkpoint is slow: epoch 3 has waited".into()), Level::Well, None, well);
+    let crowd = |it: &mut Overview| job(it).workers.iter_mut().for_each(|it| it.load.answer_time = milliseconds(400));
+    check(crowd, Level::Well, None, well);
+}
+
+#[test]
+fn a_slow_worker_is_named_and_not_its_victims() {
+    let sentence = "Output is on time, but worker 0 of m3 is slow: it takes 600 ms to answer, and the others 2 ms.";
+    check(|it| third(it).answer_time = milliseconds(600), Level::Warning, Some(SLOWED), sentence);
+    let sentence = "Output is late (45 s, promised 20 s) because worker 0 of m3 is slow: it is busy 95% of the time \
+                    and the others 10%, for about as many records.";
+    check(|it| third(late(it)).busy = 0.95, Level::Critical, Some(SLOWED), sentence);
+    let sentence = "Output is on time, but worker 0 of m3 is slow: it takes 8 s to save its part of a checkpoint, and \
+                    the others 300 ms.";
+    check(|it| third(it).upload = milliseconds(8000), Level::Warning, Some(SLOWED), sentence);
+}
+
+#[test]
+fn skew_is_blamed_on_its_key_once_output_is_late() {
+    let sentence = "Output is late (45 s, promised 20 s) because worker 0 of m3 cannot keep up: the key Meter(7) is \
+                    80% of what its `aggregate` gets.";
+    check(|it| skew(late(it)), Level::Critical, Some(SLOWED), sentence);
+}
+
+#[test]
+fn too_much_input_is_nobodys_fault() {
+    let sentence = "Output is late (45 s, promised 20 s) because there is more input than the workers can keep up \
+                    with: they are 90% busy.";
+    check(|it| job(late(it)).workers.iter_mut().for_each(|it| it.load.busy = 0.9), Level::Critical, None, sentence);
+}
+
+#[test]
+fn output_stays_late_between_two_late_commits() {
+    let mut overview = sound();
+    job(&mut overview).lag.peak = Duration::from_secs(25);
+    assert_eq!(Diagnosis::of(&overview).level, Level::Critical);
+}
+
+#[test]
+fn a_disk_is_blamed_before_the_worker_that_waits_for_it() {
+    let slow = |overview: &mut Overview| {
+        third(overview).upload = milliseconds(8000);
+        overview.machines[1].disk.as_mut().unwrap().sync_time = Some(milliseconds(900));
+    };
+    let sentence = "Output is on time, but the disk of m2 is slow: a write takes 900 ms there, and 4 ms elsewhere.";
+    check(slow, Level::Warning, Some("m2"), sentence);
+    let sentence = "Output is late (45 s, promised 20 s) because the disk is full on m4.";
+    check(|it| late(it).machines[3].disk.as_mut().unwrap().free_bytes = 0, Level::Critical, Some("m4"), sentence);
+}
+
+#[test]
+fn what_stops_the_job_is_said_plainly() {
+    let lose_majority = |overview: &mut Overview| {
+        overview.has_quorum = false;
+        overview.machines[..3].iter_mut().for_each(|machine| machine.is_up = false);
+    };
+    let sentence = "Nothing can be written or read, because the voters have no quorum: m1, m2 and m3 are down.";
+    check(lose_majority, Level::Critical, None, sentence);
+    let sentence = "Output is late (45 s, promised 20 s) because no coordinator leads the job.";
+    check(|it| late(it).job = None, Level::Critical, None, sentence);
+    let sentence = "The job has not started, because it waits for its first state to be imported.";
+    check(|it| (it.awaits_import, it.job, it.lag) = (true, None, None), Level::Warning, None, sentence);
+    let sentence = "Output is on time, but the job has failed 3 times in a minute, most recently: lost worker 0 of m3.";
+    check(|it| [50, 30, 10].into_iter().for_each(|ago| fail(it, ago)), Level::Warning, None, sentence);
+}
+
+#[test]
+fn a_lost_machine_is_a_warning_and_its_recovery_explains_lateness() {
+    check(|it| it.machines[4].is_up = false, Level::Warning, Some("m5"), "Output is on time, but m5 is down.");
+    let sentence = "Output is late (45 s, promised 20 s) because the job is catching up after it began again 30 s \
+                    ago: lost worker 0 of m3.";
+    check(|it| fail(late(it), 30), Level::Critical, None, sentence);
+}

@@ -1,0 +1,98 @@
+//! Telling a slow worker from its victims.
+//!
+//! One slow worker fills the queues of all others, and makes all of their barriers late, so neither says who it is.
+//! But its victims are idle and answer at once. It is the one that works, or is frozen, while they wait. Each check
+//! wants a worker to stand far out from the median, so what ails all of them accuses none.
+
+use weir_engine::report::{HotKey, WorkerReport};
+
+use super::{Finding, Overview, outlier, show_seconds};
+
+/// A worker at full load still answers within a few helpings of 20 ms.
+const SLOW_ANSWER_SECONDS: f64 = 0.15;
+const SLOW_UPLOAD_SECONDS: f64 = 1.0;
+/// How many times the others' figure is no accident.
+const FAR_OUT: f64 = 4.0;
+const MOSTLY_BUSY: f64 = 0.6;
+const HOT_SHARE: f32 = 0.2;
+
+const CHECK_MACHINE: &str = "Look at its machine's processor, memory and link. If that does not mend it, drain the \
+                             machine: the job goes on from its last checkpoint without it.";
+
+pub(super) fn stalling(overview: &Overview) -> Option<Finding> {
+    let (worker, its, usual) = outlier(workers(overview), |worker| worker.load.answer_time.as_secs_f64())?;
+    (its >= SLOW_ANSWER_SECONDS && its >= FAR_OUT * usual).then_some(())?;
+    let (name, its, usual) = (&worker.name, show_seconds(its), show_seconds(usual.max(0.001)));
+    Finding::blaming(name, format!("{name} is slow: it takes {its} to answer, and the others {usual}"), CHECK_MACHINE)
+}
+
+pub(super) fn slow_to_upload(overview: &Overview) -> Option<Finding> {
+    let (worker, its, usual) = outlier(workers(overview), |worker| worker.load.upload.as_secs_f64())?;
+    let matters = SLOW_UPLOAD_SECONDS.max(overview.promise.as_secs_f64() / 4.0);
+    (its >= matters && its >= FAR_OUT * usual).then_some(())?;
+    let (name, its, usual) = (&worker.name, show_seconds(its), show_seconds(usual));
+    let clause = format!("{name} is slow: it takes {its} to save its part of a checkpoint, and the others {usual}");
+    Finding::blaming(name, clause, CHECK_MACHINE)
+}
+
+/// It is busy without having more to do than the others.
+pub(super) fn slow_at_work(overview: &Overview) -> Option<Finding> {
+    let (worker, its, usual) = busiest(overview)?;
+    let (_, _, usual_rate) = outlier(workers(overview), |worker| worker.load.records_per_second)?;
+    let has_more = worker.load.records_per_second > 1.5 * usual_rate || hot_key(overview, worker).is_some();
+    (!has_more && its >= FAR_OUT * usual).then_some(())?;
+    let clause = format!("{} is slow: {}, for about as many records", worker.name, compare_busy(its, usual));
+    Finding::blaming(&worker.name, clause, CHECK_MACHINE)
+}
+
+pub(super) fn overloaded(overview: &Overview) -> Option<Finding> {
+    let (worker, its, usual) = busiest(overview).filter(|(_, its, usual)| *its >= 1.5 * usual)?;
+    let Some(HotKey { key, operator, share, .. }) = hot_key(overview, worker) else {
+        let advice = "Look at its machine's processor. If that is sound, it has more than its share of the input: \
+                      spread that over more partitions.";
+        return Finding::blaming(
+            &worker.name,
+            format!("{} cannot keep up: {}", worker.name, compare_busy(its, usual)),
+            advice,
+        );
+    };
+    let clause =
+        format!("{} cannot keep up: the key {key} is {:.0}% of what its `{operator}` gets", worker.name, share * 100.0);
+    let advice = "More workers will not help with one key. Stop whatever floods it, or merge its records before the \
+                  exchange with `combine_by`.";
+    Finding::blaming(&worker.name, clause, advice)
+}
+
+pub(super) fn all_slow_to_answer(overview: &Overview) -> Option<Finding> {
+    let (_, _, usual) = outlier(workers(overview), |worker| worker.load.answer_time.as_secs_f64())?;
+    (usual >= SLOW_ANSWER_SECONDS).then_some(())?;
+    let clause = format!("most workers take {} to answer the coordinator", show_seconds(usual));
+    Finding::new(clause, "Look at the network, and at the load and the link of the coordinator's machine.")
+}
+
+pub(super) fn all_busy(overview: &Overview) -> Option<Finding> {
+    let all = workers(overview);
+    let mean = all.iter().map(|worker| f64::from(worker.load.busy)).sum::<f64>() / all.len() as f64;
+    (mean >= MOSTLY_BUSY).then_some(())?;
+    let clause = format!("there is more input than the workers can keep up with: they are {:.0}% busy", mean * 100.0);
+    Finding::new(clause, "If the lag does not fall by itself, add workers.")
+}
+
+fn workers(overview: &Overview) -> &[WorkerReport] {
+    overview.job.as_ref().map_or(&[], |job| &job.workers)
+}
+
+fn busiest(overview: &Overview) -> Option<(&WorkerReport, f64, f64)> {
+    outlier(workers(overview), |worker| f64::from(worker.load.busy)).filter(|(_, its, _)| *its >= MOSTLY_BUSY)
+}
+
+/// One that is much of all its work, and not only of a quiet exchange.
+fn hot_key<'a>(overview: &'a Overview, worker: &WorkerReport) -> Option<&'a HotKey> {
+    let least_rate = worker.load.records_per_second * f64::from(HOT_SHARE) / 4.0;
+    let mut own = overview.job.as_ref()?.hot_keys.iter().filter(|key| key.worker == worker.name);
+    own.find(|key| key.share >= HOT_SHARE && key.records_per_second >= least_rate)
+}
+
+fn compare_busy(its: f64, usual: f64) -> String {
+    format!("it is busy {:.0}% of the time and the others {:.0}%", its * 100.0, usual * 100.0)
+}

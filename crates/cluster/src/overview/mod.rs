@@ -1,0 +1,128 @@
+//! All that a person who was paged needs to know, in one value. The console and the metrics both show it.
+
+mod diagnosis;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::Serialize;
+use weir_engine::report::{JobReport, RecoveryReport};
+
+pub use self::diagnosis::{Diagnosis, Level};
+use crate::machine::DiskReading;
+use crate::{Config, Machine, Role, Status};
+
+/// Enough for a chart of the last ten minutes, at the default interval.
+const SHOWN_CHECKPOINTS: usize = 60;
+/// Output lags input by at most this many intervals, unless something has failed.
+const PROMISED_INTERVALS: u32 = 2;
+
+/// A cluster at one moment. It takes about 250 bytes of JSON for each worker, and as much for each machine.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Overview {
+    /// What all the rest comes to.
+    pub health: Diagnosis,
+    /// When it was made, in milliseconds since 1970.
+    pub at_ms: i64,
+    /// How far the output is behind the input. It goes on growing without a coordinator. Unknown before the job has
+    /// started, and without a quorum unless this machine has seen it before.
+    pub lag: Option<Duration>,
+    /// What `lag` should never pass.
+    pub promise: Duration,
+    /// Whether the catalog answers.
+    pub has_quorum: bool,
+    /// Whether the cluster has workers at all.
+    pub has_job: bool,
+    /// See [`Status::awaits_import`].
+    pub awaits_import: bool,
+    /// See [`Status::epoch`].
+    pub epoch: Option<u64>,
+    /// See [`Status::missing_copies`].
+    pub missing_copies: Option<u64>,
+    /// How many of those files have no copy on a running machine.
+    pub unavailable_files: u64,
+    /// How many stores take no new copies, for lack of space.
+    pub full_stores: usize,
+    /// See [`Status::catching_up`].
+    pub catching_up: usize,
+    /// All that is amiss, in words.
+    pub problems: Vec<String>,
+    /// In the order of the [`Config`].
+    pub machines: Vec<MachineOverview>,
+    /// The latest restarts of the job, oldest first, under whichever coordinator.
+    pub recoveries: VecDeque<RecoveryReport>,
+    /// With only its latest checkpoints, and no recoveries. Unknown while no coordinator leads.
+    pub job: Option<JobReport>,
+}
+
+/// One machine.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct MachineOverview {
+    /// Its name.
+    pub name: String,
+    /// Where it is.
+    pub host: String,
+    /// What it should run, besides workers.
+    pub roles: Vec<Role>,
+    /// Those of them in which it leads.
+    pub leads: Vec<Role>,
+    /// Whether its own process answers.
+    pub is_up: bool,
+    /// What is amiss with its processes.
+    pub problems: Vec<String>,
+    /// Unknown if it does not answer.
+    pub disk: Option<DiskReading>,
+}
+
+impl Overview {
+    /// Sums up `status` at `at_ms`. `disks` are in the order of the machines, and may be left out.
+    pub(crate) fn new(config: &Config, status: &Status, disks: &[Option<DiskReading>], at_ms: i64) -> Overview {
+        let mut job = status.job.clone();
+        let recoveries = job.as_mut().map(|job| {
+            job.checkpoints.drain(..job.checkpoints.len().saturating_sub(SHOWN_CHECKPOINTS));
+            std::mem::take(&mut job.recoveries)
+        });
+        let age = |covers_ms: i64| Duration::from_millis(at_ms.saturating_sub(covers_ms).max(0) as u64);
+        let disks = disks.iter().copied().chain(std::iter::repeat(None));
+        let mut overview = Overview {
+            health: Diagnosis::default(),
+            at_ms,
+            lag: job.as_ref().map(|job| job.lag.now).or(status.diary.covers_ms.map(age)),
+            promise: job.as_ref().map_or(config.settings.interval, |job| job.interval) * PROMISED_INTERVALS,
+            has_quorum: status.stores.is_some(),
+            has_job: config.workers() > 0,
+            awaits_import: status.awaits_import,
+            epoch: status.epoch,
+            missing_copies: status.missing_copies,
+            unavailable_files: status.stores.as_ref().map_or(0, |stores| stores.unavailable),
+            full_stores: status.stores.as_ref().map_or(0, |stores| stores.full_stores),
+            catching_up: status.catching_up,
+            problems: status.problems.clone(),
+            machines: config
+                .machines
+                .iter()
+                .zip(disks)
+                .map(|(it, disk)| MachineOverview::new(it, status, disk))
+                .collect(),
+            recoveries: recoveries.unwrap_or_else(|| status.diary.recoveries.clone()),
+            job,
+        };
+        overview.health = Diagnosis::of(&overview);
+        overview
+    }
+}
+
+impl MachineOverview {
+    fn new(machine: &Machine, status: &Status, disk: Option<DiskReading>) -> MachineOverview {
+        let own = || status.processes.iter().filter(|process| process.machine == machine.name);
+        MachineOverview {
+            name: machine.name.clone(),
+            host: machine.host.clone(),
+            roles: machine.roles.clone(),
+            leads: own().filter(|process| process.leader).map(|process| process.role).collect(),
+            is_up: own().next().is_some_and(|process| !process.paused),
+            problems: status.ailments.get(&machine.name).cloned().unwrap_or_default(),
+            disk,
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Turns the counts that ride on heartbeats into rates. The sums are made only when somebody asks.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::machine::push_bounded;
+use crate::protocol::{Gauges, StageTimes};
+use crate::report::{Graph, HotKey, Load, Part, PartKind, StageReport};
+
+/// Some operators emit only at barriers, so rates are taken over two of the default intervals.
+const KEPT_GAUGES: usize = 14;
+/// Shares of time follow a change sooner than that.
+const GAUGES_FOR_TIMES: usize = 5;
+const KEPT_ANSWERS: usize = 24;
+const KEPT_UPLOADS: usize = 2;
+const MOST_HOT_KEYS: usize = 10;
+
+/// What one worker has lately said, oldest first.
+#[derive(Clone, Debug, Default)]
+pub(super) struct History {
+    gauges: VecDeque<Gauges>,
+    answer_times: VecDeque<Duration>,
+    uploads: VecDeque<Duration>,
+}
+
+impl History {
+    pub fn note_answer(&mut self, took: Duration, gauges: Option<Gauges>) {
+        push_bounded(&mut self.answer_times, took, KEPT_ANSWERS);
+        if let Some(gauges) = gauges {
+            push_bounded(&mut self.gauges, gauges, KEPT_GAUGES);
+        }
+    }
+
+    pub fn note_upload(&mut self, took: Duration) {
+        push_bounded(&mut self.uploads, took, KEPT_UPLOADS);
+    }
+
+    pub fn load(&self, parts: &[Part]) -> Load {
+        let is_intake = |place: &usize| matches!(parts[*place].kind, PartKind::Source | PartKind::Exchange);
+        let mut answer_times = Vec::from(self.answer_times.clone());
+        answer_times.sort_unstable_by(|one, other| other.cmp(one));
+        Load {
+            records_per_second: (0..parts.len()).filter(is_intake).map(|part| self.rate(part)).sum(),
+            busy: self.share_of_time(|gauges| gauges.worked),
+            backpressure: self.share_of_time(|gauges| times(gauges, 0).held_back),
+            // By the full number, so that the few slow answers of a restore accuse nobody.
+            answer_time: answer_times.get(KEPT_ANSWERS / 4 - 1).copied().unwrap_or_default(),
+            upload: self.uploads.iter().min().copied().filter(|_| self.uploads.len() > 1).unwrap_or_default(),
+        }
+    }
+
+    fn rate(&self, part: usize) -> f64 {
+        self.growth(KEPT_GAUGES, |gauges| gauges.records.get(part).copied().unwrap_or(0) as f64)
+    }
+
+    fn share_of_time(&self, time: impl Fn(&Gauges) -> Duration) -> f32 {
+        self.growth(GAUGES_FOR_TIMES, |gauges| time(gauges).as_secs_f64()).min(1.0) as f32
+    }
+
+    /// By how much `value` has grown in a second, over the last `count` gauges.
+    fn growth(&self, count: usize, value: impl Fn(&Gauges) -> f64) -> f64 {
+        match (self.gauges.get(self.gauges.len().saturating_sub(count)), self.gauges.back()) {
+            (Some(first), Some(last)) if last.at > first.at => {
+                (value(last) - value(first)).max(0.0) / (last.at - first.at).as_secs_f64()
+            }
+            _ => 0.0,
+        }
+    }
+}
+
+/// The graph of `parts`, with the rates and loads of all workers.
+pub(super) fn graph(parts: &[Part], workers: &[History]) -> Graph {
+    let rated = |(place, part): (usize, &Part)| Part {
+        records_per_second: workers.iter().map(|worker| worker.rate(place)).sum(),
+        ..part.clone()
+    };
+    let stage = |stage| {
+        let busy = workers.iter().map(|worker| worker.share_of_time(|gauges| times(gauges, stage).busy));
+        let held_back = workers.iter().map(|worker| worker.share_of_time(|gauges| times(gauges, stage).held_back));
+        let count = workers.len().max(1) as f32;
+        StageReport {
+            busy: busy.clone().sum::<f32>() / count,
+            busiest: busy.fold(0.0, f32::max),
+            backpressure: held_back.sum::<f32>() / count,
+        }
+    };
+    let stages = parts.iter().map(|part| usize::from(part.stage) + 1).max().unwrap_or(0);
+    Graph { parts: parts.iter().enumerate().map(rated).collect(), stages: (0..stages).map(stage).collect() }
+}
+
+/// The keys that arrive most often, of those that stand out on their own worker.
+pub(super) fn hot_keys(parts: &[Part], workers: &[History], name: impl Fn(usize) -> String) -> Vec<HotKey> {
+    let mut keys = Vec::new();
+    for (index, worker) in workers.iter().enumerate() {
+        let exchanges = parts.iter().enumerate().filter(|(_, part)| part.kind == PartKind::Exchange);
+        for ((place, exchange), hottest) in exchanges.zip(worker.gauges.back().iter().flat_map(|it| &it.hottest_keys)) {
+            let Some((key, share)) = hottest.clone().filter(|_| worker.rate(place) > 0.0) else { continue };
+            let records_per_second = worker.rate(place) * f64::from(share);
+            keys.push(HotKey { key, operator: exchange.name.clone(), worker: name(index), share, records_per_second });
+        }
+    }
+    keys.sort_by(|one, other| other.records_per_second.total_cmp(&one.records_per_second));
+    keys.truncate(MOST_HOT_KEYS);
+    keys
+}
+
+fn times(gauges: &Gauges, stage: usize) -> StageTimes {
+    gauges.stages.get(stage).copied().unwrap_or_default()
+}

@@ -1,0 +1,66 @@
+//! The job's graph as people see it, and the counts that they see on it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use crate::protocol::Stage;
+use crate::report::{Counts, Part, PartKind};
+
+/// The named parts of a job, each after all of its inputs.
+#[derive(Default)]
+pub(crate) struct Chart {
+    pub parts: Vec<Part>,
+    /// For each part, how many records have entered it.
+    records: Vec<Rc<Cell<u64>>>,
+    /// By name, how many records of the open epoch had each label.
+    counters: BTreeMap<String, Rc<RefCell<BTreeMap<String, u64>>>>,
+}
+
+/// What a pipe knows of its place in the [`Chart`].
+#[derive(Default)]
+pub(crate) struct Trace {
+    /// The places of the nearest parts upstream.
+    pub origins: RefCell<BTreeSet<usize>>,
+    /// How many records the pipe has handed on.
+    pub records: Rc<Cell<u64>>,
+}
+
+impl Chart {
+    /// Adds the part that a pipe's records enter. All that is laid out after that pipe comes from the new part.
+    pub fn add(&mut self, name: &str, kind: PartKind, stage: Stage, trace: &Trace) {
+        let inputs: Vec<_> = trace.origins.replace([self.parts.len()].into()).into_iter().collect();
+        for &input in &inputs {
+            if self.parts[input].kind == PartKind::Exchange {
+                name.clone_into(&mut self.parts[input].name);
+            }
+        }
+        self.parts.push(Part { name: name.to_owned(), kind, stage: stage.0, inputs, records_per_second: 0.0 });
+        self.records.push(trace.records.clone());
+    }
+
+    /// The place of the part that was added last.
+    pub fn newest(&self) -> usize {
+        self.parts.len() - 1
+    }
+
+    pub fn records(&self) -> Vec<u64> {
+        self.records.iter().map(|records| records.get()).collect()
+    }
+
+    pub fn counter(&mut self, name: &str) -> Rc<RefCell<BTreeMap<String, u64>>> {
+        self.counters.entry(name.to_owned()).or_default().clone()
+    }
+
+    /// What was counted since the last call.
+    pub fn take_counts(&self) -> Counts {
+        Counts(self.counters.iter().map(|(name, labels)| (name.clone(), labels.take())).collect())
+    }
+}
+
+impl Trace {
+    /// Notes that the records of `other` flow here too.
+    pub fn follow(&self, other: &Trace) {
+        self.origins.borrow_mut().extend(other.origins.borrow().iter());
+    }
+}
