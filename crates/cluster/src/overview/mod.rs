@@ -60,8 +60,8 @@ pub struct Overview {
 pub struct MachineOverview {
     /// Its name.
     pub name: String,
-    /// Where it is.
-    pub host: String,
+    /// The host and port of its console.
+    pub console: String,
     /// What it should run, besides workers.
     pub roles: Vec<Role>,
     /// Those of them in which it leads.
@@ -117,7 +117,7 @@ impl MachineOverview {
         let own = || status.processes.iter().filter(|process| process.machine == machine.name);
         MachineOverview {
             name: machine.name.clone(),
-            host: machine.host.clone(),
+            console: machine.address(Role::Machine).to_string(),
             roles: machine.roles.clone(),
             leads: own().filter(|process| process.leader).map(|process| process.role).collect(),
             is_up: own().next().is_some_and(|process| !process.paused),

@@ -3,6 +3,7 @@
 mod health;
 mod overview;
 mod pages;
+mod sql;
 mod status;
 
 use crate::Routes;
@@ -12,6 +13,7 @@ const AREAS: &[fn(Routes) -> Routes] = &[
     health::routes,
     overview::routes,
     pages::routes,
+    sql::routes,
     status::routes,
 ];
 

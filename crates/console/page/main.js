@@ -1,0 +1,53 @@
+// Asks for the overview every two seconds while the page is in view, and draws each section from it.
+
+import { checkpoints } from "./checkpoints.js";
+import { clock } from "./format.js";
+import { graph } from "./graph.js";
+import { figures, health, silence } from "./health.js";
+import { lag } from "./lag.js";
+import "./sql.js";
+import { counts, keys, machines, recoveries, workers } from "./tables.js";
+
+const PERIOD_MS = 2000;
+// Without a quorum, an answer takes about four seconds.
+const PATIENCE_MS = 8000;
+const SECTIONS = { figures, lag, workers, graph, checkpoints, keys, counts, recoveries, machines };
+
+let last = null;
+
+async function ask() {
+  const response = await fetch(new URL("/api/overview", location.origin), { signal: AbortSignal.timeout(PATIENCE_MS) });
+  if (!response.ok) throw new Error((await response.json()).error);
+  return response.json();
+}
+
+function replace(id, draw) {
+  const element = document.getElementById(id);
+  // Somebody may be copying a key or a name.
+  if (id !== "health" && getSelection().type === "Range" && element.contains(getSelection().anchorNode)) return;
+  element.replaceChildren(...[draw(element.clientWidth)].flat().filter(Boolean));
+}
+
+function lead(level, content, isStale) {
+  document.getElementById("health").className = level;
+  document.querySelector("main").classList.toggle("stale", isStale);
+  document.title = { well: "Weir", warning: "Weir: needs a look", critical: "Weir: in trouble" }[level];
+  replace("health", () => content);
+}
+
+function show(overview) {
+  last = overview;
+  lead(overview.health.level, health(overview), false);
+  document.getElementById("updated").textContent = `${location.host} · ${clock(overview.at_ms)}`;
+  for (const [id, draw] of Object.entries(SECTIONS)) replace(id, (width) => draw(overview, width));
+}
+
+async function refresh() {
+  try {
+    if (!document.hidden) await ask().then(show, (error) => lead("critical", silence(last, error), true));
+  } finally {
+    setTimeout(refresh, PERIOD_MS);
+  }
+}
+
+refresh();

@@ -1,0 +1,107 @@
+//! The page's SQL box. Statements go to a ledger node's PostgreSQL port, which changes nothing for anybody.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tokio_postgres::{Client, SimpleQueryMessage};
+use weir_clients::Access;
+use weir_cluster::Role;
+use weir_runtime::Address;
+
+use crate::{Body, Bridge, Failure, Reply, Routes};
+
+const MOST_ROWS: usize = 1000;
+const MOST_BYTES: usize = 1 << 20;
+const MOST_AT_ONCE: usize = 4;
+const LONGEST_QUERY: Duration = Duration::from_secs(15);
+const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
+const MOST_NODES_TRIED: usize = 4;
+
+pub(super) fn routes(routes: Routes) -> Routes {
+    routes.query("/api/sql", run)
+}
+
+#[derive(Deserialize)]
+struct Question {
+    sql: String,
+}
+
+/// The result of the last statement that has one.
+#[derive(Default, Serialize)]
+struct Answer {
+    columns: Vec<String>,
+    /// As the ledger's text, since JSON's readers round large numbers.
+    rows: Vec<Vec<Option<String>>>,
+    is_cut_short: bool,
+}
+
+async fn run(State(bridge): State<Bridge>, Body(question): Body<Question>) -> Reply<Answer> {
+    static TURNS: Semaphore = Semaphore::const_new(MOST_AT_ONCE);
+    let busy = |_| Failure::new(StatusCode::TOO_MANY_REQUESTS, "this console is running too many queries: try again");
+    let _turn = TURNS.try_acquire().map_err(busy)?;
+    let (access, nodes) = bridge
+        .ask(async |site| {
+            let (config, own) = (site.config(), site.machine().address(Role::Ledger));
+            let mut nodes = config.addresses(Role::Ledger);
+            nodes.sort_by_key(|node| *node != own);
+            (Access::from(site.host.credentials()), config.connections.postgres.is_none().then_some(nodes))
+        })
+        .await?;
+    let nodes = nodes.context("this job writes to PostgreSQL and not to Weir's ledger: ask that server")?;
+    let client = connect(&access, &nodes).await?;
+    // The ledger's own limit frees the ledger, but a statement can change it. So there is one here too.
+    let answer = timeout(LONGEST_QUERY + Duration::from_secs(1), query(&client, &question.sql)).await;
+    let answer = answer.map_err(|_| anyhow!("the query took more than {LONGEST_QUERY:?}: use psql for it"))?;
+    Ok(Json(answer.map_err(explain)?))
+}
+
+async fn connect(access: &Access, nodes: &[Address]) -> Result<Client, Failure> {
+    let mut last = anyhow!("the cluster has none");
+    for node in nodes.iter().take(MOST_NODES_TRIED) {
+        match timeout(CONNECT_PATIENCE, access.connect_to_ledger(node)).await {
+            Ok(Ok(client)) => return Ok(client),
+            Ok(Err(error)) => last = error.context(node.to_string()),
+            Err(_) => last = anyhow!("{node} is silent"),
+        }
+    }
+    Err(Failure::unavailable(format!("no ledger node answers: {last:#}")))
+}
+
+async fn query(client: &Client, sql: &str) -> Result<Answer, tokio_postgres::Error> {
+    client.batch_execute(&format!("SET statement_timeout = {}", LONGEST_QUERY.as_millis())).await?;
+    let mut messages = pin!(client.simple_query_raw(sql).await?);
+    let (mut answer, mut bytes) = (Answer::default(), 0);
+    while let Some(message) = messages.try_next().await? {
+        match message {
+            SimpleQueryMessage::RowDescription(columns) => {
+                let columns = columns.iter().map(|column| column.name().to_owned()).collect();
+                (answer, bytes) = (Answer { columns, ..Answer::default() }, 0);
+            }
+            SimpleQueryMessage::Row(row) => {
+                let cells = || (0..row.len()).map(|column| row.try_get(column).ok().flatten());
+                bytes += cells().map(|cell| size_of::<String>() + cell.map_or(0, str::len)).sum::<usize>();
+                if answer.rows.len() == MOST_ROWS || bytes > MOST_BYTES {
+                    return Ok(Answer { is_cut_short: true, ..answer });
+                }
+                answer.rows.push(cells().map(|cell| cell.map(str::to_owned)).collect());
+            }
+            _ => {}
+        }
+    }
+    Ok(answer)
+}
+
+fn explain(error: tokio_postgres::Error) -> anyhow::Error {
+    match error.as_db_error() {
+        Some(refusal) => anyhow!("{}", refusal.message()),
+        None => anyhow::Error::from(error).context("the connection to the ledger failed"),
+    }
+}
