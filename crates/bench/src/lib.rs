@@ -16,8 +16,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use weir_clients::Target;
-use weir_cluster::{Layout, LocalCluster};
+use weir_clients::{Access, Target};
+use weir_cluster::{Config, Layout, LocalCluster};
+use weir_security::Authority;
 
 pub use bench::bench;
 pub use demo::{DemoOptions, demo};
@@ -35,7 +36,13 @@ fn start_cluster(weir: &Path, dir: Option<&Path>, layout: &Layout) -> Result<(Lo
         None => LocalCluster::create_temporary(weir, layout)?,
     };
     cluster.up()?;
-    let access = cluster.config().operator_credentials()?.into();
+    let access = as_admin(cluster.config()).unwrap_or_default();
     let target = Target { kafka: cluster.kafka(), ledger: cluster.ledger(), patience: PATIENCE, access };
     Ok((cluster, target))
+}
+
+/// A password, where a certificate would do, so that the checks of a user's rights are part of what is measured.
+fn as_admin(config: &Config) -> Option<Access> {
+    let (authority_file, password_file) = (config.authority_file()?, config.password_file(Authority::ADMIN)?);
+    Some(Access::Password { authority_file, user: Authority::ADMIN.into(), password_file })
 }

@@ -39,6 +39,10 @@ pub struct Options {
     /// How much memory each worker may use for state
     #[arg(long, default_value_t = 1024)]
     pub(crate) worker_memory_mib: u64,
+    /// Secure the cluster: TLS on every connection, and clients that log in with a password
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) secure: bool,
 
     /// Put the whole workload into the log while the job is stopped, and measure how fast it catches up
     #[arg(long, conflicts_with_all = ["warmup", "fault"])]
@@ -115,7 +119,7 @@ impl Options {
         let Options { machines, workers, partitions, interval, worker_memory_mib, .. } = *self;
         Layout {
             connections: Default::default(),
-            is_secure: false,
+            is_secure: self.secure,
             machines,
             workers,
             settings: Settings {

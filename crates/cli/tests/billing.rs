@@ -130,6 +130,11 @@ fn a_benchmark_measures_readers() {
 }
 
 #[test]
+fn a_benchmark_can_be_secured() {
+    assert_eq!(bench("--secure --history-days 1 --lookups 5")["options"]["secure"], true);
+}
+
+#[test]
 fn a_benchmark_catches_up_on_a_backlog() {
     bench("--backlog --workload town");
 }
