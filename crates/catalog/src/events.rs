@@ -33,4 +33,7 @@ const LISTENERS: &[fn(&mut Catalog, Event, &Context)] = &[
     // The ledger.
 
     // The job.
+
+    // The plan.
+    crate::plan::handle_event,
 ];

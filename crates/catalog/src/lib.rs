@@ -12,6 +12,7 @@ pub mod job;
 pub mod ledger;
 pub mod log;
 mod operations;
+pub mod plan;
 pub mod references;
 pub mod sessions;
 mod token;
@@ -37,6 +38,8 @@ pub struct Catalog {
     pub ledger: ledger::Ledger,
     /// The job's generation and its latest checkpoint.
     pub job: job::Job,
+    /// The shape that operators want.
+    pub plan: plan::Plan,
     /// How many times it has been incremented.
     counter: u64,
 }

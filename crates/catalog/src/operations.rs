@@ -2,7 +2,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::sessions::SessionId;
-use crate::{Catalog, changes, counter, extents, job, ledger, log, references, sessions};
+use crate::{Catalog, changes, counter, extents, job, ledger, log, plan, references, sessions};
 
 /// A change to the catalog.
 pub trait Command: Into<AnyCommand> {
@@ -149,6 +149,11 @@ commands! {
     // Objects.
     extents::AllocateObject,
 
+    // The plan.
+    plan::ChangePlan,
+    plan::Enact,
+    plan::Restarted,
+
     // Tests.
     counter::Increment,
 }
@@ -195,6 +200,13 @@ queries! {
 
     // Objects.
     extents::DeadObjects,
+
+    // The plan.
+    plan::ReadPlan,
+    plan::PlanRevision,
+    plan::AssignmentOf,
+    plan::PlanNews,
+    extents::LoadOf,
 
     // Tests.
     counter::Count,

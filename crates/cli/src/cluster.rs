@@ -155,11 +155,22 @@ impl Up {
     fn reopen(&self) -> Result<LocalCluster> {
         let cluster = LocalCluster::open(current_exe()?, &self.dir)?;
         let config = cluster.config();
+        let founding = Config::load(&LocalCluster::config_path(&self.dir))?;
         if let (None, Some(job)) = (&self.options.job, &config.settings.job) {
             check_build(job)?;
         }
+        ensure!(
+            self.agrees_with(config)? || self.agrees_with(&founding)?,
+            "the cluster in {} was made with other options. Nothing was changed. Leave the options out. To change \
+             the running cluster, see `weir rescale`, `weir interval` and `weir add`",
+            self.dir.display()
+        );
+        Ok(cluster)
+    }
+
+    fn agrees_with(&self, config: &Config) -> Result<bool> {
         let is = |chosen: Option<NonZero<usize>>, count| chosen.is_none_or(|chosen| chosen.get() == count);
-        let agrees = self.machines.is_none_or(|machines| usize::from(machines) == config.machines.len())
+        Ok(self.machines.is_none_or(|machines| usize::from(machines) == config.machines.len())
             && self.options.workers.is_none_or(|workers| u32::from(workers) == config.workers())
             && (!self.secure || config.security.is_some())
             && is(self.options.zones, zones_of(config))
@@ -167,14 +178,7 @@ impl Up {
             && is(self.options.ledgers, config.addresses(Role::Ledger).len())
             && !(self.options.no_workers_on_voters && config.machines_with(Role::Meta).any(|it| it.workers > 0))
             && self.options.connections()?.is_none_or(|connections| connections == config.connections)
-            && self.options.settings(config.settings.clone())? == config.settings;
-        ensure!(
-            agrees,
-            "the cluster in {} was made with other options. Nothing was changed. Leave the options out, or stop \
-             the cluster and edit its cluster.toml",
-            self.dir.display()
-        );
-        Ok(cluster)
+            && self.options.settings(config.settings.clone())? == config.settings)
     }
 }
 
@@ -309,10 +313,8 @@ impl Machine {
             });
         }
         let Place { config, name, dir } = self.place;
-        if !self.insecure {
-            let config = Config::load(&config)?;
-            config.check_exposure(config.machine(&name)?)?;
-        }
-        machine::run(&config, &name, &dir, weir_console::serve)
+        let admit =
+            |config: &Config| if self.insecure { Ok(()) } else { config.check_exposure(config.machine(&name)?) };
+        machine::run(&config, &name, &dir, admit, weir_console::serve)
     }
 }

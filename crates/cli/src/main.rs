@@ -1,5 +1,6 @@
 //! The `weir` command.
 
+mod change;
 mod clients;
 mod cluster;
 mod credentials;
@@ -37,6 +38,8 @@ enum Command {
     Meters(import::Meters),
     /// Show a cluster's processes, addresses and health.
     Status(cluster::Status),
+    #[command(flatten)]
+    Change(change::Command),
     /// Stop a cluster on this computer, and keep its data.
     Down(cluster::Down),
     /// Send the readings of simulated meters, or a workload program's records, to the log.
@@ -89,6 +92,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Import(import) => import.run(),
         Command::Meters(meters) => meters.run(),
         Command::Status(status) => status.run(),
+        Command::Change(change) => change.run(),
         Command::Down(down) => down.run(),
         Command::Load(load) => load.run(),
         Command::Verify(verify) => verify.run(),

@@ -98,7 +98,7 @@ fn own_address(meta: &Meta) -> Address {
 
 impl Place {
     fn vote(&self) -> Result<()> {
-        let config = Config::load(&self.config)?;
+        let config = Config::load(&self.config)?.as_known_in("..".as_ref());
         let voter = config.voter(config.machine(&self.name)?).context("this machine is not a voter")?;
         self.on_host(&config, async |host| Err(weir_meta::serve(&host, voter).await.into()))
     }
@@ -109,7 +109,7 @@ impl Place {
 
     /// Joins the cluster, and runs `role_main` until it fails or the session ends.
     fn serve(&self, role: Role, role_main: impl AsyncFnOnce(Host, Meta, &Config) -> Result<()>) -> Result<()> {
-        let config = Config::load(&self.config)?;
+        let config = Config::load(&self.config)?.as_known_in("..".as_ref());
         let identity = config.identity(config.machine(&self.name)?, role.into()).context("this role does not join")?;
         self.on_host(&config, async |host| {
             let meta = Meta::join(&host, identity).await;

@@ -16,6 +16,7 @@
 //!
 //! It needs Linux, for `/proc` and for children that die with their parent.
 
+pub mod changes;
 mod config;
 mod http;
 mod local;

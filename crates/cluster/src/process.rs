@@ -73,8 +73,9 @@ impl ProcessTable {
         let own = self.0.iter().filter(|stat| stat.pid == supervisor);
         let children = self.0.iter().filter(|stat| stat.parent == supervisor).filter_map(|stat| {
             let name = node_name(stat.pid)?;
-            let node = machine.nodes().find(|node| node.name() == name)?;
-            Some(describe(stat, node.role, dir.join(name)))
+            // A worker that the plan no longer has may still be running.
+            let role = machine.roles.iter().copied().chain([Role::Worker]).find(|it| name.starts_with(it.name()))?;
+            Some(describe(stat, role, dir.join(name)))
         });
         let mut family: Vec<_> = own.map(|stat| describe(stat, Role::Machine, dir.into())).chain(children).collect();
         family.sort_by_key(|process| (process.role, process.dir.as_os_str().len(), process.dir.clone()));

@@ -11,6 +11,7 @@ use weir_catalog::extents::{Census, Health};
 use weir_catalog::job::{Diary, ImportProgress, ImportState, ReadDiary};
 use weir_catalog::ledger::Head;
 use weir_catalog::log::{Layout, Survey};
+use weir_catalog::plan::{Plan, ReadPlan};
 use weir_catalog::sessions::{ListSessions, Session};
 use weir_engine::report::{JobReport, inspect};
 use weir_meta::{VoterStatus, Voters};
@@ -72,6 +73,7 @@ struct Catalog {
     epoch: u64,
     import: ImportProgress,
     diary: Diary,
+    plan: Plan,
 }
 
 impl Status {
@@ -107,6 +109,7 @@ impl Status {
         let peers = Peers::new(host);
         let lists = join_all(config.machines.iter().map(|machine| processes_of(host, &peers, machine, &known)));
         let (lists, votes, job) = tokio::join!(lists, voters.status(PROBE_PATIENCE), ask_coordinators(host, config));
+        let asked: BTreeMap<_, _> = config.machines.iter().map(|machine| machine.name.clone()).zip(lists).collect();
         let may_have_quorum = votes.iter().flatten().filter(|vote| !vote.is_gated).count() > votes.len() / 2;
         let answer = match may_have_quorum {
             true => host.timeout(QUORUM_PATIENCE, read_catalog(&voters)).await.ok(),
@@ -116,6 +119,21 @@ impl Status {
             Some(Ok(catalog)) => (Some(catalog), None),
             Some(Err(rewound)) => (None, Some(format!("Nothing can be written or read: {rewound}."))),
             None => (None, Some(explain_no_quorum(&votes))),
+        };
+
+        let current = catalog.as_ref().map(|catalog| config.following(&catalog.plan));
+        let config = current.as_ref().unwrap_or(config);
+        // Only machines that were added since `config` was written have yet to be asked.
+        let lists = join_all(config.machines.iter().map(async |machine| match asked.get(&machine.name) {
+            Some(list) => list.clone(),
+            None => processes_of(host, &peers, machine, &known).await,
+        }))
+        .await;
+        let job = job.and_then(|(machine, report)| Some((config.machine(&machine.name).ok()?, report)));
+        let job = if job.is_none() && has_new_coordinator(config, &asked) {
+            ask_coordinators(host, config).await
+        } else {
+            job
         };
 
         let is_awake = |list: &Vec<Process>| list.first().is_some_and(|process| !process.paused);
@@ -239,6 +257,10 @@ fn leading_voter<'a>(config: &'a Config, votes: &[Option<VoterStatus>]) -> Optio
     Some(votes.filter(|(_, vote)| vote.is_leader).max_by_key(|(_, vote)| vote.term)?.0)
 }
 
+fn has_new_coordinator(config: &Config, asked: &BTreeMap<String, Vec<Process>>) -> bool {
+    config.machines_with(Role::Coordinator).any(|machine| !asked.contains_key(&machine.name))
+}
+
 /// Likewise, the highest generation wins.
 pub(crate) async fn ask_coordinators<'a>(host: &Host, config: &'a Config) -> Option<(&'a Machine, JobReport)> {
     let ask = async |machine: &'a Machine| {
@@ -250,15 +272,24 @@ pub(crate) async fn ask_coordinators<'a>(host: &Host, config: &'a Config) -> Opt
 }
 
 async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
-    let (sessions, stores, log, epoch, import, diary) = tokio::join!(
+    let (sessions, stores, log, epoch, import, diary, plan) = tokio::join!(
         voters.query(ListSessions::default()),
         voters.query(Census),
         voters.query(Survey),
         voters.query(Head),
         voters.query(ImportState),
-        voters.query(ReadDiary)
+        voters.query(ReadDiary),
+        voters.query(ReadPlan)
     );
-    Ok(Catalog { sessions: sessions?, stores: stores?, log: log?.0, epoch: epoch?.0, import: import?, diary: diary? })
+    Ok(Catalog {
+        sessions: sessions?,
+        stores: stores?,
+        log: log?.0,
+        epoch: epoch?.0,
+        import: import?,
+        diary: diary?,
+        plan: plan?,
+    })
 }
 
 async fn processes_of(host: &Host, peers: &Peers, machine: &Machine, known: &[Process]) -> Vec<Process> {

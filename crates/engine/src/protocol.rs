@@ -74,6 +74,8 @@ pub(crate) struct Deployment {
     pub routes: Routes,
     /// By how much to stretch timeouts, after generations that failed.
     pub patience: u32,
+    /// How many workers the cluster is meant to have, if that may have changed since this one started.
+    pub crowd: Option<usize>,
     pub peers: BTreeMap<WorkerIndex, Address>,
     /// The checkpoint to restore.
     pub epoch: Epoch,

@@ -55,7 +55,6 @@ struct Shared {
     ended: OnceCell<Ended>,
     on_end: Notify,
     reach: Reach,
-    crowd: Crowd,
 }
 
 impl Meta {
@@ -83,7 +82,6 @@ impl Meta {
             ended: registered.err().map_or_else(OnceCell::new, |rewound| Ended::Rewound(rewound).into()),
             on_end: Notify::new(),
             reach: Reach::default(),
-            crowd,
         });
         Meta { _beats: Rc::new(host.spawn(shared.clone().keep_in_touch())), shared }
     }
@@ -171,7 +169,12 @@ impl Meta {
 
     /// How many processes act together with this one.
     pub fn crowd(&self) -> Crowd {
-        self.shared.crowd
+        self.shared.voters.crowd.get()
+    }
+
+    /// Notes that their number has changed.
+    pub fn set_crowd(&self, crowd: Crowd) {
+        self.shared.voters.crowd.set(crowd);
     }
 
     /// Who this process is.
@@ -234,7 +237,7 @@ impl Shared {
     }
 
     fn near(&self) -> Duration {
-        self.crowd.stretch(near(self.identity.role))
+        self.voters.crowd.get().stretch(near(self.identity.role))
     }
 
     fn end(&self, ended: Ended) {

@@ -12,7 +12,7 @@ use weir_catalog::sessions::{ClusterId, SessionId};
 use weir_runtime::rpc::Client;
 use weir_runtime::{Address, Backoff, Host};
 
-use crate::protocol::{Ask, Caller, LONGEST_WATCH, MetaService, Reply, Request, encode};
+use crate::protocol::{Ask, Caller, LONGEST_WATCH, MetaService, Reply, Request, digest, encode};
 use crate::{Crowd, VoterStatus};
 
 /// After a request has waited this long, the other voters are asked whether one of them has taken over.
@@ -32,7 +32,7 @@ pub struct Voters {
     /// Held by the one request that searches on behalf of all.
     searching: Mutex<()>,
     seen: Cell<u64>,
-    crowd: Crowd,
+    pub(crate) crowd: Cell<Crowd>,
 }
 
 impl Voters {
@@ -47,12 +47,12 @@ impl Voters {
             leader_moved: Notify::new(),
             searching: Mutex::new(()),
             seen: Cell::new(0),
-            crowd: Crowd::NONE,
+            crowd: Cell::new(Crowd::NONE),
         }
     }
 
     pub(crate) fn among(self, crowd: Crowd) -> Voters {
-        Voters { crowd, ..self }
+        Voters { crowd: Cell::new(crowd), ..self }
     }
 
     /// Each voter's status, in the order of their slots. `None` is a voter that did not answer within `limit`.
@@ -86,6 +86,19 @@ impl Voters {
         }
     }
 
+    /// Like [`Meta::watch`](crate::Meta::watch). With no beats to tell it, it may take most of a minute to notice that
+    /// the leader has fallen silent.
+    pub async fn watch<Q: Query>(&self, query: Q, unlike: &Q::Reply) -> Result<Q::Reply, Rewound> {
+        let (ask, query) = (Ask::Watch { unlike: digest(&encode(unlike)) }, encode(&query.into()));
+        loop {
+            match self.ask(None, ask, query.clone()).await {
+                Outcome::Halted(rewound) => return Err(rewound),
+                Outcome::Done => self.host.sleep(weir_consensus::TICK).await,
+                outcome => return Ok(decode(outcome)),
+            }
+        }
+    }
+
     /// Asks until a leader answers.
     pub(crate) async fn ask(&self, session: Option<SessionId>, ask: Ask, payload: Bytes) -> Outcome {
         tokio::select! {
@@ -97,7 +110,7 @@ impl Voters {
     }
 
     async fn ask_in_turn(&self, session: Option<SessionId>, ask: Ask, payload: Bytes) -> Outcome {
-        let stretched = |milliseconds| self.crowd.stretch(Duration::from_millis(milliseconds));
+        let stretched = |milliseconds| self.crowd.get().stretch(Duration::from_millis(milliseconds));
         let mut pauses = Backoff::new(stretched(2), stretched(200));
         // A leader with a slow disk must be given time, or retries would only add to its work.
         let mut patience = Backoff::new(stretched(1000), stretched(3000));
@@ -134,7 +147,7 @@ impl Voters {
     /// sessions only a second to find it.
     async fn keep_searching(&self) -> Infallible {
         loop {
-            self.host.sleep(self.crowd.stretch(SUSPICION)).await;
+            self.host.sleep(self.crowd.get().stretch(SUSPICION)).await;
             let _turn = self.searching.lock().await;
             let former = self.leader.get();
             let others = (0..self.clients.len()).filter(|&slot| slot != former);
@@ -151,7 +164,7 @@ impl Voters {
         loop {
             match self.clients[slot].call(&Request::Status, Vec::new(), SEARCH_LIMIT).await {
                 Ok((Reply::Status(status), _)) if status.is_leader => return slot,
-                _ => self.host.sleep(self.crowd.stretch(SEARCH_PAUSE)).await,
+                _ => self.host.sleep(self.crowd.get().stretch(SEARCH_PAUSE)).await,
             }
         }
     }

@@ -15,7 +15,8 @@ use weir_runtime::{Address, Host};
 use weir_simulator::{Machine, Process, Simulation};
 use weir_store::Store;
 
-use crate::{Output, Shape, SimulatedBucket};
+use crate::operator::Place;
+use crate::{Operator, Output, Shape, SimulatedBucket};
 
 const COORDINATOR_PORT: u16 = 7200;
 const FIRST_WORKER_PORT: u16 = 7300;
@@ -76,7 +77,18 @@ impl Cluster {
             let index = (number / cluster.machines.len()) as u16;
             cluster.run_job(machine, Role::Worker, index.into(), FIRST_WORKER_PORT + index);
         }
+        for machine in cluster.machines.iter().filter(|_| cluster.shape.is_changeable) {
+            for index in cluster.founding_workers(machine)..Operator::MOST_WORKERS {
+                cluster.run_job(machine, Role::Worker, index.into(), FIRST_WORKER_PORT + index);
+            }
+        }
         cluster
+    }
+
+    /// How many workers `machine` has before any change.
+    pub(crate) fn founding_workers(&self, machine: &Machine) -> u16 {
+        self.machines.iter().cycle().take(self.shape.job.workers).filter(|it| it.name() == machine.name()).count()
+            as u16
     }
 
     /// Starts the voters, and waits until each has its first journal.
@@ -162,7 +174,9 @@ impl Cluster {
         let (zone, address) = (format!("z{}", self.zone_of(machine)), port.map(|port| machine.address(port)));
         let identity = Identity { machine: machine.name().to_owned(), zone, role, index, address, ..self.tool() };
         let (joined, own_machine, own_name) = (self.joined.clone(), machine.clone(), name.clone());
-        machine.run(&name, async move |host| {
+        let is_planned = role == Role::Worker && self.shape.is_changeable;
+        let place = is_planned.then(|| (Place::new(index < self.founding_workers(machine).into()), identity.clone()));
+        let main = async move |host: Host| {
             let meta = Meta::join(&host, identity.clone()).await;
             let process = own_machine.process(&own_name);
             joined.borrow_mut().insert(process.to_string(), process.starts());
@@ -174,6 +188,10 @@ impl Cluster {
                 }
                 outcome = serve(host, meta.clone()) => Ok(outcome),
             }
+        };
+        machine.run(&name, async move |host| match &place {
+            Some((place, identity)) => place.keep(&host, identity, main(host.clone())).await,
+            None => Some(main(host).await),
         });
     }
 

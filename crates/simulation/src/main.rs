@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use clap::Parser;
-use weir_simulation::{PLANTED_BUGS, hunt, story};
+use weir_simulation::{PLANTED_BUGS, hunt, story, story_with_changes};
 use weir_simulator::{Campaign, Counts, Simulation, Summary, try_simulate};
 
 #[global_allocator]
@@ -27,6 +27,9 @@ enum Command {
         /// Stops after this many have failed.
         #[arg(long, default_value_t = 20)]
         most_failures: usize,
+        /// Has an operator rescale, drain and restart the cluster during the storm.
+        #[arg(long)]
+        changes: bool,
     },
     /// Runs one seed. Set WEIR_LOG to `info` or `debug` to watch it.
     Replay {
@@ -35,6 +38,9 @@ enum Command {
         /// A bug to plant first.
         #[arg(long)]
         plant: Option<String>,
+        /// As for `run`.
+        #[arg(long)]
+        changes: bool,
     },
     /// Plants bugs one at a time, and shows the first seed that catches each.
     Planted {
@@ -48,10 +54,10 @@ enum Command {
 
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
-        Command::Run { seeds, from, threads, most_failures } => {
-            run(Campaign { seeds: from..from + seeds, threads: threads.unwrap_or_else(cores), most_failures })
+        Command::Run { seeds, from, threads, most_failures, changes } => {
+            run(Campaign { seeds: from..from + seeds, threads: threads.unwrap_or_else(cores), most_failures }, changes)
         }
-        Command::Replay { seed, plant } => replay(seed, plant),
+        Command::Replay { seed, plant, changes } => replay(seed, plant, changes),
         Command::Planted { bugs, seeds } if bugs.is_empty() => show_planted(PLANTED_BUGS, seeds),
         Command::Planted { bugs, seeds } => show_planted(&bugs, seeds),
     };
@@ -62,7 +68,11 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-fn run(campaign: Campaign) -> bool {
+async fn tell_story(simulation: Simulation, has_changes: bool) {
+    if has_changes { story_with_changes(simulation).await } else { story(simulation).await }
+}
+
+fn run(campaign: Campaign, has_changes: bool) -> bool {
     let told = AtomicUsize::new(0);
     let tell = |Summary { passed, failures, .. }: &Summary| {
         failures[told.swap(failures.len(), Ordering::Relaxed)..].iter().for_each(|failure| println!("{failure}"));
@@ -70,13 +80,15 @@ fn run(campaign: Campaign) -> bool {
             eprintln!("{passed} seeds so far");
         }
     };
-    let Summary { passed, failures, elapsed, reached, crash_points } = campaign.run_watched(story, tell);
+    let Summary { passed, failures, elapsed, reached, crash_points } =
+        campaign.run_watched(async move |simulation| tell_story(simulation, has_changes).await, tell);
     print_counts("Crash points, by the seeds that passed them:", &crash_points);
     print_counts("Rare states, by the seeds that reached them:", &reached);
     let hours = elapsed.as_secs_f64() / 3600.0;
     println!("{passed} seeds passed, in {hours:.1} simulated hours, and {} failed.", failures.len());
     if let Some(failure) = failures.first() {
-        println!("Replay one with: WEIR_LOG=info cargo run --release -p weir-simulation -- replay {}", failure.seed);
+        let (seed, option) = (failure.seed, if has_changes { " --changes" } else { "" });
+        println!("Replay one with: WEIR_LOG=info cargo run --release -p weir-simulation -- replay {seed}{option}");
     }
     failures.is_empty()
 }
@@ -86,10 +98,10 @@ fn print_counts(title: &str, counts: &Counts) {
     counts.iter().for_each(|(name, count)| println!("{count:>9}  {name}"));
 }
 
-fn replay(seed: u64, bug: Option<String>) -> bool {
+fn replay(seed: u64, bug: Option<String>, has_changes: bool) -> bool {
     let outcome = try_simulate(seed, async move |simulation: Simulation| {
         bug.iter().for_each(|bug| simulation.plant(bug));
-        story(simulation).await;
+        tell_story(simulation, has_changes).await;
     });
     match &outcome {
         Ok(report) => {

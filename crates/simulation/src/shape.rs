@@ -22,6 +22,8 @@ pub struct Shape {
     pub import_parts: Option<u32>,
     /// Whether snapshots go to a bucket.
     pub has_bucket: bool,
+    /// Whether its workers come and go as the plan says, for an [`Operator`](crate::Operator).
+    pub is_changeable: bool,
     /// How often a reader goes on from the list of epochs to the tables.
     pub curiosity: f64,
     /// How long the ledger keeps changes.
@@ -47,6 +49,7 @@ impl Shape {
             job: weir_engine::Settings { workers, ..weir_engine::Settings::default() },
             import_parts: None,
             has_bucket: false,
+            is_changeable: false,
             curiosity: 0.05,
             ledger_retention: Retention::default(),
             ledger_upkeep_period: weir_ledger::Settings::default().period,
@@ -82,6 +85,7 @@ impl Shape {
             job: draw_job(simulation, zones),
             import_parts: None,
             has_bucket: false,
+            is_changeable: false,
             curiosity: simulation.pick(&[0.02, 0.05, 0.2]),
             ledger_retention: Retention { epochs, ..Retention::default() },
             ledger_upkeep_period: SECOND * simulation.pick(&[1, 3, 10]),

@@ -10,7 +10,7 @@ use weir_simulator::Simulation;
 use weir_store::Store;
 
 use crate::storm::Storm;
-use crate::{Cluster, Input, Output, Shape};
+use crate::{Cluster, Input, Operator, Output, Shape};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Within this, commits must resume once enough is alive.
@@ -46,19 +46,37 @@ pub async fn story_with_bucket(simulation: Simulation) {
     story_of(simulation, shape).await;
 }
 
+/// As [`story`], with an operator who rescales, drains and restarts all through the storm.
+pub async fn story_with_changes(simulation: Simulation) {
+    let shape = Shape { is_changeable: true, ..Shape::draw(&simulation) };
+    story_of(simulation, shape).await;
+}
+
 async fn story_of(simulation: Simulation, shape: Shape) {
     let trial = Trial::start(&simulation, shape).await;
     let storm = Storm::draw(&simulation, &trial.cluster);
     if trial.cluster.shape.has_bucket {
         trial.cluster.bucket.set_mishaps(simulation.pick(&[0.0, 0.01, 0.05, 0.2]));
     }
-    storm.rage(SECOND * simulation.pick(&[5, 10, 10, 15, 15, 20, 30, 100])).await;
+    let duration = SECOND * simulation.pick(&[5, 10, 10, 15, 15, 20, 30, 100]);
+    let operator = trial.cluster.shape.is_changeable.then(|| Operator::new(&simulation, &trial.cluster));
+    match &operator {
+        None => storm.rage(duration).await,
+        Some(operator) => tokio::select! {
+            biased;
+            () = storm.rage(duration) => {}
+            never = operator.meddle(duration / simulation.pick(&[2, 5, 15])) => match never {},
+        },
+    }
     trial.cluster.bucket.set_mishaps(0.0);
     if trial.cluster.shape.zones >= 5 {
         storm.take_zone_away();
     }
     trial.expect_progress().await;
     storm.calm();
+    if let Some(operator) = &operator {
+        operator.expect_done().await;
+    }
     trial.finish().await;
 }
 

@@ -6,7 +6,8 @@ use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_simulation::{Shape, Trial};
+use weir_catalog::plan::Change;
+use weir_simulation::{Operator, Shape, Trial};
 use weir_simulator::{Machine, Process, Simulation, check_seeds};
 
 #[global_allocator]
@@ -46,6 +47,7 @@ async fn crash_at(simulation: &Simulation, name: &str) {
     shape.job.awaits_import = is_of_import;
     shape.import_parts = name.starts_with("import-part").then_some(3);
     shape.has_bucket = name.starts_with("bucket-");
+    shape.is_changeable = name.starts_with("plan-");
     let trial = Trial::start(simulation, shape).await;
     if !is_of_import {
         trial.expect_progress().await;
@@ -61,6 +63,10 @@ async fn crash_at(simulation: &Simulation, name: &str) {
             _ => machines.iter().for_each(Machine::cut_power),
         }
     });
+    if trial.cluster.shape.is_changeable {
+        let operator = Operator::new(simulation, &trial.cluster);
+        _ = simulation.host().timeout(SECOND, operator.ask(Change::Drain("m2".into()))).await;
+    }
     // Some points lie on the paths of recovery and repair, so one machine keeps losing its disks.
     let provoke = async {
         let began = simulation.elapsed();

@@ -150,7 +150,7 @@ impl Extents {
     }
 
     fn mean_bytes(&self, is_counted: impl Fn(StoreId) -> bool) -> u64 {
-        let counted = self.each_store().filter(|(id, store)| !store.is_given_up && is_counted(*id));
+        let counted = self.each_store().filter(|(id, store)| !store.is_given_up && self.stays(*id) && is_counted(*id));
         let (sum, count) =
             counted.fold((0u64, 0), |(sum, count), (_, store)| (sum.saturating_add(store.placed_bytes), count + 1));
         sum / count.max(1)
@@ -159,7 +159,7 @@ impl Extents {
     /// Some copies of one giver that `taker` should have in its place.
     fn moves_for(&self, sessions: &Sessions, taker: StoreId, appetite: Appetite) -> Vec<(ExtentId, Placement)> {
         let is_calm = self.repair_queue.is_empty() && self.absent_stores(sessions).next().is_none();
-        let is_able = self.stores[taker.index()].is_ready(sessions) && !self.stores[taker.index()].is_full;
+        let is_able = self.can_take_copies(sessions, taker);
         let Some(shortfall) = self.shortfall(taker, appetite).filter(|_| is_calm && is_able) else { return Vec::new() };
         let givers = self.givers();
         let searches = [Choice::Sealed, Choice::OpenToo].into_iter();

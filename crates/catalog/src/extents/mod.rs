@@ -17,6 +17,7 @@
 //! ```
 
 mod balance;
+mod drain;
 mod duties;
 mod objects;
 mod placement;
@@ -34,6 +35,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
 pub use balance::{Appetite, CanMove, ClaimMoves, Prospect};
+pub use drain::{Load, LoadOf};
 pub use duties::{Duties, DutiesSince, Duty, News, NewsFor};
 pub use objects::{AllocateObject, DeadObjects};
 pub use placement::Layout;

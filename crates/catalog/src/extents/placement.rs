@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
 use super::{Extents, StoreId};
+use crate::plan::Duty;
 use crate::sessions::Sessions;
 
 const COPIES: usize = 3;
@@ -34,8 +35,8 @@ impl Layout {
 impl Extents {
     /// Up to a whole set of stores for a new extent, with the store of machine `home` first.
     pub(super) fn place(&self, sessions: &Sessions, home: Option<&str>, avoid: &[StoreId], seed: u64) -> Vec<StoreId> {
-        let usable =
-            self.each_store().filter(|(id, store)| store.is_ready(sessions) && !store.is_full && !avoid.contains(id));
+        let usable = self.each_store().filter(|(_, store)| store.is_ready(sessions) && store.duty != Duty::Removed);
+        let usable = usable.filter(|(id, store)| !store.is_full && !avoid.contains(id));
         let mut candidates: Vec<StoreId> = usable.map(|(id, _)| id).collect();
         candidates.sort_by_cached_key(|id| shuffle_key(*id, seed));
         let at_home = candidates.iter().find(|id| Some(self.stores[id.index()].machine.as_str()) == home);

@@ -33,7 +33,7 @@ impl Extents {
         let is_safe = |copy: &&Placement| {
             let is_sound = copy.state == CopyState::Sound
                 || (copy.state == CopyState::Wanted && planted("catalog-drops-copy-before-replacement"));
-            is_sound && self.stores[copy.store.index()].is_trusted()
+            is_sound && self.stores[copy.store.index()].is_trusted() && self.stays(copy.store)
         };
         let safe = self.independent(extent.copies.iter().filter(is_safe), |copy| copy.store);
         if safe.len() >= wanted && extent.copies.len() > wanted {
@@ -42,7 +42,8 @@ impl Extents {
         }
         let extent = &self.extents[&id];
         let copies = self.independent(self.expected_copies(extent), |copy| copy.store).len();
-        let urgency = Urgency { failed_repairs: extent.failed_repairs, copies: copies as u8 };
+        let leaving = extent.copies.iter().filter(|copy| self.is_expected(copy) && !self.stays(copy.store)).count();
+        let urgency = Urgency { failed_repairs: extent.failed_repairs, copies: (copies + leaving) as u8 };
         self.enqueue(id, (copies < wanted && extent.confirmed_bytes > 0).then_some(urgency));
     }
 
@@ -62,10 +63,10 @@ impl Extents {
 
     /// Some queued extents that `store` could take a copy of. The search is short however long the queue.
     fn repairs_for(&self, sessions: &Sessions, store: StoreId, seed: u64) -> impl Iterator<Item = ExtentId> {
-        let is_able = self.stores[store.index()].is_ready(sessions) && !self.stores[store.index()].is_full;
+        let is_able = self.can_take_copies(sessions, store);
         let elsewhere = self.repair_queue.last().into_iter().flat_map(move |(last, _)| {
             let failed_repairs = ((seed >> 56) % (u64::from(last.failed_repairs) + 1)) as u8;
-            let urgency = Urgency { failed_repairs, copies: (seed >> 48) as u8 % 3 };
+            let urgency = Urgency { failed_repairs, copies: (seed >> 48) as u8 % 4 };
             self.repair_queue.range((urgency, ExtentId(seed % (self.last_extent.0 + 1)))..).take(SEARCH_LENGTH)
         });
         let searched = self.repair_queue.iter().take(SEARCH_LENGTH).chain(elsewhere).take_while(move |_| is_able);
@@ -81,9 +82,15 @@ impl Extents {
 
     /// The copies that need no replacement. That includes those on a store that may be back in a moment.
     fn expected_copies<'a>(&'a self, extent: &'a Extent) -> impl Iterator<Item = &'a Placement> {
-        let is_expected =
-            |copy: &&Placement| copy.state != CopyState::Damaged && !self.stores[copy.store.index()].is_given_up;
-        extent.copies.iter().filter(is_expected)
+        extent.copies.iter().filter(|copy| self.is_expected(copy) && self.stays(copy.store))
+    }
+
+    fn is_expected(&self, copy: &Placement) -> bool {
+        copy.state != CopyState::Damaged && !self.stores[copy.store.index()].is_given_up
+    }
+
+    pub(super) fn can_take_copies(&self, sessions: &Sessions, store: StoreId) -> bool {
+        self.stores[store.index()].is_ready(sessions) && !self.stores[store.index()].is_full && self.stays(store)
     }
 }
 

@@ -7,6 +7,7 @@ use weir_runtime::Address;
 use weir_runtime::faults::{planted, reached};
 
 use super::{CopyId, CopyState, ExtentId, Extents, Layout};
+use crate::plan::Duty;
 use crate::sessions::{SessionId, Sessions};
 use crate::{Catalog, Command, Context};
 
@@ -34,6 +35,8 @@ pub(super) struct Store {
     /// It has been away for so long that its copies are being replaced.
     pub(super) is_given_up: bool,
     pub(super) is_full: bool,
+    /// Its machine's, by the plan.
+    pub(super) duty: Duty,
     pub(super) copies: BTreeMap<CopyId, ExtentId>,
     pub(super) placed_bytes: u64,
     /// How many changes `copies` has seen. The last of them are in `changes`.
@@ -82,7 +85,13 @@ impl Extents {
         }
     }
 
-    fn stop_writes_to(&mut self, store: StoreId) {
+    pub(super) fn set_layout(&mut self, layout: Layout) {
+        if std::mem::replace(&mut self.layout, layout) != layout {
+            self.extents.keys().copied().collect::<Vec<_>>().into_iter().for_each(|extent| self.review(extent));
+        }
+    }
+
+    pub(super) fn stop_writes_to(&mut self, store: StoreId) {
         for extent in self.extents_on(store) {
             self.seal(extent);
             self.drop_copies(extent, |copy| copy.store == store && copy.state == CopyState::Wanted);
@@ -98,7 +107,7 @@ impl Extents {
 /// Makes the sender its machine's store. Its copies count as missing until it sends [`StoreReady`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JoinAsStore {
-    /// The size of the cluster, by its configuration.
+    /// The size of the cluster, by its configuration. Once there is a plan, that says it instead.
     pub layout: Layout,
 }
 
@@ -123,15 +132,17 @@ impl Command for JoinAsStore {
                 is_checked: false,
                 is_given_up: false,
                 is_full: false,
+                duty: Duty::Serving,
                 copies: BTreeMap::new(),
                 placed_bytes: 0,
                 revision: 0,
                 changes: VecDeque::new(),
             });
         }
-        if std::mem::replace(&mut extents.layout, self.layout) != self.layout {
-            extents.extents.keys().copied().collect::<Vec<_>>().into_iter().for_each(|extent| extents.review(extent));
+        if catalog.plan.wanted.machines.is_empty() {
+            extents.set_layout(self.layout);
         }
+        extents.follow_plan(&catalog.plan.wanted);
         extents.distrust(id);
         Some(id)
     }

@@ -38,13 +38,11 @@ impl Command for AllocateExtent {
         let home = sessions.get(context.session).map(|session| session.node.machine.as_str());
         let place = |shunned: &[&[StoreId]]| extents.place(sessions, home, &shunned.concat(), context.index);
         let neighbours = extents.neighbours(sessions, home, &self.avoid);
-        let mut stores = place(&[&self.avoid, &self.dislike, &neighbours]);
-        if stores.len() < extents.layout.copies() {
-            stores = place(&[&self.avoid, &self.dislike]);
-        }
-        if stores.len() < extents.layout.copies() {
-            stores = place(&[&self.avoid]);
-        }
+        // Each is shunned more than the next. A store that is leaving is better than no store.
+        let shunned: [&[StoreId]; 4] = [&self.avoid, &extents.leaving_stores(), &self.dislike, &neighbours];
+        let mut attempts = (2..=shunned.len()).rev().map(|count| place(&shunned[..count]));
+        let whole = attempts.find(|stores| stores.len() >= extents.layout.copies());
+        let stores = whole.unwrap_or_else(|| place(&shunned[..1]));
         let needed = extents.layout.fewest_copies();
         if stores.len() < needed {
             let full = extents.stores.iter().filter(|store| store.is_full).count();

@@ -25,6 +25,8 @@ pub struct Recovery {
     pub cause: String,
     /// Whether something went wrong, rather than changed.
     pub is_failure: bool,
+    /// Whether an operator asked for it, so that it came right after a commit.
+    pub is_planned: bool,
     /// How long it was until all workers ran again, if they did.
     pub took: Option<Duration>,
 }

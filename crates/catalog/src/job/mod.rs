@@ -150,6 +150,9 @@ impl Command for ClaimJob {
     type Reply = Result<Generation, Refusal>;
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        if catalog.should_hand_over(context.session) {
+            return Err(Refusal::NotCoordinator);
+        }
         let job = &mut catalog.job;
         if self.0 != job.release.id && !planted("upgrade-skips-fence") {
             reached("old-program-is-refused");

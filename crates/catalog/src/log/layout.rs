@@ -7,7 +7,8 @@ use weir_runtime::Address;
 
 use super::index::Partition;
 use super::{Bounds, Log};
-use crate::sessions::{Session, SessionId};
+use crate::plan::Blueprint;
+use crate::sessions::{Session, SessionId, Sessions};
 use crate::{Catalog, Command, Context, Event, Query};
 
 const MOST_PARTITIONS: usize = 100_000;
@@ -40,6 +41,8 @@ pub struct Broker {
     pub is_up: bool,
     /// Whether it has [said](SetFar) that its links are slow. It then leads only if no other can.
     pub is_far: bool,
+    /// Whether its machine is being drained, or is about to restart. It then leads only if no other can.
+    pub stands_back: bool,
 }
 
 /// A broker's number, as Kafka clients see it.
@@ -78,8 +81,9 @@ impl Layout {
     /// of neighbouring partitions needs few brokers. While one is down or far, its range is split among all the others,
     /// and no other partition moves.
     pub fn leaders(&self) -> Vec<Option<BrokerId>> {
-        let has_near = self.brokers.iter().any(|broker| broker.is_up && !broker.is_far);
-        let can_lead = |broker: &Broker| broker.is_up && !(broker.is_far && has_near);
+        let reluctance = |broker: &Broker| broker.is_up.then_some((broker.is_far, broker.stands_back));
+        let least = self.brokers.iter().filter_map(reluctance).min();
+        let can_lead = |broker: &Broker| broker.is_up && reluctance(broker) == least;
         let up: Vec<_> = self.brokers.iter().filter(|broker| can_lead(broker)).collect();
         let mut leaders = vec![None; self.topics.values().map(|topic| topic.partitions as usize).sum()];
         if up.is_empty() {
@@ -113,15 +117,28 @@ impl Log {
         let Some(address) = session.address.clone() else { return };
         let unused = BrokerId(self.broker_ids.len() as i32 + 1);
         let id = *self.broker_ids.entry(session.node.clone()).or_insert(unused);
-        let is_far = self.layout.broker_of(session.id).is_some_and(|broker| broker.is_far);
+        let (is_far, stands_back) =
+            self.layout.broker_of(session.id).map(|broker| (broker.is_far, broker.stands_back)).unwrap_or_default();
         let brokers = &mut self.layout.brokers;
         brokers.retain(|broker| broker.id != id);
         if !matches!(event, Event::SessionEnded(_)) {
             let is_up = !matches!(event, Event::SessionDown(_));
-            brokers.push(Broker { id, session: session.id, address, is_up, is_far });
+            brokers.push(Broker { id, session: session.id, address, is_up, is_far, stands_back });
             brokers.sort_by_key(|broker| broker.id);
         }
         self.layout_changed();
+    }
+
+    /// Has the brokers of machines that are leaving, or about to restart, give up their partitions.
+    pub(crate) fn follow_plan(&mut self, wanted: &Blueprint, sessions: &Sessions) {
+        let mut has_changed = false;
+        for broker in &mut self.layout.brokers {
+            let stands_back = sessions.get(broker.session).is_some_and(|it| wanted.stands_back(&it.node.machine));
+            has_changed |= std::mem::replace(&mut broker.stands_back, stands_back) != stands_back;
+        }
+        if has_changed {
+            self.layout_changed();
+        }
     }
 
     /// Gives the topic `count` partitions in all.

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use weir_catalog::plan::SHORTEST_INTERVAL;
 
 use super::{Config, Machine, Ports, Role, Settings};
 
-const SHORTEST_INTERVAL: Duration = Duration::from_millis(10);
 const MOST_PARTITIONS: u32 = 4096;
 const LEAST_WORKER_MEMORY_MIB: u64 = 16;
 const MOST_WORKER_MEMORY_MIB: u64 = 1 << 24;
@@ -91,6 +91,8 @@ impl Machine {
             ensure!(*role != Role::Worker, "`roles` has \"worker\": take it out, and set `workers` to their number");
             ensure!(!self.roles[..index].contains(role), "`roles` has \"{role}\" twice: take one out");
         }
+
+        ensure!(self.most_workers.is_none_or(|most| self.workers <= most), "`workers` is above `most_workers`");
 
         let Ports { kafka, ledger, console, internal } = self.ports;
         ensure!(![kafka, ledger, console, internal].contains(&0), "`ports` has a 0: give a fixed port");

@@ -1,6 +1,7 @@
 //! `cluster.toml`: the machines of a cluster, and its settings. Every machine has the same copy.
 
 mod check;
+mod plan;
 mod role;
 mod security;
 mod spread;
@@ -20,6 +21,7 @@ use weir_engine::{Connections, QueueBound};
 use weir_meta::Identity;
 use weir_runtime::Address;
 
+pub(crate) use plan::{remember_plan, remembered_plan};
 pub use role::{Node, Role};
 pub use security::Security;
 pub use spread::Spread;
@@ -115,6 +117,8 @@ pub struct Machine {
     /// How many workers it runs.
     #[serde(default)]
     pub workers: u16,
+    /// How many `weir rescale` may give it. Without this, as many as it has free ports for.
+    pub most_workers: Option<u16>,
     /// Where its processes listen.
     #[serde(default)]
     pub ports: Ports,
@@ -138,10 +142,8 @@ impl Ports {
     /// The internal ports that come before the workers'.
     const FIXED_INTERNAL: u16 = 3;
 
-    /// How many ports [`Ports::starting_at`] takes.
-    pub(crate) fn count(workers: u16) -> u32 {
-        3 + u32::from(Self::FIXED_INTERNAL) + u32::from(workers)
-    }
+    /// How many ports [`Ports::starting_at`] takes, besides one for each worker.
+    pub(crate) const FIXED: u16 = 3 + Self::FIXED_INTERNAL;
 
     /// Consecutive ports.
     pub(crate) fn starting_at(first: u16) -> Ports {

@@ -62,6 +62,9 @@ impl Config {
             !spread.spares_voters || count > core,
             "--no-workers-on-voters needs more than {CORE_MACHINES} machines"
         );
+        if spread.spares_voters {
+            turns[..core].iter().for_each(|&index| machines[index].most_workers = Some(0));
+        }
         let hosting = if spread.spares_voters { &turns[core..] } else { &turns[..] };
         // In a large cluster the voters' machines have enough to do, so their turn comes last.
         let first = if count > SMALL_CLUSTER { core } else { 0 };
@@ -86,6 +89,7 @@ impl Spread {
             host: host.to_owned(),
             roles: Vec::new(),
             workers: 0,
+            most_workers: None,
             ports: Ports::default(),
         })
     }

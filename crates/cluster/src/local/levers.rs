@@ -80,7 +80,7 @@ impl LocalCluster {
     }
 
     fn processes_of(&self, machine: &str) -> Result<Vec<Process>> {
-        self.config.machine(machine)?;
+        self.current_config().machine(machine)?;
         Ok(self.processes().into_iter().filter(|process| process.machine == machine).collect())
     }
 

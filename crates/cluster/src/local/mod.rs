@@ -18,8 +18,9 @@ use weir_runtime::Address;
 
 pub use levers::Backup;
 
+use crate::config::remembered_plan;
 use crate::process::ProcessTable;
-use crate::{Config, Ports, Process, Role, Security, Settings, Spread, Status, machine};
+use crate::{Config, Machine, Process, Role, Security, Settings, Spread, Status, machine};
 
 const CONFIG_FILE: &str = "cluster.toml";
 
@@ -29,6 +30,8 @@ const CONFIG_FILE: &str = "cluster.toml";
 pub struct LocalCluster {
     weir: PathBuf,
     dir: PathBuf,
+    /// As in the file.
+    founding: Config,
     config: Config,
     /// The machines that this process started, and so must reap.
     children: Mutex<Vec<(String, Child)>>,
@@ -107,11 +110,9 @@ impl LocalCluster {
         let hosts = vec!["127.0.0.1".to_owned(); layout.machines.into()];
         let mut config = Config::spread(&hosts, layout.workers, spread, layout.settings.clone())?;
         config.connections = layout.connections.clone();
-        let count = config.machines.iter().map(|machine| Ports::count(machine.workers)).sum();
-        let mut next_port = ports::claim(&dir, count)?;
-        for machine in &mut config.machines {
-            machine.ports = Ports::starting_at(next_port);
-            next_port += Ports::count(machine.workers) as u16;
+        for mut machine in std::mem::take(&mut config.machines) {
+            ports::assign(&dir, &mut machine, &config.machines)?;
+            config.machines.push(machine);
         }
         config.check()?;
 
@@ -133,10 +134,12 @@ impl LocalCluster {
     /// The cluster in `dir`, whether it runs or not. What it starts outlives this process.
     pub fn open(weir: impl AsRef<Path>, dir: &Path) -> Result<LocalCluster> {
         ensure!(LocalCluster::exists(dir), "there is no cluster in {0}: `weir up --dir {0}` makes one", dir.display());
+        let founding = Config::load(&dir.join(CONFIG_FILE))?;
         Ok(LocalCluster {
             weir: std::path::absolute(weir)?,
             dir: dir.canonicalize()?,
-            config: Config::load(&dir.join(CONFIG_FILE))?,
+            config: as_last_known(&founding, dir),
+            founding,
             children: Mutex::default(),
             lifeline: None,
             temporary: None,
@@ -154,9 +157,23 @@ impl LocalCluster {
         &self.dir
     }
 
-    /// Its description.
+    /// Its description, with the changes that had been made when it was opened.
     pub fn config(&self) -> &Config {
         &self.config
+    }
+
+    /// Its description, with the newest changes that any of its machines has heard of.
+    pub fn current_config(&self) -> Config {
+        as_last_known(&self.founding, &self.dir)
+    }
+
+    /// Gives a machine that is to be added its ports and, in a secured cluster, its certificate.
+    pub fn equip(&self, machine: &mut Machine) -> Result<()> {
+        ports::assign(&self.dir, machine, &self.current_config().machines)?;
+        if self.config.security.is_some() {
+            self.config.authority()?.issue_to_machine(&machine.name, &machine.host)?;
+        }
+        Ok(())
     }
 
     /// The names of its machines.
@@ -177,13 +194,13 @@ impl LocalCluster {
     /// Its processes, machine by machine, with each machine's own first. This asks none of them.
     pub fn processes(&self) -> Vec<Process> {
         let table = ProcessTable::read();
-        let machines = self.config.machines.iter();
-        machines.flat_map(|machine| table.machine_in(machine, &self.dir.join(&machine.name))).collect()
+        let machines = self.current_config().machines.into_iter();
+        machines.flat_map(|machine| table.machine_in(&machine, &self.dir.join(&machine.name))).collect()
     }
 
     /// How it is doing.
     pub fn status(&self) -> Status {
-        Status::with_processes(&self.config, self.processes())
+        Status::with_processes(&self.current_config(), self.processes())
     }
 
     /// Waits until it is whole, and every process does its work.
@@ -214,6 +231,11 @@ impl LocalCluster {
         let tail = log.lines().skip(log.lines().count().saturating_sub(lines));
         tail.map(|line| format!("{machine} {node}: {line}\n")).collect()
     }
+}
+
+fn as_last_known(founding: &Config, dir: &Path) -> Config {
+    let plans = founding.machines_with(Role::Meta).map(|voter| remembered_plan(&dir.join(&voter.name)));
+    founding.following(&plans.max_by_key(|plan| plan.revision).unwrap_or_default())
 }
 
 impl Drop for LocalCluster {

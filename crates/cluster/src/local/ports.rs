@@ -3,6 +3,7 @@
 //! The ports lie outside those that Linux hands to outgoing connections. Each block of them is claimed by a symbolic
 //! link to the cluster's folder, so a claim lapses when the folder is deleted.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
@@ -10,20 +11,34 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
+use crate::{Machine, Ports, Role};
+
 const BLOCK_PORTS: u32 = 64;
 /// Ports from 10,240 up. Other servers favour lower ones.
 const BLOCKS: Range<u32> = 160..1024;
 const OUTGOING_PORTS: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
-/// Claims `count` consecutive ports for the cluster in `dir`, and returns the first.
-pub(super) fn claim(dir: &Path, count: u32) -> Result<u16> {
+/// Gives `machine` ports that the `others` of the cluster in `dir` do not have, with room for twice its workers or more.
+pub(super) fn assign(dir: &Path, machine: &mut Machine, others: &[Machine]) -> Result<()> {
+    let count = (u32::from(Ports::FIXED) + 2 * u32::from(machine.workers)).next_multiple_of(BLOCK_PORTS);
+    let blocks_of = |other: &Machine| {
+        let end = u32::from(other.address(Role::Worker).port) + u32::from(other.most_workers.unwrap_or(other.workers));
+        u32::from(other.ports.kafka) / BLOCK_PORTS..end.div_ceil(BLOCK_PORTS)
+    };
+    machine.ports = Ports::starting_at(claim(dir, count, &others.iter().flat_map(blocks_of).collect())?);
+    machine.most_workers.get_or_insert(count as u16 - Ports::FIXED);
+    Ok(())
+}
+
+/// Claims `count` consecutive ports, outside the `taken` blocks, and returns the first.
+fn claim(dir: &Path, count: u32, taken: &BTreeSet<u32>) -> Result<u16> {
     let claims = PathBuf::from(format!("/tmp/weir-ports-{}", rustix::process::getuid().as_raw()));
     fs::create_dir_all(&claims).with_context(|| format!("cannot create {}", claims.display()))?;
     let lock = File::open(&claims)?;
     lock.lock()?;
 
     let link = |block: u32| claims.join((block * BLOCK_PORTS).to_string());
-    let is_unclaimed = |block| !link(block).canonicalize().is_ok_and(|owner| owner != dir);
+    let is_unclaimed = |block| !taken.contains(&block) && !link(block).canonicalize().is_ok_and(|owner| owner != dir);
     // A random start makes it rare that clients of a deleted cluster reach a new one.
     let usable = usable_blocks(&fs::read_to_string(OUTGOING_PORTS).unwrap_or_default());
     let start = rand::random_range(usable.clone());

@@ -39,7 +39,7 @@ impl LocalCluster {
 
     /// Like [`LocalCluster::start`], with more in the environment of the machine's processes, like `WEIR_CRASH_AT`.
     pub fn start_with(&self, machine: &str, environment: &[(&str, &str)]) -> Result<()> {
-        let dir = self.dir.join(&self.config.machine(machine)?.name);
+        let dir = self.dir.join(&self.current_config().machine(machine)?.name);
         let log = machine::open_log(&dir, Role::Machine.name())?;
         let mut command = Command::new(&self.weir);
         command.arg("machine").arg("--config").arg(self.dir.join(CONFIG_FILE)).args(["--name", machine]);
@@ -58,18 +58,27 @@ impl LocalCluster {
         Ok(())
     }
 
-    fn start_missing(&self) -> Result<Vec<&Machine>> {
+    /// Starts a machine that has just been added, unless it runs.
+    pub fn start_added(&self, machine: &str) -> Result<()> {
+        let is_known = crate::wait_for(PATIENCE, || self.current_config().machine(machine).ok().map(drop));
+        is_known.with_context(|| format!("no machine has heard of {machine} yet: run `weir up` to start it"))?;
+        let lock = File::open(self.dir.join(CONFIG_FILE))?;
+        lock.lock()?;
+        if self.processes().iter().any(|process| process.machine == machine) { Ok(()) } else { self.start(machine) }
+    }
+
+    fn start_missing(&self) -> Result<Vec<Machine>> {
         // Two commands at once must not both find a machine down.
         let lock = File::open(self.dir.join(CONFIG_FILE))?;
         lock.lock()?;
         let running = self.processes();
-        let is_down = |machine: &&Machine| !running.iter().any(|process| process.machine == machine.name);
-        let down: Vec<_> = self.config.machines.iter().filter(is_down).collect();
+        let is_down = |machine: &Machine| !running.iter().any(|process| process.machine == machine.name);
+        let down: Vec<_> = self.current_config().machines.into_iter().filter(is_down).collect();
         down.iter().try_for_each(|machine| self.start(&machine.name))?;
         Ok(down)
     }
 
-    fn wait_for_machines(&self, machines: &[&Machine], condition: impl Fn(&Status) -> bool) -> Result<Status> {
+    fn wait_for_machines(&self, machines: &[Machine], condition: impl Fn(&Status) -> bool) -> Result<Status> {
         let outcome = crate::wait_for(PATIENCE, || {
             if let Err(error) = self.check_not_ended(machines) {
                 return Some(Err(error));
@@ -80,8 +89,7 @@ impl LocalCluster {
                     "the cluster is up, but its job {refusal}\nIt keeps trying: see `weir status`"
                 )));
             }
-            let is_serving =
-                |machine: &&Machine| !status.ailments.contains_key(&machine.name) && takes_clients(machine);
+            let is_serving = |machine: &Machine| !status.ailments.contains_key(&machine.name) && takes_clients(machine);
             (status.epoch.is_some() && machines.iter().all(is_serving) && condition(&status)).then_some(Ok(status))
         });
         outcome.with_context(|| {
@@ -90,7 +98,7 @@ impl LocalCluster {
         })?
     }
 
-    fn check_not_ended(&self, machines: &[&Machine]) -> Result<()> {
+    fn check_not_ended(&self, machines: &[Machine]) -> Result<()> {
         for (name, child) in self.children.lock().expect("no holder of this lock panics").iter_mut() {
             if let Some(status) = child.try_wait()?.filter(|_| machines.iter().any(|machine| machine.name == *name)) {
                 bail!("machine {name} ended ({status}):\n{}", self.log_tail(name, Role::Machine.name(), 5));

@@ -2,22 +2,26 @@
 //!
 //! Each process works in a sub-folder of its own, and writes its messages to `logs/NAME.log`.
 
+mod converge;
 mod disk;
 mod folder;
 mod gauge;
+mod restart;
 mod site;
 mod supervisor;
 
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use futures::future::join_all;
+use anyhow::{Context, Result, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use weir_runtime::real;
+use weir_catalog::plan::{Duty, Plan};
+use weir_meta::Voters;
+use weir_runtime::{Credentials, real};
 
+use converge::Ending;
 pub use disk::DiskReading;
 use folder::Folder;
 pub(crate) use folder::{log_path, open_log};
@@ -25,49 +29,83 @@ pub use gauge::Reading;
 pub use site::{DISK_PATH, PROCESSES_PATH, Site, USAGE_PATH};
 use supervisor::Program;
 
+use crate::config::{remember_plan, remembered_plan};
 use crate::{Config, Machine, Node, Role};
 
 const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// How long a machine that is not in `cluster.toml` waits to hear that it was added.
+const ADDED_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Runs the machine `name` in `dir`, until this process is killed. Its other processes die with it.
 ///
 /// This program must be `weir`, since it is run again for each role. A `dir` that is missing or empty is a machine
 /// that has lost its disk, and catches up from the others.
 ///
-/// `console` serves the machine's console port. If it ends, so does the machine.
+/// `admit` may refuse the cluster's description. `console` serves the machine's console port. If it ends, so does the machine.
 pub fn run(
     config_path: &Path,
     name: &str,
     dir: &Path,
+    admit: impl FnOnce(&Config) -> Result<()>,
     console: impl AsyncFnOnce(Rc<Site>, TcpListener) -> Result<()>,
 ) -> Result<()> {
-    let config = Config::load(config_path)?;
+    let founding = Config::load(config_path)?;
+    let plan = first_plan(&founding, name, dir)?;
+    let config = founding.following(&plan);
     let machine = config.machine(name)?;
+    admit(&config)?;
     let credentials = config.credentials(machine)?;
-    let folder = Folder::take(dir, &config, machine)?;
-    let (weir, config_path) = (std::env::current_exe()?, config_path.canonicalize()?);
-    let programs: Vec<_> = machine.nodes().map(|node| program(&weir, &config_path, &config, machine, node)).collect();
+    let folder = Rc::new(Folder::take(dir, &config, machine)?);
+    if plan != remembered_plan(dir) {
+        remember_plan(dir, &plan)?;
+    }
+    let launcher = Launcher { weir: std::env::current_exe()?, config_path: config_path.canonicalize()?, founding };
 
     // A store opens a file for each extent in use, and a worker a socket for each other worker.
     let most_files = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files })?;
 
-    real::run_as(&folder.path, credentials, async |host| {
+    let ending = real::run_as(&folder.path, credentials, async |host| {
         let address = machine.address(Role::Machine);
         let listener = TcpListener::bind((address.host.as_str(), address.port)).with_context(|| {
             format!("cannot listen on {address}: stop what uses that port, or change `host` or `ports.console`")
         })?;
-        tracing::info!("machine {name} is starting {} processes; its console is on {address}", programs.len());
+        tracing::info!("machine {name} is starting {} processes; its console is on {address}", machine.nodes().count());
         let site = Rc::new(Site::new(&host, &config, machine, &folder.path));
-        let supervise = async {
-            tokio::join!(
-                join_all(programs.iter().map(|program| program.keep_running(&folder))),
-                trim_logs(&folder, machine)
-            );
-            Ok(())
-        };
-        tokio::try_join!(console(site, listener), supervise).map(drop)
-    })
+        tokio::select! {
+            outcome = console(site.clone(), listener) => outcome.map(|()| None),
+            ending = converge::supervise(&site, &folder, &launcher, plan) => Ok(Some(ending)),
+            () = trim_logs(&folder, &site) => Ok(None),
+        }
+    });
+    match ending? {
+        Some(Ending::Restart(restart)) => Err(restart::start_again(&launcher, restart)).context("cannot restart"),
+        Some(Ending::Removed) => Err(removed(name)),
+        None => Ok(()),
+    }
+}
+
+/// The plan to start with. Only a machine that was added, and has not yet heard of itself, needs a quorum for that.
+fn first_plan(founding: &Config, name: &str, dir: &Path) -> Result<Plan> {
+    let mut plan = remembered_plan(dir);
+    if plan.wanted.machine(name).is_none()
+        && let Err(unknown) = founding.machine(name)
+    {
+        tracing::info!("asking the voters whether `{name}` was added");
+        let folder = founding.security.as_ref().map(|security| security.credentials.join(name));
+        let credentials = folder.as_deref().map(Credentials::load).transpose().with_context(|| unknown.to_string())?;
+        let answer = real::run_as(".".as_ref(), credentials, async |host| {
+            let voters = Voters::new(&host, founding.id, &founding.addresses(Role::Meta));
+            host.timeout(ADDED_PATIENCE, converge::next_plan(&host, &voters, None)).await
+        });
+        let Ok(answer) = answer else { bail!("{unknown}. If it was added, try again once the cluster has a quorum") };
+        plan = answer;
+    }
+    if plan.wanted.duty_of(name) == Duty::Removed { Err(removed(name)) } else { Ok(plan) }
+}
+
+fn removed(name: &str) -> anyhow::Error {
+    anyhow::anyhow!("{name} has been removed from the cluster: stop starting it, and delete its folder")
 }
 
 /// Makes `dir` the folder of a founding machine. This is done once for each, before the cluster first runs.
@@ -82,14 +120,25 @@ pub fn format(config: &Config, name: &str, dir: &Path) -> Result<()> {
         .with_context(|| format!("cannot format {}", dir.display()))
 }
 
-fn program(weir: &Path, config_path: &Path, config: &Config, machine: &Machine, node: Node) -> Program {
-    let role = node.role.name().into();
-    if matches!(node.role, Role::Coordinator | Role::Worker) {
-        let path = config.settings.job.clone().unwrap_or_else(|| weir.into());
-        return Program { node, path, arguments: vec![role], launch: Some(launch(config, machine, node)) };
+/// What this machine's processes are started from.
+struct Launcher {
+    weir: PathBuf,
+    config_path: PathBuf,
+    /// What that file held when this machine started.
+    founding: Config,
+}
+
+impl Launcher {
+    fn program(&self, config: &Config, machine: &Machine, node: Node) -> Program {
+        let Launcher { weir, config_path, .. } = self;
+        let role = node.role.name().into();
+        if matches!(node.role, Role::Coordinator | Role::Worker) {
+            let path = config.settings.job.clone().unwrap_or_else(|| weir.into());
+            return Program { node, path, arguments: vec![role], launch: Some(launch(config, machine, node)) };
+        }
+        let arguments = vec![role, "--config".into(), config_path.into(), "--name".into(), (&machine.name).into()];
+        Program { node, path: weir.into(), arguments, launch: None }
     }
-    let arguments = vec![role, "--config".into(), config_path.into(), "--name".into(), (&machine.name).into()];
-    Program { node, path: weir.into(), arguments, launch: None }
 }
 
 fn launch(config: &Config, machine: &Machine, node: Node) -> String {
@@ -97,9 +146,9 @@ fn launch(config: &Config, machine: &Machine, node: Node) -> String {
     config.launch(identity, config.credentials_folder(machine)).to_variable()
 }
 
-async fn trim_logs(folder: &Folder, machine: &Machine) {
+async fn trim_logs(folder: &Folder, site: &Site) {
     loop {
-        for node in machine.nodes().chain([Role::Machine.into()]) {
+        for node in site.machine().nodes().chain([Role::Machine.into()]) {
             if let Err(error) = folder::trim_log(&folder.path, &node.name()) {
                 tracing::warn!("cannot set aside the log of {}: {error}", node.name());
             }

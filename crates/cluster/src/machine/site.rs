@@ -32,8 +32,8 @@ pub struct Site {
     pub voters: Voters,
     /// The way to other machines.
     pub peers: Peers,
-    config: Rc<Config>,
-    machine: Machine,
+    config: RefCell<Rc<Config>>,
+    name: String,
     gauge: RefCell<Gauge>,
     disk: Rc<DiskGauge>,
     /// How far the output was last known to cover the input, so that lag goes on growing without a quorum.
@@ -47,22 +47,26 @@ impl Site {
             dir: dir.to_owned(),
             voters: Voters::new(host, config.id, &config.addresses(Role::Meta)),
             peers: Peers::new(host),
-            config: Rc::new(config.clone()),
-            machine: machine.clone(),
+            config: RefCell::new(Rc::new(config.clone())),
+            name: machine.name.clone(),
             gauge: RefCell::new(Gauge::new()),
             disk: Rc::default(),
             covers_ms: Cell::new(None),
         }
     }
 
-    /// The cluster's description.
+    /// The cluster's description, with the changes that this machine has heard of.
     pub fn config(&self) -> Rc<Config> {
-        self.config.clone()
+        self.config.borrow().clone()
+    }
+
+    pub(super) fn set_config(&self, config: Config) {
+        self.config.replace(Rc::new(config));
     }
 
     /// This machine's part of it.
     pub fn machine(&self) -> Machine {
-        self.machine.clone()
+        self.config().machine(&self.name).expect("a machine that was removed ends").clone()
     }
 
     /// How the whole cluster is doing. This asks every machine.

@@ -3,6 +3,7 @@
 mod health;
 mod overview;
 mod pages;
+mod plan;
 mod sql;
 mod status;
 
@@ -13,6 +14,7 @@ const AREAS: &[fn(Routes) -> Routes] = &[
     health::routes,
     overview::routes,
     pages::routes,
+    plan::routes,
     sql::routes,
     status::routes,
 ];

@@ -23,8 +23,10 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use tokio::sync::mpsc;
-use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation, ImportProgress, ImportState, Refusal};
-use weir_runtime::{Moment, Task, rpc};
+use weir_catalog::job::{ClaimJob, CurrentCoordinator, ImportProgress, ImportState, Refusal};
+use weir_catalog::plan::{AssignmentOf, PlanNews, Revision};
+use weir_meta::Meta;
+use weir_runtime::{Moment, Task, faults, rpc};
 
 use self::commit::Committer;
 use self::machine::{Coordinator, Effect, Event};
@@ -38,6 +40,9 @@ const EVENT_QUEUE: usize = 1024;
 const RELEASE_PERIOD: Duration = Duration::from_secs(5);
 /// Each sweep of a bucket lists all of it, and each checkpoint leaves about one copy of the hot state behind.
 const CHECKPOINTS_BETWEEN_SWEEPS: u32 = 6;
+
+/// A coordinator whose machine is leaving is refused for as long as another might claim the job.
+const CLAIM_PAUSE: Duration = Duration::from_millis(100);
 
 /// The state machine, while this process leads.
 type Leading = Rc<RefCell<Option<Coordinator>>>;
@@ -90,11 +95,16 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
                 tracing::warn!("{refusal}, so this process waits for its machine to replace it");
                 return pending().await;
             }
-            Err(_) => continue,
+            Err(_) => {
+                host.sleep(CLAIM_PAUSE).await;
+                continue;
+            }
         };
-        let is_first_start = generation == Generation(1);
+        let assignment = meta.query(AssignmentOf(meta.session())).await;
+        let news = (assignment.revision, assignment.should_hand_over);
         let (settings, parts) = (settings.clone(), committer.job.parts());
-        leading.replace(Some(Coordinator::new(host.now(), host.wall_clock_ms(), settings, parts, is_first_start)));
+        let machine = Coordinator::new(host.now(), host.wall_clock_ms(), settings, parts, generation, assignment);
+        leading.replace(Some(machine));
         // Being taken for dead counts too: a successor may have come and gone since.
         let replaced = async {
             let mut current = meta.query(CurrentCoordinator).await;
@@ -105,29 +115,56 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
         tokio::select! {
             biased;
             () = replaced => tracing::warn!("the catalog no longer takes this process for the coordinator"),
-            never = lead(environment, committer, leading) => return never,
+            never = lead(environment, committer, leading, news) => return never,
         }
         leading.take();
     }
 }
 
-async fn lead(environment: &Environment, committer: &Rc<Committer>, leading: &Leading) -> Infallible {
+/// Tells of each assignment after the one that had this `news`.
+async fn follow_plan(meta: Meta, mut news: (Revision, bool), events: mpsc::Sender<Event>) {
+    loop {
+        meta.watch(PlanNews(meta.session()), &news).await;
+        let assignment = meta.query(AssignmentOf(meta.session())).await;
+        news = (assignment.revision, assignment.should_hand_over);
+        if events.send(Event::Planned(assignment)).await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn lead(
+    environment: &Environment,
+    committer: &Rc<Committer>,
+    leading: &Leading,
+    news: (Revision, bool),
+) -> Infallible {
     let host = &environment.host;
     let (events, mut inbox) = mpsc::channel(EVENT_QUEUE);
     let _wishes = host.spawn(wishes::follow(environment.clone(), events.clone()));
+    let _planning = host.spawn(follow_plan(environment.meta.clone(), news, events.clone()));
     let workers = Workers::new(environment, events);
     let _following = host.spawn(workers.clone().follow());
     let _noting = host.spawn(diary::keep(environment.clone(), committer.clone(), leading.clone()));
     let sweep_period = environment.settings.interval * CHECKPOINTS_BETWEEN_SWEEPS;
     let _sweeping = environment.bucket.clone().map(|bucket| host.spawn(bucket.keep_sweeping(sweep_period)));
-    let mut shell =
-        Shell { environment, committer, workers, step: None, completing: None, releasing: None, watching: None };
+    let mut shell = Shell {
+        environment,
+        committer,
+        workers,
+        step: None,
+        completing: None,
+        releasing: None,
+        watching: None,
+        enacting: None,
+    };
     loop {
         let deadline = {
             let mut leading = leading.borrow_mut();
             let machine = leading.as_mut().expect("this process leads");
             std::iter::from_fn(|| machine.poll_effect()).for_each(|effect| shell.perform(effect));
             shell.workers.patience.set(machine.patience());
+            shell.workers.expected.set(machine.expected_workers());
             machine.deadline()
         };
         let event = tokio::select! {
@@ -151,6 +188,7 @@ struct Shell<'a> {
     releasing: Option<(Moment, Task)>,
     /// Looks for new partitions, from one recovery until the next.
     watching: Option<Task<Event>>,
+    enacting: Option<Task>,
 }
 
 impl Shell<'_> {
@@ -158,6 +196,15 @@ impl Shell<'_> {
         let (host, committer) = (&self.environment.host, self.committer);
         let previous = match effect {
             Effect::Send(worker, order) => return self.workers.send(worker, &order),
+            Effect::Enact(enact) => {
+                let meta = self.environment.meta.clone();
+                self.enacting = Some(host.spawn(async move {
+                    faults::crash_point("plan-before-enacting");
+                    meta.execute(enact).await;
+                    faults::crash_point("plan-after-enacting");
+                }));
+                return;
+            }
             Effect::Recover { after } => {
                 self.watching = None;
                 self.step.replace(Box::pin(async move {

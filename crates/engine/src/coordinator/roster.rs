@@ -20,6 +20,8 @@ const LONGEST_BENCH: Duration = Duration::from_secs(320);
 #[derive(Debug)]
 pub(super) struct Roster {
     expected: usize,
+    /// How many workers of each machine the plan wants the job on. Of a machine that it does not list, all.
+    places: BTreeMap<String, u16>,
     workers: BTreeMap<SessionId, Member>,
     /// By machine.
     benches: BTreeMap<String, Bench>,
@@ -51,7 +53,29 @@ impl Roster {
     pub fn new(expected: usize, is_first_start: bool) -> Roster {
         let (workers, benches, cuts, estranged, silent, roll_call_ends, settled_at) = Default::default();
         let has_deployed = !is_first_start;
-        Roster { expected, workers, benches, cuts, estranged, silent, roll_call_ends, settled_at, has_deployed }
+        let places = BTreeMap::new();
+        Roster { expected, places, workers, benches, cuts, estranged, silent, roll_call_ends, settled_at, has_deployed }
+    }
+
+    /// Takes the plan's word for which workers there should be, unless it has none.
+    pub fn replan(&mut self, places: &BTreeMap<String, u16>) {
+        if !places.is_empty() {
+            self.expected = places.values().map(|&count| usize::from(count)).sum();
+            self.places = places.clone();
+        }
+    }
+
+    pub fn expected(&self) -> usize {
+        self.expected
+    }
+
+    /// Whether every worker that should be there is.
+    pub fn is_complete(&self) -> bool {
+        present(&self.workers, &self.silent).filter(|member| self.wants(member)).count() >= self.expected
+    }
+
+    pub fn wants(&self, member: &Member) -> bool {
+        self.places.get(&member.node.machine).is_none_or(|&count| member.node.index < count.into())
     }
 
     pub fn join(&mut self, now: Moment, member: Member) {
@@ -123,7 +147,7 @@ impl Roster {
         let gathered_at = match self.workers.len() - self.silent.len() {
             0 => return None,
             _ if !self.silent.is_empty() => self.settled_at.max(self.roll_call_ends),
-            count if count >= self.expected => Moment::default(),
+            _ if self.is_complete() => Moment::default(),
             _ => self.settled_at,
         };
         Some(gathered_at.max(self.cuts.known_at()))
@@ -134,8 +158,10 @@ impl Roster {
         self.has_deployed = true;
         let free_at =
             |member: &Member| self.benches.get(&member.node.machine).map_or(now, |bench| now.max(bench.until));
+        // Workers that are about to be stopped are better than none.
+        let has_wanted = present(&self.workers, &self.silent).any(|member| self.wants(member));
         // If all are benched, the machine that would be back first runs alone.
-        let present = || present(&self.workers, &self.silent);
+        let present = || present(&self.workers, &self.silent).filter(|it| self.wants(it) || !has_wanted);
         let soonest = present().map(free_at).min();
         let mut members: Vec<_> = present().filter(|it| Some(free_at(it)) == soonest).cloned().collect();
         self.cuts.keep_connected(&mut members);

@@ -96,6 +96,7 @@ impl Run {
         &self,
         routes: Routes,
         patience: u32,
+        crowd: Option<usize>,
         checkpoint: &Manifest,
         parts: &BTreeSet<String>,
     ) -> Vec<Deployment> {
@@ -105,6 +106,7 @@ impl Run {
             index,
             routes,
             patience,
+            crowd,
             peers: routes.peers(index).map(|peer| (peer, self.members[peer.0].address.clone())).collect(),
             epoch: checkpoint.epoch,
             offsets: Offsets::new(),

@@ -30,11 +30,14 @@ pub(super) struct Workers {
     links: RefCell<BTreeMap<SessionId, Rc<link::Sender>>>,
     /// Multiplies the number of heartbeats that may be missed.
     pub patience: Cell<u32>,
+    /// How many workers the cluster is meant to have.
+    pub expected: Cell<usize>,
 }
 
 impl Workers {
     pub fn new(environment: &Environment, events: mpsc::Sender<Event>) -> Rc<Workers> {
-        Rc::new(Workers { environment: environment.clone(), events, links: RefCell::default(), patience: Cell::new(1) })
+        let (patience, expected) = (Cell::new(1), Cell::new(environment.settings.workers));
+        Rc::new(Workers { environment: environment.clone(), events, links: RefCell::default(), patience, expected })
     }
 
     /// An order that cannot be sent is dropped, and the worker is then reported as having left.
@@ -86,9 +89,6 @@ impl Workers {
 
     async fn converse(&self, member: &Member, backoff: &mut Backoff) -> anyhow::Result<Infallible> {
         let Environment { host, meta, settings, .. } = &self.environment;
-        let beat = SHORTEST_BEAT.max(BEAT_PER_WORKER * settings.workers as u32);
-        let wake_ups = settings.workers.div_ceil(WORKERS_PER_WAKE_UP).max(1) as u32;
-        let phase = beat / wake_ups * (member.session.0 % u64::from(wake_ups)) as u32;
         let greet = async {
             let (sender, mut receiver) =
                 link::open(host, meta.realm(), host.connect(&member.address, link::LARGEST_MESSAGE).await?);
@@ -97,14 +97,14 @@ impl Workers {
             receiver.receive::<Notice>().await?;
             anyhow::Ok((Rc::new(sender), receiver))
         };
-        let (sender, mut receiver) = host.timeout(beat * MISSED_BEATS, greet).await??;
+        let (sender, mut receiver) = host.timeout(self.beat() * MISSED_BEATS, greet).await??;
         backoff.reset();
         self.links.borrow_mut().insert(member.session, sender.clone());
         self.events.send(Event::Joined(member.clone())).await?;
 
         // Silence is counted in beats, not by the clock, so that a coordinator that was paused blames nobody.
         let mut missed = 0;
-        let mut next_beat = next_multiple(host.now(), beat, phase);
+        let mut next_beat = self.next_beat(member);
         loop {
             tokio::select! {
                 biased;
@@ -115,11 +115,21 @@ impl Workers {
                 () = host.sleep_until(next_beat) => {
                     anyhow::ensure!(missed < MISSED_BEATS * self.patience.get(), "it has stopped answering");
                     missed += 1;
-                    next_beat = next_multiple(host.now(), beat, phase);
+                    next_beat = self.next_beat(member);
                     sender.send(&Order::Ping(host.now().since_start()));
                 }
             }
         }
+    }
+
+    fn beat(&self) -> Duration {
+        SHORTEST_BEAT.max(BEAT_PER_WORKER * self.expected.get() as u32)
+    }
+
+    fn next_beat(&self, member: &Member) -> Moment {
+        let wake_ups = self.expected.get().div_ceil(WORKERS_PER_WAKE_UP).max(1) as u32;
+        let phase = self.beat() / wake_ups * (member.session.0 % u64::from(wake_ups)) as u32;
+        next_multiple(self.environment.host.now(), self.beat(), phase)
     }
 
     async fn part_with(&self, session: SessionId, why: String) {

@@ -15,6 +15,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use weir_catalog::job::Generation;
+use weir_meta::Crowd;
 use weir_runtime::{Connection, Task, faults};
 
 use self::peers::Switchboard;
@@ -139,6 +140,9 @@ impl Worker {
         }
         self.newest.set(generation);
         self.deployed.take();
+        if let Some(workers) = deployment.crowd {
+            self.environment.meta.set_crowd(Crowd(workers));
+        }
         self.switchboard.hang_up_before(generation);
 
         let reporter = Reporter { coordinator: coordinator.clone(), generation };

@@ -4,14 +4,17 @@
 //! the old one and starts from the latest complete checkpoint. Timeouts only choose when to do that.
 
 mod reporting;
+mod switch;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use weir_catalog::job::Generation;
+use weir_catalog::plan::{Assignment, Enact};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
 
+use self::switch::Switch;
 use super::cuts::Probes;
 use super::freshness::Freshness;
 use super::roster::{Member, Roster};
@@ -35,6 +38,10 @@ pub(super) struct Coordinator {
     parts: BTreeSet<String>,
     roster: Roster,
     phase: Phase,
+    /// What the plan asks, and has not got yet.
+    switch: Option<Switch>,
+    /// How many workers there should be, once the plan says.
+    crowd: Option<usize>,
     /// Generations that have failed since the last commit.
     failures: u32,
     /// What the wall clock read when the steady clock started, for reports.
@@ -53,6 +60,8 @@ enum Phase {
         not_before: Moment,
     },
     Running(Run),
+    /// Has stopped the job, and waits to be replaced.
+    Resigned,
 }
 
 #[derive(Debug)]
@@ -73,6 +82,8 @@ pub(super) enum Event {
     InputGrew(String),
     /// A savepoint or an upgrade waits for a checkpoint.
     CheckpointWanted,
+    /// The plan has changed.
+    Planned(Assignment),
     /// [`Coordinator::deadline`] has come.
     Timer,
 }
@@ -87,6 +98,8 @@ pub(super) enum Effect {
     },
     /// Make the checkpoint the truth, and then commit its transactions.
     Complete(Generation, Manifest),
+    /// Tell the catalog that the plan is in force. It replaces one that is under way.
+    Enact(Enact),
 }
 
 /// Why a generation ends.
@@ -103,26 +116,37 @@ impl Coordinator {
         wall_clock_ms: i64,
         settings: Settings,
         parts: BTreeSet<String>,
-        is_first_start: bool,
+        claimed: Generation,
+        assignment: Assignment,
     ) -> Coordinator {
+        let is_first_start = claimed == Generation(1);
         let mut coordinator = Coordinator {
             roster: Roster::new(settings.workers, is_first_start),
             settings,
             parts,
             phase: Phase::Preparing { recovered: None, not_before: now },
+            switch: None,
+            crowd: None,
             failures: 0,
             clock_start_ms: wall_clock_ms - now.since_start().as_millis() as i64,
             report: JobReport::default(),
             freshness: Freshness::new(wall_clock_ms),
             effects: VecDeque::new(),
         };
-        let cause = if is_first_start { "the job is starting" } else { "a new coordinator has taken over" };
-        coordinator.restart(now, cause.to_owned(), Duration::ZERO);
+        if assignment.handed_over_at.is_some_and(|last| last.0 + 1 == claimed.0) {
+            coordinator.change(now, assignment.reason.clone());
+        } else {
+            let cause = if is_first_start { "the job is starting" } else { "a new coordinator has taken over" };
+            coordinator.restart(now, cause.to_owned(), Duration::ZERO);
+        }
+        coordinator.handle(now, Event::Planned(assignment));
         coordinator
     }
 
     pub fn handle(&mut self, now: Moment, event: Event) {
         match event {
+            _ if matches!(self.phase, Phase::Resigned) => return,
+            Event::Planned(assignment) => self.replan(now, assignment),
             Event::Joined(member) => self.roster.join(now, member),
             Event::Left(session, why) => self.handle_left(now, session, why),
             Event::Heard(session, notice) => self.handle_notice(now, session, notice),
@@ -144,7 +168,8 @@ impl Coordinator {
             }
             Event::Timer => {}
         }
-        if self.deadline().is_some_and(|deadline| deadline <= now) {
+        self.pursue_switch(now);
+        if self.step_due().is_some_and(|deadline| deadline <= now) {
             self.act_on_deadline(now);
         }
     }
@@ -155,6 +180,15 @@ impl Coordinator {
 
     /// When [`Event::Timer`] is next due.
     pub fn deadline(&self) -> Option<Moment> {
+        self.step_due().into_iter().chain(self.switch_due()).min()
+    }
+
+    /// How many workers the cluster is meant to have.
+    pub fn expected_workers(&self) -> usize {
+        self.roster.expected()
+    }
+
+    fn step_due(&self) -> Option<Moment> {
         match &self.phase {
             Phase::Preparing { recovered: Some(_), not_before } => Some(self.roster.ready_at()?.max(*not_before)),
             Phase::Running(Run { step: Step::Open { barrier_at }, .. }) => Some(*barrier_at),
@@ -179,7 +213,7 @@ impl Coordinator {
                 let (generation, checkpoint) = recovered.take().expect("there is no deadline before recovery");
                 let run = Run::new(generation, self.roster.choose(now), &checkpoint);
                 let routes = Routes::new(run.members.len(), self.settings.most_direct_workers);
-                let deployments = run.deployments(routes, patience, &checkpoint, &self.parts);
+                let deployments = run.deployments(routes, patience, self.crowd, &checkpoint, &self.parts);
                 for (member, deployment) in run.members.iter().zip(deployments) {
                     self.effects.push_back(Effect::Send(member.session, Order::Deploy(Box::new(deployment))));
                 }
@@ -191,6 +225,7 @@ impl Coordinator {
                 run.begin_checkpoint(now);
                 tell_all(&mut self.effects, run, Order::Inject(run.generation, run.epoch));
             }
+            Phase::Resigned => {}
         }
     }
 
@@ -305,10 +340,11 @@ impl Coordinator {
         tell_all(&mut self.effects, run, Order::Completed(run.generation, run.epoch));
         (run.epoch, run.step) = (run.epoch.next(), Step::Open { barrier_at });
 
-        let running = run.members.len();
         if let Some(setback) = failure {
             self.retreat(now, setback);
-        } else if self.roster.ready_at().is_some_and(|at| at <= now) && self.roster.choose(now).len() > running {
+        } else if self.switch.is_some() {
+            self.switch_after_commit(now);
+        } else if self.roster.ready_at().is_some_and(|at| at <= now) && self.has_better_workers(now) {
             // Just after a commit, a restart has nothing to do twice.
             self.restart(now, "more workers are available".to_owned(), Duration::ZERO);
         } else {
@@ -336,8 +372,18 @@ impl Coordinator {
     fn restart(&mut self, now: Moment, cause: String, pause: Duration) {
         let (generation, epoch) = (self.report.generation.0, self.report.committed.0);
         tracing::warn!(generation, epoch, "going back to the latest checkpoint: {cause}");
-        let recovery = RecoveryReport { began_at_ms: self.wall_clock_ms(now), cause, is_failure: false, took: None };
+        let recovery = RecoveryReport {
+            began_at_ms: self.wall_clock_ms(now),
+            cause,
+            is_failure: false,
+            is_planned: false,
+            took: None,
+        };
         push_bounded(&mut self.report.recoveries, recovery, KEPT_RECOVERIES);
+        self.prepare(now, pause);
+    }
+
+    fn prepare(&mut self, now: Moment, pause: Duration) {
         let preparing = Phase::Preparing { recovered: None, not_before: now + pause };
         match std::mem::replace(&mut self.phase, preparing) {
             Phase::Running(run) => {
@@ -345,7 +391,7 @@ impl Coordinator {
                 tell_all(&mut self.effects, &run, Order::Stop(run.generation));
                 self.effects.push_back(Effect::Recover { after: Duration::ZERO });
             }
-            Phase::Preparing { .. } => self.effects.push_back(Effect::Recover { after: pause }),
+            Phase::Preparing { .. } | Phase::Resigned => self.effects.push_back(Effect::Recover { after: pause }),
         }
     }
 

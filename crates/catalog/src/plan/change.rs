@@ -1,0 +1,218 @@
+//! What operators ask for, and why they may be refused.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Blueprint, Duty, Plan, PlannedMachine};
+use crate::extents::Extents;
+use crate::sessions::Role;
+use crate::{Catalog, Command, Context};
+
+/// The least time between checkpoints.
+pub const SHORTEST_INTERVAL: Duration = Duration::from_millis(10);
+const LONGEST_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+/// Ten times what has been run. Every voter deals them out one by one.
+const MOST_WORKERS: u32 = 10_000;
+
+/// A change of shape. Each says what is to be, so making it twice is the same as making it once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Run this many workers in all.
+    Rescale(u32),
+    /// Take a checkpoint this often.
+    Interval(Duration),
+    /// Take in a machine, with its workers.
+    Add(PlannedMachine),
+    /// Move the work and the copies of the machine of this name to the others.
+    Drain(String),
+    /// Let a drained machine serve again.
+    Undrain(String),
+    /// Forget a machine that has been drained.
+    Remove(String),
+    /// Restart every machine, a zone at a time, unless that is under way.
+    Restart,
+    /// Restart no more machines.
+    CancelRestart,
+}
+
+/// Makes a [`Change`] to what is wanted, or nothing at all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangePlan {
+    /// The machines of the sender's `cluster.toml`. Only those that the plan does not know yet are taken from it.
+    pub roster: Vec<PlannedMachine>,
+    /// The change.
+    pub change: Change,
+}
+
+/// Why nothing was changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Refusal {
+    #[error("the cluster has no machine `{0}`: `weir plan` lists them")]
+    NoSuchMachine(String),
+    #[error("the name `{0}` is taken, or once was: choose another")]
+    NameTaken(String),
+    #[error("a running cluster cannot gain a voter: add the machine without the role `meta`")]
+    NewVoter,
+    #[error("this cluster has no coordinator, so it runs no job and has no workers")]
+    NoJob,
+    #[error("the job needs from 1 to {MOST_WORKERS} workers")]
+    BadWorkerCount,
+    #[error("the serving machines have room for {most} workers, not {wanted}: add a machine, or use fewer workers")]
+    NoRoom { wanted: u32, most: u32 },
+    #[error("the interval must be from {SHORTEST_INTERVAL:?} to a day")]
+    BadInterval,
+    #[error("that would leave {left} stores, and each file has {needed} copies: add a machine first")]
+    TooFewStores { left: usize, needed: usize },
+    #[error("that would leave stores in {left} zones, and each file lies in {needed}: add a machine to its zone first")]
+    TooFewZones { left: usize, needed: usize },
+    #[error("no other serving machine has the role `{0}`: add one that has, first")]
+    LastOfRole(Role),
+    #[error("{0} still has work: run `weir drain {0}` first")]
+    NotDrained(String),
+    #[error("{machine} still holds {copies} copies: run `weir drain {machine}`, which waits until they have moved")]
+    NotEmpty { machine: String, copies: u64 },
+    #[error(
+        "{0} runs a voter, and the voters are fixed. Keep it running, or give its name and address to a new machine \
+         with an empty folder (docs/changing.md)"
+    )]
+    Voter(String),
+}
+
+impl Command for ChangePlan {
+    type Reply = Result<Plan, Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
+        let mut plan = catalog.plan.clone();
+        for machine in self.roster {
+            if plan.wanted.machine(&machine.name).is_none() {
+                plan.in_force.machines.push(machine.clone());
+                plan.wanted.machines.push(machine);
+            }
+        }
+        let before = plan.clone();
+        plan.make(&self.change, &catalog.extents)?;
+        if plan != before {
+            plan.reason = self.change.to_string();
+        }
+        if plan != catalog.plan {
+            catalog.plan = plan;
+            catalog.revise_plan();
+            catalog.enact_if_no_job_runs();
+        }
+        Ok(catalog.plan.clone())
+    }
+}
+
+impl Plan {
+    fn make(&mut self, change: &Change, extents: &Extents) -> Result<(), Refusal> {
+        match change {
+            Change::Rescale(workers) => return self.wanted.rescale(*workers),
+            Change::Interval(interval) if (SHORTEST_INTERVAL..=LONGEST_INTERVAL).contains(interval) => {
+                self.wanted.interval = Some(*interval);
+            }
+            Change::Interval(_) => return Err(Refusal::BadInterval),
+            Change::Add(machine) => return self.wanted.add(machine),
+            Change::Drain(name) => return self.wanted.drain(name),
+            Change::Undrain(name) => return self.wanted.undrain(name),
+            Change::Remove(name) => return self.remove(name, extents),
+            Change::Restart => self.begin_restart(),
+            Change::CancelRestart => (self.restart, self.wanted.resting) = (None, None),
+        }
+        Ok(())
+    }
+
+    fn remove(&mut self, name: &str, extents: &Extents) -> Result<(), Refusal> {
+        if self.wanted.duty_of(name) == Duty::Removed {
+            return Ok(());
+        }
+        let (machine, copies) = (self.wanted.present(name)?, extents.load_of(name).copies);
+        if machine.is_voter {
+            return Err(Refusal::Voter(name.to_owned()));
+        } else if machine.duty == Duty::Serving || self.in_force.duty_of(name) == Duty::Serving {
+            return Err(Refusal::NotDrained(name.to_owned()));
+        } else if copies > 0 {
+            return Err(Refusal::NotEmpty { machine: name.to_owned(), copies });
+        }
+        machine.duty = Duty::Removed;
+        self.strike_off(name);
+        Ok(())
+    }
+}
+
+impl Blueprint {
+    fn rescale(&mut self, workers: u32) -> Result<(), Refusal> {
+        if !self.has_serving(Role::Coordinator) {
+            return Err(Refusal::NoJob);
+        } else if !(1..=MOST_WORKERS).contains(&workers) {
+            return Err(Refusal::BadWorkerCount);
+        }
+        self.deal(workers)
+    }
+
+    fn add(&mut self, new: &PlannedMachine) -> Result<(), Refusal> {
+        if let Some(old) = self.machine(&new.name) {
+            let is_repeat = old.duty != Duty::Removed && old.description == new.description;
+            return if is_repeat { Ok(()) } else { Err(Refusal::NameTaken(new.name.clone())) };
+        } else if new.is_voter {
+            return Err(Refusal::NewVoter);
+        } else if (new.workers > 0 || new.roles.contains(&Role::Coordinator)) && !self.has_serving(Role::Coordinator) {
+            return Err(Refusal::NoJob);
+        } else if self.workers() + u32::from(new.workers) > MOST_WORKERS {
+            return Err(Refusal::BadWorkerCount);
+        }
+        self.machines.push(PlannedMachine { duty: Duty::Serving, ..new.clone() });
+        Ok(())
+    }
+
+    fn drain(&mut self, name: &str) -> Result<(), Refusal> {
+        let machine = self.present(name)?;
+        if std::mem::replace(&mut machine.duty, Duty::Draining) == Duty::Draining {
+            return Ok(());
+        }
+        let roles = machine.roles.clone();
+        let (whole, left) = (self.layout(|it| it.duty != Duty::Removed), self.layout(|it| it.duty == Duty::Serving));
+        let needed = whole.copies();
+        if left.machines < needed {
+            return Err(Refusal::TooFewStores { left: left.machines, needed });
+        } else if left.zones < whole.zones.min(needed) {
+            return Err(Refusal::TooFewZones { left: left.zones, needed: whole.zones.min(needed) });
+        } else if let Some(role) = roles.into_iter().find(|role| !self.has_serving(*role)) {
+            return Err(Refusal::LastOfRole(role));
+        }
+        self.deal(self.workers())
+    }
+
+    fn undrain(&mut self, name: &str) -> Result<(), Refusal> {
+        match std::mem::replace(&mut self.present(name)?.duty, Duty::Serving) {
+            Duty::Serving => Ok(()),
+            _ => self.deal(self.workers()),
+        }
+    }
+
+    fn present(&mut self, name: &str) -> Result<&mut PlannedMachine, Refusal> {
+        let machine = self.machines.iter_mut().find(|it| it.name == name && it.duty != Duty::Removed);
+        machine.ok_or_else(|| Refusal::NoSuchMachine(name.to_owned()))
+    }
+
+    fn has_serving(&self, role: Role) -> bool {
+        self.machines.iter().any(|machine| machine.duty == Duty::Serving && machine.roles.contains(&role))
+    }
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Change::Rescale(workers) => write!(out, "rescaling to {workers} workers"),
+            Change::Interval(interval) => write!(out, "changing the interval to {interval:?}"),
+            Change::Add(machine) => write!(out, "adding {}", machine.name),
+            Change::Drain(name) => write!(out, "draining {name}"),
+            Change::Undrain(name) => write!(out, "taking {name} back into service"),
+            Change::Remove(name) => write!(out, "removing {name}"),
+            Change::Restart => write!(out, "restarting one zone at a time"),
+            Change::CancelRestart => write!(out, "calling off the restart"),
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! The shape that operators want the cluster to have, where that differs from `cluster.toml`.
+//!
+//! A [`Change`] is one command, and only edits what is *wanted*. The coordinator puts that *in force* between two
+//! generations ([`Enact`]), and only then do machines stop or restart processes. Everybody acts on the plan as it is,
+//! and not on how it came about, so a crash halfway through a change needs no special case.
+
+mod blueprint;
+mod change;
+mod enact;
+mod restart;
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+
+pub use blueprint::{Blueprint, Duty, PlannedMachine};
+pub use change::{Change, ChangePlan, Refusal, SHORTEST_INTERVAL};
+pub use enact::{Assignment, AssignmentOf, Enact, PlanNews};
+pub use restart::{Restart, Restarted};
+
+use crate::job::Generation;
+use crate::{Catalog, Context, Event, Query};
+
+/// What has been changed since the cluster was founded. It is empty until the first change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// Grows whenever anything here changes.
+    pub revision: Revision,
+    /// The shape after all changes.
+    pub wanted: Blueprint,
+    /// The shape that the job may still be running in.
+    pub in_force: Blueprint,
+    /// The rolling restart that is under way.
+    pub restart: Option<Restart>,
+    /// The latest change, in words.
+    pub reason: String,
+    /// The last generation of the coordinator that last resigned.
+    pub handed_over_at: Option<Generation>,
+}
+
+/// Numbers the states of a [`Plan`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Revision(pub u64);
+
+impl Plan {
+    /// Whether all that is wanted is in force.
+    pub fn is_enacted(&self) -> bool {
+        self.wanted == self.in_force
+    }
+
+    /// How many workers `machine` runs: the new ones at once, and the old ones until the job has left them.
+    pub fn workers_of(&self, machine: &str) -> Option<u16> {
+        [&self.wanted, &self.in_force].into_iter().filter_map(|it| Some(it.machine(machine)?.workers)).max()
+    }
+}
+
+impl Catalog {
+    /// Tells the stores and the brokers of a change to the plan.
+    fn revise_plan(&mut self) {
+        self.plan.revision.0 += 1;
+        self.extents.follow_plan(&self.plan.wanted);
+        self.log.follow_plan(&self.plan.wanted, &self.sessions);
+    }
+}
+
+pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, _: &Context) {
+    match event {
+        Event::SessionStarted(_) => catalog.log.follow_plan(&catalog.plan.wanted, &catalog.sessions),
+        Event::Tick => catalog.enact_if_no_job_runs(),
+        _ => {}
+    }
+}
+
+/// Asks for the [`Plan`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadPlan;
+
+impl Query for ReadPlan {
+    type Reply = Plan;
+
+    fn answer(&self, catalog: &Catalog) -> Plan {
+        catalog.plan.clone()
+    }
+}
+
+/// Asks for [`Plan::revision`], which is cheap to watch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PlanRevision;
+
+impl Query for PlanRevision {
+    type Reply = Revision;
+
+    fn answer(&self, catalog: &Catalog) -> Revision {
+        catalog.plan.revision
+    }
+}

@@ -1,0 +1,250 @@
+//! The commands that change the shape of a running cluster. Each puts its change in the plan, and then only watches.
+
+use std::env::current_exe;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand};
+use weir_catalog::plan::Duty;
+use weir_cluster::changes::{MachineProgress, Progress, Request};
+use weir_cluster::{LocalCluster, Machine, Ports, Role};
+use weir_console::{Client, Target};
+
+use crate::output::say;
+
+const POLL_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Show each machine's workers and copies, and any change that is under way. See docs/changing.md.
+    Plan {
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Run the job on more workers, or fewer.
+    Rescale {
+        /// How many in all
+        #[arg(long)]
+        workers: u32,
+        #[command(flatten)]
+        watch: Watch,
+    },
+    /// Change the time between checkpoints.
+    Interval {
+        /// Such as 5s
+        #[arg(value_parser = humantime::parse_duration)]
+        interval: Duration,
+        #[command(flatten)]
+        watch: Watch,
+    },
+    /// Take a new machine into the running cluster.
+    Add(Add),
+    /// Move a machine's workers, its leading roles and all its copies to the others.
+    Drain {
+        /// Its name
+        machine: String,
+        /// Let it serve again
+        #[arg(long)]
+        undo: bool,
+        #[command(flatten)]
+        watch: Watch,
+    },
+    /// Take a drained machine out of the cluster for good.
+    Remove {
+        /// Its name
+        machine: String,
+        #[command(flatten)]
+        watch: Watch,
+    },
+    /// Restart every machine, one zone at a time, each once the cluster is whole.
+    Restart {
+        /// Restart no more machines
+        #[arg(long)]
+        cancel: bool,
+        #[command(flatten)]
+        watch: Watch,
+    },
+}
+
+#[derive(Args)]
+pub struct Watch {
+    #[command(flatten)]
+    target: Target,
+    /// Fail if the change is not done by then. It goes on all the same [default: wait until it is done]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+}
+
+#[derive(Args)]
+pub struct Add {
+    /// Its name, which no machine has ever had
+    machine: String,
+    /// The name or IP address of a real machine
+    #[arg(long, required_unless_present = "dir", conflicts_with = "dir")]
+    host: Option<String>,
+    /// Its zone [default: one of its own]
+    #[arg(long)]
+    zone: Option<String>,
+    /// Which of store, log, ledger and coordinator it runs
+    #[arg(long, value_delimiter = ',', default_value = "store", value_parser = |name: &str| serde_json::from_value::<Role>(name.into()))]
+    roles: Vec<Role>,
+    /// How many workers it brings
+    #[arg(long, default_value_t = 0)]
+    workers: u16,
+    #[command(flatten)]
+    watch: Watch,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Command::Plan { target } => show(&target.client()?.get(PLAN_PATH)?),
+            Command::Rescale { workers, watch } => {
+                watch.change(&Request::Rescale(workers), |progress| {
+                    let planned: u32 = progress.machines.iter().map(|it| u32::from(it.planned.workers)).sum();
+                    ensure!(planned == workers, "somebody else has since asked for {planned} workers");
+                    Ok(progress.job.clone())
+                })?;
+                Ok(say!("The job runs on {workers} workers, and has committed there.")?)
+            }
+            Command::Interval { interval, watch } => {
+                let waiting = || "the coordinator has yet to take it up".to_owned();
+                watch.change(&Request::Interval(interval), |progress| Ok((!progress.is_enacted).then(waiting)))?;
+                Ok(say!("Checkpoints come every {}.", humantime::format_duration(interval))?)
+            }
+            Command::Add(add) => add.run(),
+            Command::Drain { machine, undo: false, watch } => drain(&machine, &watch),
+            Command::Drain { machine, undo: true, watch } => {
+                watch
+                    .change(&Request::Undrain(machine.clone()), |progress| until(progress, &machine, Duty::Serving))?;
+                Ok(say!("{machine} serves again.")?)
+            }
+            Command::Remove { machine, watch } => {
+                watch.change(&Request::Remove(machine.clone()), |_| Ok(None))?;
+                Ok(say!(
+                    "{machine} is removed, and stops by itself. See that nothing starts it, and delete its folder."
+                )?)
+            }
+            Command::Restart { cancel: false, watch } => {
+                watch.change(&Request::Restart, |progress| Ok(progress.restart.clone().or(progress.job.clone())))?;
+                Ok(say!("The restart is over.")?)
+            }
+            Command::Restart { cancel: true, watch } => {
+                watch.change(&Request::CancelRestart, |_| Ok(None))?;
+                Ok(say!("No more machines will restart.")?)
+            }
+        }
+    }
+}
+
+const PLAN_PATH: &str = "/api/plan";
+
+impl Watch {
+    /// Asks for a change, and prints what `remaining` makes of the progress until that is nothing.
+    fn change(&self, request: &Request, remaining: impl Fn(&Progress) -> Result<Option<String>>) -> Result<Progress> {
+        self.wait(&self.submit(request)?, remaining)
+    }
+
+    fn submit(&self, request: &Request) -> Result<Client> {
+        let client = self.target.client()?;
+        client.post::<_, ()>("/api/changes", request)?;
+        Ok(client)
+    }
+
+    fn wait(&self, client: &Client, remaining: impl Fn(&Progress) -> Result<Option<String>>) -> Result<Progress> {
+        let (started, mut shown) = (Instant::now(), String::new());
+        loop {
+            // Machines come and go during a change, and another will answer.
+            let state = match client.get::<Progress>(PLAN_PATH) {
+                Ok(progress) => match remaining(&progress)? {
+                    Some(state) => state,
+                    None => return Ok(progress),
+                },
+                Err(error) => error.to_string(),
+            };
+            if self.timeout.is_some_and(|timeout| started.elapsed() > timeout) {
+                bail!("the change is not done yet: {state}. It goes on: see `weir plan`");
+            }
+            if state != shown {
+                say!("{:>6.1} s  {state}", started.elapsed().as_secs_f64())?;
+                shown = state;
+            }
+            std::thread::sleep(POLL_PAUSE);
+        }
+    }
+}
+
+fn find<'a>(progress: &'a Progress, name: &str) -> Result<&'a MachineProgress> {
+    progress.machines.iter().find(|it| it.planned.name == name).with_context(|| format!("{name} has been removed"))
+}
+
+/// What remains until the machine `name` does its `duty`, and the job has committed accordingly.
+fn until(progress: &Progress, name: &str, duty: Duty) -> Result<Option<String>> {
+    let machine = find(progress, name)?;
+    ensure!(machine.planned.duty == duty, "somebody else has since changed the plan for {name}");
+    Ok(machine.remaining.clone().or(progress.job.clone()))
+}
+
+fn drain(name: &str, watch: &Watch) -> Result<()> {
+    let progress = watch.change(&Request::Drain(name.to_owned()), |progress| until(progress, name, Duty::Draining))?;
+    say!("{name} is empty: it has no workers and no copies, and leads neither partitions nor the job.")?;
+    if find(&progress, name)?.planned.is_voter {
+        say!(
+            "It still runs a voter, and the voters are fixed, so it cannot be removed. While it is off, the cluster \
+             cannot lose another voter's zone.\nTo replace it: stop it, start a machine with its name, its address \
+             and an empty folder (never format that), and run `weir drain {name} --undo`."
+        )?;
+    } else {
+        say!("Take it out with `weir remove {name}`, or let it serve again with `weir drain {name} --undo`.")?;
+    }
+    Ok(())
+}
+
+impl Add {
+    fn run(self) -> Result<()> {
+        let Add { machine: name, host, zone, roles, workers, watch } = self;
+        let (host, ports) = (host.unwrap_or("127.0.0.1".into()), Ports::default());
+        let mut machine = Machine { name: name.clone(), zone, host, roles, workers, most_workers: None, ports };
+        let local = watch.target.dir().map(|dir| LocalCluster::open(current_exe()?, dir)).transpose()?;
+        if let Some(cluster) = &local {
+            // A second try must ask for the same ports as the first.
+            let progress: Progress = watch.target.client()?.get(PLAN_PATH)?;
+            match find(&progress, &name).ok().and_then(|known| known.description()) {
+                Some(known) => (machine.ports, machine.most_workers) = (known.ports, known.most_workers),
+                None if cluster.config().machine(&name).is_ok() => {}
+                None => cluster.equip(&mut machine)?,
+            }
+        }
+        let client = watch.submit(&Request::Add(machine))?;
+        match &local {
+            Some(cluster) => cluster.start_added(&name)?,
+            None => {
+                say!("Copy cluster.toml to it as it is, and start `weir machine --name {name}`. Do not format it.")?
+            }
+        }
+        watch.wait(&client, |progress| until(progress, &name, Duty::Serving))?;
+        Ok(say!("{name} has joined.")?)
+    }
+}
+
+fn show(progress: &Progress) -> Result<()> {
+    say!("{:<10} {:<10} {:<9} {:>7} {:>8} {:>9}", "MACHINE", "ZONE", "DUTY", "WORKERS", "COPIES", "MiB")?;
+    for MachineProgress { planned, copies, bytes, remaining } in &progress.machines {
+        let duty = match (planned.duty, remaining) {
+            (Duty::Serving, _) => "serving",
+            (_, Some(_)) => "draining",
+            (_, None) => "empty",
+        };
+        say!(
+            "{:<10} {:<10} {duty:<9} {:>7} {copies:>8} {:>9}",
+            planned.name,
+            planned.zone,
+            planned.workers,
+            bytes >> 20
+        )?;
+    }
+    say!("\ninterval {}", humantime::format_duration(progress.interval))?;
+    let of_machines = progress.machines.iter().map(|machine| &machine.remaining);
+    let mut remaining = of_machines.chain([&progress.restart, &progress.job]).flatten();
+    Ok(remaining.try_for_each(|what| say!("waiting: {what}"))?)
+}

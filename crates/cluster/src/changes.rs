@@ -1,0 +1,195 @@
+//! Changing the shape of a running cluster, and seeing how far that has got.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use weir_catalog::extents::LoadOf;
+use weir_catalog::job::CurrentCoordinator;
+use weir_catalog::log::Survey;
+use weir_catalog::plan::{Change, ChangePlan, Duty, Plan, PlannedMachine, ReadPlan};
+use weir_catalog::sessions::{self, ListSessions, NodeId};
+use weir_engine::report::JobReport;
+use weir_meta::{Identity, Meta};
+
+use crate::machine::Site;
+use crate::status::{QUORUM_PATIENCE, ask_coordinators};
+use crate::{Config, Machine, Role};
+
+/// Long enough for a new leader of the voters.
+const SUBMIT_PATIENCE: Duration = Duration::from_secs(8);
+
+/// A change that an operator asks for. Asking twice is the same as asking once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Request {
+    /// Run this many workers in all.
+    Rescale(u32),
+    /// Take a checkpoint this often.
+    Interval(#[serde(with = "humantime_serde")] Duration),
+    /// Take in this machine.
+    Add(Machine),
+    /// Move all work and copies off the machine of this name.
+    Drain(String),
+    /// Let it serve again.
+    Undrain(String),
+    /// Forget it, once it is empty.
+    Remove(String),
+    /// Restart every machine, a zone at a time.
+    Restart,
+    /// Restart no more.
+    CancelRestart,
+}
+
+/// The plan, and what remains to be done of it, in words.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Progress {
+    /// The time between checkpoints.
+    #[serde(with = "humantime_serde")]
+    pub interval: Duration,
+    /// Whether the coordinator has put all that is wanted in force.
+    pub is_enacted: bool,
+    /// Why the job has not yet committed on just the workers that are wanted.
+    pub job: Option<String>,
+    /// Whose turn it is to restart.
+    pub restart: Option<String>,
+    /// Every machine that has not been removed.
+    pub machines: Vec<MachineProgress>,
+}
+
+/// One machine of a [`Progress`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MachineProgress {
+    /// What the plan says of it.
+    pub planned: PlannedMachine,
+    /// How many copies its store holds.
+    pub copies: u64,
+    /// Their size.
+    pub bytes: u64,
+    /// What keeps it from serving, or from being empty if it is draining.
+    pub remaining: Option<String>,
+}
+
+impl MachineProgress {
+    /// How it was described, if it was added to the running cluster.
+    pub fn description(&self) -> Option<Machine> {
+        toml::from_str(self.planned.description.as_ref()?).ok()
+    }
+}
+
+/// Puts a change in the plan. The cluster then carries it out, whatever becomes of the caller.
+pub async fn submit(site: &Site, request: Request) -> Result<()> {
+    let submit = async {
+        let plan = site.voters.query(ReadPlan).await?;
+        let config = site.config().following(&plan);
+        let roster = config.machines.iter().map(|machine| config.planned(machine)).collect();
+        let change = change_of(request, config)?;
+        let meta = Meta::join(&site.host, Identity::tool(site.config().id, site.config().addresses(Role::Meta))).await;
+        let outcome = meta.execute(ChangePlan { roster, change }).await;
+        site.host.spawn(meta.leave()).detach();
+        outcome.map(drop).context("nothing was changed")
+    };
+    let outcome = site.host.timeout(SUBMIT_PATIENCE, submit).await;
+    outcome.ok().context("the voters do not answer, so the change may or may not be made: it is safe to ask again")?
+}
+
+fn change_of(request: Request, mut config: Config) -> Result<Change> {
+    Ok(match request {
+        Request::Rescale(workers) => Change::Rescale(workers),
+        Request::Interval(interval) => Change::Interval(interval),
+        Request::Add(machine) => {
+            let is_voter = machine.roles.contains(&Role::Meta);
+            ensure!(!is_voter, weir_catalog::plan::Refusal::NewVoter);
+            // The catalog tells a repeated request from a name that is taken.
+            if config.machine(&machine.name).is_err() {
+                config.machines.push(machine.clone());
+                config.check().context("nothing was changed")?;
+            }
+            Change::Add(PlannedMachine { description: Some(toml::to_string(&machine)?), ..config.planned(&machine) })
+        }
+        Request::Drain(name) => Change::Drain(name),
+        Request::Undrain(name) => Change::Undrain(name),
+        Request::Remove(name) => Change::Remove(name),
+        Request::Restart => Change::Restart,
+        Request::CancelRestart => Change::CancelRestart,
+    })
+}
+
+/// How far the cluster is from its plan.
+pub async fn progress(site: &Site) -> Result<Progress> {
+    let looking = site.host.timeout(QUORUM_PATIENCE, look(site)).await;
+    looking.ok().context("the voters do not answer: see `weir status`")?
+}
+
+async fn look(site: &Site) -> Result<Progress> {
+    let voters = &site.voters;
+    let plan = voters.query(ReadPlan).await?;
+    let config = site.config().following(&plan);
+    let planned = |it: &Machine| plan.wanted.machine(&it.name).cloned().unwrap_or_else(|| config.planned(it));
+    let machines: Vec<_> = config.machines.iter().map(planned).collect();
+    let (sessions, (log, _), coordinator, loads) = tokio::try_join!(
+        voters.query(ListSessions::default()),
+        voters.query(Survey),
+        voters.query(CurrentCoordinator),
+        try_join_all(machines.iter().map(|machine| voters.query(LoadOf(machine.name.clone())))),
+    )?;
+    let report = ask_coordinators(&site.host, &config).await.map(|(_, report)| report);
+    let job = (config.workers() > 0).then(|| job_remaining(&plan, &machines, report)).flatten();
+
+    let leaders = log.leaders();
+    let describe = |(planned, load): (PlannedMachine, weir_catalog::extents::Load)| {
+        let name = &planned.name;
+        let own = || sessions.iter().filter(|session| session.is_up && session.node.machine == *name);
+        let leads = own().filter_map(|it| log.broker_of(it.id)).any(|broker| leaders.contains(&Some(broker.id)));
+        let remaining = if planned.duty == Duty::Serving {
+            let absent = planned.roles.iter().find(|&&role| own().all(|session| session.node.role != role));
+            absent.map(|role| format!("the {role} of {name} has not joined"))
+        } else if plan.in_force.duty_of(name) == Duty::Serving {
+            Some(format!("the job has not yet left {name}"))
+        } else if coordinator.as_ref().is_some_and(|session| session.node.machine == *name) {
+            Some(format!("{name} still coordinates the job"))
+        } else if leads {
+            Some(format!("{name} still leads partitions, since no other broker can"))
+        } else {
+            (load.copies > 0).then(|| format!("{name} still holds {} copies, {} MiB", load.copies, load.bytes >> 20))
+        };
+        MachineProgress { planned, copies: load.copies, bytes: load.bytes, remaining }
+    };
+    Ok(Progress {
+        interval: config.settings.interval,
+        is_enacted: plan.is_enacted(),
+        job,
+        restart: restart_remaining(&plan),
+        machines: machines.into_iter().zip(loads).map(describe).collect(),
+    })
+}
+
+fn job_remaining(plan: &Plan, machines: &[PlannedMachine], report: Option<JobReport>) -> Option<String> {
+    let Some(report) = report else { return Some("no coordinator leads the job".into()) };
+    if let Some(problem) = report.problem {
+        return Some(format!("the job is not committing: {problem}"));
+    }
+    let active = machines.iter().filter(|machine| plan.wanted.resting.as_ref() != Some(&machine.zone));
+    let nodes = active.flat_map(|it| {
+        (0..it.workers.into()).map(|index| NodeId { machine: it.name.clone(), role: sessions::Role::Worker, index })
+    });
+    let wanted: BTreeSet<_> = nodes.map(|node| node.to_string()).collect();
+    let running: BTreeSet<_> = report.workers.into_iter().map(|worker| worker.name).collect();
+    if let Some(absent) = wanted.difference(&running).next() {
+        return Some(format!("the job runs on {} workers, and not yet on {absent}", running.len()));
+    } else if !plan.is_enacted() || running != wanted {
+        return Some("the job is taking a checkpoint to switch at".into());
+    }
+    let began_at_ms = report.recoveries.back().map(|restart| restart.began_at_ms);
+    let has_committed = report.checkpoints.back().map(|checkpoint| checkpoint.committed_at_ms) > began_at_ms;
+    (!has_committed).then(|| format!("the job runs on {} workers, and has yet to commit", running.len()))
+}
+
+fn restart_remaining(plan: &Plan) -> Option<String> {
+    let waiting = &plan.restart.as_ref()?.waiting;
+    let (zone, machines) = waiting.first_key_value()?;
+    let names = machines.iter().cloned().collect::<Vec<_>>().join(", ");
+    Some(format!("zone {zone} restarts {names} once the cluster is whole; zones after it: {}", waiting.len() - 1))
+}

@@ -1,0 +1,121 @@
+//! A planned change: wait for the new workers, take a checkpoint, and begin a generation right after its commit.
+//!
+//! That is the same restart as after a failure. Only its moment is chosen, so that next to nothing is read twice.
+
+use std::time::Duration;
+
+use weir_catalog::plan::{Assignment, Enact};
+use weir_runtime::{Moment, faults};
+
+use super::{Coordinator, Effect, KEPT_RECOVERIES, Phase, push_bounded, tell_all};
+use crate::coordinator::run::{Run, Step};
+use crate::protocol::Order;
+use crate::report::RecoveryReport;
+
+/// How long new workers are waited for. Those that come later join after some later commit.
+const GATHERING: Duration = Duration::from_secs(8);
+/// How long the last checkpoint is waited for. The change may be meant to cure what holds it up.
+const CLOSING: Duration = Duration::from_secs(30);
+
+/// What the plan asks, and has not got yet.
+#[derive(Debug)]
+pub(super) struct Switch {
+    enact: Enact,
+    reason: String,
+    /// Whether the workers are still awaited, or else the checkpoint.
+    is_gathering: bool,
+    /// When that wait ends.
+    until: Moment,
+}
+
+impl Coordinator {
+    pub(super) fn replan(&mut self, now: Moment, assignment: Assignment) {
+        let Assignment { revision, is_pending, should_hand_over, interval, places, reason, .. } = assignment;
+        self.roster.replan(&places);
+        self.crowd = (!places.is_empty()).then(|| self.roster.expected());
+        if let Some(interval) = interval {
+            let before = std::mem::replace(&mut self.settings.interval, interval);
+            if let Phase::Running(Run { step: Step::Open { barrier_at }, .. }) = &mut self.phase
+                && interval < before
+            {
+                *barrier_at = (now + interval).min(*barrier_at);
+            }
+        }
+        let enact = Enact { revision, hands_over: should_hand_over };
+        let switch = Switch { enact, reason, is_gathering: true, until: now + GATHERING };
+        self.switch = (is_pending || should_hand_over).then_some(switch);
+    }
+
+    /// When the switch stops waiting. A durable step is always waited for.
+    pub(super) fn switch_due(&self) -> Option<Moment> {
+        let Phase::Running(run) = &self.phase else { return None };
+        self.switch.as_ref().map(|switch| switch.until).filter(|_| !matches!(run.step, Step::Completing { .. }))
+    }
+
+    /// Takes the switch as far as it can go now.
+    pub(super) fn pursue_switch(&mut self, now: Moment) {
+        let Some(switch) = &mut self.switch else { return };
+        if !matches!(self.phase, Phase::Running(_)) {
+            return self.enact();
+        }
+        if switch.is_gathering {
+            if now < switch.until && !self.roster.is_complete() {
+                return;
+            }
+            (switch.is_gathering, switch.until) = (false, now + CLOSING);
+            if !switch.enact.hands_over && !self.has_better_workers(now) {
+                return self.enact();
+            }
+        }
+        if self.switch_due().is_some_and(|due| due <= now) {
+            faults::reached("switch-gives-up-on-checkpoint");
+            self.restart(now, "no checkpoint could be taken before a change".to_owned(), Duration::ZERO);
+            self.enact();
+        } else if let Phase::Running(Run { step: Step::Open { barrier_at }, .. }) = &mut self.phase {
+            *barrier_at = now;
+        }
+    }
+
+    /// Ends the generation, whose last checkpoint has just been committed, unless the new workers are still awaited.
+    pub(super) fn switch_after_commit(&mut self, now: Moment) {
+        let Some(switch) = self.switch.as_ref().filter(|switch| !switch.is_gathering) else { return };
+        faults::reached("planned-switch");
+        if !switch.enact.hands_over {
+            self.change(now, switch.reason.clone());
+        }
+        self.enact();
+    }
+
+    /// Begins a new generation, though nothing has failed.
+    pub(super) fn change(&mut self, now: Moment, cause: String) {
+        tracing::info!("beginning a new generation: {cause}");
+        let report = RecoveryReport {
+            began_at_ms: self.wall_clock_ms(now),
+            cause,
+            is_failure: false,
+            is_planned: true,
+            took: None,
+        };
+        push_bounded(&mut self.report.recoveries, report, KEPT_RECOVERIES);
+        self.prepare(now, Duration::ZERO);
+    }
+
+    /// Whether a new generation would have more workers, or be rid of some that the plan does not want.
+    pub(super) fn has_better_workers(&mut self, now: Moment) -> bool {
+        let Phase::Running(run) = &self.phase else { return false };
+        let chosen = self.roster.choose(now);
+        let are_wanted = |members: &[_]| members.iter().all(|member| self.roster.wants(member));
+        (are_wanted(&chosen), chosen.len()) > (are_wanted(&run.members), run.members.len())
+    }
+
+    fn enact(&mut self) {
+        let Some(Switch { enact, reason, .. }) = self.switch.take() else { return };
+        if enact.hands_over {
+            tracing::info!("handing the job over to another coordinator: {reason}");
+            if let Phase::Running(run) = std::mem::replace(&mut self.phase, Phase::Resigned) {
+                tell_all(&mut self.effects, &run, Order::Stop(run.generation));
+            }
+        }
+        self.effects.push_back(Effect::Enact(enact));
+    }
+}

@@ -1,0 +1,66 @@
+//! Changes of shape: in a storm, and in a calm, where they must cost no recovery and no time.
+
+use std::time::Duration;
+
+use weir_catalog::log::Survey;
+use weir_catalog::plan::Change;
+use weir_simulation::{Operator, Shape, Trial, story_with_changes};
+use weir_simulator::check_seeds;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn seeds_that_change_the_shape_in_a_storm_pass() {
+    let summary = check_seeds(0..200, story_with_changes);
+    for case in ["planned-switch", "coordinator-hands-over", "store-changes-duty", "machine-restarts-in-turn"] {
+        assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
+    }
+}
+
+#[test]
+fn in_a_calm_a_change_waits_for_no_barrier_and_is_no_recovery() {
+    check_seeds(0..4, async |simulation| {
+        let mut shape = Shape { is_changeable: true, ..Shape::usual(8) };
+        shape.job.interval = SECOND * 40;
+        let trial = Trial::start(&simulation, shape).await;
+        let operator = Operator::new(&simulation, &trial.cluster);
+        trial.expect_progress().await;
+        let before = operator.expect_done().await;
+        let since_ms = before.checkpoints.back().unwrap().committed_at_ms;
+
+        let drain = |name: &str| Change::Drain(name.into());
+        for change in [Change::Rescale(20), Change::Rescale(5), drain("m1"), drain("m2"), Change::Undrain("m2".into())]
+        {
+            let began = simulation.elapsed();
+            operator.ask(change.clone()).await.unwrap();
+            let report = operator.expect_done().await;
+            assert!(simulation.elapsed() - began < SECOND * 10, "{change} took {:?}", simulation.elapsed() - began);
+            assert_eq!(report.recoveries.back().unwrap().cause, change.to_string());
+            assert!(
+                report.recoveries.iter().all(|it| it.is_planned || it.began_at_ms < since_ms),
+                "{change}: {:?}",
+                report.recoveries
+            );
+        }
+        let (log, _) = trial.cluster.query(Survey).await;
+        let drained = log.brokers.iter().find(|broker| broker.address.host == "m1").unwrap();
+        assert!(!log.leaders().contains(&Some(drained.id)));
+
+        operator.ask(Change::Restart).await.unwrap();
+        let report = operator.expect_done().await;
+        assert!(
+            report.recoveries.iter().all(|it| it.is_planned || it.began_at_ms < since_ms),
+            "{:?}",
+            report.recoveries
+        );
+        assert!(trial.cluster.machines.iter().all(|machine| machine.process("store").starts() == 2));
+
+        operator.ask(Change::Interval(SECOND)).await.unwrap();
+        simulation.sleep(SECOND * 6).await;
+        assert!(operator.expect_done().await.committed.0 >= report.committed.0 + 5);
+        trial.finish().await;
+    });
+}
