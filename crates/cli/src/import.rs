@@ -12,12 +12,14 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use siphasher::sip::SipHasher13;
+use weir::ask::Question;
 use weir::import::{ImportPart, ImportPlan, Options};
 use weir_clients::load::{Town, Workload};
 use weir_cluster::{Config, LocalCluster};
 use weir_oracle::History;
 
 use crate::clients::read_meters;
+use crate::job::ask_here;
 use crate::output::{say, unless_reader_left};
 use crate::program::check_build;
 
@@ -30,7 +32,7 @@ pub struct Import {
     #[arg(long, conflicts_with = "dir")]
     config: Option<PathBuf>,
     /// What to import. For billing it is CSV: meter,start,seen,milli_wh. See docs/import.md
-    #[arg(required_unless_present_any = ["history", "discard_parts"], conflicts_with = "history")]
+    #[arg(required_unless_present_any = ["history", "discard_parts", "savepoint"], conflicts_with = "history")]
     files: Vec<PathBuf>,
     #[command(flatten)]
     origin: Origin,
@@ -40,6 +42,12 @@ pub struct Import {
     /// Forget the parts that are in, so as to start over with another input or another N
     #[arg(long, conflicts_with_all = ["files", "history", "part"])]
     discard_parts: bool,
+    /// Start from the folder that `weir savepoint export` has written. See docs/changing.md
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["files", "history", "part", "discard_parts"])]
+    savepoint: Option<PathBuf>,
+    /// Say that this cluster's input will get no record that the savepoint has counted
+    #[arg(long, requires = "savepoint")]
+    new_input: bool,
 }
 
 /// What `--part` says.
@@ -70,6 +78,11 @@ impl Import {
         config.operator_credentials()?;
         if self.discard_parts {
             return weir::import::discard_parts(&config.import_launch(None));
+        }
+        if let Some(folder) = &self.savepoint {
+            let options = Options { threads: self.origin.import_threads, part: None };
+            let question = Question::Import { folder: folder.clone(), is_new_input: self.new_input, options };
+            return Ok(say!("Imported the state of {}.", ask_here(&config, None, &question)?.epoch)?);
         }
         let is_awaited = config.settings.awaits_import;
         ensure!(self.part.is_none() || is_awaited, "--part needs a cluster that was made with --awaits-import");
@@ -138,7 +151,9 @@ impl Input {
             (Source::Files(files), Some(job)) => {
                 check_build(job)?;
                 let mut command = Command::new(job);
-                command.arg("import").env(weir::Launch::VARIABLE, config.import_launch(options.part).to_variable());
+                let mut launch = config.import_launch(options.part);
+                launch.settings.program.digest = Some(weir_cluster::machine::digest_of(job)?);
+                command.arg("import").env(weir::Launch::VARIABLE, launch.to_variable());
                 command.args(["--options", &serde_json::to_string(&options)?, "--"]).args(files);
                 let status = command.status().with_context(|| format!("cannot run {}", job.display()))?;
                 ensure!(status.success(), "the job's import failed ({status})");

@@ -5,6 +5,7 @@ mod clients;
 mod cluster;
 mod credentials;
 mod import;
+mod job;
 mod measure;
 mod new;
 mod output;
@@ -40,6 +41,13 @@ enum Command {
     Status(cluster::Status),
     #[command(flatten)]
     Change(change::Command),
+    /// Change the job's program and keep its state, or refuse if the new one cannot read it. See docs/changing.md.
+    Upgrade(job::Upgrade),
+    /// Keep checkpoints under a name, to look into or to export.
+    #[command(subcommand)]
+    Savepoint(job::Savepoint),
+    /// Show one key's state, as of the latest complete checkpoint.
+    Lookup(job::Lookup),
     /// Stop a cluster on this computer, and keep its data.
     Down(cluster::Down),
     /// Send the readings of simulated meters, or a workload program's records, to the log.
@@ -93,6 +101,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Meters(meters) => meters.run(),
         Command::Status(status) => status.run(),
         Command::Change(change) => change.run(),
+        Command::Upgrade(upgrade) => upgrade.run(),
+        Command::Savepoint(savepoint) => savepoint.run(),
+        Command::Lookup(lookup) => lookup.run(),
         Command::Down(down) => down.run(),
         Command::Load(load) => load.run(),
         Command::Verify(verify) => verify.run(),

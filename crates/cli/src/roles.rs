@@ -24,6 +24,11 @@ pub enum Command {
     Coordinator,
     #[command(hide = true)]
     Worker,
+    #[command(hide = true)]
+    Ask {
+        #[arg(long)]
+        question: String,
+    },
 }
 
 /// This program doubles as that of the billing job.
@@ -48,10 +53,11 @@ impl Command {
                 Some(place.name.clone())
             }
             Command::Coordinator | Command::Worker => weir::Launch::machine(),
+            Command::Ask { .. } => None,
         }
     }
 
-    /// Returns only with an error.
+    /// A role returns only with an error.
     pub fn run(self) -> Result<()> {
         match self {
             Command::Meta(place) => place.vote(),
@@ -59,6 +65,11 @@ impl Command {
             Command::Log(place) => place.serve(Role::Log, log),
             Command::Ledger(place) => place.serve(Role::Ledger, ledger),
             Command::Coordinator | Command::Worker => billing(),
+            Command::Ask { question } => {
+                let question: weir::ask::Question = serde_json::from_str(&question)?;
+                question.answer_aloud(&weir::Launch::from_environment()?, weir_billing::billing);
+                Ok(())
+            }
         }
     }
 }

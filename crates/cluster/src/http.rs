@@ -1,6 +1,8 @@
 //! Asking machines' consoles.
 
+use reqwest::{Method, RequestBuilder};
 use rustls::ClientConfig;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_runtime::{Credentials, Host};
 
@@ -22,12 +24,25 @@ impl Peers {
 
     /// The JSON page at `path` on `machine`, if it answers. The caller limits the time.
     pub async fn get<T: DeserializeOwned>(&self, machine: &Machine, path: &str) -> Option<T> {
+        read(self.request(machine, Method::GET, path)).await
+    }
+
+    /// Like [`Peers::get`], for a request with a `body`.
+    pub async fn post<T: DeserializeOwned>(&self, machine: &Machine, path: &str, body: &impl Serialize) -> Option<T> {
+        read(self.request(machine, Method::POST, path).json(body)).await
+    }
+
+    fn request(&self, machine: &Machine, method: Method, path: &str) -> RequestBuilder {
         let tls = self.credentials.as_ref().map(|credentials| ClientConfig::clone(&credentials.client()));
         let url = machine.console_url(tls.is_some()) + path;
-        let response = console_client(tls).get(url).send().await.ok()?.error_for_status().ok()?;
-        response.content_length().filter(|&length| length <= LARGEST_RESPONSE_BYTES)?;
-        response.json().await.ok()
+        console_client(tls).request(method, url)
     }
+}
+
+async fn read<T: DeserializeOwned>(request: RequestBuilder) -> Option<T> {
+    let response = request.send().await.ok()?.error_for_status().ok()?;
+    response.content_length().filter(|&length| length <= LARGEST_RESPONSE_BYTES)?;
+    response.json().await.ok()
 }
 
 /// A client that trusts only whom `tls` trusts, and that no proxy or redirection leads elsewhere. It is cheap to make.

@@ -19,6 +19,7 @@
 pub mod changes;
 mod config;
 mod http;
+pub mod job;
 mod local;
 pub mod machine;
 mod monitor;

@@ -15,13 +15,15 @@ use weir_engine::stored::{check_fit, look_up};
 use weir_engine::{Job, Pipeline};
 
 use crate::import::{self, Import, in_session};
-use crate::{Launch, export};
+use crate::{BUILD, Launch, export};
 
 /// One request to a job's program.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     /// Whether it can carry on from the latest checkpoint. The answer is a [`Fit`].
     Check {
+        /// The asker's [`BUILD`], which must be the program's too.
+        build: String,
         /// What it may do without.
         drops: BTreeSet<String>,
     },
@@ -67,7 +69,11 @@ impl Question {
     pub fn answer_aloud(self, launch: &Launch, lay_out: impl Fn(&Pipeline) + Clone + Sync + 'static) {
         let job = Job::new(lay_out.clone());
         match self {
-            Question::Check { drops } => print(in_session(launch, async |it| check_fit(it, &job, &drops).await)),
+            Question::Check { build, .. } if build != BUILD => print::<Fit>(Err(anyhow::anyhow!(
+                "the program was built with Weir {BUILD}, and the cluster runs Weir {build}. Nothing was changed. \
+                 Build it again from the same source"
+            ))),
+            Question::Check { drops, .. } => print(in_session(launch, async |it| check_fit(it, &job, &drops).await)),
             Question::LookUp(lookup) => print(in_session(launch, async |it| look_up(it, &job, &lookup).await)),
             Question::Export { savepoint, folder } => {
                 print(in_session(launch, async |it| export::write(it, &job, &savepoint, &folder).await));
@@ -80,7 +86,7 @@ impl Question {
     }
 }
 
-fn print(outcome: Result<impl Serialize>) {
+fn print<T: Serialize>(outcome: Result<T>) {
     let outcome = outcome.map_err(|error| format!("{error:#}"));
     println!("\n{}", serde_json::to_string(&outcome).expect("an answer can always be written as JSON"));
 }

@@ -19,17 +19,26 @@ use weir_catalog::job::ImportPart;
 use weir_catalog::sessions::ClusterId;
 use weir_engine::{Connections, QueueBound};
 use weir_meta::Identity;
-use weir_runtime::Address;
+use weir_runtime::{Address, Format};
 
 pub(crate) use plan::{remember_plan, remembered_plan};
 pub use role::{Node, Role};
 pub use security::Security;
 pub use spread::Spread;
 
+const FORMAT: Format = Format { name: "cluster.toml", version: 1 };
+
+fn first_format() -> u32 {
+    1
+}
+
 /// The description of a cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// The version of this file's format.
+    #[serde(default = "first_format")]
+    pub format: u32,
     /// 128 random bits that tell this cluster from all others. They also key its hashes, so they are a secret.
     pub id: ClusterId,
     /// What applies to all machines.
@@ -277,6 +286,8 @@ impl std::str::FromStr for Config {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Config> {
+        // It comes first, since another format has other fields.
+        text.parse::<toml::Table>()?.get("format").map_or(Ok(()), |format| FORMAT.check(format))?;
         let config: Config = toml::from_str(text)?;
         config.check()?;
         Ok(config)

@@ -70,6 +70,7 @@ impl Config {
         let first = if count > SMALL_CLUSTER { core } else { 0 };
         hosting.iter().cycle().skip(first).take(workers.into()).for_each(|&index| machines[index].workers += 1);
         Ok(Config {
+            format: super::FORMAT.version,
             id: ClusterId(rand::random()),
             settings,
             security: None,

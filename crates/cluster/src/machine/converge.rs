@@ -63,11 +63,10 @@ pub(super) async fn supervise(site: &Site, folder: &Rc<Folder>, launcher: &Launc
 
 /// Starts the processes that are lacking, and stops those that are not wanted. The others are left alone.
 fn converge(site: &Site, folder: &Rc<Folder>, launcher: &Launcher, running: &mut BTreeMap<String, Task>) {
-    let (config, machine) = (site.config(), site.machine());
     let mut before = std::mem::take(running);
-    for node in machine.nodes() {
+    for node in site.machine().nodes() {
         let start = || {
-            let (program, folder): (Program, _) = (launcher.program(&config, &machine, node), folder.clone());
+            let (program, folder): (Program, _) = (launcher.program(site, node), folder.clone());
             site.host.spawn(async move { program.keep_running(&folder).await })
         };
         running.insert(node.name(), before.remove(&node.name()).unwrap_or_else(start));

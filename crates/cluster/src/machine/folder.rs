@@ -6,9 +6,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use weir_runtime::Format;
 
 use crate::config::{Config, Machine};
 
+/// Which files and folders it has, and the form of those that have no version of their own.
+const FORMAT: Format = Format { name: "the machine's folder", version: 1 };
 /// How long the processes of a killed machine get to die.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 /// A log that outgrows this is set aside, in place of the one set aside before.
@@ -23,6 +26,8 @@ pub(super) struct Folder {
 impl Folder {
     /// Takes the folder, which may be missing or empty, for `machine`.
     pub fn take(dir: &Path, config: &Config, machine: &Machine) -> Result<Folder> {
+        let format = read_note(&dir.join("format"));
+        format.iter().try_for_each(|it| FORMAT.check(it)).with_context(|| format!("cannot use {}", dir.display()))?;
         fs::create_dir_all(dir.join("logs")).with_context(|| format!("cannot create {}", dir.display()))?;
         let path = dir.canonicalize()?;
         let lock = File::options().read(true).append(true).create(true).open(path.join("lock"))?;
@@ -36,6 +41,9 @@ impl Folder {
 
         let folder = Folder { path, lock };
         folder.check_owner(config, machine)?;
+        if format.is_none() {
+            write_note(&folder.path.join("format"), &FORMAT.version.to_string())?;
+        }
         for node in machine.nodes() {
             fs::create_dir_all(folder.path.join(node.name()))?;
         }
@@ -48,13 +56,9 @@ impl Folder {
     fn check_owner(&self, config: &Config, machine: &Machine) -> Result<()> {
         let file = self.path.join("owner");
         let us = format!("machine {} of cluster {:08x}", machine.name, config.id.0 >> 96);
-        // A power cut before the sync leaves nothing, or zeros. No process had started by then.
-        match fs::read_to_string(&file).unwrap_or_default().trim_matches(['\0', '\n']) {
-            "" => {
-                fs::write(&file, format!("{us}\n"))?;
-                File::open(&file)?.sync_all()?;
-            }
-            owner => ensure!(
+        match read_note(&file) {
+            None => write_note(&file, &us)?,
+            Some(owner) => ensure!(
                 owner == us,
                 "{} belongs to {owner}, not to {us}. Nothing was changed. Check --dir, --name and --config",
                 self.path.display()
@@ -62,6 +66,16 @@ impl Folder {
         }
         Ok(())
     }
+}
+
+/// A file of one line. A power cut before its sync leaves nothing, or zeros, and no process had started by then.
+fn read_note(path: &Path) -> Option<String> {
+    Some(fs::read_to_string(path).ok()?.trim_matches(['\0', '\n']).to_owned()).filter(|note| !note.is_empty())
+}
+
+fn write_note(path: &Path, note: &str) -> io::Result<()> {
+    fs::write(path, format!("{note}\n"))?;
+    File::open(path)?.sync_all()
 }
 
 /// Where the process `name` of the machine in `dir` writes its messages.

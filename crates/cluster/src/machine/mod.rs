@@ -6,6 +6,7 @@ mod converge;
 mod disk;
 mod folder;
 mod gauge;
+mod programs;
 mod restart;
 mod site;
 mod supervisor;
@@ -26,8 +27,10 @@ pub use disk::DiskReading;
 use folder::Folder;
 pub(crate) use folder::{log_path, open_log};
 pub use gauge::Reading;
+use programs::Programs;
+pub use programs::digest_of;
 pub use site::{DISK_PATH, PROCESSES_PATH, Site, USAGE_PATH};
-use supervisor::Program;
+use supervisor::{Code, Program};
 
 use crate::config::{remember_plan, remembered_plan};
 use crate::{Config, Machine, Node, Role};
@@ -71,10 +74,11 @@ pub fn run(
             format!("cannot listen on {address}: stop what uses that port, or change `host` or `ports.console`")
         })?;
         tracing::info!("machine {name} is starting {} processes; its console is on {address}", machine.nodes().count());
-        let site = Rc::new(Site::new(&host, &config, machine, &folder.path));
+        let site = Rc::new(Site::new(&host, &config, machine, &folder.path, &launcher.weir));
         tokio::select! {
             outcome = console(site.clone(), listener) => outcome.map(|()| None),
             ending = converge::supervise(&site, &folder, &launcher, plan) => Ok(Some(ending)),
+            never = site.programs.follow(&site.voters) => match never {},
             () = trim_logs(&folder, &site) => Ok(None),
         }
     });
@@ -129,21 +133,21 @@ struct Launcher {
 }
 
 impl Launcher {
-    fn program(&self, config: &Config, machine: &Machine, node: Node) -> Program {
-        let Launcher { weir, config_path, .. } = self;
+    fn program(&self, site: &Site, node: Node) -> Program {
+        let (Launcher { weir, config_path, .. }, config, machine) = (self, site.config(), site.machine());
         let role = node.role.name().into();
         if matches!(node.role, Role::Coordinator | Role::Worker) {
-            let path = config.settings.job.clone().unwrap_or_else(|| weir.into());
-            return Program { node, path, arguments: vec![role], launch: Some(launch(config, machine, node)) };
+            let code = Code::Job(site.programs.clone(), Box::new(launch(&config, &machine, node)));
+            return Program { node, code, arguments: vec![role] };
         }
         let arguments = vec![role, "--config".into(), config_path.into(), "--name".into(), (&machine.name).into()];
-        Program { node, path: weir.into(), arguments, launch: None }
+        Program { node, code: Code::Weir(weir.into()), arguments }
     }
 }
 
-fn launch(config: &Config, machine: &Machine, node: Node) -> String {
+fn launch(config: &Config, machine: &Machine, node: Node) -> weir::Launch {
     let identity = config.identity(machine, node).expect("a job's processes join the cluster");
-    config.launch(identity, config.credentials_folder(machine)).to_variable()
+    config.launch(identity, config.credentials_folder(machine))
 }
 
 async fn trim_logs(folder: &Folder, site: &Site) {

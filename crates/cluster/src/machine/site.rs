@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use futures::future::join_all;
+use tokio::sync::Semaphore;
 use weir_catalog::ledger::Head;
 use weir_meta::Voters;
 use weir_runtime::Host;
 
+use super::Programs;
 use super::disk::{DiskGauge, DiskReading};
 use super::gauge::{Gauge, Reading};
 use crate::process::ProcessTable;
@@ -21,6 +23,7 @@ pub const PROCESSES_PATH: &str = "/processes.json";
 pub const USAGE_PATH: &str = "/usage.json";
 /// Where it tells how full and how slow its disk is.
 pub const DISK_PATH: &str = "/disk.json";
+const MOST_QUESTIONS: usize = 2;
 
 /// The machine that this process supervises. It lives on the supervisor's thread, and works only when asked.
 pub struct Site {
@@ -32,6 +35,9 @@ pub struct Site {
     pub voters: Voters,
     /// The way to other machines.
     pub peers: Peers,
+    pub(crate) programs: Rc<Programs>,
+    /// Bounds the processes that answer questions about the job's state.
+    pub(crate) asking: Semaphore,
     config: RefCell<Rc<Config>>,
     name: String,
     gauge: RefCell<Gauge>,
@@ -41,12 +47,14 @@ pub struct Site {
 }
 
 impl Site {
-    pub(super) fn new(host: &Host, config: &Config, machine: &Machine, dir: &Path) -> Site {
+    pub(super) fn new(host: &Host, config: &Config, machine: &Machine, dir: &Path, weir: &Path) -> Site {
         Site {
             host: host.clone(),
             dir: dir.to_owned(),
             voters: Voters::new(host, config.id, &config.addresses(Role::Meta)),
             peers: Peers::new(host),
+            programs: Rc::new(Programs::new(dir, config.settings.job.as_deref().unwrap_or(weir).to_owned())),
+            asking: Semaphore::new(MOST_QUESTIONS),
             config: RefCell::new(Rc::new(config.clone())),
             name: machine.name.clone(),
             gauge: RefCell::new(Gauge::new()),

@@ -2,15 +2,18 @@
 
 use std::ffi::OsString;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, Result};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tokio::process::Command;
 use weir::Launch;
 use weir_allocator::HEAP_TUNING;
 
+use super::Programs;
 use super::folder::{Folder, open_log};
 use crate::config::Node;
 use crate::process::NODE_VARIABLE;
@@ -23,41 +26,65 @@ const HEALTHY_LIFE: Duration = Duration::from_secs(10);
 /// How to start one of a machine's processes.
 pub(super) struct Program {
     pub node: Node,
-    pub path: PathBuf,
+    pub code: Code,
     pub arguments: Vec<OsString>,
-    /// The value of [`Launch::VARIABLE`], for a job's program.
-    pub launch: Option<String>,
+}
+
+/// What it runs.
+pub(super) enum Code {
+    Weir(PathBuf),
+    /// Whichever program is the job's at the time.
+    Job(Rc<Programs>, Box<Launch>),
 }
 
 impl Program {
     /// Runs the program again whenever it ends. Cancelling kills it.
     pub async fn keep_running(&self, folder: &Folder) {
+        match &self.code {
+            Code::Weir(path) => self.repeat(async || self.run_once(folder, path, None).await).await,
+            Code::Job(programs, launch) => loop {
+                let release = programs.release();
+                let run = async || {
+                    let ((path, program), mut launch) = (programs.find(&release).await?, Launch::clone(launch));
+                    launch.settings.program = program;
+                    self.run_once(folder, &path, Some(launch)).await
+                };
+                tokio::select! {
+                    biased;
+                    () = programs.superseded(release.id) => tracing::info!("upgrading {}", self.node.name()),
+                    () = self.repeat(run) => {}
+                }
+            },
+        }
+    }
+
+    async fn repeat(&self, run: impl AsyncFn() -> Result<ExitStatus>) {
         let name = self.node.name();
         let mut delay = Duration::ZERO;
         loop {
             let started = Instant::now();
-            let outcome = self.run_once(folder).await;
+            let outcome = run().await;
             if started.elapsed() >= HEALTHY_LIFE {
                 delay = Duration::ZERO;
             }
             match outcome {
                 Ok(status) => tracing::warn!("{name} ended ({status}), see logs/{name}.log; restarting in {delay:?}"),
-                Err(error) => tracing::error!("cannot run {} as {name}: {error}", self.path.display()),
+                Err(error) => tracing::error!("cannot start {name}: {error:#}"),
             }
             tokio::time::sleep(delay).await;
             delay = (delay * 2).clamp(FIRST_DELAY, LONGEST_DELAY);
         }
     }
 
-    async fn run_once(&self, folder: &Folder) -> io::Result<ExitStatus> {
+    async fn run_once(&self, folder: &Folder, path: &Path, launch: Option<Launch>) -> Result<ExitStatus> {
         let name = self.node.name();
         let home = folder.path.join(&name);
         std::fs::create_dir_all(&home)?;
         let log = open_log(&folder.path, &name)?;
 
-        let mut command = Command::new(&self.path);
+        let mut command = Command::new(path);
         command.args(&self.arguments).current_dir(home).env(NODE_VARIABLE, &name).kill_on_drop(true);
-        command.envs(self.launch.iter().map(|launch| (Launch::VARIABLE, launch)));
+        command.envs(launch.map(|launch| (Launch::VARIABLE, launch.to_variable())));
         if std::env::var_os(HEAP_TUNING.0).is_none() {
             command.env(HEAP_TUNING.0, HEAP_TUNING.1);
         }
@@ -65,7 +92,7 @@ impl Program {
         // The lock is an empty file. Holding it open keeps the folder locked until this child, too, is gone.
         command.stdin(Stdio::from(folder.lock.try_clone()?));
         die_with_this_thread(&mut command);
-        command.spawn()?.wait().await
+        Ok(command.spawn().with_context(|| format!("cannot run {}", path.display()))?.wait().await?)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The routes, one file for each area.
 
 mod health;
+mod job;
 mod overview;
 mod pages;
 mod plan;
@@ -12,6 +13,7 @@ use crate::Routes;
 const AREAS: &[fn(Routes) -> Routes] = &[
     // One a line, in alphabetical order.
     health::routes,
+    job::routes,
     overview::routes,
     pages::routes,
     plan::routes,

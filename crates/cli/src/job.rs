@@ -1,0 +1,164 @@
+//! `weir upgrade`, `weir savepoint` and `weir lookup`.
+
+use std::collections::BTreeMap;
+use std::env::current_exe;
+use std::path::{Path, PathBuf, absolute};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use serde_json::json;
+use weir::ask::{Origin, Question};
+use weir_cluster::Config;
+use weir_cluster::job::{self, Found, Release, Upgraded};
+use weir_cluster::machine::digest_of;
+use weir_console::Target;
+
+use crate::output::say;
+use crate::program::check_build;
+
+#[derive(Args)]
+pub struct Upgrade {
+    #[command(flatten)]
+    target: Target,
+    /// The new program. Every machine must have the same file at this path
+    #[arg(long, value_name = "PATH")]
+    job: PathBuf,
+    /// Let the new program do without this state, source or table. A state is then lost for good
+    #[arg(long, value_name = "NAME")]
+    drop: Vec<String>,
+    /// Only say whether it would be accepted
+    #[arg(long)]
+    check: bool,
+}
+
+impl Upgrade {
+    pub fn run(self) -> Result<()> {
+        let path = absolute(&self.job)?.to_str().context("the program's path is not UTF-8")?.to_owned();
+        let request = job::Upgrade { path, drops: self.drop.into_iter().collect(), is_rehearsal: self.check };
+        let Upgraded { digest, changes, absent, first_epoch } = self.target.client()?.post("/api/upgrade", &request)?;
+        say!("The program with the SHA-256 {digest} fits the job's state.")?;
+        changes.added.iter().try_for_each(|name| say!("New: {name}"))?;
+        changes.dropped.iter().try_for_each(|name| say!("Dropped: {name}"))?;
+        absent.iter().try_for_each(|name| say!("{name} is down. It needs the same file at {}.", request.path))?;
+        if self.check {
+            return Ok(say!("Nothing was changed.")?);
+        }
+        let epoch =
+            first_epoch.context("the job is upgraded, but has completed no checkpoint since: see `weir status`")?;
+        Ok(say!("The job is upgraded, and has completed {epoch}.")?)
+    }
+}
+
+#[derive(Subcommand)]
+pub enum Savepoint {
+    /// Take a checkpoint now, and keep it under a name.
+    Take(Named),
+    /// Show the savepoints.
+    List(Target),
+    /// Let go of a savepoint.
+    Delete(Named),
+    /// Write a savepoint to a new folder on this computer, for `weir import --savepoint`.
+    Export {
+        #[command(flatten)]
+        savepoint: Named,
+        /// The folder
+        folder: PathBuf,
+        /// A program that has all of the savepoint's states [default: the job's]
+        #[arg(long, value_name = "PATH")]
+        job: Option<PathBuf>,
+    },
+}
+
+#[derive(Args)]
+pub struct Named {
+    #[command(flatten)]
+    target: Target,
+    /// The savepoint's name
+    name: String,
+}
+
+impl Savepoint {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Savepoint::Take(Named { target, name }) => {
+                let taken = target.client()?.post("/api/savepoints/take", &json!({ "name": name }))?;
+                show_savepoint(&name, Some(taken))
+            }
+            Savepoint::List(target) => {
+                let all: BTreeMap<String, _> = target.client()?.get("/api/savepoints")?;
+                all.into_iter().try_for_each(|(name, taken)| show_savepoint(&name, taken))
+            }
+            Savepoint::Delete(Named { target, name }) => {
+                target.client()?.post("/api/savepoints/delete", &json!({ "name": name }))
+            }
+            Savepoint::Export { savepoint: Named { target, name }, folder, job } => {
+                let release: Release = target.client()?.get("/api/release")?;
+                let job = job.or(release.program.map(|program| program.path.into()));
+                let question = Question::Export { savepoint: name, folder: absolute(&folder)? };
+                let origin = ask_here(&target.config()?, job.as_deref(), &question)?;
+                say!("Exported {} to {}.", origin.epoch, folder.display())?;
+                Ok(say!("Its offsets, and so the records that it has counted, are in savepoint.json.")?)
+            }
+        }
+    }
+}
+
+fn show_savepoint(name: &str, taken: Option<job::Savepoint>) -> Result<()> {
+    let Some(taken) = taken else { return Ok(say!("{name}: waits for the next checkpoint")?) };
+    let time = UNIX_EPOCH + Duration::from_millis(taken.taken_at_ms.try_into().unwrap_or(0));
+    Ok(say!("{name}: {}, taken at {}", taken.checkpoint.epoch, humantime::format_rfc3339_seconds(time))?)
+}
+
+/// Has `job`, or else the program that `config` names, export or import on this computer.
+pub fn ask_here(config: &Config, job: Option<&Path>, question: &Question) -> Result<Origin> {
+    let program = job.or(config.settings.job.as_deref()).map_or_else(current_exe, absolute)?;
+    check_build(&program)?;
+    config.operator_credentials()?;
+    let mut launch = config.import_launch(None);
+    launch.settings.program.digest = Some(digest_of(&program)?);
+    Question::answer_in(&question.command(&program, &launch)?.output()?.stdout)
+}
+
+#[derive(Args)]
+pub struct Lookup {
+    #[command(flatten)]
+    target: Target,
+    /// An operator, or one of its states
+    #[arg(value_name = "OPERATOR[/STATE]")]
+    name: String,
+    /// A number, text or JSON. For keys that are pairs, the first part alone finds all that begin with it
+    #[arg(allow_negative_numbers = true)]
+    key: String,
+    /// Look into this savepoint, and not the latest complete checkpoint
+    #[arg(long, value_name = "NAME")]
+    savepoint: Option<String>,
+    /// How many entries of each state to show. An archive's highest slots come first
+    #[arg(long, default_value_t = 20)]
+    most: usize,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Lookup {
+    pub fn run(self) -> Result<()> {
+        let Lookup { target, name, key, savepoint, most, json } = self;
+        let found: Found = target.client()?.post("/api/lookup", &job::Lookup { name, key, savepoint, most })?;
+        if json {
+            return Ok(say!("{}", serde_json::to_string(&found)?)?);
+        }
+        say!("As of {}:", found.epoch)?;
+        for state in found.states {
+            say!("{}{}", state.name, if state.entries.len() + state.left_out == 0 { " has nothing" } else { "" })?;
+            for entry in state.entries {
+                let slot = entry.slot.map(|slot| format!(" at {slot}")).unwrap_or_default();
+                say!("  {}{slot}: {}", entry.key, entry.value)?;
+            }
+            if state.left_out > 0 {
+                say!("  and {} more: raise --most", state.left_out)?;
+            }
+        }
+        Ok(())
+    }
+}

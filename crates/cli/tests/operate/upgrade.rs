@@ -1,0 +1,159 @@
+//! Upgrades, savepoints and look-ups of the billing job, on real processes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+use weir_cluster::{Layout, LocalCluster, Settings};
+
+use crate::command::{WEIR, fail, succeed};
+
+/// Meter 17 belongs to account 5. It reports in three intervals of January 1970, and the last stays open.
+const RECORDS: &str = r#"
+    printf -- '-1\tprices\t1\t0\t{"tariff":1,"from":0,"until":900000,"price":7}\n'
+    printf -- '-1\tcontracts\t17\t0\t{"meter":17,"from":0,"until":900000,"account":5,"tariff":1}\n'
+    for at in 0 10 900 1800; do printf '0\treadings\t17\t9000000\t{"meter":17,"at":%d,"milli_wh":100}\n' $at; done"#;
+
+fn cluster(layout: Layout) -> LocalCluster {
+    let settings = Settings { interval: Duration::from_millis(500), partitions: 3, ..layout.settings };
+    LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 3, settings, ..layout }).unwrap()
+}
+
+/// A copy of the example, which `cargo test --workspace` builds, that the test may spoil.
+fn next_program(dir: &Path) -> PathBuf {
+    let (built, copy) = (Path::new(WEIR).with_file_name("examples/billing-next"), dir.join("next"));
+    // A process of its own copies it: a file that any child of this one has open for writing cannot be run.
+    let is_copied = Command::new("cp").args([&built, &copy]).status().unwrap().success();
+    assert!(is_copied, "build it with `cargo build --release --workspace --example billing-next`");
+    copy
+}
+
+fn load(dir: &Path, script: &str) {
+    let load = Command::new(WEIR).args(["load", "--dir", ".", "--workload", script]).current_dir(dir).status();
+    assert!(load.unwrap().success());
+    succeed(dir, "verify --dir .");
+}
+
+fn states(dir: &Path, arguments: &str) -> Value {
+    serde_json::from_str::<Value>(&succeed(dir, &format!("lookup --dir . --json {arguments}"))).unwrap()["states"]
+        .take()
+}
+
+/// The names of the files that the machine's workers and coordinator run.
+fn running(cluster: &LocalCluster, machine: &str) -> Vec<String> {
+    let status: Value = serde_json::from_str(&succeed(cluster.dir(), "status --dir . --json")).unwrap();
+    let is_of_job = |it: &&Value| it["machine"] == machine && (it["role"] == "worker" || it["role"] == "coordinator");
+    let file = |process: &Value| fs::read_link(format!("/proc/{}/exe", process["pid"])).ok();
+    let files = status["processes"].as_array().unwrap().iter().filter(is_of_job).filter_map(file);
+    files.map(|path| path.file_name().unwrap().to_string_lossy().into_owned()).collect()
+}
+
+#[test]
+fn the_job_is_upgraded_under_load_and_refuses_to_lose_state() {
+    let cluster = cluster(Layout { is_secure: true, ..Layout::default() });
+    let (dir, next) = (cluster.dir(), next_program(cluster.dir()));
+    let mut loading = Command::new(WEIR);
+    loading.args("load --dir . --meters 2000 --seconds 300 --speed 30".split(' ')).current_dir(dir);
+    let mut loading = loading.stdout(Stdio::null()).spawn().unwrap();
+    succeed(dir, "savepoint take --dir . before");
+
+    fail(dir, "upgrade --dir . --job /bin/true", "gave no answer");
+    fail(dir, "upgrade --dir . --job nowhere", "nothing was changed");
+    assert!(succeed(dir, "upgrade --dir . --job next --check").contains("New: revisions/count"));
+    assert_eq!(running(&cluster, "m2"), ["weir"; 2]);
+    assert!(succeed(dir, "upgrade --dir . --job next").contains("The job is upgraded"));
+    fail(dir, &format!("upgrade --dir . --job {WEIR}"), "holds `revisions/count`, which this job does not have");
+
+    // Overwriting the file changes nothing for a machine that has its copy. One that has lost it waits for the file.
+    fs::write(&next, "#!/bin/sh\n").unwrap();
+    cluster.kill("m2").unwrap();
+    cluster.wipe("m3").unwrap();
+    ["m2", "m3"].into_iter().for_each(|machine| cluster.start(machine).unwrap());
+    let log = || fs::read_to_string(dir.join("m3/logs/machine.log")).unwrap_or_default();
+    wait_until(|| log().contains("is another file") && running(&cluster, "m2") == ["next"; 2]);
+    assert_eq!(running(&cluster, "m3"), [""; 0]);
+    next_program(dir);
+    wait_until(|| running(&cluster, "m3") == ["next"; 2]);
+
+    assert!(loading.wait().unwrap().success());
+    assert!(succeed(dir, "verify --dir .").starts_with("Every bill is right"));
+}
+
+#[test]
+fn a_savepoint_can_be_looked_into_and_starts_another_cluster() {
+    let old = cluster(Layout::default());
+    let dir = old.dir();
+    load(dir, RECORDS);
+    succeed(dir, "savepoint take --dir . january");
+    fail(dir, "savepoint take --dir . january", "there is already a savepoint");
+    load(dir, r#"printf '0\treadings\t17\t9000000\t{"meter":17,"at":20,"milli_wh":100}\n'"#);
+
+    let bill = |readings: i64| {
+        let total = json!({"usage": {"readings": readings, "milli_wh": 100 * readings}, "amount": 700 * readings});
+        json!([{"key": [5, 197001], "slot": null, "value": {"total": total}}])
+    };
+    assert_eq!(states(dir, "accumulate 5")[0]["entries"], bill(5));
+    assert_eq!(states(dir, "accumulate/bills 5,197001 --savepoint january")[0]["entries"], bill(4));
+    let meter = states(dir, "aggregate 17 --savepoint january");
+    let first_interval = json!({"key": 17, "slot": 0, "value": {"seen_first": 3, "seen_last": 0, "milli_wh": 200}});
+    assert_eq!((&meter[0]["entries"][1], &meter[1]["entries"][0]["value"]["interval"]), (&first_interval, &json!(2)));
+    assert!(succeed(dir, "lookup --dir . aggregate 18").contains("aggregate/open has nothing"));
+    fail(dir, "lookup --dir . aggregate seventeen", "is not of the type");
+    fail(dir, "lookup --dir . total 17", "only `accept prices/accepted`");
+
+    succeed(dir, "savepoint export --dir . january exported");
+    succeed(dir, "savepoint delete --dir . january");
+    assert_eq!(succeed(dir, "savepoint list --dir ."), "");
+
+    let new =
+        cluster(Layout { settings: Settings { awaits_import: true, ..Settings::default() }, ..Layout::default() });
+    let import = format!("import --dir . --savepoint {}", dir.join("exported").display());
+    fail(new.dir(), &import, "say so with --new-input");
+    let import = format!("{import} --new-input");
+    let spoil = |file: &str, change: fn(Vec<u8>) -> Vec<u8>, complaint: &str| {
+        let (path, sound) = (dir.join(file), fs::read(dir.join(file)).unwrap());
+        fs::write(&path, change(sound.clone())).unwrap();
+        fail(new.dir(), &import, complaint);
+        fs::write(path, sound).unwrap();
+    };
+    spoil("exported/state-1", |bytes| [&bytes[..9], &[!bytes[9]], &bytes[10..]].concat(), "it is damaged");
+    spoil("exported/savepoint.json", |_| br#"{"format": 2}"#.to_vec(), "the exported savepoint has format 2");
+    succeed(new.dir(), &import);
+    assert_eq!(states(new.dir(), "aggregate 17"), meter);
+
+    // A reading that the savepoint has is a duplicate, and a new one adds to the old bill, at the old price.
+    let more =
+        r#"for at in 10 30; do printf '0\treadings\t17\t9000000\t{"meter":17,"at":%d,"milli_wh":100}\n' $at; done"#;
+    let load = Command::new(WEIR).args(["load", "--dir", ".", "--workload", more]).current_dir(new.dir()).status();
+    assert!(load.unwrap().success());
+    wait_until(|| states(new.dir(), "accumulate 5")[0]["entries"] != bill(4));
+    assert_eq!(states(new.dir(), "aggregate/closed 17")[0]["entries"][1]["value"]["seen_first"], 0b1011);
+    assert_eq!(states(new.dir(), "accumulate 5")[0]["entries"], bill(5));
+}
+
+#[test]
+fn a_folder_or_a_description_of_another_format_is_left_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    fs::create_dir(dir.join("m1")).unwrap();
+    fs::write(dir.join("m1/format"), "2\n").unwrap();
+    let config = "id = \"0123456789abcdef0123456789abcdef\"\n[[machine]]\nname = \"m1\"\nhost = \"127.0.0.1\"\n\
+                  roles = [\"meta\", \"store\", \"log\", \"ledger\"]\n";
+    fs::write(dir.join("cluster.toml"), config).unwrap();
+    for command in ["format", "machine"] {
+        fail(dir, &format!("{command} --config cluster.toml --name m1 --dir m1"), "the machine's folder has format 2");
+    }
+    assert_eq!(fs::read_dir(dir.join("m1")).unwrap().count(), 1);
+    fs::write(dir.join("cluster.toml"), "format = 2\nwhatever = true\n").unwrap();
+    fail(dir, "status --config cluster.toml", "cluster.toml has format 2");
+}
+
+fn wait_until(condition: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !condition() {
+        assert!(began.elapsed() < Duration::from_secs(60), "it did not happen in a minute");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}

@@ -1,0 +1,205 @@
+//! Upgrades, savepoints and look-ups, as any machine carries them out.
+//!
+//! Each changes the catalog with one command at most, so a machine may crash at any point of one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use weir::ProgramId;
+use weir::ask::{Changes, Question};
+pub use weir::ask::{Found, Lookup};
+use weir_catalog::job::{DeleteSavepoint, Epoch, JobRelease, LatestCheckpoint, ListSavepoints, ReleaseId};
+pub use weir_catalog::job::{Program, Release, Savepoint};
+use weir_catalog::sessions::ListSessions;
+use weir_engine::stored;
+use weir_meta::{Identity, Meta};
+
+use crate::machine::Site;
+use crate::process::NODE_VARIABLE;
+use crate::{Machine, Role};
+
+/// Where a machine is told to keep a copy of a program.
+pub const KEEP_PATH: &str = "/api/programs";
+
+const QUORUM_PATIENCE: Duration = Duration::from_secs(15);
+const COPYING_PATIENCE: Duration = Duration::from_secs(20);
+/// For a program's answer, and for a checkpoint.
+const PATIENCE: Duration = Duration::from_secs(60);
+const MOST_ENTRIES: usize = 10_000;
+
+/// What `weir upgrade` asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Upgrade {
+    /// The new program, at the same absolute path on every machine.
+    pub path: String,
+    /// The states, sources and tables that it may do without.
+    #[serde(default)]
+    pub drops: BTreeSet<String>,
+    /// Whether only to check, and change nothing.
+    #[serde(default)]
+    pub is_rehearsal: bool,
+}
+
+/// An upgrade that was not refused.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Upgraded {
+    /// The SHA-256 of the program.
+    pub digest: String,
+    /// How it differs from the last.
+    pub changes: Changes,
+    /// The machines that are down. Each needs the file before it takes part in the job again.
+    pub absent: Vec<String>,
+    /// A checkpoint that the new program has completed, unless it has not managed one in a minute.
+    pub first_epoch: Option<Epoch>,
+}
+
+/// Checks a program, has it take over the job at the next checkpoint, and waits until it has completed one itself.
+pub async fn upgrade(site: &Site, Upgrade { path, drops, is_rehearsal }: Upgrade) -> Result<Upgraded> {
+    ensure!(
+        Path::new(&path).is_absolute(),
+        "give the program's absolute path, which must be the same on every machine"
+    );
+    let here = site.machine().name;
+    let digest = site.programs.digest_of(Path::new(&path)).await;
+    let program = Program { digest: digest.with_context(|| format!("nothing was changed: on {here}"))?, path, drops };
+    let outcome = prepare_and_ask(site, &program, is_rehearsal).await;
+    let (release, mut upgraded) = match outcome {
+        Ok((Some(release), upgraded)) => (release, upgraded),
+        outcome => {
+            tidy(site, None).await;
+            return Ok(outcome?.1);
+        }
+    };
+    let first_epoch = site.host.timeout(PATIENCE, first_checkpoint(site, release, &program)).await;
+    upgraded.first_epoch = first_epoch.ok().transpose()?;
+    Ok(upgraded)
+}
+
+async fn prepare_and_ask(site: &Site, program: &Program, is_rehearsal: bool) -> Result<(Option<ReleaseId>, Upgraded)> {
+    let copy = site.programs.keep(program).await?;
+    let id = ProgramId { digest: Some(program.digest.clone()), ..ProgramId::default() };
+    let question = Question::Check { build: weir::BUILD.to_owned(), drops: program.drops.clone() };
+    let check = async || ask::<stored::Fit>(site, &copy, &id, &question).await;
+    let changes = check().await?.changes;
+    let absent = distribute(site, program).await?;
+    let upgraded = Upgraded { digest: program.digest.clone(), changes, absent, first_epoch: None };
+    if is_rehearsal {
+        return Ok((None, upgraded));
+    }
+    let (release, changes) = in_session(site, async |meta| stored::upgrade(meta, program, check).await).await?;
+    Ok((Some(release), Upgraded { changes, ..upgraded }))
+}
+
+/// Has every machine copy the program. Fails if one that is alive cannot, and gives those that are not.
+async fn distribute(site: &Site, program: &Program) -> Result<Vec<String>> {
+    let config = site.config();
+    let tell = async |machine: &Machine| {
+        let answer = site.peers.post::<Option<String>>(machine, KEEP_PATH, program);
+        site.host.timeout(COPYING_PATIENCE, answer).await.ok().flatten()
+    };
+    let answers = join_all(config.machines.iter().map(tell)).await;
+    let sessions = query(site, ListSessions { role: None }).await?;
+    let (mut absent, mut problems) = (Vec::new(), Vec::new());
+    for (Machine { name, .. }, answer) in config.machines.iter().zip(answers) {
+        match answer {
+            Some(problem) => problems.extend(problem.map(|problem| format!("on {name}, {problem}"))),
+            None if sessions.iter().any(|it| it.is_up && it.node.machine == *name) => {
+                problems.push(format!("{name} is up, but does not say whether it has it"));
+            }
+            None => absent.push(name.clone()),
+        }
+    }
+    ensure!(problems.is_empty(), "every machine needs that very program: {}. Nothing was changed", problems.join("; "));
+    Ok(absent)
+}
+
+/// Copies `program` to where this machine will run it from, or says why it cannot.
+pub async fn keep_program(site: &Site, program: &Program) -> Option<String> {
+    tidy(site, Some(program)).await;
+    site.programs.keep(program).await.err().map(|error| format!("{error:#}"))
+}
+
+/// It asks the catalog, since what this machine last heard may lack a program that is needed.
+async fn tidy(site: &Site, candidate: Option<&Program>) {
+    if let Ok(release) = release(site).await {
+        site.programs.tidy(&release, candidate).await;
+    }
+}
+
+async fn first_checkpoint(site: &Site, id: ReleaseId, program: &Program) -> Result<Epoch> {
+    let mut release = site.voters.query(JobRelease).await?;
+    while release.id < id {
+        release = site.voters.watch(JobRelease, &release).await?;
+    }
+    ensure!(release.program.as_ref() == Some(program), "another upgrade has taken this one's place");
+    let before = site.voters.query(LatestCheckpoint).await?;
+    let (checkpoint, _) = site.voters.watch(LatestCheckpoint, &before).await?.context("checkpoints only follow")?;
+    Ok(checkpoint.epoch)
+}
+
+/// The program that runs the job, and any that is about to.
+pub async fn release(site: &Site) -> Result<Release> {
+    query(site, JobRelease).await
+}
+
+/// One key's state in a complete checkpoint. A process of its own reads it, so the job never waits.
+pub async fn look_up(site: &Site, lookup: Lookup) -> Result<Found> {
+    ensure!(lookup.most <= MOST_ENTRIES, "a look-up gives at most {MOST_ENTRIES} entries of each state");
+    let (path, id) = site.programs.find(&release(site).await?).await?;
+    ask(site, &path, &id, &Question::LookUp(lookup)).await
+}
+
+/// The savepoints by name. `None` waits for the next checkpoint.
+pub async fn savepoints(site: &Site) -> Result<BTreeMap<String, Option<Savepoint>>> {
+    query(site, ListSavepoints).await
+}
+
+/// Has a checkpoint taken now, and kept under `name`.
+pub async fn take_savepoint(site: &Site, name: &str) -> Result<Savepoint> {
+    let take = async |meta: &Meta| match site.host.timeout(PATIENCE, stored::take_savepoint(meta, name)).await {
+        Ok(outcome) => outcome,
+        Err(_) => bail!("the job completes no checkpoint: see `weir status`. Its next will be kept as `{name}`"),
+    };
+    in_session(site, take).await
+}
+
+/// Lets go of a savepoint.
+pub async fn delete_savepoint(site: &Site, name: &str) -> Result<()> {
+    in_session(site, async |meta| Ok(meta.execute(DeleteSavepoint(name.to_owned())).await?)).await
+}
+
+async fn ask<T: DeserializeOwned>(site: &Site, program: &Path, id: &ProgramId, question: &Question) -> Result<T> {
+    let _turn = site.asking.acquire().await?;
+    let config = site.config();
+    let mut launch = config.launch(tool(site), config.credentials_folder(&site.machine()));
+    launch.settings.program = id.clone();
+    let mut command = tokio::process::Command::from(question.command(program, &launch)?);
+    command.current_dir(&site.dir).env_remove(NODE_VARIABLE).kill_on_drop(true);
+    let child = command.spawn().context("cannot run the job's program")?;
+    let output = site.host.timeout(PATIENCE, child.wait_with_output()).await;
+    Question::answer_in(&output.context("the job's program does not answer")??.stdout)
+}
+
+async fn query<Q: weir_catalog::Query>(site: &Site, query: Q) -> Result<Q::Reply> {
+    Ok(site.host.timeout(QUORUM_PATIENCE, site.voters.query(query)).await.context(NO_QUORUM)??)
+}
+
+async fn in_session<T>(site: &Site, work: impl AsyncFnOnce(&Meta) -> Result<T>) -> Result<T> {
+    let meta = site.host.timeout(QUORUM_PATIENCE, Meta::join(&site.host, tool(site))).await.context(NO_QUORUM)?;
+    let outcome = site.host.timeout(PATIENCE + QUORUM_PATIENCE, work(&meta)).await;
+    site.host.spawn(meta.leave()).detach();
+    outcome.ok().context("the voters do not answer, so this may or may not be done: it is safe to ask again")?
+}
+
+const NO_QUORUM: &str = "the voters do not answer, and nothing was changed: see `weir status`";
+
+fn tool(site: &Site) -> Identity {
+    let config = site.config();
+    Identity::tool(config.id, config.addresses(Role::Meta))
+}

@@ -1,0 +1,149 @@
+//! Which file a machine runs as the job's program.
+//!
+//! An upgrade names a program by its digest. Each machine keeps a copy of its own in `programs/DIGEST/`, so whatever
+//! later happens to the original changes nothing. A machine that has neither runs no part of the job, and says so.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use ring::digest;
+use tokio::sync::{Mutex, watch};
+use weir::ProgramId;
+use weir_catalog::job::{JobRelease, Program, Release, ReleaseId};
+use weir_meta::Voters;
+
+/// A catalog that has stopped stays so until it is restarted.
+const HALTED_PAUSE: Duration = Duration::from_secs(5);
+
+/// One machine's programs.
+pub(crate) struct Programs {
+    folder: PathBuf,
+    /// Release 0. It is run where it lies.
+    first: PathBuf,
+    /// As last heard. Until then it is release 0, which the catalog fences if it is out of date.
+    release: watch::Sender<Release>,
+    /// The file that was last hashed. The lock also keeps two copies from being made at once.
+    hashed: Mutex<Option<(Stamp, String)>>,
+}
+
+/// Changes whenever a file does.
+type Stamp = (u64, u64, i64, i64, u64);
+
+impl Programs {
+    pub fn new(dir: &Path, first: PathBuf) -> Programs {
+        Programs { folder: dir.join("programs"), first, release: watch::Sender::default(), hashed: Mutex::default() }
+    }
+
+    /// Follows the catalog, and removes the copies that it no longer names.
+    pub async fn follow(&self, voters: &Voters) -> std::convert::Infallible {
+        loop {
+            let known = self.release.borrow().clone();
+            let Ok(release) = voters.watch(JobRelease, &known).await else {
+                tokio::time::sleep(HALTED_PAUSE).await;
+                continue;
+            };
+            self.release.send_replace(release.clone());
+            self.tidy(&release, None).await;
+        }
+    }
+
+    /// The release that the job's processes should be of.
+    pub fn release(&self) -> Release {
+        self.release.borrow().clone()
+    }
+
+    /// Waits until that is no longer `release`.
+    pub async fn superseded(&self, release: ReleaseId) {
+        _ = self.release.subscribe().wait_for(|newest| newest.id != release).await;
+    }
+
+    /// The file to run for `release`, and what to tell it that it is.
+    pub async fn find(&self, release: &Release) -> Result<(PathBuf, ProgramId)> {
+        let (path, digest) = match &release.program {
+            None => (self.first.clone(), self.digest_of(&self.first).await?),
+            Some(program) => {
+                let advice = || format!("put the program with the SHA-256 {} at {}", program.digest, program.path);
+                (self.keep(program).await.with_context(advice)?, program.digest.clone())
+            }
+        };
+        Ok((path, ProgramId { release: release.id, digest: Some(digest) }))
+    }
+
+    /// This machine's copy of `program`, which is made if there is no sound one.
+    pub async fn keep(&self, program: &Program) -> Result<PathBuf> {
+        let Program { path, digest, .. } = program.clone();
+        ensure!(digest.len() == 64 && digest.bytes().all(|it| it.is_ascii_hexdigit()), "that is not a SHA-256");
+        let copy = self.folder.join(&digest).join(Path::new(&path).file_name().context("that is not a file's path")?);
+        let mut hashed = self.hashed.lock().await;
+        if !hash_if_changed(&mut hashed, &copy).await.is_ok_and(|found| found == digest) {
+            let copy = copy.clone();
+            tokio::task::spawn_blocking(move || copy_exactly(Path::new(&path), &digest, &copy)).await??;
+        }
+        Ok(copy)
+    }
+
+    pub async fn digest_of(&self, path: &Path) -> Result<String> {
+        hash_if_changed(&mut *self.hashed.lock().await, path).await
+    }
+
+    /// Removes every copy but those that `release` names, and that of a `candidate`.
+    pub async fn tidy(&self, Release { program, next, .. }: &Release, candidate: Option<&Program>) {
+        let _turn = self.hashed.lock().await;
+        for copy in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
+            if !program.iter().chain(next).chain(candidate).any(|needed| copy.file_name() == needed.digest.as_str()) {
+                _ = fs::remove_dir_all(copy.path());
+            }
+        }
+    }
+}
+
+async fn hash_if_changed(hashed: &mut Option<(Stamp, String)>, path: &Path) -> Result<String> {
+    let file = fs::metadata(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let stamp = (file.dev(), file.ino(), file.ctime(), file.ctime_nsec(), file.len());
+    if let Some((_, digest)) = hashed.as_ref().filter(|(known, _)| *known == stamp) {
+        return Ok(digest.clone());
+    }
+    let path = path.to_owned();
+    let digest = tokio::task::spawn_blocking(move || digest_of(&path)).await??;
+    *hashed = Some((stamp, digest.clone()));
+    Ok(digest)
+}
+
+/// The SHA-256 of a program's file, as `sha256sum` prints it.
+pub fn digest_of(path: &Path) -> Result<String> {
+    let hash = || {
+        ensure!(fs::metadata(path)?.is_file(), "it is not a file");
+        let (mut file, mut hasher) = (File::open(path)?, digest::Context::new(&digest::SHA256));
+        let mut buffer = vec![0; 1 << 16];
+        while let length @ 1.. = file.read(&mut buffer)? {
+            hasher.update(&buffer[..length]);
+        }
+        Ok(hasher.finish().as_ref().iter().map(|byte| format!("{byte:02x}")).collect())
+    };
+    hash().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// The copy is hashed too, since the original may be changing.
+fn copy_exactly(original: &Path, digest: &str, copy: &Path) -> Result<()> {
+    let check = |path: &Path| {
+        let found = digest_of(path)?;
+        ensure!(found == digest, "{} is another file, with the SHA-256 {found}", original.display());
+        Ok(())
+    };
+    check(original)?;
+    let draft = copy.with_file_name(".draft");
+    let write = || -> io::Result<()> {
+        fs::create_dir_all(copy.parent().expect("it lies in a folder"))?;
+        _ = fs::remove_file(&draft);
+        fs::copy(original, &draft)?;
+        File::open(&draft)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", draft.display()))?;
+    check(&draft)?;
+    fs::rename(&draft, copy)?;
+    Ok(copy.ancestors().take(3).try_for_each(crate::sync_parent)?)
+}

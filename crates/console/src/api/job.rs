@@ -1,0 +1,55 @@
+//! Upgrades, savepoints and look-ups.
+
+use std::collections::BTreeMap;
+
+use axum::Json;
+use axum::extract::State;
+use serde::Deserialize;
+use weir_cluster::job::{self, Found, KEEP_PATH, Lookup, Program, Release, Savepoint, Upgrade, Upgraded};
+
+use crate::{Body, Bridge, Reply, Routes};
+
+pub(super) fn routes(routes: Routes) -> Routes {
+    routes
+        .read("/api/release", release)
+        .change("/api/upgrade", upgrade)
+        .change(KEEP_PATH, keep_program)
+        .read("/api/savepoints", savepoints)
+        .change("/api/savepoints/take", take_savepoint)
+        .change("/api/savepoints/delete", delete_savepoint)
+        .query("/api/lookup", look_up)
+}
+
+#[derive(Deserialize)]
+struct Named {
+    name: String,
+}
+
+async fn release(State(bridge): State<Bridge>) -> Reply<Release> {
+    Ok(Json(bridge.ask(async |site| job::release(&site).await).await??))
+}
+
+async fn upgrade(State(bridge): State<Bridge>, Body(upgrade): Body<Upgrade>) -> Reply<Upgraded> {
+    Ok(Json(bridge.ask(async move |site| job::upgrade(&site, upgrade).await).await??))
+}
+
+async fn keep_program(State(bridge): State<Bridge>, Body(program): Body<Program>) -> Reply<Option<String>> {
+    bridge.ask(async move |site| job::keep_program(&site, &program).await).await.map(Json)
+}
+
+async fn savepoints(State(bridge): State<Bridge>) -> Reply<BTreeMap<String, Option<Savepoint>>> {
+    Ok(Json(bridge.ask(async |site| job::savepoints(&site).await).await??))
+}
+
+async fn take_savepoint(State(bridge): State<Bridge>, Body(Named { name }): Body<Named>) -> Reply<Savepoint> {
+    Ok(Json(bridge.ask(async move |site| job::take_savepoint(&site, &name).await).await??))
+}
+
+async fn delete_savepoint(State(bridge): State<Bridge>, Body(Named { name }): Body<Named>) -> Reply<()> {
+    bridge.ask(async move |site| job::delete_savepoint(&site, &name).await).await??;
+    Ok(Json(()))
+}
+
+async fn look_up(State(bridge): State<Bridge>, Body(lookup): Body<Lookup>) -> Reply<Found> {
+    Ok(Json(bridge.ask(async move |site| job::look_up(&site, lookup).await).await??))
+}
