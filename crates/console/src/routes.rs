@@ -36,7 +36,6 @@ pub enum Access {
 #[derive(Default)]
 pub(crate) struct Routes(Vec<(Route, MethodRouter<Bridge>)>);
 
-#[allow(dead_code)]
 impl Routes {
     /// A `GET` that needs no login.
     pub fn public<T: 'static>(self, path: &'static str, handler: impl Handler<T, Bridge>) -> Routes {

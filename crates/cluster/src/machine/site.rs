@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use futures::future::join_all;
 use tokio::sync::Semaphore;
-use weir_catalog::ledger::Head;
+use weir_catalog::ledger::{Head, SurveyWaiting, Waiting};
 use weir_meta::Voters;
 use weir_runtime::Host;
 
@@ -96,6 +96,11 @@ impl Site {
     /// This machine's disk.
     pub async fn disk(&self) -> std::io::Result<DiskReading> {
         self.disk.read(&self.host, &self.dir).await
+    }
+
+    /// The ledger's pre-committed transactions. Unknown without a quorum.
+    pub async fn waiting(&self) -> Option<Waiting> {
+        self.host.timeout(QUORUM_PATIENCE, self.voters.query(SurveyWaiting)).await.ok()?.ok()
     }
 
     /// Why clients had better use another machine, if they had. This costs the voters one small query.

@@ -2,6 +2,7 @@
 
 mod health;
 mod job;
+mod metrics;
 mod overview;
 mod pages;
 mod plan;
@@ -14,6 +15,7 @@ const AREAS: &[fn(Routes) -> Routes] = &[
     // One a line, in alphabetical order.
     health::routes,
     job::routes,
+    metrics::routes,
     overview::routes,
     pages::routes,
     plan::routes,

@@ -82,6 +82,6 @@ fn check_client(cluster: &LocalCluster) {
     assert_eq!(read(Some("producer")).unwrap_err().to_string(), "the user `producer` lacks the right to read");
 }
 
-fn password(cluster: &LocalCluster, user: &str) -> String {
+pub fn password(cluster: &LocalCluster, user: &str) -> String {
     std::fs::read_to_string(cluster.config().password_file(user).unwrap()).unwrap().trim().to_owned()
 }

@@ -2,6 +2,7 @@
 
 mod browsers;
 mod logins;
+mod monitoring;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

@@ -1,0 +1,78 @@
+# Example alerts for Prometheus. docs/monitoring.md explains the metrics, and docs/runbook.md says what to do.
+# Each of the five voters' machines reports on the whole cluster, so those rules combine their reports.
+
+groups:
+  - name: weir
+    rules:
+      # Lag rises and falls with each checkpoint, so this looks at its peaks. One quick recovery pages nobody.
+      - alert: WeirOutputIsLate
+        expr: max by (job) (max_over_time(weir_lag_seconds[1m])) > max by (job) (weir_lag_promise_seconds)
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: The output is {{ $value | humanizeDuration }} behind the input.
+          runbook: docs/runbook.md#late-bills
+
+      - alert: WeirTransactionIsStuck
+        expr: max by (job) (weir_precommitted_age_seconds) > 60
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: A pre-committed transaction has waited {{ $value | humanizeDuration }}. It is safe, and not visible.
+          runbook: docs/runbook.md#late-bills
+
+      - alert: WeirHasNoQuorum
+        expr: max by (job) (weir_quorum) == 0 or absent(weir_quorum)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No voter's machine reports a quorum, so nothing can be written or read.
+          runbook: docs/runbook.md#a-lost-majority
+
+      - alert: WeirFilesAreUnavailable
+        expr: max by (job) (weir_unavailable_files) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} files have no copy on a running machine."
+          runbook: docs/runbook.md#a-lost-machine
+
+      # Repair starts by itself. Allow it the time that one machine's share takes to copy.
+      - alert: WeirCopiesAreMissing
+        expr: max by (job) (weir_missing_copies) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} files have too few copies."
+          runbook: docs/runbook.md#a-lost-machine
+
+      - alert: WeirMachineIsAiling
+        expr: max by (job, machine) (weir_machine_healthy) == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Machine {{ $labels.machine }} is down, or one of its processes is.
+          runbook: docs/runbook.md#a-lost-machine
+
+      - alert: WeirDiskIsFilling
+        expr: weir_disk_free_bytes / (weir_disk_free_bytes + weir_disk_used_bytes) < 0.2
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+          runbook: docs/runbook.md#a-full-disk
+
+      - alert: WeirStoresAreFull
+        expr: max by (job) (weir_full_stores) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} stores are out of space."
+          runbook: docs/runbook.md#a-full-disk
+
+      - alert: WeirCertificateExpires
+        expr: weir_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
+        labels: { severity: ticket }
+        annotations:
+          summary: The certificate of {{ $labels.instance }} ends in {{ $value | humanizeDuration }}.
+          runbook: docs/security.md
