@@ -72,8 +72,7 @@ the 1 GiB drawn tiny, copies moved in 860 of 2,000 new seeds, and a move was cal
 
 ## Not done
 
-- **Draining a machine.** It would be a mark on the store: no new copies, a share of nothing, first among the givers, and any store may
-  take from it, short or not.
+- **Draining a machine.** It came later, and [as a kind of repair](changing-shape.md), not of move.
 - Shares are equal whatever the disks. A store only stops taking when three quarters of its disk are used.
 - A store that is too full is not relieved unless another is short. One extent that cannot be repaired stops all moves.
 - A move may take the copy on its writer's own machine, whose reads then cross the network.

@@ -8,8 +8,6 @@ mod blueprint;
 mod change;
 mod enact;
 mod restart;
-#[cfg(test)]
-mod tests;
 
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,5 @@
 mod balance;
+mod plan;
 
 use weir_runtime::Address;
 

@@ -73,7 +73,13 @@ fn skew(overview: &mut Overview) {
 
 fn fail(overview: &mut Overview, seconds_ago: i64) {
     let (began_at_ms, cause) = (overview.at_ms - seconds_ago * 1000, format!("lost {SLOWED}"));
-    overview.recoveries.push_back(RecoveryReport { began_at_ms, cause, is_failure: true, took: None });
+    overview.recoveries.push_back(RecoveryReport {
+        began_at_ms,
+        cause,
+        is_failure: true,
+        is_planned: false,
+        took: None,
+    });
 }
 
 #[test]

@@ -1,0 +1,47 @@
+# Changing a cluster's shape
+
+**The problem.** The shape was in `cluster.toml`, read at boot. Changing it meant editing every copy and restarting, and each
+restart was a crash to the job. A store could be filled, but not emptied. And a change of several steps can die after any of them.
+
+## One plan, and no steps
+
+Three ways were weighed. Only the last was built, so there are no numbers for the others.
+
+- *A command that drives the steps:* start workers, ask for a checkpoint, stop workers. If it dies, somebody must work out where.
+- *Rewriting `cluster.toml` everywhere.* A machine that is down misses it, and an old disk undoes it.
+- *A plan in the catalog.* A change is one command that edits what is **wanted**. The coordinator says when that is **in force**.
+  A machine runs the workers of both. Nobody remembers a step, so there is none to resume.
+
+Exactly-once needed nothing new. A change is a new generation, like a recovery, and only its moment is chosen: right after a
+commit that was hurried for it. Moving keys between running workers would avoid the restore, but it is a second way to move
+state, with fences of its own. The price of not doing so is that every worker restores, even for a change of one.
+
+A machine must boot with no quorum, since it may be part of one. So it starts from the last plan that it saw. That may be old,
+which is harmless: the coordinator picks workers by the catalog, and the catalog sets the number of copies.
+
+## Draining is repair, not balancing
+
+[Balancing](balance.md) was meant to take draining as a small addition. It did not fit. It fetches 10 MiB/s, from one giver for
+one taker, only while no store is away, and never an extent that lacks a copy. A drain must be fast, and must work on a dead machine.
+So a leaving store's copies just stop counting as *enough*. Its extents join the repair queue, behind all that really lack a copy,
+and the old rule drops a copy once three others are synced. All other stores fetch at once, at the repair's 100 MiB/s each.
+
+Everything that leaves is still a last resort: a draining store takes a copy rather than leave a write with two, and a draining
+broker, coordinator or worker serves if no other is up. Otherwise a drain plus one failure could stop what the failure alone would not.
+
+## A rolling restart is in the plan too
+
+If the command kept the turns, killing it would leave a zone out of the job for good. So the catalog keeps them. It cannot see
+whether a voter has caught up, so each supervisor checks that the cluster is whole before it restarts, and again before it passes the turn.
+
+## The voters stay fixed
+
+The [boot gate](boot-gate.md) counts a majority of the *other* voters. A voter with an old disk would count them by an old list, and
+the gate's model has no such case. So there is no change of membership, and a voter is replaced under its own name and address.
+That costs: in a cluster of five, no founding machine can be removed.
+
+## What it cost elsewhere
+
+Each supervisor and the coordinator hold one more watch, which is renewed every 20 s. A machine of `weir up` now claims 64 ports, so that
+its workers can grow. The supervisor's watch has no heartbeat: if the voters' leader falls silent without closing its connections, a
+machine may hear of a change some 40 s late. The job goes on meanwhile, on the workers that it has.
