@@ -7,17 +7,15 @@ use weir_cluster::LocalCluster;
 
 use crate::start_cluster;
 
-const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const CODECS: [&str; 5] = ["none", "gzip", "snappy", "lz4", "zstd"];
 
 #[test]
 fn java_produces_and_consumes() {
     let cluster = start_cluster();
-    // The auditor's jar holds the Java client and its codecs.
-    let jar = succeeded(run(Command::new(format!("{ROOT}/audit/audit")).arg("jar"), ""));
+    let jar = crate::jars::kafka_client();
     let program = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/log/JavaClient.java");
     let mut java = Command::new("timeout");
-    java.args(["300", "java", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-cp", jar.trim(), program]);
+    java.args(["300", "java", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-cp", jar.to_str().unwrap(), program]);
     succeeded(run(java.arg(bootstrap(&cluster)), ""));
 
     // Java frames snappy and lz4 in ways of its own, which other clients must be able to read.

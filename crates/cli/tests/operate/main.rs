@@ -4,6 +4,9 @@ mod changes;
 #[path = "../command/mod.rs"]
 #[allow(dead_code)]
 mod command;
+mod doors;
 mod http;
+#[path = "../jars/mod.rs"]
+mod jars;
 mod transport;
 mod upgrade;

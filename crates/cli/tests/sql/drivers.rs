@@ -1,11 +1,8 @@
 //! psql, psycopg and pgjdbc. `scripts/install-test-tools` installs what they need.
 
-use std::path::Path;
 use std::process::Command;
 
 use super::fixture::Fixture;
-
-const PGJDBC_VERSION: &str = "42.7.15";
 
 #[test]
 fn psql_describes_and_reads_the_tables() {
@@ -35,13 +32,7 @@ fn psycopg_reads_in_text_and_binary() {
 
 #[test]
 fn pgjdbc_reads_in_simple_and_extended_mode() {
-    let folder = Path::new(env!("CARGO_TARGET_TMPDIR"));
-    let jar = folder.join(format!("postgresql-{PGJDBC_VERSION}.jar"));
-    if !jar.exists() {
-        let artifact = format!("-Dartifact=org.postgresql:postgresql:{PGJDBC_VERSION}");
-        let arguments = ["-B", "-q", "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy", &artifact];
-        run(Command::new("mvn").args(arguments).arg(format!("-DoutputDirectory={}", folder.display())));
-    }
+    let jar = crate::jars::pgjdbc();
     let fixture = Fixture::small();
     for mode in ["simple", "extended"] {
         let url = format!("jdbc:postgresql://{}/weir?user=weir&preferQueryMode={mode}", fixture.address(0));

@@ -9,3 +9,5 @@ mod drivers;
 mod epochs;
 mod exactness;
 mod fixture;
+#[path = "../jars/mod.rs"]
+mod jars;

@@ -1,0 +1,75 @@
+//! What strangers and users can take of a broker.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use kafka_protocol::messages::ApiVersionsRequest;
+use tokio::io::AsyncReadExt;
+use tokio::time::timeout;
+use weir_clients::block_on;
+
+use super::wire::{Wire, fetch};
+use super::{PATIENCE, Secured};
+
+#[test]
+fn strangers_get_little_room_and_little_time() {
+    let cluster = Secured::start(0);
+    block_on(async |_| {
+        let large = ApiVersionsRequest::default().with_client_software_name("x".repeat(5000).into());
+        assert!(Wire::stranger(&cluster).await.call(3, &large).await.is_err());
+        assert!(Wire::user(&cluster, "reader").await.call(3, &large).await.is_ok());
+
+        let (mut user, mut crowd) = (Wire::user(&cluster, "reader").await, Vec::new());
+        for _ in 0..1030 {
+            crowd.push(Wire::stranger(&cluster).await);
+        }
+        assert!(crowd[1029].is_served().await && !crowd[0].is_served().await);
+        assert!(Wire::user(&cluster, "producer").await.is_served().await);
+        assert!(timeout(PATIENCE, crowd[1029].0.read_u8()).await.unwrap().is_err(), "a silent stranger is sent away");
+        assert!(user.is_served().await);
+    });
+}
+
+#[test]
+fn no_user_can_take_all_connections() {
+    let cluster = Secured::start(0);
+    block_on(async |_| {
+        let mut crowd = Vec::new();
+        for _ in 0..2501 {
+            crowd.push(Wire::user(&cluster, "reader").await);
+        }
+        assert!(crowd[2499].is_served().await && !crowd[2500].is_served().await);
+        assert!(Wire::user(&cluster, "producer").await.is_served().await);
+    });
+}
+
+#[test]
+fn no_user_can_take_all_memory() {
+    let cluster = Secured::start(0);
+    block_on(async |_| {
+        let (mut late, mut hoarders) = (Wire::user(&cluster, "reader").await, Vec::new());
+        for _ in 0..8 {
+            let mut wire = Wire::user(&cluster, "reader").await;
+            // More than sockets hold, so the broker has begun to read it.
+            wire.send_raw(&[&(32u32 << 20).to_be_bytes(), &vec![0; 31 << 20][..]].concat()).await.unwrap();
+            hoarders.push(wire);
+        }
+        let mut waiting = pin!(late.is_served());
+        let mut producer = Wire::user(&cluster, "producer").await;
+        assert!(timeout(Duration::from_millis(500), &mut waiting).await.is_err());
+        for _ in 0..16 {
+            assert_eq!(producer.produce(&vec![7; 1_000_000]).await.unwrap(), 0);
+        }
+        drop(hoarders);
+        assert!(waiting.await);
+
+        let mut unread = Vec::new();
+        for count in 1..=17 {
+            let mut wire = Wire::user(&cluster, "reader").await;
+            wire.send(11, &fetch()).await.unwrap();
+            assert_eq!(wire.0.read_u32().await.is_ok(), count <= 16, "answer {count} of 16 MB");
+            unread.push(wire);
+        }
+        assert!(Wire::user(&cluster, "admin").await.call(11, &fetch()).await.is_ok());
+    });
+}

@@ -1,0 +1,112 @@
+//! Who gets in at the PostgreSQL port.
+
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
+use tokio_postgres_rustls::MakeRustlsConnect;
+use weir_clients::{Access, block_on};
+use weir_runtime::Tls;
+
+use super::{PATIENCE, Secured};
+
+const TLS_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
+
+#[test]
+fn the_ledgers_port_lets_in_only_readers_and_the_clusters_own_certificates() {
+    let cluster = Secured::start(0);
+    block_on(async |_| {
+        let (node, right) = (&cluster.0.ledger()[0], cluster.password("reader"));
+        let state = async |settings: String| connect(&cluster, &settings).await.err().unwrap().code().cloned();
+        for user in ["reader", "weir"] {
+            let plain = state(format!("user={user} password={right} sslmode=disable")).await;
+            assert_eq!(plain, Some(SqlState::INVALID_AUTHORIZATION_SPECIFICATION));
+        }
+        for user in ["admin", "nobody", "weir"] {
+            assert_eq!(state(format!("user={user} password={right}")).await, Some(SqlState::INVALID_PASSWORD));
+        }
+        assert!(connect(&cluster, "user=reader").await.is_err());
+        let producer = format!("user=producer password={}", cluster.password("producer"));
+        assert_eq!(state(producer).await, Some(SqlState::INSUFFICIENT_PRIVILEGE));
+        let foreigner = Access::Certificate(cluster.foreign_folder()).connect_to_ledger(node).await;
+        assert!(format!("{:#}", foreigner.err().unwrap()).contains("alert"));
+
+        let mut spliced = TcpStream::connect(node.to_string()).await.unwrap();
+        spliced.write_all(&[TLS_REQUEST, TLS_REQUEST].concat()).await.unwrap();
+        assert_eq!(spliced.read_u8().await.unwrap(), b'E', "plain text must not pass for encrypted");
+
+        cluster.as_operator().connect_to_ledger(node).await.unwrap().simple_query("SELECT 1").await.unwrap();
+        let reader = cluster.as_user("reader").connect_to_ledger(node).await.unwrap();
+        let large =
+            reader.query_one("SELECT string_agg('xxx', '') FROM generate_series(1, 1000000)", &[]).await.unwrap();
+        assert_eq!(large.get::<_, &str>(0).len(), 3_000_000);
+        reads_no_files(&cluster, &reader).await;
+        cancels(&cluster, &reader).await;
+        assert!(reader.simple_query(&format!("SELECT 1{}", " ".repeat(1 << 20))).await.is_err());
+    });
+}
+
+async fn reads_no_files(cluster: &Secured, reader: &Client) {
+    let file = cluster.0.dir().join("credentials/users.toml");
+    for sql in [
+        "SELECT * FROM 'FILE'",
+        "SELECT * FROM \"file://FILE\"",
+        "SELECT * FROM read_csv('FILE')",
+        "SELECT pg_read_file('FILE')",
+        "CREATE EXTERNAL TABLE secrets STORED AS CSV LOCATION 'FILE'",
+        "EXPLAIN ANALYZE COPY (SELECT 1) TO 'FILE' STORED AS CSV",
+    ] {
+        let error = reader.simple_query(&sql.replace("FILE", file.to_str().unwrap())).await.expect_err(sql);
+        assert!(!error.is_closed() && !format!("{error:?}").contains("SCRAM"), "{sql}");
+    }
+}
+
+async fn cancels(cluster: &Secured, reader: &Client) {
+    let token = reader.cancel_token();
+    let cancelling = async {
+        loop {
+            sleep(Duration::from_millis(100)).await;
+            token.cancel_query(tls(cluster)).await.unwrap();
+        }
+    };
+    let endless = reader.simple_query("SELECT max(value) FROM generate_series(1, 1000000000000)");
+    let outcome =
+        tokio::select! { outcome = timeout(PATIENCE, endless) => outcome.unwrap(), () = cancelling => unreachable!() };
+    assert_eq!(outcome.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+}
+
+#[test]
+fn no_crowd_shuts_the_ledgers_port_to_the_cluster() {
+    let cluster = Secured::start(0);
+    block_on(async |_| {
+        let (node, reader) = (&cluster.0.ledger()[0], format!("user=reader password={}", cluster.password("reader")));
+        let (mut readers, mut silent) = (Vec::new(), Vec::new());
+        for _ in 0..200 {
+            readers.push(connect(&cluster, &reader).await.unwrap());
+        }
+        assert_eq!(connect(&cluster, &reader).await.err().unwrap().code(), Some(&SqlState::TOO_MANY_CONNECTIONS));
+        for _ in 0..1030 {
+            silent.push(TcpStream::connect(node.to_string()).await.unwrap());
+        }
+        cluster.as_operator().connect_to_ledger(node).await.unwrap().simple_query("SELECT 1").await.unwrap();
+        let _ = silent[0].write_all(&TLS_REQUEST).await;
+        assert!(silent[0].read_u8().await.is_err(), "the oldest made room");
+        assert!(timeout(PATIENCE, silent[1029].read_u8()).await.unwrap().is_err(), "a silent caller is sent away");
+        readers[0].simple_query("SELECT 1").await.unwrap();
+    });
+}
+
+pub async fn connect(cluster: &Secured, settings: &str) -> Result<Client, tokio_postgres::Error> {
+    let node = &cluster.0.ledger()[0];
+    let settings = format!("host={} port={} dbname=weir {settings}", node.host, node.port);
+    let (client, connection) = tokio_postgres::connect(&settings, tls(cluster)).await?;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
+fn tls(cluster: &Secured) -> MakeRustlsConnect {
+    MakeRustlsConnect::new(Tls::load(&cluster.trust()).unwrap().config())
+}
