@@ -21,7 +21,7 @@ pub(crate) async fn log_in(link: &mut Connection, users: &Users) -> Result<Login
 
     let (call, message) = receive_step(link).await?;
     let greeting = Greeting::parse(&message);
-    let outcome = greeting.map(|greeting| users.challenge(&greeting.user().to_owned(), greeting));
+    let outcome = greeting.map(|greeting| users.challenge(greeting.user(), &greeting));
     let challenge = answer_step(link, call, outcome).await?;
 
     let (call, message) = receive_step(link).await?;

@@ -78,11 +78,11 @@ impl Greeting {
 }
 
 impl Challenge {
-    pub(crate) fn new(user: &str, credential: Credential, greeting: Greeting) -> (Challenge, String) {
-        let nonce = greeting.nonce + &random_text();
+    pub(crate) fn new(user: &str, credential: Credential, greeting: &Greeting) -> (Challenge, String) {
+        let nonce = format!("{}{}", greeting.nonce, random_text());
         let message = format!("r={nonce},s={},i={ITERATIONS}", BASE64_STANDARD.encode(&credential.salt));
         let transcript = format!("{},{message}", greeting.bare_message);
-        let binding = BASE64_STANDARD.encode(greeting.header);
+        let binding = BASE64_STANDARD.encode(&greeting.header);
         (Challenge { user: user.to_owned(), credential, binding, nonce, transcript }, message)
     }
 

@@ -69,7 +69,7 @@ impl Users {
     }
 
     /// Answers a SCRAM client that claims to be `name`, in the same way whether or not there is such a user.
-    pub fn challenge(&self, name: &str, greeting: Greeting) -> (Challenge, String) {
+    pub fn challenge(&self, name: &str, greeting: &Greeting) -> (Challenge, String) {
         Challenge::new(name, self.file(Duration::ZERO).credential(name), greeting)
     }
 

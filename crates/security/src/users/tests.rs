@@ -15,7 +15,7 @@ fn with_ann() -> (tempfile::TempDir, PathBuf, Users) {
 
 fn challenge(users: &Users, name: &str) -> (Opening, Challenge, String) {
     let (opening, first) = Opening::new(Hash::Sha256, name, "nonce".to_owned());
-    let (challenge, message) = users.challenge(name, Greeting::parse(first.as_bytes()).unwrap());
+    let (challenge, message) = users.challenge(name, &Greeting::parse(first.as_bytes()).unwrap());
     (opening, challenge, message)
 }
 

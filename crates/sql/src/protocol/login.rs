@@ -14,7 +14,7 @@ use crate::error::{Result, SqlState};
 pub(super) async fn log_in(wire: &mut Wire, users: &Users, user: &str) -> io::Result<Caller> {
     let first = ask(wire, Authentication::SASL(vec![MECHANISM.to_owned()])).await?;
     let greeting = or_close(wire, read_greeting(first)).await?;
-    let (challenge, message) = users.challenge(user, greeting);
+    let (challenge, message) = users.challenge(user, &greeting);
     let answer = ask(wire, Authentication::SASLContinue(message.into())).await?;
     let (login, message) = or_close(wire, challenge.verify(&answer)).await?;
     wire.send(Authentication::SASLFinal(message.into()));
