@@ -38,6 +38,7 @@ ones to quote.
 | [independent-check](independent-check.md) | the promises, checked on separate machines by somebody else |
 | [logins](logins.md) | users in a file, one SCRAM for two ports, and room that a flood cannot take |
 | [changing-shape](changing-shape.md) | rescaling, draining and restarting, with no step to resume |
+| [transport](transport.md) | mutual TLS inside the `Host`, and handshakes that cost ten times our guess |
 | **Other systems** | |
 | [outside-kafka](outside-kafka.md) | a log that deletes, grows and is replaced under the job |
 | [postgres](postgres.md) | whole epochs and a fence on prepared transactions, and the suite for sinks |
