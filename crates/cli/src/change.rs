@@ -219,6 +219,7 @@ impl Add {
         match &local {
             Some(cluster) => cluster.start_added(&name)?,
             None => {
+                say!("If the cluster is secured, give it a folder from `weir credentials issue`.")?;
                 say!("Copy cluster.toml to it as it is, and start `weir machine --name {name}`. Do not format it.")?
             }
         }
