@@ -10,7 +10,7 @@ export function health({ health: { sentence, advice, suspect }, problems }) {
   const place = suspect ? sentence.indexOf(suspect) : -1;
   const stressed = [sentence.slice(0, place), html("strong", {}, suspect), sentence.slice(place + suspect?.length)];
   // The checkpoints' table tells of a slow one. Here it would come and go, and might name a victim.
-  const lasting = problems.filter((problem) => !problem.startsWith("A checkpoint is slow"));
+  const lasting = problems.filter((problem) => !problem.startsWith("A checkpoint is slow") && !sentence.includes(problem.slice(1)));
   const shown = lasting.slice(0, MOST_PROBLEMS);
   if (lasting.length > shown.length) shown.push(`and ${lasting.length - shown.length} more`);
   return [

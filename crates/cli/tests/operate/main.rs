@@ -4,6 +4,7 @@ mod changes;
 #[path = "../command/mod.rs"]
 #[allow(dead_code)]
 mod command;
+mod console;
 mod doors;
 mod http;
 #[path = "../jars/mod.rs"]

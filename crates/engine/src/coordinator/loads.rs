@@ -1,6 +1,6 @@
 //! Turns the counts that ride on heartbeats into rates. The sums are made only when somebody asks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::machine::push_bounded;
@@ -45,6 +45,7 @@ impl History {
             backpressure: self.share_of_time(|gauges| times(gauges, 0).held_back),
             // By the full number, so that the few slow answers of a restore accuse nobody.
             answer_time: answer_times.get(KEPT_ANSWERS / 4 - 1).copied().unwrap_or_default(),
+            quickest_answer: answer_times.last().copied().unwrap_or_default(),
             upload: self.uploads.iter().min().copied().filter(|_| self.uploads.len() > 1).unwrap_or_default(),
         }
     }
@@ -100,6 +101,9 @@ pub(super) fn hot_keys(parts: &[Part], workers: &[History], name: impl Fn(usize)
         }
     }
     keys.sort_by(|one, other| other.records_per_second.total_cmp(&one.records_per_second));
+    // Every worker gets the keys of a broadcast.
+    let mut seen = BTreeSet::new();
+    keys.retain(|hot| seen.insert((hot.key.clone(), hot.operator.clone())));
     keys.truncate(MOST_HOT_KEYS);
     keys
 }

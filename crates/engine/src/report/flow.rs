@@ -65,6 +65,8 @@ pub struct Load {
     pub backpressure: f32,
     /// One heartbeat in four has taken it at least this long to answer.
     pub answer_time: Duration,
+    /// The quickest answer, which is about the round trip to the coordinator.
+    pub quickest_answer: Duration,
     /// How long it took to make its part of a checkpoint durable: the shorter of the last two times.
     pub upload: Duration,
 }

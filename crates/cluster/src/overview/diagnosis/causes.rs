@@ -63,7 +63,7 @@ pub(super) fn slow_disk(overview: &Overview) -> Option<Finding> {
     let timed = overview.machines.iter().filter_map(|machine| Some((&machine.name, machine.disk?.sync_time?)));
     let ((name, _), its, usual) = outlier(timed, |(_, took)| took.as_secs_f64())?;
     (its >= SLOW_SYNC_SECONDS && its >= 5.0 * usual).then_some(())?;
-    let (its, usual) = (show_seconds(its), show_seconds(usual.max(0.001)));
+    let (its, usual) = (show_seconds(its), show_seconds(usual));
     let clause = format!("the disk of {name} is slow: a write takes {its} there, and {usual} elsewhere");
     Finding::blaming(name, clause, "Look at that disk, and at what else uses it. If it is failing, drain the machine.")
 }

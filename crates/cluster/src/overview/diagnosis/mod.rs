@@ -88,6 +88,8 @@ impl Diagnosis {
         let lag = overview.lag.max(overview.job.as_ref().map(|job| job.lag.peak));
         let promise = show(overview.promise);
         if let Some(lag) = lag.filter(|lag| *lag > overview.promise) {
+            // Rounded up, or it might look no longer than the promise.
+            let lag = Duration::from_secs(lag.as_secs_f64().ceil() as u64);
             let finding = first(&[HINDRANCES, EXPLANATIONS, WEAKNESSES]).unwrap_or_else(|| causes::backlog(overview));
             return finding
                 .after(Level::Critical, &format!("Output is late ({}, promised {promise}) because", show(lag)));
@@ -122,6 +124,7 @@ impl Finding {
 
 fn show(time: Duration) -> String {
     match time.as_secs_f64() {
+        ..0.001 => "under 1 ms".to_owned(),
         ..1.0 => format!("{} ms", time.as_millis()),
         seconds @ ..9.95 if time.subsec_nanos() > 0 => format!("{seconds:.1} s"),
         seconds @ ..300.0 => format!("{seconds:.0} s"),

@@ -19,13 +19,13 @@ fn sound() -> Overview {
         disk: Some(DiskReading { used_bytes: 1 << 36, free_bytes: 1 << 36, sync_time: Some(milliseconds(4)) }),
         ..MachineOverview::default()
     };
-    let (answer_time, upload) = (milliseconds(2), milliseconds(300));
+    let (answer_time, quickest_answer, upload) = (milliseconds(2), milliseconds(1), milliseconds(300));
     let worker = |number| WorkerReport {
         name: format!("worker 0 of m{number}"),
         records_read: 0,
         backlog: Some(0),
         archives: Default::default(),
-        load: Load { records_per_second: 1e5, busy: 0.2, backpressure: 0.0, answer_time, upload },
+        load: Load { records_per_second: 1e5, busy: 0.2, backpressure: 0.0, answer_time, quickest_answer, upload },
     };
     Overview {
         at_ms: 1_000_000,
@@ -91,12 +91,21 @@ fn nobody_is_accused_while_all_is_well() {
     check(|it| it.problems.push("A checkpoint is slow: epoch 3 has waited".into()), Level::Well, None, well);
     let crowd = |it: &mut Overview| job(it).workers.iter_mut().for_each(|it| it.load.answer_time = milliseconds(400));
     check(crowd, Level::Well, None, well);
+    let far =
+        |it: &mut Overview| (third(it).answer_time, third(it).quickest_answer) = (milliseconds(72), milliseconds(70));
+    check(far, Level::Well, None, well);
+    let working_hard = |overview: &mut Overview| {
+        skew(overview);
+        third(overview).answer_time = milliseconds(60);
+    };
+    check(working_hard, Level::Well, None, well);
 }
 
 #[test]
 fn a_slow_worker_is_named_and_not_its_victims() {
     let sentence = "Output is on time, but worker 0 of m3 is slow: it takes 600 ms to answer, and the others 2 ms.";
     check(|it| third(it).answer_time = milliseconds(600), Level::Warning, Some(SLOWED), sentence);
+    check(|it| third(it).answer_time = milliseconds(70), Level::Warning, Some(SLOWED), &sentence.replace("600", "70"));
     let sentence = "Output is late (45 s, promised 20 s) because worker 0 of m3 is slow: it is busy 95% of the time \
                     and the others 10%, for about as many records.";
     check(|it| third(late(it)).busy = 0.95, Level::Critical, Some(SLOWED), sentence);

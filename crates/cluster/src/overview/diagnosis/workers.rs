@@ -10,6 +10,7 @@ use super::{Finding, Overview, outlier, show_seconds};
 
 /// A worker at full load still answers within a few helpings of 20 ms.
 const SLOW_ANSWER_SECONDS: f64 = 0.15;
+const UNEVEN_ANSWER_SECONDS: f64 = 0.03;
 const SLOW_UPLOAD_SECONDS: f64 = 1.0;
 /// How many times the others' figure is no accident.
 const FAR_OUT: f64 = 4.0;
@@ -21,8 +22,12 @@ const CHECK_MACHINE: &str = "Look at its machine's processor, memory and link. I
 
 pub(super) fn stalling(overview: &Overview) -> Option<Finding> {
     let (worker, its, usual) = outlier(workers(overview), |worker| worker.load.answer_time.as_secs_f64())?;
-    (its >= SLOW_ANSWER_SECONDS && its >= FAR_OUT * usual).then_some(())?;
-    let (name, its, usual) = (&worker.name, show_seconds(its), show_seconds(usual.max(0.001)));
+    // Unlike distance, a lack of processor time makes some answers late and others not.
+    let is_starved = its - worker.load.quickest_answer.as_secs_f64() >= UNEVEN_ANSWER_SECONDS
+        && its >= FAR_OUT * FAR_OUT * usual
+        && !(f64::from(worker.load.busy) >= MOSTLY_BUSY / 2.0 && has_more_to_do(overview, worker));
+    (is_starved || its >= SLOW_ANSWER_SECONDS && its >= FAR_OUT * usual).then_some(())?;
+    let (name, its, usual) = (&worker.name, show_seconds(its), show_seconds(usual));
     Finding::blaming(name, format!("{name} is slow: it takes {its} to answer, and the others {usual}"), CHECK_MACHINE)
 }
 
@@ -38,9 +43,7 @@ pub(super) fn slow_to_upload(overview: &Overview) -> Option<Finding> {
 /// It is busy without having more to do than the others.
 pub(super) fn slow_at_work(overview: &Overview) -> Option<Finding> {
     let (worker, its, usual) = busiest(overview)?;
-    let (_, _, usual_rate) = outlier(workers(overview), |worker| worker.load.records_per_second)?;
-    let has_more = worker.load.records_per_second > 1.5 * usual_rate || hot_key(overview, worker).is_some();
-    (!has_more && its >= FAR_OUT * usual).then_some(())?;
+    (its >= FAR_OUT * usual && !has_more_to_do(overview, worker)).then_some(())?;
     let clause = format!("{} is slow: {}, for about as many records", worker.name, compare_busy(its, usual));
     Finding::blaming(&worker.name, clause, CHECK_MACHINE)
 }
@@ -84,6 +87,11 @@ fn workers(overview: &Overview) -> &[WorkerReport] {
 
 fn busiest(overview: &Overview) -> Option<(&WorkerReport, f64, f64)> {
     outlier(workers(overview), |worker| f64::from(worker.load.busy)).filter(|(_, its, _)| *its >= MOSTLY_BUSY)
+}
+
+fn has_more_to_do(overview: &Overview, worker: &WorkerReport) -> bool {
+    let usual = outlier(workers(overview), |worker| worker.load.records_per_second).map_or(0.0, |(_, _, usual)| usual);
+    worker.load.records_per_second > 1.5 * usual || hot_key(overview, worker).is_some()
 }
 
 /// One that is much of all its work, and not only of a quiet exchange.
