@@ -60,7 +60,8 @@ export function recoveries({ recoveries }) {
   const unfinished = (recovery) => (recovery === recoveries.at(-1) ? toned("warning", "under way") : "cut short");
   const columns = [
     ["When", (recovery) => `${date(recovery.began_at_ms)}, ${clock(recovery.began_at_ms)}`],
-    ["Cause", (recovery) => (recovery.is_failure ? toned("warning", recovery.cause) : recovery.cause), "prose"],
+    ["Kind", ({ is_failure, is_planned }) => (is_failure ? toned("warning", "failure") : is_planned ? "planned" : "start")],
+    ["Cause", (recovery) => recovery.cause, "prose"],
     ["Running again after", (recovery) => (recovery.took ? duration(recovery.took) : unfinished(recovery)), "number"],
   ];
   return table(columns, recoveries.toReversed());

@@ -17,7 +17,7 @@ const SHOWN_CHECKPOINTS: usize = 60;
 /// Output lags input by at most this many intervals, unless something has failed.
 const PROMISED_INTERVALS: u32 = 2;
 
-/// A cluster at one moment. It takes about 250 bytes of JSON for each worker, and as much for each machine.
+/// A cluster at one moment. It takes about 340 bytes of JSON for each worker, and 240 for each machine.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Overview {
     /// What all the rest comes to.

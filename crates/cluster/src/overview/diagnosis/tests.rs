@@ -107,7 +107,7 @@ fn a_slow_worker_is_named_and_not_its_victims() {
     check(|it| third(it).answer_time = milliseconds(600), Level::Warning, Some(SLOWED), sentence);
     check(|it| third(it).answer_time = milliseconds(70), Level::Warning, Some(SLOWED), &sentence.replace("600", "70"));
     let sentence = "Output is late (45 s, promised 20 s) because worker 0 of m3 is slow: it is busy 95% of the time \
-                    and the others 10%, for about as many records.";
+                    and the others 10%, which its input does not explain.";
     check(|it| third(late(it)).busy = 0.95, Level::Critical, Some(SLOWED), sentence);
     let sentence = "Output is on time, but worker 0 of m3 is slow: it takes 8 s to save its part of a checkpoint, and \
                     the others 300 ms.";
@@ -119,6 +119,18 @@ fn skew_is_blamed_on_its_key_once_output_is_late() {
     let sentence = "Output is late (45 s, promised 20 s) because worker 0 of m3 cannot keep up: the key Meter(7) is \
                     80% of what its `aggregate` gets.";
     check(|it| skew(late(it)), Level::Critical, Some(SLOWED), sentence);
+}
+
+#[test]
+fn a_slow_worker_that_happens_to_have_a_hot_key_is_called_slow() {
+    let slowed = |overview: &mut Overview| {
+        job(late(overview)).workers.iter_mut().for_each(|worker| worker.load.busy = 0.02);
+        skew(overview);
+        (third(overview).busy, third(overview).records_per_second) = (0.65, 1.3e5);
+    };
+    let sentence = "Output is late (45 s, promised 20 s) because worker 0 of m3 is slow: it is busy 65% of the time \
+                    and the others 2%, which its input does not explain.";
+    check(slowed, Level::Critical, Some(SLOWED), sentence);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! But its victims are idle and answer at once. It is the one that works, or is frozen, while they wait. Each check
 //! wants a worker to stand far out from the median, so what ails all of them accuses none.
 
-use weir_engine::report::{HotKey, WorkerReport};
+use weir_engine::report::{HotKey, Load, WorkerReport};
 
 use super::{Finding, Overview, outlier, show_seconds};
 
@@ -14,6 +14,8 @@ const UNEVEN_ANSWER_SECONDS: f64 = 0.03;
 const SLOW_UPLOAD_SECONDS: f64 = 1.0;
 /// How many times the others' figure is no accident.
 const FAR_OUT: f64 = 4.0;
+/// How many times as much as the others' a worker's records may cost, where the input is skewed.
+const DEAREST_RECORDS: f64 = 10.0;
 const MOSTLY_BUSY: f64 = 0.6;
 const HOT_SHARE: f32 = 0.2;
 
@@ -44,7 +46,7 @@ pub(super) fn slow_to_upload(overview: &Overview) -> Option<Finding> {
 pub(super) fn slow_at_work(overview: &Overview) -> Option<Finding> {
     let (worker, its, usual) = busiest(overview)?;
     (its >= FAR_OUT * usual && !has_more_to_do(overview, worker)).then_some(())?;
-    let clause = format!("{} is slow: {}, for about as many records", worker.name, compare_busy(its, usual));
+    let clause = format!("{} is slow: {}, which its input does not explain", worker.name, compare_busy(its, usual));
     Finding::blaming(&worker.name, clause, CHECK_MACHINE)
 }
 
@@ -89,9 +91,13 @@ fn busiest(overview: &Overview) -> Option<(&WorkerReport, f64, f64)> {
     outlier(workers(overview), |worker| f64::from(worker.load.busy)).filter(|(_, its, _)| *its >= MOSTLY_BUSY)
 }
 
+/// Whether it has so many more records than the others that it may well be as much busier as it is.
 fn has_more_to_do(overview: &Overview, worker: &WorkerReport) -> bool {
-    let usual = outlier(workers(overview), |worker| worker.load.records_per_second).map_or(0.0, |(_, _, usual)| usual);
-    worker.load.records_per_second > 1.5 * usual || hot_key(overview, worker).is_some()
+    let usual = |measure: fn(&Load) -> f64| outlier(workers(overview), |it| measure(&it.load)).map_or(0.0, |it| it.2);
+    let (usual_rate, usual_busy) = (usual(|load| load.records_per_second), usual(|load| load.busy.into()));
+    let (rate, busy) = (worker.load.records_per_second, f64::from(worker.load.busy));
+    let is_skewed = rate > 1.5 * usual_rate || hot_key(overview, worker).is_some();
+    is_skewed && busy * usual_rate <= DEAREST_RECORDS * usual_busy * rate
 }
 
 /// One that is much of all its work, and not only of a quiet exchange.
