@@ -29,6 +29,7 @@ ones to quote.
 | [real-machines](real-machines.md) | the runs on 45 and 125 machines. News of saturation lost: it is in `4744b79` |
 | [scale](scale.md) | what broke between 120 workers and 1,000 |
 | [new-job](new-job.md) | `weir new`, what its builds cost, and a tutorial that is a test |
+| [console](console.md) | telling a slow worker from its victims, and lag that includes the log |
 | **Is it right?** | |
 | [verifier](verifier.md) | a second checker, which shares no code with the job |
 | [simulator](simulator.md) | seeded faults on the real code, and the bugs that they found |
