@@ -59,6 +59,9 @@ equal to the table's.
 
 Records are counted by the batch. The counts ride on one heartbeat in four, and the coordinator only stores them until
 somebody asks. Besides that there is one command for each checkpoint, and two rounds of `ListOffsets` in an interval.
+We could not measure this: in one pair of runs of `weir bench --meters 2000000 --seconds 50`, on a computer with three
+times more work than cores, workers took 18% more CPU than before, but so did the stores, which it does not touch.
+
 An overview is 14 KB for five machines. For 125 machines and 1,000 workers we estimate 400 KB, from 340 bytes a worker;
 we looked at the page with made-up data of that size, but have not run it on such a cluster.
 
