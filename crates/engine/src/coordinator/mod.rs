@@ -214,7 +214,7 @@ impl Shell<'_> {
             }
             Effect::Complete(generation, manifest) => {
                 self.completing = Some(manifest.offsets.clone());
-                self.step.replace(Box::pin(async move { committer.complete(generation, manifest).await }))
+                self.step.replace(Box::pin(async move { committer.complete(generation, *manifest).await }))
             }
         };
         assert!(previous.is_none(), "two durable steps are under way");

@@ -52,7 +52,6 @@ pub(super) struct Coordinator {
 }
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "a process has only one")]
 enum Phase {
     /// Waits for [`Effect::Recover`], for `not_before`, and for workers.
     Preparing {
@@ -97,7 +96,7 @@ pub(super) enum Effect {
         after: Duration,
     },
     /// Make the checkpoint the truth, and then commit its transactions.
-    Complete(Generation, Manifest),
+    Complete(Generation, Box<Manifest>),
     /// Tell the catalog that the plan is in force. It replaces one that is under way.
     Enact(Enact),
 }
@@ -288,7 +287,7 @@ impl Coordinator {
             (Progress::Prepared(epoch, snapshot, cost), _) if epoch == run.epoch => {
                 let Some(manifest) = run.collect(worker, *snapshot, cost) else { return };
                 self.freshness.completing = manifest.offsets.clone();
-                self.effects.push_back(Effect::Complete(run.generation, manifest));
+                self.effects.push_back(Effect::Complete(run.generation, Box::new(manifest)));
             }
             (Progress::Failed(failure), _) => self.handle_failure(now, worker, failure),
             (Progress::Running | Progress::Flooded(_) | Progress::Prepared(..), _) => {}
