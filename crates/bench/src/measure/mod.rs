@@ -18,7 +18,7 @@ use weir_clients::load::{Acknowledged, Load, Running};
 use weir_clients::{Ledger, Offsets, Target, block_on, offsets_by_epoch};
 use weir_cluster::{Config, Monitor, Role};
 use weir_oracle::Part;
-use weir_runtime::Host;
+use weir_runtime::{Host, real};
 
 pub use self::options::MeasureOptions;
 pub use self::report::Measurement;
@@ -102,11 +102,13 @@ impl Run<'_> {
     /// Returns where the log ends afterwards.
     fn measure(&self, load: Option<Running>) -> Result<Offsets> {
         let (readers, target, epochs) = (Readers::default(), &self.target, &self.epochs);
+        // The series asks the voters and the machines, which answer only the cluster's own certificates.
+        let credentials = self.config.operator_credentials()?;
         thread::scope(|scope| {
             let stopper = StopOnDrop(&readers);
             // On a thread of its own, so that no work of the tally delays a sighting.
             let poller = scope.spawn(|| block_on(async |_| readers.poll(target, |it, at| epochs.put(it, at)).await));
-            let outcome = block_on(async |host| {
+            let outcome = real::run_as(".".as_ref(), credentials, async |host| {
                 let tallying = self.keep_tally(load, || poller.is_finished());
                 tokio::try_join!(tallying, self.keep_series(&host))?;
                 target.log_ends(&host).await

@@ -1,12 +1,13 @@
 //! Weir's commands, on a secured cluster that runs the billing job.
 
+use std::process::{Command, Output};
 use std::time::Duration;
 
 use weir_clients::block_on;
 
 use super::wire::Wire;
 use super::{PATIENCE, Secured, postgres};
-use crate::command::{fail, succeed};
+use crate::command::{WEIR, fail, succeed};
 
 #[test]
 fn a_secured_cluster_bills_what_a_producer_sends_and_a_reader_checks() {
@@ -25,6 +26,16 @@ fn a_secured_cluster_bills_what_a_producer_sends_and_a_reader_checks() {
     let logs = cluster.0.log_tails(usize::MAX);
     assert!(logs.contains("refused a login"));
     assert!(["admin", "producer", "reader"].iter().all(|user| !logs.contains(&cluster.password(user))));
+}
+
+#[test]
+fn a_secured_cluster_can_be_measured() {
+    let cluster = Secured::start(1);
+    let mut measure = Command::new(WEIR);
+    measure.args("measure --no-load --seconds 1 --dir".split(' ')).arg(cluster.0.dir());
+    let Output { status, stderr, .. } = measure.output().unwrap();
+    let progress = String::from_utf8(stderr).unwrap();
+    assert!(status.success() && progress.contains("1 machines, 1 workers"), "{progress}");
 }
 
 #[test]
