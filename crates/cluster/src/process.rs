@@ -56,6 +56,11 @@ impl ProcessTable {
         ProcessTable(entries.filter_map(|entry| Stat::read(entry.file_name().to_str()?.parse().ok()?)).collect())
     }
 
+    /// Only those of `pids`, which is far cheaper.
+    pub fn of(pids: &[u32]) -> ProcessTable {
+        ProcessTable(pids.iter().copied().filter_map(Stat::read).collect())
+    }
+
     /// The processes of the machine that runs in the folder `dir`, the machine's own first.
     pub fn machine_in(&self, machine: &Machine, dir: &Path) -> Vec<Process> {
         // Between its fork and its exec a child looks like its parent, but it is never the older.

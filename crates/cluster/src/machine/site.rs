@@ -40,6 +40,8 @@ pub struct Site {
     pub(crate) asking: Semaphore,
     config: RefCell<Rc<Config>>,
     name: String,
+    /// Those of its processes when they were last listed. While all still run, there is no need to search for more.
+    pids: RefCell<Vec<u32>>,
     gauge: RefCell<Gauge>,
     disk: Rc<DiskGauge>,
     /// How far the output was last known to cover the input, so that lag goes on growing without a quorum.
@@ -57,6 +59,7 @@ impl Site {
             asking: Semaphore::new(MOST_QUESTIONS),
             config: RefCell::new(Rc::new(config.clone())),
             name: machine.name.clone(),
+            pids: RefCell::default(),
             gauge: RefCell::new(Gauge::new()),
             disk: Rc::default(),
             covers_ms: Cell::new(None),
@@ -116,7 +119,12 @@ impl Site {
 
     /// This machine's processes, its own first.
     pub fn processes(&self) -> Vec<Process> {
-        ProcessTable::read().family(std::process::id(), &self.machine(), &self.dir)
+        let machine = self.machine();
+        let family_in = |table: ProcessTable| table.family(std::process::id(), &machine, &self.dir);
+        let known = family_in(ProcessTable::of(&self.pids.borrow()));
+        let family = if known.len() > machine.nodes().count() { known } else { family_in(ProcessTable::read()) };
+        self.pids.replace(family.iter().map(|process| process.pid).collect());
+        family
     }
 
     /// What they have used.
