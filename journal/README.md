@@ -9,6 +9,7 @@ ones to quote.
 | [000-main-job](000-main-job.md) | the main job, the target, and the number that matters most |
 | **Durability** | |
 | [processes](processes.md) | processes, folders and ports |
+| [monitoring](monitoring.md) | logins at the console, what a scrape costs, and what trying the runbook showed |
 | [metadata](metadata.md) | one Raft group, and commands that apply exactly once |
 | [boot-gate](boot-gate.md) | voters that come back with an old or an empty disk |
 | [extents](extents.md) | bulk storage, and what a byte costs |
