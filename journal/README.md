@@ -45,6 +45,7 @@ ones to quote.
 | [outside-kafka](outside-kafka.md) | a log that deletes, grows and is replaced under the job |
 | [postgres](postgres.md) | whole epochs and a fence on prepared transactions, and the suite for sinks |
 | **What does it cost?** | |
+| [upgrades](upgrades.md) | why state that decodes may still be wrong, and switching programs in one command |
 | [baseline](baseline.md) | the first version, beside Flink |
 | [measuring](measuring.md) | counting lag and CPU on machines that are elsewhere, and that die |
 | [cost](cost.md) | the workers' bottlenecks, in turn |

@@ -78,7 +78,8 @@ impl TestCluster {
         look_up(&tool, &job, &lookup).await
     }
 
-    fn tool(&self) -> Environment {
+    /// What a tool that has joined the cluster has at hand.
+    pub fn tool(&self) -> Environment {
         let (meta, settings) = (self.base.meta.clone(), self.settings.clone());
         Environment::new(&self.simulation.host(), meta, self.brokers.addresses(), settings)
     }

@@ -176,15 +176,16 @@ pub struct BeginGeneration;
 impl Command for BeginGeneration {
     type Reply = Result<(Generation, Option<Checkpoint>), Refusal>;
 
-    fn apply(self, Catalog { job, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let job = &mut catalog.job;
         if job.coordinator != Some(context.session) {
             return Err(Refusal::NotCoordinator);
         }
         job.generation.0 += 1;
-        let generation = job.generation;
+        let begun = (job.generation, job.latest);
         // A program that keeps failing completes no checkpoint, and must be replaceable all the same.
-        job.hand_over();
-        Ok((generation, job.latest))
+        catalog.switch_program();
+        Ok(begun)
     }
 }
 
@@ -202,7 +203,8 @@ pub struct CompleteCheckpoint {
 impl Command for CompleteCheckpoint {
     type Reply = Result<(), Refusal>;
 
-    fn apply(self, Catalog { job, extents, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+    fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
+        let Catalog { job, extents, .. } = catalog;
         let CompleteCheckpoint { generation, checkpoint, extents: needed } = self;
         if generation != job.generation && !planted("decision-skips-fence") {
             reached("stale-decision-is-refused");
@@ -213,7 +215,7 @@ impl Command for CompleteCheckpoint {
         }
         job.adopt(checkpoint, needed, extents)?;
         job.pin(Savepoint { checkpoint, taken_at_ms: context.now_ms }, extents);
-        job.hand_over();
+        catalog.switch_program();
         Ok(())
     }
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
-use super::{Generation, Job, Refusal};
+use super::{Generation, Refusal};
 use crate::{Catalog, Command, Context, Query};
 
 /// Counts a job's upgrades. Release 0 is the program that `cluster.toml` names.
@@ -51,7 +51,8 @@ impl Command for Upgrade {
     /// The release that it is or will be.
     type Reply = Result<ReleaseId, Refusal>;
 
-    fn apply(self, Catalog { job, sessions, .. }: &mut Catalog, _context: &Context) -> Self::Reply {
+    fn apply(self, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
+        let Catalog { job, sessions, .. } = catalog;
         // All checkpoints of one generation hold the same kinds of state. Another generation's may not.
         if self.fits != job.completed_by {
             reached("upgrade-was-checked-too-early");
@@ -64,20 +65,23 @@ impl Command for Upgrade {
             job.checkpoints_asked_for += 1;
         } else {
             reached("upgrade-takes-over-at-once");
-            job.hand_over();
+            catalog.switch_program();
         }
         Ok(id)
     }
 }
 
-impl Job {
+impl Catalog {
     /// Lets a program that is waiting take over, and fences the old one.
-    pub(super) fn hand_over(&mut self) {
-        let Some(program) = self.release.next.take() else { return };
-        self.release = Release { id: ReleaseId(self.release.id.0 + 1), program: Some(program), next: None };
+    pub(super) fn switch_program(&mut self) {
+        let job = &mut self.job;
+        let Some(program) = job.release.next.take() else { return };
+        let reason = format!("the job is upgraded to {}", program.path);
+        job.release = Release { id: ReleaseId(job.release.id.0 + 1), program: Some(program), next: None };
         // A job that has never been claimed can still take an import.
-        if self.generation > Generation(0) && !planted("upgrade-skips-fence") {
-            (self.coordinator, self.generation) = (None, Generation(self.generation.0 + 1));
+        if job.generation > Generation(0) && !planted("upgrade-skips-fence") {
+            (job.coordinator, job.generation) = (None, Generation(job.generation.0 + 1));
+            self.plan.note_hand_over(job.generation, reason);
         }
     }
 }

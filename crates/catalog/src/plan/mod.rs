@@ -41,6 +41,11 @@ pub struct Plan {
 pub struct Revision(pub u64);
 
 impl Plan {
+    /// Has the coordinator after `last` report a planned change, and not a recovery.
+    pub(crate) fn note_hand_over(&mut self, last: Generation, reason: String) {
+        (self.handed_over_at, self.reason) = (Some(last), reason);
+    }
+
     /// Whether all that is wanted is in force.
     pub fn is_enacted(&self) -> bool {
         self.wanted == self.in_force

@@ -4,7 +4,8 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
-use weir::{Archive, Current, Data, Interrupt, Keyed, Operator, Output, Pipeline, State};
+use weir::log::Record;
+use weir::{Archive, Current, Data, Interrupt, Keyed, Operator, Output, Pipeline, State, Stream};
 use weir_testing::TestCluster;
 
 pub const NUMBERS: u64 = 12;
@@ -60,7 +61,15 @@ pub fn note<V: Data + Default, T: Clone + 'static>(input: Keyed<u64, T>, name: &
 }
 
 pub fn counts(pipeline: &Pipeline) -> Keyed<u64, i64> {
-    weir::log::read(pipeline, "numbers", |record| str::from_utf8(record.value.unwrap()).unwrap().parse().unwrap())
+    count(weir::log::read(pipeline, "numbers", number))
+}
+
+pub fn number(record: Record<'_>) -> u64 {
+    str::from_utf8(record.value.unwrap()).unwrap().parse().unwrap()
+}
+
+pub fn count(numbers: Stream<u64>) -> Keyed<u64, i64> {
+    numbers
         .key_by(|number: u64| (number, ()))
         .process("count", |setup| Count(setup.state("counts"), setup.archive("squares", None)))
 }

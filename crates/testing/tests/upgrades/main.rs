@@ -1,5 +1,6 @@
 //! Upgrades, savepoints and look-ups, racing with crashes.
 
+mod export;
 mod job;
 mod refusals;
 

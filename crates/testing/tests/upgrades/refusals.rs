@@ -80,6 +80,8 @@ fn state_is_dropped_only_on_request_and_starts_empty_if_it_comes_back() {
         let changes = cluster.upgrade(version(0), &["added 0/notes"]).await.unwrap();
         assert_eq!(Vec::from_iter(changes.dropped), ["added 0/notes"]);
         settle(cluster).await;
+        let planned = cluster.report().await.unwrap().recoveries.into_iter().filter(|recovery| recovery.is_planned);
+        assert_eq!(Vec::from_iter(planned.map(|recovery| recovery.cause)), ["the job is upgraded to /job-1"]);
         let changes = cluster.upgrade(version(1), &[]).await.unwrap();
         assert_eq!(Vec::from_iter(changes.added), ["added 0/notes"]);
         settle(cluster).await;

@@ -1,0 +1,107 @@
+//! A savepoint starts another cluster, which reads the same outside input.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::Result;
+use async_trait::async_trait;
+use weir::import::Import;
+use weir::ledger::Ledger;
+use weir::log::{Record, Topic};
+use weir::{Job, Partitions, Pipeline, Settings, Source};
+use weir_engine::import::{build_share, publish};
+use weir_engine::stored::{Export, Origin};
+use weir_kafka::Client;
+use weir_testing::{TestCluster, run, run_with};
+
+use crate::job::{Counted, NUMBERS, count, number, send_round};
+
+type Numbers = Topic<fn(Record<'_>) -> u64>;
+/// Each entry comes with the name of its state.
+type Exported = (Origin, Vec<(String, Vec<u8>)>);
+
+/// A topic with an identity, as one of Apache Kafka has.
+struct Outside(Numbers, &'static str);
+
+impl Source for Outside {
+    type Record = u64;
+    type Reader = <Numbers as Source>::Reader;
+
+    fn open(&self, offsets: BTreeMap<u32, i64>) -> Self::Reader {
+        self.0.open(offsets)
+    }
+}
+
+#[async_trait(?Send)]
+impl Partitions for Outside {
+    async fn start(&self) -> Result<BTreeMap<u32, i64>> {
+        self.0.start().await
+    }
+
+    async fn release(&self, offsets: &BTreeMap<u32, i64>) -> Result<()> {
+        self.0.release(offsets).await
+    }
+
+    async fn identity(&self) -> Result<Option<String>> {
+        Ok(Some(self.1.to_owned()))
+    }
+}
+
+fn reading(identity: &'static str) -> impl Fn(&Pipeline) {
+    move |pipeline| {
+        let client = Client::new(&pipeline.environment().host, pipeline.environment().kafka.clone());
+        let numbers = pipeline.source("numbers", Outside(Topic::built_in(client, "numbers", 4, number), identity));
+        let rows = count(numbers).into_stream().map(|(number, count)| Counted(number, count, [0; 2]));
+        rows.write_to(Ledger::new(pipeline).table());
+    }
+}
+
+async fn export(cluster: &TestCluster) -> Result<Exported> {
+    cluster.take_savepoint("moving").await?;
+    let (export, mut entries) = (Export::open(&cluster.tool(), &Job::new(reading("old")), "moving").await?, Vec::new());
+    for state in export.states() {
+        let keep = |entry: weir_engine::stored::Entry<'_>| {
+            entries.push((state.to_owned(), postcard::to_stdvec(&entry)?));
+            Ok(())
+        };
+        export.for_each(state, keep).await?;
+    }
+    Ok((export.origin(), entries))
+}
+
+async fn import(cluster: &TestCluster, (origin, entries): &Exported, identity: &'static str) -> Result<()> {
+    let fill = async |import: &Import| {
+        import.carry_on_from(origin, false).await?;
+        entries.iter().try_for_each(|(state, entry)| import.load(state, postcard::from_bytes(entry)?))
+    };
+    let (share, _holds) = build_share(&cluster.tool(), &Job::new(reading(identity)), (0, 1), |_| (), fill).await?;
+    Ok(publish(&cluster.tool(), [share]).await?)
+}
+
+#[test]
+fn the_same_input_carries_on_at_the_savepoint_and_another_is_refused() {
+    let exported = Rc::new(RefCell::new(None));
+    let slot = exported.clone();
+    run(reading("old"), async move |cluster| {
+        send_round(cluster).await;
+        cluster.commit().await;
+        slot.replace(Some(export(cluster).await.unwrap()));
+    });
+    let interval = Duration::from_secs(1);
+    let settings = Settings { workers: 3, partitions: 4, interval, awaits_import: true, ..Settings::default() };
+    run_with(settings, reading("old"), async move |cluster| {
+        let exported = exported.take().unwrap();
+        // The first round is the one that the old cluster has counted.
+        send_round(cluster).await;
+        send_round(cluster).await;
+        assert!(import(cluster, &exported, "other").await.unwrap_err().to_string().contains("--new-input"));
+        import(cluster, &exported, "old").await.unwrap();
+
+        let mut expected: Vec<_> = (0..NUMBERS).map(|number| format!("{number} 2 0 0")).collect();
+        expected.sort();
+        assert_eq!(cluster.rows("counts").await, expected);
+        assert_eq!(cluster.look_up("count/squares", "7", None).await.unwrap().states[0].entries.len(), 2);
+    });
+}

@@ -1,0 +1,52 @@
+# Upgrades, savepoints and look-ups
+
+## "It decodes" proves nothing
+
+The obvious check is to have the new program restore the checkpoint. But the encoding has no names or tags. A test now shows
+what that means: 500 cents saved as `u64` come back as 250 in an `i64`, and as 2 when two fields change places. Neither is an
+error. Before this, a restart compared only the states' names, so it would have billed from such numbers.
+
+| option | why not |
+| --- | --- |
+| a format that describes itself | the same encoding carries every record between workers, so every job would pay. Not measured |
+| a version that the author declares | it is forgotten just when it matters. Kept for what no type shows |
+| `serde-reflection` | as far as we know it lists types by name, so `Period<Price>` and `Period<Contract>` in one value would clash. Not tried |
+| **trace the types ourselves** | chosen: 250 lines, and no work for any record |
+
+The tracer lets a type deserialize itself from made-up values, and notes what it is asked for. Names of types count, because
+`(Account, Tariff)` and `(Tariff, Account)` are both two integers. The price is that a harmless rename needs `serde(rename)`.
+The token of a made-up key is recorded too: with another `Key::token`, every key would look new. A type that packs itself into
+bytes cannot be traced, and then we refuse rather than guess.
+
+## The switch is part of a command that exists anyway
+
+The coordinator could stop after a checkpoint and then name the new program. That is two steps, with a crash between them. Instead
+the command that completes the checkpoint also switches the release and fences the generation. The new coordinator finishes that
+checkpoint's commits if the old has not, as after any crash. That is why a sink can never be dropped.
+
+Two cases shaped it:
+
+- The commonest reason for an upgrade is a program that fails, and so completes no checkpoint. So beginning a generation switches too.
+- A check takes time, and meanwhile an earlier upgrade may complete a checkpoint with other states. So the command names the generation
+  whose checkpoint was checked, and is refused if another has completed one since.
+
+One run, on a computer that was busy with other work, with 400,000 meters, 8 workers and 10 s checkpoints: the whole command
+took 0.84 s, and the new program's first commit came 0.32 s after the old one's last. Every bill was right. A savepoint took
+0.28 s, a look-up 0.08 s, and an export of 27 MB 0.78 s. None of this was measured at full size.
+
+**A test that proved less than it seemed.** The race of upgrades with crashes passed 200 seeds at once. With the fence taken out it
+passed all 20 seeds tried, too. It checked only that versions never go backwards, and machines kill old processes soon enough for
+that. It now also checks that the old program completes at most one more checkpoint, and it catches the planted bug.
+
+**The cost elsewhere.** A machine hashes the job's program when it starts, and for billing that is all 228 MB of `weir`. Each machine
+keeps one more watch on the catalog.
+
+## Look-ups run in a process of their own
+
+A worker has the key in memory, but as of an open epoch, which a crash may undo. So the job's program is started as a tool, and reads
+the checkpoint's files for a range of one token. That costs a process for each question, and the job nothing.
+
+## An export is entries, not files
+
+Copying a savepoint's files would be quicker. But they are ordered by tokens, which come from the cluster's secret, so the new cluster
+would have to share that secret, and with it the name of its folder in a bucket. Entries are dealt out again by the ordinary import.
