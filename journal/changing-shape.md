@@ -40,6 +40,23 @@ The [boot gate](boot-gate.md) counts a majority of the *other* voters. A voter w
 the gate's model has no such case. So there is no change of membership, and a voter is replaced under its own name and address.
 That costs: in a cluster of five, no founding machine can be removed.
 
+## What was measured
+
+One run of `SEED=1 scripts/audit kelvane 8 changes`: 100,000 meters, 10 s intervals, and the auditor's default limits, on a
+computer that was busy with other work. It passed at the first try. The worst lag was 10.3 s, against a promise of 20.
+
+| change | until the job had committed again |
+| --- | --- |
+| 8 to 20 workers, and 20 to 5 | under 1 s each |
+| draining the coordinator's machine, with 31 copies and 23 MiB | about 1 s |
+| restarting five zones | about 10 s |
+
+That state is small. A change with Kelvane's full history, and the speed of a large drain, have not been measured.
+
+`weir-simulation run --changes --seeds 3000` passed. In 1,533 seeds the job switched after a commit, in 1,130 a coordinator handed
+over, and in 1,133 a machine restarted in its turn. The supervisors there are stand-ins, and no machine is added. The real ones
+are tested only by `cli/tests/operate/changes.rs`.
+
 ## What it cost elsewhere
 
 Each supervisor and the coordinator hold one more watch, which is renewed every 20 s. A machine of `weir up` now claims 64 ports, so that
