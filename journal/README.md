@@ -39,6 +39,7 @@ ones to quote.
 | [traps](traps.md) | other systems' bugs, as our tests |
 | [independent-check](independent-check.md) | the promises, checked on separate machines by somebody else |
 | [logins](logins.md) | users in a file, one SCRAM for two ports, and room that a flood cannot take |
+| [attacks](attacks.md) | what a hostile reader, a stranger and a slip in `cluster.toml` could do |
 | [changing-shape](changing-shape.md) | rescaling, draining and restarting, with no step to resume |
 | [transport](transport.md) | mutual TLS inside the `Host`, and handshakes that cost ten times our guess |
 | **Other systems** | |

@@ -194,7 +194,7 @@ impl std::str::FromStr for ClusterId {
 
     fn from_str(text: &str) -> Result<ClusterId, String> {
         let parsed = u128::from_str_radix(text, 16).map(ClusterId);
-        parsed.map_err(|_| format!("`{text}` is not a cluster id: write up to 32 hexadecimal digits"))
+        parsed.map_err(|_| "this is not a cluster id: write up to 32 hexadecimal digits".to_owned())
     }
 }
 

@@ -313,8 +313,6 @@ impl Machine {
             });
         }
         let Place { config, name, dir } = self.place;
-        let admit =
-            |config: &Config| if self.insecure { Ok(()) } else { config.check_exposure(config.machine(&name)?) };
-        machine::run(&config, &name, &dir, admit, weir_console::serve)
+        machine::run(&config, &name, &dir, self.insecure, weir_console::serve)
     }
 }

@@ -43,6 +43,8 @@ pub struct Place {
     config: PathBuf,
     #[arg(long)]
     name: String,
+    #[arg(long)]
+    insecure: bool,
 }
 
 impl Command {
@@ -115,7 +117,12 @@ impl Place {
     }
 
     fn on_host(&self, config: &Config, main: impl AsyncFnOnce(Host) -> Result<()>) -> Result<()> {
-        real::run_as(&std::env::current_dir()?, config.credentials(config.machine(&self.name)?)?, main)
+        let machine = config.machine(&self.name)?;
+        // The file may have lost its `[security]` since the machine read it.
+        if !self.insecure {
+            config.check_exposure(machine)?;
+        }
+        real::run_as(&std::env::current_dir()?, config.credentials(machine)?, main)
     }
 
     /// Joins the cluster, and runs `role_main` until it fails or the session ends.

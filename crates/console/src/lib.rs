@@ -20,8 +20,7 @@ pub use routes::{Access, Route};
 pub use server::serve;
 
 use bridge::Bridge;
-pub use reply::{Body, Params};
-use reply::{Failure, Reply};
+use reply::{Body, Failure, Reply};
 use routes::Routes;
 
 /// Every route that is served.

@@ -1,8 +1,7 @@
 //! What handlers take and give. Every failure has the same form: `{"error": "what happened, and what to do"}`.
 
 use axum::Json;
-use axum::extract::{FromRequest, FromRequestParts, Query, Request};
-use axum::http::request::Parts;
+use axum::extract::{FromRequest, Request};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::de::DeserializeOwned;
@@ -12,7 +11,7 @@ pub(crate) type Reply<T> = Result<Json<T>, Failure>;
 
 /// Why a request was not served.
 #[derive(Clone, Debug)]
-pub struct Failure {
+pub(crate) struct Failure {
     status: StatusCode,
     message: String,
 }
@@ -49,7 +48,7 @@ impl IntoResponse for Failure {
 }
 
 /// A request's JSON body.
-pub struct Body<T>(pub T);
+pub(crate) struct Body<T>(pub T);
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     type Rejection = Failure;
@@ -57,17 +56,5 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     async fn from_request(request: Request, state: &S) -> Result<Body<T>, Failure> {
         let parsed = Json::from_request(request, state).await;
         parsed.map(|Json(body)| Body(body)).map_err(|error| Failure::new(error.status(), error.body_text()))
-    }
-}
-
-/// The parameters in a request's URL.
-pub struct Params<T>(pub T);
-
-impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Params<T> {
-    type Rejection = Failure;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Params<T>, Failure> {
-        let parsed = Query::try_from_uri(&parts.uri);
-        parsed.map(|Query(params)| Params(params)).map_err(|error| Failure::new(error.status(), error.body_text()))
     }
 }

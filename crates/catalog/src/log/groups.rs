@@ -12,6 +12,8 @@ pub const HOLD_PREFIX: &str = "hold:";
 
 const IDLE_LIFETIME_MS: u64 = 7 * 86_400_000;
 const MOST_GROUPS: usize = 10_000;
+/// For all offsets and their notes. Any reader can commit them, and every voter keeps them in memory.
+const MOST_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Groups(BTreeMap<String, Group>);
@@ -31,6 +33,13 @@ pub struct Committed {
     pub note: String,
 }
 
+impl Committed {
+    /// About what it takes in memory.
+    fn bytes(&self) -> usize {
+        32 + self.note.len()
+    }
+}
+
 impl Groups {
     /// Whether a hold is in the way of making `starts` the partitions' oldest offsets.
     pub fn hold_back(&self, starts: &[i64]) -> bool {
@@ -41,6 +50,19 @@ impl Groups {
 
     pub fn expire(&mut self, clock_ms: u64) {
         self.0.retain(|id, group| id.starts_with(HOLD_PREFIX) || clock_ms - group.last_commit_ms < IDLE_LIFETIME_MS);
+    }
+
+    /// Holds have room of their own, so that a flood of consumers cannot stop a job.
+    fn have_room_for(&self, CommitOffsets { group, offsets }: &CommitOffsets) -> bool {
+        let known = self.0.get(group);
+        if group.starts_with(HOLD_PREFIX) {
+            return known.is_some() || self.0.len() < 2 * MOST_GROUPS;
+        }
+        let before = |partition| known.and_then(|group| group.offsets.get(partition)).map_or(0, Committed::bytes);
+        let kept = offsets.iter().filter(|(_, committed)| committed.offset >= 0);
+        let growth: usize = kept.map(|(partition, after)| after.bytes().saturating_sub(before(partition))).sum();
+        let used = || self.0.values().flat_map(|group| group.offsets.values()).map(Committed::bytes).sum::<usize>();
+        (known.is_some() || self.0.len() < MOST_GROUPS) && (growth == 0 || used() + growth <= MOST_BYTES)
     }
 }
 
@@ -53,22 +75,19 @@ pub struct CommitOffsets {
     pub offsets: Vec<(PartitionId, Committed)>,
 }
 
-/// There is no room for another group.
+/// There is no room for another group, or for more offsets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{MOST_GROUPS} groups have committed offsets in the last week; delete some, or reuse their ids")]
+#[error("too many groups have committed offsets in the last week; delete some, or reuse their ids")]
 pub struct TooManyGroups;
 
 impl Command for CommitOffsets {
     type Reply = Result<(), TooManyGroups>;
 
     fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
-        let groups = &mut log.groups.0;
-        // Holds have room of their own, so that a flood of consumers cannot stop a job.
-        let room = if self.group.starts_with(HOLD_PREFIX) { 2 * MOST_GROUPS } else { MOST_GROUPS };
-        if groups.len() >= room && !groups.contains_key(&self.group) {
+        if !log.groups.have_room_for(&self) {
             return Err(TooManyGroups);
         }
-        let group = groups.entry(self.group).or_default();
+        let group = log.groups.0.entry(self.group).or_default();
         group.last_commit_ms = log.clock_ms;
         group.offsets.extend(self.offsets);
         group.offsets.retain(|_, committed| committed.offset >= 0);

@@ -216,3 +216,16 @@ fn the_catalog_levels_off_over_weeks_of_1024_partitions() {
     log.pass(8 * 24 * HOUR_MS);
     assert!((start + 1..end).contains(&log.bounds().start), "retention stops at the hold");
 }
+
+#[test]
+fn consumers_cannot_fill_the_catalog_with_notes() {
+    let mut fixture = Fixture::new(16);
+    let commit = |group: String, offset| {
+        let offsets = (0..16).map(|number| (PartitionId(number), Committed { offset, note: "x".repeat(4096) }));
+        CommitOffsets { group, offsets: offsets.collect() }
+    };
+    let refused = (0..1000).filter(|number| fixture.apply(commit(number.to_string(), 0)).is_err()).count();
+    assert!(refused > 0 && fixture.size() < 17 << 20);
+    assert_eq!(fixture.apply(commit("0".into(), 1)), Ok(()), "a group that has its room carries on");
+    assert_eq!(fixture.apply(commit("hold:job".into(), 0)), Ok(()));
+}

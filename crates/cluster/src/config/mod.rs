@@ -181,7 +181,7 @@ impl Config {
     /// Reads a file that has only the sections for outside systems.
     pub fn load_connections(path: &Path) -> Result<Connections> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        toml::from_str(&text).with_context(|| format!("{} is not a valid description of connections", path.display()))
+        parse(&text).with_context(|| format!("{} is not a valid description of connections", path.display()))
     }
 
     /// Checks this, and writes it durably to a file that must not exist yet.
@@ -287,11 +287,21 @@ impl std::str::FromStr for Config {
 
     fn from_str(text: &str) -> Result<Config> {
         // It comes first, since another format has other fields.
-        text.parse::<toml::Table>()?.get("format").map_or(Ok(()), |format| FORMAT.check(format))?;
-        let config: Config = toml::from_str(text)?;
+        parse::<toml::Table>(text)?.get("format").map_or(Ok(()), |format| FORMAT.check(format))?;
+        let config: Config = parse(text)?;
         config.check()?;
         Ok(config)
     }
+}
+
+/// The library's own error quotes the line, which may hold the `id`, or a password that does not belong there.
+fn parse<T: serde::de::DeserializeOwned>(text: &str) -> Result<T> {
+    toml::from_str(text).map_err(|error| {
+        let index = text[..error.span().map_or(0, |span| span.start)].matches('\n').count();
+        let field = text.lines().nth(index).and_then(|line| line.split_once('='));
+        let field = field.map(|(name, _)| format!(", in `{}`", name.trim())).unwrap_or_default();
+        anyhow::anyhow!("line {}{field}: {}", index + 1, error.message())
+    })
 }
 
 impl Machine {

@@ -133,3 +133,16 @@ fn outside_systems_are_sections_of_their_own() {
         assert!(error.contains("unknown field"), "{error}");
     }
 }
+
+#[test]
+fn a_mistake_is_told_without_the_secret_on_its_line() {
+    let config = five_machines();
+    let (text, id) = (toml::to_string(&config).unwrap(), String::from(config.id));
+    let unclosed = text.replace(&format!("{id}\""), &id);
+    let mistyped = text.replace(&id, &format!("{id}x"));
+    let with_password = format!("{text}[postgres]\npassword = '{id}'");
+    for text in [unclosed, mistyped, with_password] {
+        let error = format!("{:#}", text.parse::<Config>().unwrap_err());
+        assert!(error.contains("line ") && !error.contains(&id), "{error}");
+    }
+}

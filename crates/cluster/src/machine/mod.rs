@@ -44,25 +44,29 @@ const ADDED_PATIENCE: Duration = Duration::from_secs(5);
 /// This program must be `weir`, since it is run again for each role. A `dir` that is missing or empty is a machine
 /// that has lost its disk, and catches up from the others.
 ///
-/// `admit` may refuse the cluster's description. `console` serves the machine's console port. If it ends, so does the machine.
+/// Unless it `is_insecure`, it listens beyond loopback only with credentials. `console` serves the machine's console
+/// port. If that ends, so does the machine.
 pub fn run(
     config_path: &Path,
     name: &str,
     dir: &Path,
-    admit: impl FnOnce(&Config) -> Result<()>,
+    is_insecure: bool,
     console: impl AsyncFnOnce(Rc<Site>, TcpListener) -> Result<()>,
 ) -> Result<()> {
     let founding = Config::load(config_path)?;
     let plan = first_plan(&founding, name, dir)?;
     let config = founding.following(&plan);
     let machine = config.machine(name)?;
-    admit(&config)?;
+    if !is_insecure {
+        config.check_exposure(machine)?;
+    }
     let credentials = config.credentials(machine)?;
     let folder = Rc::new(Folder::take(dir, &config, machine)?);
     if plan != remembered_plan(dir) {
         remember_plan(dir, &plan)?;
     }
-    let launcher = Launcher { weir: std::env::current_exe()?, config_path: config_path.canonicalize()?, founding };
+    let launcher =
+        Launcher { weir: std::env::current_exe()?, config_path: config_path.canonicalize()?, founding, is_insecure };
 
     // A store opens a file for each extent in use, and a worker a socket for each other worker.
     let most_files = getrlimit(Resource::Nofile).maximum;
@@ -130,6 +134,7 @@ struct Launcher {
     config_path: PathBuf,
     /// What that file held when this machine started.
     founding: Config,
+    is_insecure: bool,
 }
 
 impl Launcher {
@@ -140,7 +145,8 @@ impl Launcher {
             let code = Code::Job(site.programs.clone(), Box::new(launch(&config, &machine, node)));
             return Program { node, code, arguments: vec![role] };
         }
-        let arguments = vec![role, "--config".into(), config_path.into(), "--name".into(), (&machine.name).into()];
+        let mut arguments = vec![role, "--config".into(), config_path.into(), "--name".into(), (&machine.name).into()];
+        arguments.extend(self.is_insecure.then(|| "--insecure".into()));
         Program { node, code: Code::Weir(weir.into()), arguments }
     }
 }

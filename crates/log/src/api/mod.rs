@@ -6,6 +6,7 @@ mod list_offsets;
 mod login;
 mod offsets;
 mod produce;
+mod rationed;
 mod rights;
 mod topics;
 
@@ -17,15 +18,15 @@ use futures::future::{FutureExt, LocalBoxFuture, ready};
 use kafka_protocol::messages::{
     ApiKey, ApiVersionsRequest, ApiVersionsResponse, RequestHeader, ResponseHeader, api_versions_response::ApiVersion,
 };
-use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
+use kafka_protocol::protocol::{Encodable, HeaderVersion, Request, StrBytes};
 use weir_kafka::ErrorCode;
 use weir_security::Rights;
 
 pub(crate) use self::login::log_in;
-use self::rights::Guarded;
+use self::{rationed::Rationed, rights::Guarded};
 use crate::{broker::Broker, pace::Pace};
 
-/// Decoding can take fifty times a request's size in memory, and only records need much.
+/// Only records need much room.
 const LARGEST_OTHER_REQUEST: usize = 4 << 20;
 
 /// The versions served. librdkafka turns features off unless certain old ones are listed, so Produce is listed from 0,
@@ -134,9 +135,10 @@ impl Call {
         Call { version: 0, ..self }.encode(&versions.with_error_code(ErrorCode::UnsupportedVersion.code()))
     }
 
-    fn decode<R: Request>(self, mut frame: Bytes) -> Result<R> {
-        RequestHeader::decode(&mut frame, R::header_version(self.version))?;
-        R::decode(&mut frame, self.version)
+    fn decode<R: Request>(self, frame: Bytes) -> Result<R> {
+        let mut frame = Rationed::new(frame);
+        frame.decode::<RequestHeader>(R::header_version(self.version))?;
+        frame.decode(self.version)
     }
 
     fn encode<R: Encodable + HeaderVersion>(self, response: &R) -> Result<Option<Bytes>> {

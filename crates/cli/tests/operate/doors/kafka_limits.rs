@@ -3,7 +3,8 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use kafka_protocol::messages::ApiVersionsRequest;
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use kafka_protocol::messages::{ApiVersionsRequest, ProduceRequest};
 use tokio::io::AsyncReadExt;
 use tokio::time::timeout;
 use weir_clients::block_on;
@@ -71,5 +72,12 @@ fn no_user_can_take_all_memory() {
             unread.push(wire);
         }
         assert!(Wire::user(&cluster, "admin").await.call(11, &fetch()).await.is_ok());
+
+        // Each of these takes six bytes to send, and hundreds to decode and refuse.
+        for (entries, is_answered) in [(50_000, true), (200_000, false)] {
+            let topic = TopicProduceData::default().with_partition_data(vec![PartitionProduceData::default(); entries]);
+            let request = ProduceRequest::default().with_acks(-1).with_topic_data(vec![topic]);
+            assert_eq!(producer.call(9, &request).await.is_ok(), is_answered, "{entries} entries");
+        }
     });
 }
