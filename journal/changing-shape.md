@@ -57,6 +57,23 @@ That state is small. A change with Kelvane's full history, and the speed of a la
 over, and in 1,133 a machine restarted in its turn. The supervisors there are stand-ins, and no machine is added. The real ones
 are tested only by `cli/tests/operate/changes.rs`.
 
+## What a review found
+
+All five came from reading, and each has a test that failed first. The 3,000 seeds had missed them: there, no machine is added,
+and every machine comes back.
+
+- *A job knew only the brokers of its start.* A supervisor hands each process the list that it had when it first ran it. After
+  those brokers had been replaced, a restarted worker found no log, for good. A fresh list at each start would not help a standby
+  coordinator, which never asks. Watching the catalog would cost a watch for each worker. So a client asks the catalog only once
+  every broker that it knows has failed.
+- *The only worker could be moved to a dead machine.* After 8 s the old one was stopped, and nothing committed. Machines that are up now come first.
+- *`weir remove` took away the last broker or coordinator that was up,* if its successor had been added and was not running.
+- *A store that never came counted.* So it could stand in for a drained one, and a small cluster could never drain it again.
+- *A port of 65535 under a name that was taken* panicked in the supervisor that was asked.
+
+Left as it is: the 30 s that a change waits for its checkpoint include a restore that is under way. If restoring took longer than
+that, a rolling restart would commit nothing until its end.
+
 ## What it cost elsewhere
 
 Each supervisor and the coordinator hold one more watch, which is renewed every 20 s. A machine of `weir up` now claims 64 ports, so that

@@ -191,7 +191,7 @@ fn the_console_shrugs_off_garbage() {
     let to_garbage = ask(&[0xff; 100_000]);
     assert!(to_garbage.is_empty() || to_garbage.starts_with("HTTP/1.1 400"), "{to_garbage}");
     assert!(get("/nothing").starts_with("HTTP/1.1 404"));
-    assert!(get("/status.json").contains(r#""missing_copies":0"#));
+    assert!(get("/status.json").contains(r#""missing_copies":0,"catching_up":0,"#));
 }
 
 #[test]

@@ -1,5 +1,7 @@
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::cell::{Cell, RefCell};
+use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
+use futures::future::LocalBoxFuture;
 use kafka_protocol::messages::{
     CreatePartitionsRequest, CreateTopicsRequest, MetadataRequest, MetadataResponse, TopicName,
     create_partitions_request::CreatePartitionsTopic, create_topics_request::CreatableTopic,
@@ -19,10 +21,16 @@ pub struct Client {
     pub(crate) host: Host,
     /// Every broker heard of, with those that failed last at the back.
     brokers: Rc<RefCell<Vec<Address>>>,
+    directory: Option<Rc<Directory>>,
+    /// How many questions in a row have had no answer, since the directory was last asked.
+    unanswered: Rc<Cell<usize>>,
     security: Rc<Security>,
     /// Why the latest question is being asked again.
     setback: Rc<RefCell<Option<Error>>>,
 }
+
+/// Lists the brokers without asking any of them.
+type Directory = dyn Fn() -> LocalBoxFuture<'static, Vec<Address>>;
 
 /// What a broker said about some topics.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -49,6 +57,8 @@ impl Client {
         Client {
             host: host.clone(),
             brokers: Rc::new(RefCell::new(bootstrap)),
+            directory: None,
+            unanswered: Rc::default(),
             security: Rc::default(),
             setback: Rc::default(),
         }
@@ -58,6 +68,11 @@ impl Client {
     pub fn outside(host: &Host, kafka: &OutsideKafka) -> Client {
         let security = Rc::new(Security::new(kafka.tls.clone(), kafka.sasl.clone()));
         Client { security, ..Client::new(host, kafka.brokers.clone()) }
+    }
+
+    /// Has the client ask `directory` for brokers whenever all that it knows have failed. They may have been replaced.
+    pub fn with_directory(self, directory: impl Fn() -> LocalBoxFuture<'static, Vec<Address>> + 'static) -> Client {
+        Client { directory: Some(Rc::new(directory)), ..self }
     }
 
     /// Gives up on `question`, a call of this client, after `limit`, and then says why it kept failing.
@@ -142,8 +157,23 @@ impl Client {
     }
 
     pub(crate) async fn ask_any<R: Versioned>(&self, request: &R, limit: Duration) -> Result<R::Response, Error> {
+        if self.unanswered.get() >= self.brokers.borrow().len() {
+            self.unanswered.set(0);
+            self.consult_directory(limit).await;
+        }
         let broker = self.brokers.borrow()[0].clone();
-        self.ask(&broker, request, limit).await
+        let outcome = self.ask(&broker, request, limit).await;
+        self.unanswered.update(|count| if outcome.is_ok() { 0 } else { count + 1 });
+        outcome
+    }
+
+    /// Makes the brokers that only the directory knows the first choice.
+    async fn consult_directory(&self, limit: Duration) {
+        let Some(directory) = &self.directory else { return };
+        let Ok(mut listed) = self.host.timeout(limit, directory()).await else { return };
+        let mut known = self.brokers.borrow_mut();
+        listed.retain(|broker| !known.contains(broker));
+        known.splice(..0, listed);
     }
 
     /// Such requests are rare, so each has a connection of its own.

@@ -153,7 +153,8 @@ impl Cluster {
 
     /// Makes the environment of a job's process.
     pub(crate) fn environments(&self) -> impl Fn(&Host, Meta) -> Environment + use<> {
-        let (brokers, settings) = (self.brokers(), self.shape.job.clone());
+        let (mut brokers, settings) = (self.brokers(), self.shape.job.clone());
+        brokers.truncate(self.shape.known_brokers);
         let (bucket, uses_bucket) = (self.bucket.clone(), self.uses_bucket.clone());
         move |host, meta| {
             let environment = Environment::new(host, meta, brokers.clone(), settings.clone());

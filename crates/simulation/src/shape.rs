@@ -24,6 +24,8 @@ pub struct Shape {
     pub has_bucket: bool,
     /// Whether its workers come and go as the plan says, for an [`Operator`](crate::Operator).
     pub is_changeable: bool,
+    /// How many of the brokers the job's processes are told of. The others are as if added since they started.
+    pub known_brokers: usize,
     /// How often a reader goes on from the list of epochs to the tables.
     pub curiosity: f64,
     /// How long the ledger keeps changes.
@@ -50,6 +52,7 @@ impl Shape {
             import_parts: None,
             has_bucket: false,
             is_changeable: false,
+            known_brokers: usize::MAX,
             curiosity: 0.05,
             ledger_retention: Retention::default(),
             ledger_upkeep_period: weir_ledger::Settings::default().period,
@@ -86,6 +89,7 @@ impl Shape {
             import_parts: None,
             has_bucket: false,
             is_changeable: false,
+            known_brokers: usize::MAX,
             curiosity: simulation.pick(&[0.02, 0.05, 0.2]),
             ledger_retention: Retention { epochs, ..Retention::default() },
             ledger_upkeep_period: SECOND * simulation.pick(&[1, 3, 10]),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_catalog::log::Survey;
 use weir_catalog::plan::Change;
 use weir_simulation::{Operator, Shape, Trial, story_with_changes};
-use weir_simulator::check_seeds;
+use weir_simulator::{Machine, Process, check_seeds};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -61,6 +61,23 @@ fn in_a_calm_a_change_waits_for_no_barrier_and_is_no_recovery() {
         operator.ask(Change::Interval(SECOND)).await.unwrap();
         simulation.sleep(SECOND * 6).await;
         assert!(operator.expect_done().await.committed.0 >= report.committed.0 + 5);
+        trial.finish().await;
+    });
+}
+
+#[test]
+fn the_job_goes_on_when_every_broker_that_it_was_told_of_is_gone() {
+    check_seeds(0..4, async |simulation| {
+        let trial = Trial::start(&simulation, Shape { known_brokers: 2, ..Shape::usual(5) }).await;
+        trial.expect_progress().await;
+        let (replaced, others) = trial.cluster.machines.split_at(2);
+        replaced.iter().for_each(Machine::cut_power);
+        // A new run of a process has forgotten the brokers that it had heard of.
+        let is_of_job = |process: &Process| ["worker", "coordinator"].iter().any(|it| process.name().starts_with(it));
+        others.iter().flat_map(Machine::processes).filter(is_of_job).for_each(|process| process.crash());
+        simulation.sleep(SECOND).await;
+        trial.expect_progress().await;
+        replaced.iter().for_each(Machine::start);
         trial.finish().await;
     });
 }

@@ -9,7 +9,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use anyhow::Context as _;
-use weir_engine::{Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
+use weir_catalog::sessions::{ListSessions, Role};
+use weir_engine::{Environment, Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
 use weir_kafka::{Batch, BatchReader, Client, Consumer, ConsumerSettings};
 
 pub use self::topic::Topic;
@@ -56,12 +57,21 @@ pub fn read<T: 'static>(pipeline: &Pipeline, topic: &str, decode: impl Fn(Record
     let environment = pipeline.environment();
     let source = match &environment.connections.kafka {
         Some(kafka) => Topic::outside(&environment.host, kafka, topic, decode),
-        None => {
-            let client = Client::new(&environment.host, environment.kafka.clone());
-            Topic::built_in(client, topic, environment.settings.partitions, decode)
-        }
+        None => Topic::built_in(built_in_client(environment), topic, environment.settings.partitions, decode),
     };
     pipeline.source(topic, source)
+}
+
+/// A process is told of the brokers that there were when its machine first started it. The catalog knows the rest.
+fn built_in_client(Environment { host, meta, kafka, .. }: &Environment) -> Client {
+    let meta = meta.clone();
+    Client::new(host, kafka.clone()).with_directory(move || {
+        let meta = meta.clone();
+        Box::pin(async move {
+            let brokers = meta.query(ListSessions { role: Some(Role::Log) }).await;
+            brokers.into_iter().filter(|session| session.is_up).filter_map(|session| session.address).collect()
+        })
+    })
 }
 
 /// Like [`read`], in event time: `decode` also gives each record's time, in milliseconds since 1970.

@@ -49,10 +49,12 @@ impl Extents {
                 self.stop_writes_to(id);
             }
         }
-        // A cluster of one would stop writing if its second machine counted before it was there.
-        let has_come =
-            |it: &PlannedMachine| it.description.is_none() || self.stores.iter().any(|store| store.machine == it.name);
-        self.set_layout(wanted.layout(|machine| machine.duty != Duty::Removed && has_come(machine)));
+        self.set_layout(wanted.layout(|machine| machine.duty != Duty::Removed && self.counts(machine)));
+    }
+
+    /// An added store counts once it has joined. A cluster of one would stop writing if its second counted sooner.
+    pub(crate) fn counts(&self, machine: &PlannedMachine) -> bool {
+        machine.description.is_none() || self.stores.iter().any(|store| store.machine == machine.name)
     }
 
     pub(super) fn stays(&self, store: StoreId) -> bool {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Refusal;
 use crate::extents::Layout;
-use crate::sessions::Role;
+use crate::sessions::{Role, Sessions};
 
 /// One shape of a cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,13 +92,16 @@ impl Blueprint {
     }
 
     /// Spreads `total` workers evenly over the serving machines, and moves as few as that allows.
-    pub(super) fn deal(&mut self, total: u32) -> Result<(), Refusal> {
+    ///
+    /// With fewer workers than machines, the first goes to one that is up. The job would otherwise be left with none.
+    pub(super) fn deal(&mut self, total: u32, sessions: &Sessions) -> Result<(), Refusal> {
         let room = |it: &PlannedMachine| if it.duty == Duty::Serving { it.most_workers } else { 0 };
         let most = self.machines.iter().map(|it| u32::from(room(it))).sum();
         if total > most {
             return Err(Refusal::NoRoom { wanted: total, most });
         }
         let before: Vec<u16> = self.machines.iter_mut().map(|it| std::mem::take(&mut it.workers)).collect();
+        let up: BTreeSet<_> = sessions.iter().filter(|it| it.is_up).map(|it| &it.node.machine).collect();
         let mut of_zones = BTreeMap::<String, u32>::new();
         let mut left = total;
         // Each round gives every machine one more. Only the last has to choose.
@@ -107,7 +110,8 @@ impl Blueprint {
             while left > 0 && !open.is_empty() {
                 let rank = |&place: &usize| {
                     let machine = &self.machines[open[place]];
-                    (of_zones.get(&machine.zone).copied(), before[open[place]] <= round, machine.is_voter)
+                    let (is_down, would_grow) = (!up.contains(&machine.name), before[open[place]] <= round);
+                    (of_zones.get(&machine.zone).copied(), is_down, would_grow, machine.is_voter)
                 };
                 let is_last_round = (left as usize) < open.len();
                 let place = if is_last_round { (0..open.len()).min_by_key(rank) } else { None };

@@ -6,7 +6,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Blueprint, Duty, Plan, PlannedMachine};
-use crate::extents::Extents;
 use crate::sessions::Role;
 use crate::{Catalog, Command, Context};
 
@@ -64,7 +63,7 @@ pub enum Refusal {
     NoRoom { wanted: u32, most: u32 },
     #[error("the interval must be from {SHORTEST_INTERVAL:?} to a day")]
     BadInterval,
-    #[error("that would leave {left} stores, and each file has {needed} copies: add a machine first")]
+    #[error("that would leave {left} stores, and each file has {needed} copies: add and start a machine first")]
     TooFewStores { left: usize, needed: usize },
     #[error("that would leave stores in {left} zones, and each file lies in {needed}: add a machine to its zone first")]
     TooFewZones { left: usize, needed: usize },
@@ -74,6 +73,8 @@ pub enum Refusal {
     NotDrained(String),
     #[error("{machine} still holds {copies} copies: run `weir drain {machine}`, which waits until they have moved")]
     NotEmpty { machine: String, copies: u64 },
+    #[error("{machine} is still needed, since no serving machine's `{role}` is up: start one first")]
+    StandsIn { machine: String, role: Role },
     #[error(
         "{0} runs a voter, and the voters are fixed. Keep it running, or give its name and address to a new machine \
          with an empty folder (docs/changing.md)"
@@ -93,7 +94,7 @@ impl Command for ChangePlan {
             }
         }
         let before = plan.clone();
-        plan.make(&self.change, &catalog.extents)?;
+        plan.make(&self.change, catalog)?;
         if plan != before {
             plan.reason = self.change.to_string();
         }
@@ -107,34 +108,41 @@ impl Command for ChangePlan {
 }
 
 impl Plan {
-    fn make(&mut self, change: &Change, extents: &Extents) -> Result<(), Refusal> {
+    fn make(&mut self, change: &Change, catalog: &Catalog) -> Result<(), Refusal> {
         match change {
-            Change::Rescale(workers) => return self.wanted.rescale(*workers),
+            Change::Rescale(workers) => return self.wanted.rescale(*workers, catalog),
             Change::Interval(interval) if (SHORTEST_INTERVAL..=LONGEST_INTERVAL).contains(interval) => {
                 self.wanted.interval = Some(*interval);
             }
             Change::Interval(_) => return Err(Refusal::BadInterval),
             Change::Add(machine) => return self.wanted.add(machine),
-            Change::Drain(name) => return self.wanted.drain(name),
-            Change::Undrain(name) => return self.wanted.undrain(name),
-            Change::Remove(name) => return self.remove(name, extents),
+            Change::Drain(name) => return self.wanted.drain(name, catalog),
+            Change::Undrain(name) => return self.wanted.undrain(name, catalog),
+            Change::Remove(name) => return self.remove(name, catalog),
             Change::Restart => self.begin_restart(),
             Change::CancelRestart => (self.restart, self.wanted.resting) = (None, None),
         }
         Ok(())
     }
 
-    fn remove(&mut self, name: &str, extents: &Extents) -> Result<(), Refusal> {
+    fn remove(&mut self, name: &str, catalog: &Catalog) -> Result<(), Refusal> {
         if self.wanted.duty_of(name) == Duty::Removed {
             return Ok(());
         }
-        let (machine, copies) = (self.wanted.present(name)?, extents.load_of(name).copies);
+        let is_needed = |role: &Role| {
+            let machines = || catalog.sessions.up(*role).map(|session| &session.node.machine);
+            machines().any(|it| it == name) && machines().all(|it| self.wanted.duty_of(it) != Duty::Serving)
+        };
+        let needed = [Role::Log, Role::Ledger, Role::Coordinator].into_iter().find(is_needed);
+        let (machine, copies) = (self.wanted.present(name)?, catalog.extents.load_of(name).copies);
         if machine.is_voter {
             return Err(Refusal::Voter(name.to_owned()));
         } else if machine.duty == Duty::Serving || self.in_force.duty_of(name) == Duty::Serving {
             return Err(Refusal::NotDrained(name.to_owned()));
         } else if copies > 0 {
             return Err(Refusal::NotEmpty { machine: name.to_owned(), copies });
+        } else if let Some(role) = needed {
+            return Err(Refusal::StandsIn { machine: name.to_owned(), role });
         }
         machine.duty = Duty::Removed;
         self.strike_off(name);
@@ -143,13 +151,13 @@ impl Plan {
 }
 
 impl Blueprint {
-    fn rescale(&mut self, workers: u32) -> Result<(), Refusal> {
+    fn rescale(&mut self, workers: u32, catalog: &Catalog) -> Result<(), Refusal> {
         if !self.has_serving(Role::Coordinator) {
             return Err(Refusal::NoJob);
         } else if !(1..=MOST_WORKERS).contains(&workers) {
             return Err(Refusal::BadWorkerCount);
         }
-        self.deal(workers)
+        self.deal(workers, &catalog.sessions)
     }
 
     fn add(&mut self, new: &PlannedMachine) -> Result<(), Refusal> {
@@ -167,13 +175,14 @@ impl Blueprint {
         Ok(())
     }
 
-    fn drain(&mut self, name: &str) -> Result<(), Refusal> {
+    fn drain(&mut self, name: &str, catalog: &Catalog) -> Result<(), Refusal> {
         let machine = self.present(name)?;
         if std::mem::replace(&mut machine.duty, Duty::Draining) == Duty::Draining {
             return Ok(());
         }
         let roles = machine.roles.clone();
-        let (whole, left) = (self.layout(|it| it.duty != Duty::Removed), self.layout(|it| it.duty == Duty::Serving));
+        let whole = self.layout(|it| it.duty != Duty::Removed && catalog.extents.counts(it));
+        let left = self.layout(|it| it.duty == Duty::Serving && catalog.extents.counts(it));
         let needed = whole.copies();
         if left.machines < needed {
             return Err(Refusal::TooFewStores { left: left.machines, needed });
@@ -182,13 +191,13 @@ impl Blueprint {
         } else if let Some(role) = roles.into_iter().find(|role| !self.has_serving(*role)) {
             return Err(Refusal::LastOfRole(role));
         }
-        self.deal(self.workers())
+        self.deal(self.workers(), &catalog.sessions)
     }
 
-    fn undrain(&mut self, name: &str) -> Result<(), Refusal> {
+    fn undrain(&mut self, name: &str, catalog: &Catalog) -> Result<(), Refusal> {
         match std::mem::replace(&mut self.present(name)?.duty, Duty::Serving) {
             Duty::Serving => Ok(()),
-            _ => self.deal(self.workers()),
+            _ => self.deal(self.workers(), &catalog.sessions),
         }
     }
 

@@ -76,7 +76,7 @@ impl Settings {
 }
 
 impl Machine {
-    fn check(&self) -> Result<()> {
+    pub(crate) fn check(&self) -> Result<()> {
         let is_word = |text: &str| !text.is_empty() && text.chars().all(|c| c.is_alphanumeric() || "-_".contains(c));
         ensure!(is_word(&self.name), "`name` must be letters, digits, - and _");
         ensure!(is_word(self.zone()), "`zone` must be letters, digits, - and _");

@@ -22,6 +22,15 @@ impl Fixture {
         self.execute(self.stores[0], ChangePlan { roster, change })
     }
 
+    /// Adds a machine in a zone of its own, which has not started yet.
+    fn add(&mut self, machine: usize) -> PlannedMachine {
+        let (name, zone, description) = (machine.to_string(), machine.to_string(), Some(String::new()));
+        let roles = [Role::Store, Role::Coordinator].into();
+        let new = PlannedMachine { name, zone, roles, description, ..PlannedMachine::default() };
+        self.ask(plan::Change::Add(new.clone())).unwrap();
+        new
+    }
+
     fn drain(&mut self, machine: usize) -> Result<Plan, Refusal> {
         self.ask(plan::Change::Drain(machine.to_string()))
     }
@@ -161,8 +170,7 @@ fn a_restart_gives_each_zone_its_turn_and_ignores_those_who_speak_out_of_turn() 
 #[test]
 fn an_added_machine_counts_for_copies_only_once_its_store_has_joined() {
     let mut fixture = Fixture::new(1, 1);
-    let (name, zone, description) = ("1".to_owned(), "1".to_owned(), Some(String::new()));
-    let new = PlannedMachine { name, zone, roles: [Role::Store].into(), description, ..PlannedMachine::default() };
+    let new = fixture.add(1);
     let plan = fixture.ask(plan::Change::Add(new.clone())).unwrap();
     assert_eq!((plan.wanted.duty_of("1"), fixture.catalog.extents.layout.copies()), (Duty::Serving, 1));
     let twin = PlannedMachine { description: Some("other".into()), ..new };
@@ -171,4 +179,37 @@ fn an_added_machine_counts_for_copies_only_once_its_store_has_joined() {
     let store = fixture.register(1, 1, Role::Store, 0);
     fixture.execute(store, JoinAsStore { layout: Layout::default() });
     assert_eq!(fixture.catalog.extents.layout.copies(), 2);
+}
+
+#[test]
+fn an_added_machine_that_never_came_replaces_none_and_can_be_taken_out_again() {
+    let mut fixture = Fixture::new(3, 3);
+    fixture.add(3);
+    assert_eq!(fixture.drain(2), Err(Refusal::TooFewStores { left: 2, needed: 3 }));
+
+    for (machines, zones) in [(1, 1), (2, 2), (4, 2)] {
+        let mut fixture = Fixture::new(machines, zones);
+        fixture.add(9);
+        fixture.drain(9).unwrap();
+        fixture.remove(9).unwrap();
+    }
+}
+
+#[test]
+fn a_change_does_not_move_the_only_worker_to_a_machine_that_is_down() {
+    let mut fixture = Fixture::new(5, 5);
+    fixture.lose(3);
+    fixture.lose(4);
+    assert_eq!(workers(&fixture.ask(plan::Change::Rescale(1)).unwrap()), [1, 0, 0, 0, 0]);
+    assert_eq!(workers(&fixture.drain(0).unwrap()), [0, 1, 0, 0, 0]);
+}
+
+#[test]
+fn a_drained_machine_is_not_removed_while_no_other_can_do_its_work() {
+    let mut fixture = Fixture::new(4, 4);
+    fixture.drain(3).unwrap();
+    assert!(fixture.coordinator(3).1);
+    assert_eq!(fixture.remove(3), Err(Refusal::StandsIn { machine: "3".into(), role: Role::Coordinator }));
+    fixture.coordinator(0);
+    fixture.remove(3).unwrap();
 }

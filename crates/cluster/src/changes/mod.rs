@@ -102,6 +102,7 @@ fn change_of(request: Request, mut config: Config) -> Result<Change> {
         Request::Add(machine) => {
             let is_voter = machine.roles.contains(&Role::Meta);
             ensure!(!is_voter, weir_catalog::plan::Refusal::NewVoter);
+            machine.check().context("nothing was changed")?;
             // The catalog tells a repeated request from a name that is taken.
             if config.machine(&machine.name).is_err() {
                 config.machines.push(machine.clone());
@@ -193,3 +194,6 @@ fn restart_remaining(plan: &Plan) -> Option<String> {
     let names = machines.iter().cloned().collect::<Vec<_>>().join(", ");
     Some(format!("zone {zone} restarts {names} once the cluster is whole; zones after it: {}", waiting.len() - 1))
 }
+
+#[cfg(test)]
+mod tests;
