@@ -50,3 +50,19 @@ the checkpoint's files for a range of one token. That costs a process for each q
 
 Copying a savepoint's files would be quicker. But they are ordered by tokens, which come from the cluster's secret, so the new cluster
 would have to share that secret, and with it the name of its folder in a bucket. Entries are dealt out again by the ordinary import.
+
+## What a review found
+
+Each of these has a test that failed first.
+
+- **One made-up key was too few.** All of its numbers were 1. So placing a key by its second field instead of its first gave the
+  same token, and so did `id / 100` for `id / 10`. Both upgrades were accepted. There are now 12 keys, whose parts differ, and most
+  of whose numbers are large. Two programs are compared on the keys that both have made, so an enum may still grow.
+- **The check itself could stop a job that had never been upgraded.** A `Key::token` that panicked on the made-up key killed the
+  coordinator at its start. A `serde(transparent)` type that contains itself overflowed the stack. Both now count as types that
+  Weir cannot see into.
+- **Going back could count records twice.** A dropped source lost its offsets, and the state kept their effect. With the old program
+  back, 2 records of a key counted as 3. Checkpoints now keep the offsets of dropped sources.
+- **The checkpoint does not know all tables.** The ledger keeps one that was dropped, and refuses some names. An upgrade that met
+  either was accepted, though the ledger would then refuse its tables. Remembering dropped tables in the checkpoint would have missed
+  those of a program that never completed one. So each sink is asked, with `Sink::check`.

@@ -187,6 +187,7 @@ queries! {
     ledger::ReadView,
     ledger::CountRuns,
     ledger::Claims,
+    ledger::CanDeclare,
 
     // The job.
     job::CurrentCoordinator,

@@ -18,6 +18,9 @@ pub type Offsets = BTreeMap<String, BTreeMap<u32, i64>>;
 /// For each source that has one, the [identity](crate::Partitions::identity) of the input that its offsets point into.
 pub(crate) type Identities = BTreeMap<String, String>;
 
+/// For each source that an upgrade has dropped, its identity and how far it had been read.
+pub(crate) type FormerSources = BTreeMap<String, (Option<String>, BTreeMap<u32, i64>)>;
+
 /// Names one worker's output to one sink in one epoch. It is never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Transaction {
@@ -35,6 +38,8 @@ pub(crate) struct Manifest {
     pub epoch: Epoch,
     pub offsets: Offsets,
     pub identities: Identities,
+    /// The state still holds the effect of their records, so these must not be read again if a source comes back.
+    pub former_sources: FormerSources,
     /// By the name of their sink.
     pub transactions: BTreeMap<String, Vec<Transaction>>,
     pub state: Vec<StatePart>,
@@ -90,11 +95,13 @@ impl Manifest {
         self.state.iter().flat_map(|part| &part.extents).copied().collect()
     }
 
-    /// Leaves out the states and sources of these `names`.
-    pub fn forget(&mut self, names: &BTreeSet<String>) {
+    /// Leaves out the states of these `names`, and sets such sources aside.
+    pub fn let_go(&mut self, names: &BTreeSet<String>) {
         self.state.retain(|part| !names.contains(&part.name));
-        self.offsets.retain(|source, _| !names.contains(source));
-        self.identities.retain(|source, _| !names.contains(source));
+        for (source, offsets) in names.iter().filter_map(|name| self.offsets.remove_entry(name)) {
+            let identity = self.identities.remove(&source);
+            self.former_sources.insert(source, (identity, offsets));
+        }
     }
 
     pub fn encode(&self) -> Bytes {

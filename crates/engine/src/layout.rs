@@ -1,11 +1,12 @@
 //! What a job's checkpoints consist of, and whether another program can carry on from them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use weir_catalog::{Key, Token, Tokenizer};
-use weir_state::Shape;
+use weir_catalog::{Key, Tokenizer};
+use weir_state::{Shape, encode};
 
 /// All of a job that outlives its program. Every checkpoint records the layout of the program that took it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,8 +25,8 @@ pub(crate) struct StateLayout {
     pub kind: String,
     pub key: Shape,
     pub value: Shape,
-    /// The token of a made-up key, which shows a change in how keys are placed.
-    pub placement: Option<Token>,
+    /// The tokens of some made-up keys, by a hash of each key. They show a change in how keys are placed.
+    pub placement: BTreeMap<u64, u64>,
     /// What the job has [declared](crate::Pipeline::declare_version).
     pub version: Option<u32>,
 }
@@ -33,7 +34,7 @@ pub(crate) struct StateLayout {
 /// How a program that fits a checkpoint differs from the one that took it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
-    /// The states, sources and tables that start empty, or at their beginning.
+    /// The states, sources and tables that the checkpoint does not have.
     pub added: BTreeSet<String>,
     /// Those that the job does without from now on.
     pub dropped: BTreeSet<String>,
@@ -82,9 +83,8 @@ impl Layout {
 
 impl StateLayout {
     pub fn of<K: Key, V: DeserializeOwned>(kind: &str) -> StateLayout {
-        let (key, sample) = Shape::of::<K>();
-        let placement = sample.map(|key| key.token(&Tokenizer::new(0)));
-        StateLayout { kind: kind.to_owned(), key, value: Shape::of::<V>().0, placement, version: None }
+        let (key, value) = (Shape::of::<K>(), Shape::of::<V>());
+        StateLayout { kind: kind.to_owned(), key, value, placement: placement::<K>(), version: None }
     }
 
     fn difference(&self, new: &StateLayout, is_same_program: bool) -> Option<String> {
@@ -95,16 +95,29 @@ impl StateLayout {
             Some(format!("the declared version was {} and is now {}", versions[0], versions[1]))
         } else {
             let shapes = self.key.difference(&new.key, "key").or_else(|| self.value.difference(&new.value, "value"));
-            shapes.or_else(|| (self.placement != new.placement).then(|| "`Key::token` has changed".to_owned()))
+            let has_moved = |(key, token)| new.placement.get(key).is_some_and(|now| now != token);
+            shapes.or_else(|| self.placement.iter().any(has_moved).then(|| "`Key::token` has changed".to_owned()))
         };
         if let Some(change) = change {
             return Some(format!("{change}: undo that, or keep this state as it was and add one with a new name"));
         }
-        let is_proved = is_same_program || self.key.is_complete() && self.value.is_complete();
+        let is_placed_alike = self.placement.keys().any(|key| new.placement.contains_key(key));
+        let is_proved = is_same_program || is_placed_alike && self.key.is_complete() && self.value.is_complete();
         (!is_proved && new.version.is_none()).then(|| {
-            "a type encodes itself by hand, so Weir cannot tell whether it has changed: if it has not, say so with \
-             `Pipeline::declare_version` and the version 0"
+            "a type encodes itself by hand or refuses made-up values, so Weir cannot tell whether it has changed: if it \
+             has not, say so with `Pipeline::declare_version` and the version 0"
                 .to_owned()
         })
     }
+}
+
+fn placement<K: Key>() -> BTreeMap<u64, u64> {
+    let tokenizer = Tokenizer::new(0);
+    let place = |key: K| {
+        let mut bytes = Vec::new();
+        encode(&key, &mut bytes);
+        (tokenizer.bytes(&bytes).0, key.token(&tokenizer).0)
+    };
+    // A job's own `token` may panic on a key that the job would never make.
+    Shape::samples::<K>().map_while(|key| catch_unwind(AssertUnwindSafe(|| place(key))).ok()).collect()
 }

@@ -14,6 +14,7 @@ mod tables;
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -22,7 +23,7 @@ use futures::future::LocalBoxFuture;
 use tokio_postgres::error::SqlState;
 use weir_engine::connections::Postgres;
 use weir_engine::{Commit, Settings, Sink, Transaction};
-use weir_ledger::{Generation, RowBuffer};
+use weir_ledger::{Generation, RowBuffer, TableSchema};
 use weir_runtime::rpc::Realm;
 use weir_runtime::{Host, faults};
 
@@ -51,6 +52,10 @@ impl PostgresSink {
     ) -> PostgresSink {
         let server = Rc::new(Server { host: host.clone(), connection: connection.clone() });
         PostgresSink { server, owner: Owner::new(realm, &connection.schema), settings: settings.clone(), buffers }
+    }
+
+    fn schemas(&self) -> Vec<Arc<TableSchema>> {
+        self.buffers.borrow().iter().map(|table| table.schema().clone()).collect()
     }
 
     /// Ends the sessions of older writers. One may have passed the fence before it rose, and be about to prepare.
@@ -110,9 +115,13 @@ impl Sink for PostgresSink {
         self.buffers.borrow().iter().map(|table| table.bytes() as u64).sum()
     }
 
+    async fn check(&self) -> Result<()> {
+        let (schema, schemas) = (&self.server.connection.schema, self.schemas());
+        self.server.call("weir:check", async |session| setup::check_tables(session, schema, &schemas).await).await
+    }
+
     async fn fence(&self, generation: Generation) -> Result<()> {
-        let schemas: Vec<_> = self.buffers.borrow().iter().map(|table| table.schema().clone()).collect();
-        let schema = &self.server.connection.schema;
+        let (schema, schemas) = (&self.server.connection.schema, self.schemas());
         let fence = async |session: &Session| {
             setup::check_server(session, self.settings.workers).await?;
             setup::claim_schema(session, schema, &self.owner).await?;

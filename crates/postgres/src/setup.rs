@@ -39,23 +39,39 @@ pub(crate) async fn claim_schema(session: &Session, schema: &str, owner: &Owner)
     Ok(())
 }
 
+/// Fails if [`declare`] would refuse one of `tables`, and changes nothing.
+pub(crate) async fn check_tables(session: &Session, schema: &str, tables: &[Arc<TableSchema>]) -> Result<()> {
+    let found = session.run(&format!("SELECT to_regclass('{}.tables')", private_schema(schema))).await?;
+    let known = if found[0][0].is_empty() { Vec::new() } else { session.run(KNOWN_TABLES).await? };
+    tables.iter().try_for_each(|table| is_new(table, &known).map(drop))
+}
+
 /// Creates the tables that are new. It touches no other, since that would wait for readers and prepared transactions.
 pub(crate) async fn declare(session: &Session, schema: &str, tables: &[Arc<TableSchema>]) -> Result<()> {
-    let mut known = session.run("SELECT name, definition FROM tables").await?;
+    let mut known = session.run(KNOWN_TABLES).await?;
     for table in tables {
-        let (name, definition) = (&table.name, tables::definition(table));
-        table.validate().map_err(|problem| anyhow!("the table `{name}` is not valid: {problem}"))?;
-        if let Some(row) = known.iter().find(|row| row[0] == *name) {
-            ensure!(
-                row[1] == definition,
-                "the table `{name}` exists as ({}), and the job declares ({definition}). Give the new one another name",
-                row[1]
-            );
-            continue;
+        if is_new(table, &known)? {
+            let (name, definition) = (&table.name, tables::definition(table));
+            let entry = format!("INSERT INTO tables VALUES ('{name}', {}, {})", quote(&definition), table.is_keyed());
+            session.run(&format!("{entry}; {}", tables::create(schema, table))).await?;
+            known.push(vec![name.clone(), definition]);
         }
-        let entry = format!("INSERT INTO tables VALUES ('{name}', {}, {})", quote(&definition), table.is_keyed());
-        session.run(&format!("{entry}; {}", tables::create(schema, table))).await?;
-        known.push(vec![name.clone(), definition]);
     }
     Ok(())
+}
+
+const KNOWN_TABLES: &str = "SELECT name, definition FROM tables";
+
+/// Refuses a table that is not valid, or that is `known` as another.
+fn is_new(table: &TableSchema, known: &[Vec<String>]) -> Result<bool> {
+    let name = &table.name;
+    table.validate().map_err(|problem| anyhow!("the table `{name}` is not valid: {problem}"))?;
+    let Some(row) = known.iter().find(|row| row[0] == *name) else { return Ok(true) };
+    let definition = tables::definition(table);
+    ensure!(
+        row[1] == definition,
+        "the table `{name}` exists as ({}), and the job declares ({definition}). Give the new one another name",
+        row[1]
+    );
+    Ok(false)
 }

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use anyhow::ensure;
 use async_trait::async_trait;
@@ -159,6 +160,12 @@ struct Tables {
     batch_transactions: usize,
 }
 
+impl Tables {
+    fn schemas(&self) -> Vec<Arc<TableSchema>> {
+        self.buffers.borrow().iter().map(|table| table.schema().clone()).collect()
+    }
+}
+
 #[async_trait(?Send)]
 impl Sink for Tables {
     fn pre_commit(&self, transaction: Transaction) -> LocalBoxFuture<'static, anyhow::Result<()>> {
@@ -188,8 +195,15 @@ impl Sink for Tables {
         self.buffers.borrow().iter().map(|table| table.bytes() as u64).sum()
     }
 
+    async fn check(&self) -> anyhow::Result<()> {
+        for schema in self.schemas() {
+            self.ledger.check_table(&schema).await?;
+        }
+        Ok(())
+    }
+
     async fn fence(&self, generation: Generation) -> anyhow::Result<()> {
-        let schemas: Vec<_> = self.buffers.borrow().iter().map(|table| table.schema().clone()).collect();
+        let schemas = self.schemas();
         let declared = futures::future::try_join_all(schemas.iter().map(|schema| self.ledger.declare(schema)));
         futures::try_join!(self.ledger.fence(generation), declared)?;
         Ok(())

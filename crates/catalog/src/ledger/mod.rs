@@ -20,7 +20,9 @@ use serde::{Deserialize, Serialize};
 
 pub use commit::{Commit, CommitMore, EpochDescription, EpochRecord, Head, Offset, Progress};
 pub use maintenance::{Abandon, Claim, Claims, InstallArchive, InstallMerge, Retention, SetRetention};
-pub use prepare::{Abort, Declare, Fence, ListPrepared, Prepare, SurveyWaiting, TableFiles, TransactionId, Waiting};
+pub use prepare::{
+    Abort, CanDeclare, Declare, Fence, ListPrepared, Prepare, SurveyWaiting, TableFiles, TransactionId, Waiting,
+};
 pub use reading::{CountRuns, Pin, ReadView, TableUpdate, Unpin, Version, ViewUpdate};
 pub use refusal::Refusal;
 pub use runs::{Bounds, File, Run, RunId, cover};

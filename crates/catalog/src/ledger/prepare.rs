@@ -70,17 +70,31 @@ impl Command for Declare {
     type Reply = Result<(), Refusal>;
 
     fn apply(self, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
-        let (schema, ledger) = (self.0, &mut catalog.ledger);
-        schema.validate().map_err(|problem| Refusal::InvalidSchema { table: schema.name.clone(), problem })?;
-        match ledger.tables.get(&schema.name) {
-            Some(table) if table.schema == schema => {}
-            Some(_) => return Err(Refusal::WrongSchema(schema.name)),
-            None => {
-                ledger.next_version();
-                ledger.tables.insert(schema.name.clone(), Table::new(schema));
-            }
+        let question = CanDeclare(self.0);
+        question.answer(catalog)?;
+        let (schema, ledger) = (question.0, &mut catalog.ledger);
+        if !ledger.tables.contains_key(&schema.name) {
+            ledger.next_version();
+            ledger.tables.insert(schema.name.clone(), Table::new(schema));
         }
         Ok(())
+    }
+}
+
+/// Asks what [`Declare`] would reply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CanDeclare(pub TableSchema);
+
+impl Query for CanDeclare {
+    type Reply = Result<(), Refusal>;
+
+    fn answer(&self, catalog: &Catalog) -> Self::Reply {
+        let CanDeclare(schema) = self;
+        schema.validate().map_err(|problem| Refusal::InvalidSchema { table: schema.name.clone(), problem })?;
+        match catalog.ledger.tables.get(&schema.name) {
+            Some(table) if table.schema != *schema => Err(Refusal::WrongSchema(schema.name.clone())),
+            _ => Ok(()),
+        }
     }
 }
 

@@ -60,7 +60,7 @@ impl Committer {
         }
         faults::crash_point("coordinator-after-aborts");
 
-        manifest.forget(&dropped);
+        manifest.let_go(&dropped);
         self.inputs.resume(&mut manifest).await?;
         Ok(Event::Recovered(generation, manifest))
     }

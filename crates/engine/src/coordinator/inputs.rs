@@ -45,7 +45,13 @@ impl Inputs {
                 }
             } else {
                 self.added.borrow_mut().remove(name);
-                checkpoint.offsets.insert(name.clone(), source.start().await.with_context(failure)?);
+                let mut offsets = source.start().await.with_context(failure)?;
+                if let Some((_, read)) = checkpoint.former_sources.remove(name).filter(|(it, _)| *it == identity) {
+                    for (partition, offset) in &mut offsets {
+                        *offset = read.get(partition).map_or(*offset, |&read| read.max(*offset));
+                    }
+                }
+                checkpoint.offsets.insert(name.clone(), offsets);
                 checkpoint.identities.extend(identity.map(|identity| (name.clone(), identity)));
             }
         }

@@ -8,7 +8,7 @@ use weir_runtime::{Moment, faults};
 use super::loads::History;
 use super::machine::Setback;
 use super::roster::Member;
-use crate::checkpoint::{Identities, Manifest, Offsets, WorkerSnapshot};
+use crate::checkpoint::{FormerSources, Identities, Manifest, Offsets, WorkerSnapshot};
 use crate::exchange::Routes;
 use crate::protocol::{Activity, Deployment, SnapshotCost, WorkerIndex};
 use crate::report::{CheckpointReport, Counts, Delay, Part, Straggler, WorkerReport};
@@ -32,6 +32,7 @@ pub(super) struct Run {
     pub latest_counts: Counts,
     places: BTreeMap<SessionId, WorkerIndex>,
     identities: Identities,
+    former_sources: FormerSources,
 }
 
 #[derive(Debug)]
@@ -76,6 +77,7 @@ impl Run {
             members,
             epoch: restored.epoch.next(),
             identities: restored.identities.clone(),
+            former_sources: restored.former_sources.clone(),
             step: Step::Restoring { waiting: everyone.clone() },
             catching_up: everyone,
         }
@@ -175,6 +177,7 @@ impl Run {
         }
         let mut manifest = Manifest::assemble(self.epoch, std::mem::take(snapshots).into_values());
         manifest.identities = self.identities.clone();
+        manifest.former_sources = self.former_sources.clone();
         self.counts.add(&manifest.counts);
         self.latest_counts = std::mem::replace(&mut manifest.counts, self.counts.clone());
         if faults::planted("manifest-leaves-out-a-transaction") {

@@ -120,7 +120,7 @@ fn locate<K: Key>(wanted: &Value, tokenizer: &Tokenizer) -> Option<Token> {
     if let Ok(key) = K::deserialize(wanted) {
         return Some(key.token(tokenizer));
     }
-    let sample = serde_json::to_value(Shape::of::<K>().1?).ok()?;
+    let sample = serde_json::to_value(Shape::samples::<K>().next()?).ok()?;
     let firsts = (1..).map(|depth| "/0".repeat(depth)).take_while(|first| sample.pointer(first).is_some());
     let mut keys = firsts.filter_map(|first| {
         let mut key = sample.clone();

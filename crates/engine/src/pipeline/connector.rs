@@ -88,6 +88,11 @@ pub trait Sink: 'static {
     /// On a worker: the memory taken by what was written since the last pre-commit.
     fn buffered_bytes(&self) -> u64;
 
+    /// Before an upgrade: fails if the store would not take what this program writes. It must change nothing.
+    async fn check(&self) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// On the coordinator: refuses every later pre-commit of a generation before `generation`.
     async fn fence(&self, generation: Generation) -> anyhow::Result<()>;
 

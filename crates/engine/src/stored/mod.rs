@@ -46,7 +46,13 @@ pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<St
         let changes = changes.with_context(|| misfit(checkpoint.epoch))?;
         Ok(Fit { generation: Some(generation), changes })
     });
-    fit.await
+    let fit = fit.await?;
+    // A sink also remembers tables that no checkpoint names any more.
+    for (name, sink) in &program.dataflow.outline.sinks {
+        let unfit = || format!("Nothing was changed, since this program could not write to the sink `{name}`");
+        sink.check().await.with_context(unfit)?;
+    }
+    Ok(fit)
 }
 
 pub(crate) fn misfit(epoch: Epoch) -> String {

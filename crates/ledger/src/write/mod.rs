@@ -12,8 +12,8 @@ pub(crate) use extents::EXTENTS;
 use extents::Extents;
 use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::ledger::{
-    Abort, Commit, CommitMore, Declare, EpochDescription, Fence, Head, ListPrepared, Prepare, Progress, Refusal,
-    TableFiles, TableSchema, TransactionId,
+    Abort, CanDeclare, Commit, CommitMore, Declare, EpochDescription, Fence, Head, ListPrepared, Prepare, Progress,
+    Refusal, TableFiles, TableSchema, TransactionId,
 };
 use weir_meta::Meta;
 use weir_runtime::Host;
@@ -42,6 +42,11 @@ impl Ledger {
     /// Creates a table, unless the same one exists.
     pub async fn declare(&self, schema: &TableSchema) -> Result<(), Refusal> {
         self.meta.execute(Declare(schema.clone())).await
+    }
+
+    /// Fails if [`declare`](Self::declare) would, and changes nothing.
+    pub async fn check_table(&self, schema: &TableSchema) -> Result<(), Refusal> {
+        self.meta.query(CanDeclare(schema.clone())).await
     }
 
     /// Pre-commits the rows of `buffers`, of which there may be none.

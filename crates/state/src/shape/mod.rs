@@ -24,9 +24,14 @@ const ENUM: &str = "enum";
 const BYTES: &str = "bytes";
 
 impl Shape {
-    /// The shape of `T`, and a value of it that is the same in every build, if `T` accepts made-up ones.
-    pub fn of<T: DeserializeOwned>() -> (Shape, Option<T>) {
-        tracer::trace()
+    /// The shape of `T`.
+    pub fn of<T: DeserializeOwned>() -> Shape {
+        tracer::trace::<T>()
+    }
+
+    /// A few made-up values that `T` accepts, the same in every build. Their parts differ, and some are large.
+    pub fn samples<T: DeserializeOwned>() -> impl Iterator<Item = T> {
+        tracer::samples()
     }
 
     /// Whether it says all there is to say. Not so if the type packs itself into bytes, or refuses made-up values.

@@ -7,7 +7,7 @@ use super::Shape;
 use crate::{decode, encode};
 
 fn difference<Old: DeserializeOwned, New: DeserializeOwned>() -> String {
-    Shape::of::<Old>().0.difference(&Shape::of::<New>().0, "value").unwrap_or_default()
+    Shape::of::<Old>().difference(&Shape::of::<New>(), "value").unwrap_or_default()
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,13 +54,13 @@ fn changes_that_would_decode_without_complaint_are_found() {
 #[test]
 fn every_variant_and_element_is_looked_into() {
     type Deep<T> = (Bill<u8>, Option<Result<Vec<u8>, BTreeMap<String, Result<(), Bill<T>>>>>);
-    assert!(Shape::of::<Deep<u32>>().0.is_complete());
+    assert!(Shape::of::<Deep<u32>>().is_complete());
     assert_eq!(difference::<Deep<u32>, Deep<i32>>(), "`value.1.Err.value.Err.cents` was u32 and is now i32");
 }
 
 #[test]
 fn a_type_may_contain_itself_and_an_enum_may_grow_at_its_end() {
-    assert!(Shape::of::<Tree<u8>>().0.is_complete());
+    assert!(Shape::of::<Tree<u8>>().is_complete());
     assert_eq!(difference::<Tree<u8>, Tree<i8>>(), "`value.Fork.2` was u8 and is now i8");
     assert_eq!(difference::<Tree<u8>, GrownTree>(), "");
     assert!(difference::<GrownTree, Tree<u8>>().contains("had (Fork, Many, Leaf, Stump)"));
@@ -80,7 +80,16 @@ fn a_shape_knows_when_it_is_not_the_whole_story() {
         }
     }
 
-    assert!(!Shape::of::<(Even, u8)>().0.is_complete());
-    assert!(Shape::of::<(Option<Even>, u8)>().0.is_complete());
-    assert!(!Shape::of::<Bill<bytes::Bytes>>().0.is_complete());
+    assert!(!Shape::of::<(Even, u8)>().is_complete());
+    assert!(Shape::of::<(Option<Even>, u8)>().is_complete());
+    assert!(!Shape::of::<Bill<bytes::Bytes>>().is_complete());
+}
+
+#[test]
+fn a_type_may_contain_itself_without_a_name() {
+    #[derive(Deserialize)]
+    #[serde(transparent)]
+    struct Trie(#[expect(dead_code, reason = "only its shape matters")] BTreeMap<u8, Trie>);
+
+    assert!(!Shape::of::<Trie>().is_complete());
 }

@@ -7,6 +7,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use serde::de::value::U32Deserializer;
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Visitor};
+use weir_catalog::Tokenizer;
 
 use super::{BYTES, ENUM, Shape};
 use crate::EncodingError;
@@ -14,22 +15,32 @@ use crate::EncodingError;
 const MOST_PASSES: usize = 4096;
 /// How far a type that contains itself is followed, in search of a value that ends.
 const DEEPEST_REPEAT: usize = 16;
+/// Ends a type that contains itself under no name. An export's JSON can hold a shape of this depth.
+const DEEPEST_PART: usize = 32;
+const SAMPLES: usize = 12;
+/// The first samples have small numbers, for types that refuse large ones.
+const SMALL_SAMPLES: usize = 4;
 
 type Made<T> = Result<T, EncodingError>;
 
-pub(super) fn trace<T: DeserializeOwned>() -> (Shape, Option<T>) {
-    let (mut root, mut sample) = (Node::default(), None);
+pub(super) fn trace<T: DeserializeOwned>() -> Shape {
+    let mut root = Node::default();
     for pass in 0..MOST_PASSES {
-        let mut walk = Walk { pass, within: Vec::new(), repeats: 0 };
-        // Hand-written code may panic on values that its own `Serialize` would never write.
-        let made = catch_unwind(AssertUnwindSafe(|| T::deserialize(Tracer { node: &mut root, walk: &mut walk })));
-        let Ok(made) = made else { break };
-        sample = sample.or(made.ok());
-        if root.is_seen() {
+        if make::<T>(&mut root, Walk { pass, ..Walk::default() }).is_none() || root.is_seen() {
             break;
         }
     }
-    (root.into_shape(), sample)
+    root.into_shape()
+}
+
+pub(super) fn samples<T: DeserializeOwned>() -> impl Iterator<Item = T> {
+    let walks = (0..SAMPLES).map(|sample| Walk { pass: sample, sample, ..Walk::default() });
+    walks.map_while(|walk| make(&mut Node::default(), walk)).flatten()
+}
+
+/// `None` if it panics, as hand-written code may on values that its own `Serialize` would never write.
+fn make<T: DeserializeOwned>(node: &mut Node, mut walk: Walk) -> Option<Made<T>> {
+    catch_unwind(AssertUnwindSafe(|| T::deserialize(Tracer { node, walk: &mut walk, depth: 0 }))).ok()
 }
 
 /// A [`Shape`] that is being found.
@@ -50,17 +61,34 @@ impl Node {
     }
 }
 
+#[derive(Default)]
 struct Walk {
     pass: usize,
+    /// In sample 0 every number is 1. A shape is traced with that.
+    sample: usize,
+    /// How many numbers have been made up.
+    drawn: u64,
     /// The named types that are being deserialized, outermost first.
     within: Vec<&'static str>,
     /// How many of them lie within themselves.
     repeats: usize,
 }
 
+impl Walk {
+    fn draw(&mut self) -> u64 {
+        self.drawn += 1;
+        match self.sample {
+            0 => 1,
+            small @ ..SMALL_SAMPLES => small as u64 + self.drawn,
+            large => Tokenizer::new(large as _).integer(self.drawn).0,
+        }
+    }
+}
+
 struct Tracer<'a> {
     node: &'a mut Node,
     walk: &'a mut Walk,
+    depth: usize,
 }
 
 impl<'a> Tracer<'a> {
@@ -73,8 +101,8 @@ impl<'a> Tracer<'a> {
     }
 
     fn part(&mut self, place: usize) -> Made<Tracer<'_>> {
-        let (_, node) = self.node.parts.get_mut(place).ok_or(EncodingError::Invalid)?;
-        Ok(Tracer { node, walk: self.walk })
+        let part = self.node.parts.get_mut(place).filter(|_| self.depth < DEEPEST_PART);
+        Ok(Tracer { node: &mut part.ok_or(EncodingError::Invalid)?.1, walk: self.walk, depth: self.depth + 1 })
     }
 
     /// Whether an option, a list or a map gets an element. Without one it is sure to be made, so that what follows it is
@@ -98,7 +126,8 @@ impl<'a> Tracer<'a> {
         }
         self.walk.within.push(type_name::<T>());
         self.walk.repeats += usize::from(is_repeat);
-        let made = make(Tracer { node: if is_repeat { &mut scratch } else { self.node }, walk: self.walk });
+        let (node, depth) = if is_repeat { (&mut scratch, 0) } else { (self.node, self.depth) };
+        let made = make(Tracer { node, walk: self.walk, depth });
         self.walk.repeats -= usize::from(is_repeat);
         self.walk.within.pop();
         made
@@ -107,7 +136,8 @@ impl<'a> Tracer<'a> {
     /// A variant that has more to show, the least visited first. Failing that, each in turn.
     fn next_variant(&self) -> usize {
         let unseen = self.node.parts.iter().enumerate().filter(|(_, (_, variant))| !variant.is_seen());
-        let unseen = unseen.min_by_key(|(_, (_, variant))| variant.visits).filter(|_| self.walk.repeats == 0);
+        let is_searching = self.walk.repeats == 0 && self.walk.sample == 0;
+        let unseen = unseen.min_by_key(|(_, (_, variant))| variant.visits).filter(|_| is_searching);
         unseen.map_or((self.walk.pass + self.walk.repeats) % self.node.parts.len().max(1), |(place, _)| place)
     }
 }
@@ -115,37 +145,47 @@ impl<'a> Tracer<'a> {
 const NO_PARTS: [&str; 0] = [];
 
 macro_rules! plain {
-    ($($method:ident => $kind:expr, $visit:ident($($value:expr)?);)*) => {$(
+    ($($method:ident => $kind:expr, $visit:ident(|$number:ident| $value:expr);)*) => {$(
         fn $method<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
             self.note($kind, NO_PARTS);
-            visitor.$visit($($value)?)
+            let $number = self.walk.draw();
+            visitor.$visit($value)
         }
     )*};
+}
+
+/// Digits are the likeliest to be accepted, and only letters show whether case matters.
+fn text(number: u64) -> String {
+    if number <= u32::MAX.into() { number.to_string() } else { format!("{number:X}-key") }
 }
 
 impl<'de> de::Deserializer<'de> for Tracer<'_> {
     type Error = EncodingError;
 
     plain! {
-        deserialize_bool => "bool", visit_bool(true);
-        deserialize_i8 => "i8", visit_i8(1);
-        deserialize_i16 => "i16", visit_i16(1);
-        deserialize_i32 => "i32", visit_i32(1);
-        deserialize_i64 => "i64", visit_i64(1);
-        deserialize_i128 => "i128", visit_i128(1);
-        deserialize_u8 => "u8", visit_u8(1);
-        deserialize_u16 => "u16", visit_u16(1);
-        deserialize_u32 => "u32", visit_u32(1);
-        deserialize_u64 => "u64", visit_u64(1);
-        deserialize_u128 => "u128", visit_u128(1);
-        deserialize_f32 => "f32", visit_f32(1.0);
-        deserialize_f64 => "f64", visit_f64(1.0);
-        deserialize_char => "char", visit_char('1');
-        deserialize_str => "text", visit_str("1");
-        deserialize_string => "text", visit_str("1");
-        deserialize_bytes => BYTES, visit_bytes(&[1; 16]);
-        deserialize_byte_buf => BYTES, visit_bytes(&[1; 16]);
-        deserialize_unit => "()", visit_unit();
+        deserialize_bool => "bool", visit_bool(|number| number % 2 == 1);
+        deserialize_i8 => "i8", visit_i8(|number| number as i8);
+        deserialize_i16 => "i16", visit_i16(|number| number as i16);
+        deserialize_i32 => "i32", visit_i32(|number| number as i32);
+        deserialize_i64 => "i64", visit_i64(|number| number as i64);
+        deserialize_i128 => "i128", visit_i128(|number| number.into());
+        deserialize_u8 => "u8", visit_u8(|number| number as u8);
+        deserialize_u16 => "u16", visit_u16(|number| number as u16);
+        deserialize_u32 => "u32", visit_u32(|number| number as u32);
+        deserialize_u64 => "u64", visit_u64(|number| number);
+        deserialize_u128 => "u128", visit_u128(|number| number.into());
+        deserialize_f32 => "f32", visit_f32(|number| number as f32);
+        deserialize_f64 => "f64", visit_f64(|number| number as f64);
+        deserialize_char => "char", visit_char(|number| char::from(b'0' + (number % 64) as u8));
+        deserialize_str => "text", visit_string(|number| text(number));
+        deserialize_string => "text", visit_string(|number| text(number));
+        deserialize_bytes => BYTES, visit_byte_buf(|number| number.to_le_bytes().repeat(2));
+        deserialize_byte_buf => BYTES, visit_byte_buf(|number| number.to_le_bytes().repeat(2));
+    }
+
+    fn deserialize_unit<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
+        self.note("()", NO_PARTS);
+        visitor.visit_unit()
     }
 
     fn deserialize_option<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {

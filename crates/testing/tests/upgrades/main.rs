@@ -2,6 +2,7 @@
 
 mod export;
 mod job;
+mod keys;
 mod refusals;
 
 use std::cell::Cell;

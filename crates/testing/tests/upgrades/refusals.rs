@@ -10,7 +10,7 @@ use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
 use weir::{Data, Pipeline, Watermarks, Windows};
 use weir_testing::{TestCluster, run};
 
-use crate::job::{counts, expect_rounds, note, send_round, settle, version, with};
+use crate::job::{Counted, count, counts, expect_rounds, note, send_round, settle, version, with};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Sums<Cents> {
@@ -37,6 +37,16 @@ impl Row for Narrow {
     }
 }
 
+struct Misnamed;
+
+impl Row for Misnamed {
+    fn schema() -> TableSchema {
+        TableSchema::new("epochs").key("number", ColumnType::BigInt)
+    }
+
+    fn write(&self, _: &mut Cells<'_>) {}
+}
+
 fn noting<V: Data + Default>(name: &'static str, version: Option<u32>) -> impl Fn(&Pipeline) {
     with(move |pipeline, counts| {
         version.inspect(|&version| pipeline.declare_version(&format!("{name}/notes"), version));
@@ -44,7 +54,7 @@ fn noting<V: Data + Default>(name: &'static str, version: Option<u32>) -> impl F
     })
 }
 
-async fn refuse(cluster: &TestCluster, job: impl Fn(&Pipeline) + 'static, why: &str) {
+pub async fn refuse(cluster: &TestCluster, job: impl Fn(&Pipeline) + 'static, why: &str) {
     let refusal = format!("{:#}", cluster.upgrade(job, &[]).await.expect_err(why));
     assert!(refusal.contains(why) && refusal.contains("Nothing was changed"), "{refusal}");
 }
@@ -88,6 +98,43 @@ fn state_is_dropped_only_on_request_and_starts_empty_if_it_comes_back() {
         assert!(cluster.look_up("added 0", "3", None).await.unwrap().states[0].entries.is_empty());
         send_round(cluster).await;
         expect_rounds(cluster, 2).await;
+    });
+}
+
+#[test]
+fn a_source_that_comes_back_is_not_read_twice() {
+    let without_source = |pipeline: &Pipeline| {
+        let nothing = weir::log::read(pipeline, "nothing", |_| 0);
+        let rows = count(nothing).into_stream().map(|(number, count)| Counted(number, count, [0; 2]));
+        rows.write_to(Ledger::new(pipeline).table());
+    };
+    run(version(0), async move |cluster| {
+        send_round(cluster).await;
+        cluster.commit().await;
+        cluster.upgrade(without_source, &["numbers"]).await.unwrap();
+        settle(cluster).await;
+        send_round(cluster).await;
+        cluster.crash_a_machine();
+        settle(cluster).await;
+        cluster.upgrade(version(0), &["nothing"]).await.unwrap();
+        settle(cluster).await;
+        expect_rounds(cluster, 2).await;
+    });
+}
+
+#[test]
+fn a_table_that_the_ledger_would_not_take_is_refused() {
+    fn writing<T: Row>(row: fn() -> T) -> impl Fn(&Pipeline) {
+        move |it| counts(it).into_stream().map(move |_| row()).write_to(Ledger::new(it).table())
+    }
+    run(version(0), async |cluster| {
+        cluster.commit().await;
+        let without_table = |pipeline: &Pipeline| drop((counts(pipeline), Ledger::new(pipeline)));
+        cluster.upgrade(without_table, &["table counts"]).await.unwrap();
+        settle(cluster).await;
+        refuse(cluster, writing(|| Narrow), "`counts`").await;
+        refuse(cluster, writing(|| Misnamed), "`epochs`").await;
+        cluster.upgrade(version(0), &[]).await.unwrap();
     });
 }
 

@@ -20,6 +20,7 @@ fn the_last_write_of_a_key_wins_and_old_changes_are_trimmed() {
     let rows = |view: &str| server.query(&format!("SELECT * FROM {view} ORDER BY 1, 3")).replace('\n', " ");
     on_real_host(async |host| {
         let job = Process::new(&host, &connection(&server), stock());
+        job.sink.check().await.unwrap();
         job.fence(1).await.unwrap();
         job.prepare(1, 1, |rows| set(rows, "c", 5)).await.unwrap();
         let first = |rows: &mut _| {
@@ -44,6 +45,8 @@ fn the_last_write_of_a_key_wins_and_old_changes_are_trimmed() {
         assert_eq!(rows("\"order\""), "b|7|2 c|5|1 d|8|3");
 
         let changed = Process::new(&host, &connection(&server), stock().column("more", ColumnType::Text));
+        job.sink.check().await.unwrap();
+        assert_fails(changed.sink.check().await, "Give the new one another name");
         assert_fails(changed.fence(2).await, "Give the new one another name");
     });
 }

@@ -1,0 +1,88 @@
+//! Keys of a job's own type, whose code meets made-up values.
+
+use std::marker::PhantomData;
+
+use serde::{Deserialize, Serialize};
+use weir::{Current, Interrupt, Key, Operator, Output, Pipeline, State};
+use weir_catalog::{Token, Tokenizer};
+use weir_testing::run;
+
+use crate::job::{expect_rounds, send_round, with};
+use crate::refusals::refuse;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+struct Meter<const PLACEMENT: u8> {
+    account: u64,
+    number: u64,
+    serial: String,
+}
+
+const BY_ACCOUNT: u8 = 0;
+const BY_NUMBER: u8 = 1;
+const BY_TEN_ACCOUNTS: u8 = 2;
+const BY_HUNDRED_ACCOUNTS: u8 = 3;
+const BY_MAKER: u8 = 4;
+
+impl<const PLACEMENT: u8> Key for Meter<PLACEMENT> {
+    fn token(&self, tokenizer: &Tokenizer) -> Token {
+        match PLACEMENT {
+            BY_ACCOUNT => tokenizer.integer(self.account),
+            BY_NUMBER => tokenizer.integer(self.number),
+            BY_TEN_ACCOUNTS => tokenizer.integer(self.account / 10),
+            BY_HUNDRED_ACCOUNTS => tokenizer.integer(self.account / 100),
+            _ => tokenizer.bytes(self.serial.split_once('/').expect("a serial names its maker").0.as_bytes()),
+        }
+    }
+}
+
+struct Seen<K>(State<K, u64>, PhantomData<K>);
+
+impl<K: Key> Operator for Seen<K> {
+    type Key = K;
+    type Input = (u64, i64);
+    type Output = (u64, i64);
+
+    fn process(&mut self, key: Current<K>, input: &(u64, i64), output: &mut Output<Self>) -> Result<(), Interrupt> {
+        *self.0.get_mut(key) += 1;
+        output.emit(key, *input);
+        Ok(())
+    }
+}
+
+fn placed<const PLACEMENT: u8>(version: Option<u32>) -> impl Fn(&Pipeline) {
+    with(move |pipeline, counts| {
+        version.inspect(|&version| pipeline.declare_version("meters/seen", version));
+        let meter = |number| Meter::<PLACEMENT> { account: 70 * number, number, serial: format!("acme/{number}") };
+        (counts.into_stream().key_by(move |counted| (meter(counted.0), counted)))
+            .process("meters", |setup| Seen(setup.state("seen"), PhantomData))
+            .into_stream()
+            .key_by(|(_, counted)| counted)
+    })
+}
+
+#[test]
+fn a_key_cannot_be_placed_by_another_field() {
+    run(placed::<BY_ACCOUNT>(None), async |cluster| {
+        cluster.commit().await;
+        refuse(cluster, placed::<BY_NUMBER>(None), "`Key::token` has changed").await;
+        cluster.upgrade(placed::<BY_ACCOUNT>(None), &[]).await.unwrap();
+    });
+}
+
+#[test]
+fn a_key_cannot_be_placed_by_other_digits() {
+    run(placed::<BY_TEN_ACCOUNTS>(None), async |cluster| {
+        cluster.commit().await;
+        refuse(cluster, placed::<BY_HUNDRED_ACCOUNTS>(None), "`Key::token` has changed").await;
+    });
+}
+
+#[test]
+fn a_job_runs_although_its_key_panics_on_made_up_values() {
+    run(placed::<BY_MAKER>(None), async |cluster| {
+        send_round(cluster).await;
+        expect_rounds(cluster, 1).await;
+        refuse(cluster, placed::<BY_MAKER>(None), "Weir cannot tell whether it has changed").await;
+        cluster.upgrade(placed::<BY_MAKER>(Some(0)), &[]).await.unwrap();
+    });
+}
