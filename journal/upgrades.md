@@ -66,3 +66,8 @@ Each of these has a test that failed first.
 - **The checkpoint does not know all tables.** The ledger keeps one that was dropped, and refuses some names. An upgrade that met
   either was accepted, though the ledger would then refuse its tables. Remembering dropped tables in the checkpoint would have missed
   those of a program that never completed one. So each sink is asked, with `Sink::check`.
+
+One more was found on real processes, and has no test, since only its speed shows it. We paused the leading voter during the last check
+of an upgrade. Two of three machines then started the new program 37 s after the switch: a watch without a session waits that long
+for a silent leader. A machine that is told to copy a program now also asks the voters once a second, for 90 s. In one run
+after that, all three switched within 2 ms of each other.

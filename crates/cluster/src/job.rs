@@ -121,6 +121,7 @@ async fn distribute(site: &Site, program: &Program) -> Result<Vec<String>> {
 
 /// Copies `program` to where this machine will run it from, or says why it cannot.
 pub async fn keep_program(site: &Site, program: &Program) -> Option<String> {
+    site.programs.expect_upgrade();
     tidy(site, Some(program)).await;
     site.programs.keep(program).await.err().map(|error| format!("{error:#}"))
 }

@@ -3,6 +3,7 @@
 //! An upgrade names a program by its digest. Each machine keeps a copy of its own in `programs/DIGEST/`, so whatever
 //! later happens to the original changes nothing. A machine that has neither runs no part of the job, and says so.
 
+use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
@@ -11,13 +12,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ring::digest;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Notify, watch};
 use weir::ProgramId;
 use weir_catalog::job::{JobRelease, Program, Release, ReleaseId};
 use weir_meta::Voters;
 
 /// A catalog that has stopped stays so until it is restarted.
 const HALTED_PAUSE: Duration = Duration::from_secs(5);
+/// How often, and how many times, a machine asks after an upgrade that it has been told to expect.
+const ASKING_PAUSE: Duration = Duration::from_secs(1);
+const ASKINGS: usize = 90;
 
 /// One machine's programs.
 pub(crate) struct Programs {
@@ -26,6 +30,7 @@ pub(crate) struct Programs {
     first: PathBuf,
     /// As last heard. Until then it is release 0, which the catalog fences if it is out of date.
     release: watch::Sender<Release>,
+    expected: Notify,
     /// The file that was last hashed. The lock also keeps two copies from being made at once.
     hashed: Mutex<Option<(Stamp, String)>>,
 }
@@ -35,11 +40,36 @@ type Stamp = (u64, u64, i64, i64, u64);
 
 impl Programs {
     pub fn new(dir: &Path, first: PathBuf) -> Programs {
-        Programs { folder: dir.join("programs"), first, release: watch::Sender::default(), hashed: Mutex::default() }
+        let (release, expected, hashed) = Default::default();
+        Programs { folder: dir.join("programs"), first, release, expected, hashed }
     }
 
     /// Follows the catalog, and removes the copies that it no longer names.
-    pub async fn follow(&self, voters: &Voters) -> std::convert::Infallible {
+    pub async fn follow(&self, voters: &Voters) -> Infallible {
+        tokio::select! {
+            never = self.watch(voters) => never,
+            never = self.keep_watch_on_leader(voters) => never,
+        }
+    }
+
+    /// Says that the release may change soon.
+    pub fn expect_upgrade(&self) {
+        self.expected.notify_one();
+    }
+
+    /// A watch alone takes 40 s to give up on a silent leader, and the job stands still from the switch until the
+    /// machines hear of it. A query finds the next leader at once, and the watch follows it.
+    async fn keep_watch_on_leader(&self, voters: &Voters) -> Infallible {
+        loop {
+            self.expected.notified().await;
+            for _ in 0..ASKINGS {
+                tokio::time::sleep(ASKING_PAUSE).await;
+                _ = voters.query(JobRelease).await;
+            }
+        }
+    }
+
+    async fn watch(&self, voters: &Voters) -> Infallible {
         loop {
             let known = self.release.borrow().clone();
             let Ok(release) = voters.watch(JobRelease, &known).await else {
