@@ -59,9 +59,8 @@ to 50. They ran its blocks by script, so the times leave out reading and typing.
 to the first row in `psql` took 45 s. Three rebuilds after an edit took 2.1, 2.3 and 2.3 s. So with few cores, Weir's own build breaks
 our aim of ten minutes, and a job's does not.
 
-These mistakes still get poor answers:
+Without `--job`, `weir up` ran the billing job and did not say so. Now it does. These mistakes still get poor answers:
 
-- Without `--job`, `weir up` runs the billing job and does not say so. Adding it later is refused, without naming the option.
-- `weir up` on a running cluster does not say that a rebuilt job needs `weir down` first.
+- `weir up` on a running cluster does not say that a rebuilt job needs `weir upgrade`.
 - `kcat` waits in silence on a mistyped topic.
 - `weir up` and `weir status` print why a job cannot commit, but exit with 0.

@@ -134,6 +134,9 @@ impl Up {
         let (user, database) = postgres.map_or((reader, "weir"), |postgres| (&postgres.user, &postgres.database));
         say!("  ledger   psql -h {} -p {} -U {user} {database}", ledger.host, ledger.port)?;
         say!("  console  {}", status.console)?;
+        if cluster.config().workers() > 0 && cluster.config().settings.job.is_none() {
+            say!("It was founded with the billing job. For one of your own, give --job and a new --dir.")?;
+        }
         if let Some(security) = &cluster.config().security {
             let root = security.credentials.display();
             say!("It is secured. Clients must trust {root}/authority.pem, and log in with")?;
@@ -162,7 +165,7 @@ impl Up {
         ensure!(
             self.agrees_with(config)? || self.agrees_with(&founding)?,
             "the cluster in {} was made with other options. Nothing was changed. Leave the options out. To change \
-             the running cluster, see `weir rescale`, `weir interval` and `weir add`",
+             the running cluster, see `weir rescale`, `weir interval` and `weir add`, or `weir upgrade` for --job",
             self.dir.display()
         );
         Ok(cluster)

@@ -115,23 +115,52 @@ fn owns(context: &Context, key: &impl Key) -> bool {
     context.tokens().contains(key.token(&context.tokenizer))
 }
 
-/// A pair is placed by its first part, so any value will do for the rest.
+/// A pair is placed by its first part, so any value will do for the rest. A job's own type of key may be placed by more,
+/// and then that part alone does not say where to look.
 fn locate<K: Key>(wanted: &Value, tokenizer: &Tokenizer) -> Option<Token> {
     if let Ok(key) = K::deserialize(wanted) {
         return Some(key.token(tokenizer));
     }
-    let sample = serde_json::to_value(Shape::samples::<K>().next()?).ok()?;
-    let firsts = (1..).map(|depth| "/0".repeat(depth)).take_while(|first| sample.pointer(first).is_some());
-    let mut keys = firsts.filter_map(|first| {
+    let mut tokens = Shape::samples::<K>().filter_map(|sample| Some(beginning_with(&sample, wanted)?.token(tokenizer)));
+    let first = tokens.next()?;
+    tokens.all(|token| token == first).then_some(first)
+}
+
+/// `sample`, with `wanted` as its first part.
+fn beginning_with<K: Key>(sample: &K, wanted: &Value) -> Option<K> {
+    let sample = serde_json::to_value(sample).ok()?;
+    let mut firsts = (1..).map(|depth| "/0".repeat(depth)).take_while(|first| sample.pointer(first).is_some());
+    firsts.find_map(|first| {
         let mut key = sample.clone();
         *key.pointer_mut(&first)? = wanted.clone();
         K::deserialize(key).ok()
-    });
-    Some(keys.next()?.token(tokenizer))
+    })
 }
 
 fn show<K: Key, V: Data>(mut entry: Entry<'_>) -> Result<(Value, String)> {
     let (key, value): (K, V) = (decode(&mut entry.key)?, decode(&mut entry.value)?);
     let unshowable = |error| Value::from(format!("this value cannot be written as JSON: {error}")).to_string();
     Ok((serde_json::to_value(key)?, serde_json::to_string(&value).unwrap_or_else(unshowable)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+    struct PlacedBySecond(u64, u64);
+
+    impl Key for PlacedBySecond {
+        fn token(&self, tokenizer: &Tokenizer) -> Token {
+            self.1.token(tokenizer)
+        }
+    }
+
+    #[test]
+    fn a_first_part_is_only_looked_for_if_it_places_the_key() {
+        let (tokenizer, five) = (Tokenizer::new(1), Value::from(5));
+        assert_eq!(locate::<(u64, u64)>(&five, &tokenizer), Some(5u64.token(&tokenizer)));
+        assert_eq!(locate::<PlacedBySecond>(&five, &tokenizer), None);
+        assert_eq!(locate::<PlacedBySecond>(&[5, 7].into(), &tokenizer), Some(7u64.token(&tokenizer)));
+    }
 }

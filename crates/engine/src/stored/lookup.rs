@@ -80,7 +80,7 @@ async fn search(program: &Program, manifest: &Manifest, lookup: &Lookup) -> Resu
         program.check_reads(manifest, name)?;
         states.extend(search_state(program.dataflow.states[name].contents(), manifest, name, lookup).await?);
     }
-    ensure!(!states.is_empty(), "`{key}` is not of the type that `{wanted}` is keyed by");
+    ensure!(!states.is_empty(), "`{key}` is not of the type that `{wanted}` is keyed by: give the whole key");
     Ok(Found { epoch: manifest.epoch, states })
 }
 
