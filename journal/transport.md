@@ -19,7 +19,7 @@ not build that. Renewal needs no restart: a process looks at its files when it m
 A recovery opens every link anew. A worker has about 2√n peers: 20 of 120, or 62 of 1,000. The coordinator calls all workers, from one thread.
 We guessed 0.5 ms a handshake for both ends together, and measured ten times that. `perf` showed arithmetic on P-384.
 
-`cargo run --release -p weir-security --example cost` plays both ends on one thread. Three runs each, on a very busy computer:
+`cargo run --release -p weir-security --example handshakes` plays both ends on one thread. Three runs each, on a very busy computer:
 
 | 1,000 callers at once | seconds |
 | --- | --- |

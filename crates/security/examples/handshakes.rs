@@ -1,4 +1,4 @@
-//! What TLS costs on one thread that plays both ends: `cargo run --release -p weir-security --example cost`.
+//! What TLS costs on one thread that plays both ends: `cargo run --release -p weir-security --example handshakes`.
 
 use std::time::{Duration, Instant};
 
