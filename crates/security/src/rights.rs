@@ -25,8 +25,6 @@ const EVERY_RIGHT: [Right; 3] = [Right::Produce, Right::Read, Right::Administer]
 impl Rights {
     /// What the cluster's own machines have, and everybody in a cluster without credentials.
     pub const ALL: Rights = Rights(0b111);
-    /// No right at all.
-    pub const NONE: Rights = Rights(0);
 
     /// Whether `right` is among them.
     pub fn allow(self, right: Right) -> bool {

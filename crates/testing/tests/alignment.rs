@@ -1,16 +1,20 @@
 //! Barriers when the input, a link or a sink is slow.
 
+mod number;
+
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
-use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
+use weir::ledger::Ledger;
 use weir::{Commit, Destination, Generation, Pipeline, QueueBound, Result, Settings, Sink, Transaction};
 use weir_engine::report::{Delay, Straggler};
 use weir_runtime::Host;
 use weir_testing::{TestCluster, run, run_with};
+
+use number::Number;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -64,18 +68,6 @@ impl Sink for Tapped {
 
     async fn abort_before(&self, _: Generation) -> Result<()> {
         Ok(())
-    }
-}
-
-struct Number(u64);
-
-impl Row for Number {
-    fn schema() -> TableSchema {
-        TableSchema::new("numbers").column("number", ColumnType::BigInt)
-    }
-
-    fn write(&self, cells: &mut Cells<'_>) {
-        cells.integer(self.0 as i64);
     }
 }
 

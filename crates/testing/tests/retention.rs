@@ -1,16 +1,20 @@
 //! The log's retention never passes what the job has yet to read.
 
+mod number;
+
 use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
+use weir::ledger::Ledger;
 use weir::{Pipeline, Settings};
 use weir_kafka::{Position, TopicPartition, partition_for_key};
 use weir_log::SimulatedBrokers;
 use weir_simulator::Process;
 use weir_testing::{Retention, TestCluster, run_with_retention};
+
+use number::Number;
 
 const SECOND: Duration = Duration::from_secs(1);
 const RETENTION: Retention = Retention { age_ms: 5000, bytes: u64::MAX };
@@ -18,18 +22,6 @@ const LONG_PAST_RETENTION: Duration = Duration::from_secs(30);
 /// Kafka's numbers for two kinds of request.
 const FETCH: u8 = 1;
 const FIND_COORDINATOR: u8 = 10;
-
-struct Number(i64);
-
-impl Row for Number {
-    fn schema() -> TableSchema {
-        TableSchema::new("numbers").column("number", ColumnType::BigInt)
-    }
-
-    fn write(&self, cells: &mut Cells<'_>) {
-        cells.integer(self.0);
-    }
-}
 
 fn copying(pipeline: &Pipeline) {
     weir::log::read(pipeline, "numbers", |record| str::from_utf8(record.value.unwrap()).unwrap().parse().unwrap())

@@ -26,7 +26,9 @@ pub fn pgjdbc() -> PathBuf {
     jar
 }
 
-fn run(command: &mut Command) -> String {
+/// What an outside tool prints. It must succeed.
+#[track_caller]
+pub fn run(command: &mut Command) -> String {
     let output =
         command.output().unwrap_or_else(|error| panic!("{command:?}: {error}; run scripts/install-test-tools"));
     let [printed, complaints] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));

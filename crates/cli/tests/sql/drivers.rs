@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use super::fixture::Fixture;
+use crate::jars::run;
 
 #[test]
 fn psql_describes_and_reads_the_tables() {
@@ -46,13 +47,4 @@ fn url(fixture: &Fixture) -> String {
 
 fn script(name: &str) -> String {
     format!("{}/tests/sql/drivers/{name}", env!("CARGO_MANIFEST_DIR"))
-}
-
-#[track_caller]
-fn run(command: &mut Command) -> String {
-    let output =
-        command.output().unwrap_or_else(|error| panic!("{command:?}: {error}; run scripts/install-test-tools"));
-    let [printed, complaints] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
-    assert!(output.status.success(), "{command:?}:\n{printed}{complaints}");
-    printed.into_owned()
 }

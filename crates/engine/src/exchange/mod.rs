@@ -6,7 +6,9 @@
 //! and it is what makes every epoch an exact prefix of the input.
 
 mod channel;
+mod lane;
 mod routes;
+mod shipment;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -15,13 +17,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use weir_catalog::job::Epoch;
 use weir_runtime::{Moment, faults};
 
 use self::channel::{Incoming, Outgoing};
+use self::lane::{Channels, Lane};
 use self::routes::Hop;
 pub(crate) use self::routes::Routes;
+use self::shipment::{Credit, Item};
+pub(crate) use self::shipment::{Parcel, Shipment};
 pub use self::window::QueueBound;
 use self::window::Window;
 use crate::protocol::{EdgeId, Stage, WorkerIndex};
@@ -35,60 +39,6 @@ pub(crate) struct Exchange {
     lanes: BTreeMap<Lane, Channels>,
     /// Peers for which something may be due.
     stirred: BTreeSet<WorkerIndex>,
-}
-
-/// One hop into one stage. Lanes never wait for each other's credit, and only ever for later lanes' room,
-/// so the exchange cannot deadlock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Lane {
-    stage: Stage,
-    hop: Hop,
-}
-
-#[derive(Debug)]
-struct Channels {
-    /// Both in order of peer.
-    outgoing: Vec<Outgoing>,
-    incoming: Vec<Incoming>,
-    window: Window,
-    /// The incoming channel whose turn it is.
-    turn: usize,
-    /// A barrier that goes out once all that this worker relays from before it has gone.
-    deferred_barrier: Option<(Epoch, Reading)>,
-}
-
-/// Encoded records of one edge, for one worker.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Parcel {
-    pub edge: EdgeId,
-    pub addressee: WorkerIndex,
-    /// Travels as the message's payload, so that it is never copied.
-    #[serde(skip)]
-    pub records: Bytes,
-}
-
-/// What a channel carries.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Item {
-    Parcel(Parcel),
-    Barrier { epoch: Epoch, after_bytes: u64, reading: Reading },
-}
-
-/// A receiver's leave to send.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Credit {
-    lane: Lane,
-    allowed_bytes: u64,
-    window: u64,
-}
-
-/// One message from a worker to a peer.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Shipment {
-    credits: Vec<Credit>,
-    /// The lanes on which the sender has had to wait for credit.
-    waited: Vec<Lane>,
-    items: Vec<(Lane, Item)>,
 }
 
 /// A parcel to work on, of which [`Exchange::drained`] must then be told.
@@ -335,65 +285,5 @@ impl Exchange {
 
     fn lane(&mut self, lane: Lane) -> &mut Channels {
         self.lanes.get_mut(&lane).expect("the lane exists")
-    }
-}
-
-impl Lane {
-    fn both(stage: Stage) -> [Lane; 2] {
-        [Hop::Row, Hop::Column].map(|hop| Lane { stage, hop })
-    }
-}
-
-impl Channels {
-    fn to(&mut self, peer: WorkerIndex) -> Option<&mut Outgoing> {
-        let index = self.outgoing.binary_search_by_key(&peer, |channel| channel.peer).ok()?;
-        Some(&mut self.outgoing[index])
-    }
-
-    fn from(&mut self, peer: WorkerIndex) -> Option<&mut Incoming> {
-        let index = self.incoming.binary_search_by_key(&peer, |channel| channel.peer).ok()?;
-        Some(&mut self.incoming[index])
-    }
-
-    fn is_due(&mut self, peer: WorkerIndex) -> bool {
-        let window = self.window.channel_bytes();
-        self.to(peer).is_some_and(|channel| channel.is_due())
-            || self.from(peer).is_some_and(|channel| channel.is_credit_due(window))
-    }
-
-    /// Answers a sender that has waited for credit. An even share is too little for a long link, or for the one
-    /// busy channel among many, so the lane lends its whole window once over, for as long as it is not backed up.
-    fn lend(&mut self, peer: WorkerIndex) -> Option<()> {
-        let is_underused = self.window.is_underused(self.incoming.iter().map(Incoming::queued_bytes).sum());
-        let lent: u64 = self.incoming.iter().map(|channel| channel.borrowed_shares).sum();
-        let spare = self.incoming.len() as u64 - lent;
-        let borrowed = &mut self.from(peer)?.borrowed_shares;
-        *borrowed = if is_underused { *borrowed + spare.min(*borrowed + 1) } else { *borrowed / 2 };
-        Some(())
-    }
-
-    fn is_at_barrier(&self, epoch: Epoch) -> bool {
-        self.incoming.iter().all(|channel| channel.barrier() == Some(epoch))
-    }
-
-    fn observe(&mut self, now: Moment, drained_bytes: u64) {
-        let is_backlogged = self.incoming.iter().any(|channel| channel.front().is_some());
-        self.window.observe(now, drained_bytes, is_backlogged);
-    }
-}
-
-impl Parcel {
-    fn size(&self) -> u64 {
-        self.records.len() as u64
-    }
-}
-
-impl Shipment {
-    /// The records of each parcel, which are not part of the encoded message.
-    pub fn payloads(&mut self) -> impl Iterator<Item = &mut Bytes> {
-        self.items.iter_mut().filter_map(|(_, item)| match item {
-            Item::Parcel(parcel) => Some(&mut parcel.records),
-            Item::Barrier { .. } => None,
-        })
     }
 }

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use weir::Pipeline;
-use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
+use weir::ledger::Ledger;
 use weir::log::Topic;
 use weir_kafka::{Producer, ProducerSettings};
 use weir_testing::TestCluster;
 use weir_testing::conformance::source::{Input, check};
 
+use crate::number::Number;
 use crate::{Decode, decode};
 
 const OUTAGE: Duration = Duration::from_secs(10);
@@ -42,18 +43,6 @@ fn a_running_job_reads_new_partitions_whole_whoever_crashes() {
             assert_eq!(cluster.rows("numbers").await, sent);
         }
     });
-}
-
-struct Number(u64);
-
-impl Row for Number {
-    fn schema() -> TableSchema {
-        TableSchema::new("numbers").column("number", ColumnType::BigInt)
-    }
-
-    fn write(&self, cells: &mut Cells<'_>) {
-        cells.integer(self.0 as i64);
-    }
 }
 
 fn copying(pipeline: &Pipeline) {

@@ -2,6 +2,8 @@
 
 mod apache_kafka;
 mod built_in;
+#[path = "../number/mod.rs"]
+mod number;
 mod planted;
 mod security;
 

@@ -1,0 +1,102 @@
+//! The commands for real machines: describe them, format each once, and run it.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use weir_cluster::{Config, Role, Settings, machine};
+
+use super::options::{Options, zones_of};
+use crate::output::say;
+
+#[derive(Args)]
+pub struct Configure {
+    /// The file to write
+    #[arg(long, default_value = "cluster.toml")]
+    config: PathBuf,
+    /// The machines' names or IP addresses, each perhaps with @zone. They are called m1, m2 and so on, in this order
+    #[arg(long, required = true, value_delimiter = ',')]
+    hosts: Vec<String>,
+    #[command(flatten)]
+    options: Options,
+}
+
+impl Configure {
+    pub fn run(self) -> Result<()> {
+        let workers = self.options.workers.unwrap_or(self.hosts.len().try_into()?);
+        let mut config =
+            Config::spread(&self.hosts, workers, self.options.spread(), self.options.settings(Settings::default())?)?;
+        config.connections = self.options.connections()?.unwrap_or_default();
+        config.save(&self.config)?;
+        let (path, machines, zones) = (self.config.display(), self.hosts.len(), zones_of(&config));
+        let [voters, brokers, ledgers] = [Role::Meta, Role::Log, Role::Ledger].map(|role| config.addresses(role).len());
+        say!(
+            "Wrote {path}: {machines} machines in {zones} zones, with {voters} voters, {brokers} brokers, \
+             {ledgers} ledger nodes and {workers} workers."
+        )?;
+        if zones < 5 {
+            say!("With fewer than five zones, the loss of one may stop the cluster: see docs/guarantees.md.")?;
+        }
+        say!("Make its certificates and first users:")?;
+        say!("  weir credentials create --config {path}")?;
+        say!("Then copy it to each machine, with that machine's credentials, and there:")?;
+        say!("  weir format  --config {path} --name mN --dir DATA    # once, to found the cluster")?;
+        say!("  weir machine --config {path} --name mN --dir DATA    # at every boot")?;
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Format {
+    #[command(flatten)]
+    place: Place,
+}
+
+#[derive(Args)]
+struct Place {
+    /// The cluster's description
+    #[arg(long)]
+    config: PathBuf,
+    /// This machine's name in it
+    #[arg(long)]
+    name: String,
+    /// The folder for all that this machine writes
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+impl Format {
+    pub fn run(self) -> Result<()> {
+        let Place { config, name, dir } = self.place;
+        machine::format(&Config::load(&config)?, &name, &dir)
+    }
+}
+
+#[derive(Args)]
+pub struct Machine {
+    #[command(flatten)]
+    place: Place,
+    /// Listen beyond loopback without credentials. Whoever reaches the ports can then read and change everything
+    #[arg(long)]
+    insecure: bool,
+    /// End when standard input does, so as not to outlive a test or a demo
+    #[arg(long, hide = true)]
+    until_input_ends: bool,
+}
+
+impl Machine {
+    pub fn name(&self) -> &str {
+        &self.place.name
+    }
+
+    pub fn run(self) -> Result<()> {
+        if self.until_input_ends {
+            std::thread::spawn(|| {
+                let outcome = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+                std::process::exit(outcome.is_err().into());
+            });
+        }
+        let Place { config, name, dir } = self.place;
+        machine::run(&config, &name, &dir, self.insecure, weir_console::serve)
+    }
+}

@@ -1,0 +1,111 @@
+//! `weir up`: a cluster on this computer.
+
+use std::env::current_exe;
+use std::num::NonZero;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use weir_cluster::{Config, Layout, LocalCluster, Role, Settings};
+
+use super::options::{Options, zones_of};
+use crate::import::Origin;
+use crate::output::say;
+use crate::program::check_build;
+
+#[derive(Args)]
+pub struct Up {
+    /// The cluster's folder. If it holds no cluster, one is made.
+    #[arg(long)]
+    dir: PathBuf,
+    /// How many machines to simulate [default: 5]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    machines: Option<u16>,
+    #[command(flatten)]
+    options: Options,
+    /// Give a new cluster certificates and users, so that every port speaks only TLS: see docs/security.md
+    #[arg(long)]
+    secure: bool,
+    /// Start a new cluster's job from these files. For billing they are CSV: see docs/import.md
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "history")]
+    import: Vec<PathBuf>,
+    #[command(flatten)]
+    origin: Origin,
+}
+
+impl Up {
+    pub fn run(mut self) -> Result<()> {
+        if let Some(job) = &self.options.job {
+            ensure!(job.is_file(), "--job {} is not a program: build the job, and give its path", job.display());
+            check_build(&std::path::absolute(job)?)?;
+        }
+        let input = self.origin.input(&self.import, self.options.job.as_deref())?;
+        self.options.awaits_import |= input.is_some();
+        let cluster = if LocalCluster::exists(&self.dir) { self.reopen()? } else { self.create()? };
+        let mut status = cluster.up()?;
+        match input {
+            Some(input) if status.awaits_import => {
+                input.import_into(cluster.config(), None)?;
+                status = cluster.up()?;
+            }
+            Some(_) => say!("The job has its state already, so nothing was imported.")?,
+            None => {}
+        }
+        let (broker, ledger) = (&status.kafka[0], &status.ledger[0]);
+        say!("The cluster in {} is up.", self.dir.display())?;
+        say!("  log      kcat -b {broker} -L")?;
+        let postgres = cluster.config().connections.postgres.as_ref();
+        let reader = if cluster.config().security.is_some() { weir_security::Authority::READER } else { "weir" };
+        let (user, database) = postgres.map_or((reader, "weir"), |postgres| (&postgres.user, &postgres.database));
+        say!("  ledger   psql -h {} -p {} -U {user} {database}", ledger.host, ledger.port)?;
+        say!("  console  {}", status.console)?;
+        if cluster.config().workers() > 0 && cluster.config().settings.job.is_none() {
+            say!("It was founded with the billing job. For one of your own, give --job and a new --dir.")?;
+        }
+        if let Some(security) = &cluster.config().security {
+            let root = security.credentials.display();
+            say!("It is secured. Clients must trust {root}/authority.pem, and log in with")?;
+            say!("one of the passwords in {root}/passwords. docs/security.md shows how.")?;
+        }
+        status.problems.iter().try_for_each(|problem| say!("{problem}"))?;
+        Ok(())
+    }
+
+    fn create(&self) -> Result<LocalCluster> {
+        let machines = self.machines.unwrap_or(Layout::default().machines);
+        let workers = self.options.workers.unwrap_or(machines);
+        let connections = self.options.connections()?.unwrap_or_default();
+        let settings = self.options.settings(Settings::default())?;
+        let layout = Layout { machines, workers, connections, is_secure: self.secure, settings };
+        LocalCluster::create_spread(current_exe()?, &self.dir, &layout, self.options.spread())
+    }
+
+    fn reopen(&self) -> Result<LocalCluster> {
+        let cluster = LocalCluster::open(current_exe()?, &self.dir)?;
+        let config = cluster.config();
+        let founding = Config::load(&LocalCluster::config_path(&self.dir))?;
+        if let (None, Some(job)) = (&self.options.job, &config.settings.job) {
+            check_build(job)?;
+        }
+        ensure!(
+            self.agrees_with(config)? || self.agrees_with(&founding)?,
+            "the cluster in {} was made with other options. Nothing was changed. Leave the options out. To change \
+             the running cluster, see `weir rescale`, `weir interval` and `weir add`, or `weir upgrade` for --job",
+            self.dir.display()
+        );
+        Ok(cluster)
+    }
+
+    fn agrees_with(&self, config: &Config) -> Result<bool> {
+        let is = |chosen: Option<NonZero<usize>>, count| chosen.is_none_or(|chosen| chosen.get() == count);
+        Ok(self.machines.is_none_or(|machines| usize::from(machines) == config.machines.len())
+            && self.options.workers.is_none_or(|workers| u32::from(workers) == config.workers())
+            && (!self.secure || config.security.is_some())
+            && is(self.options.zones, zones_of(config))
+            && is(self.options.brokers, config.addresses(Role::Log).len())
+            && is(self.options.ledgers, config.addresses(Role::Ledger).len())
+            && !(self.options.no_workers_on_voters && config.machines_with(Role::Meta).any(|it| it.workers > 0))
+            && self.options.connections()?.is_none_or(|connections| connections == config.connections)
+            && self.options.settings(config.settings.clone())? == config.settings)
+    }
+}

@@ -1,0 +1,61 @@
+//! The part of a report that needs a quorum.
+
+use weir_catalog::changes::Rewound;
+use weir_catalog::extents::{Census, Health};
+use weir_catalog::job::{Diary, ImportProgress, ImportState, ReadDiary};
+use weir_catalog::ledger::Head;
+use weir_catalog::log::{Layout, Survey};
+use weir_catalog::plan::{Plan, ReadPlan};
+use weir_catalog::sessions::{ListSessions, Session};
+use weir_meta::Voters;
+use weir_runtime::Address;
+
+use crate::{Machine, Node};
+
+/// What only the voters' leader can tell.
+pub(super) struct Catalog {
+    pub(super) sessions: Vec<Session>,
+    pub(super) stores: Health,
+    pub(super) log: Layout,
+    pub(super) epoch: u64,
+    pub(super) import: ImportProgress,
+    pub(super) diary: Diary,
+    pub(super) plan: Plan,
+}
+
+impl Catalog {
+    pub(super) fn leading_brokers(&self) -> Vec<&Address> {
+        let leaders = self.log.leaders();
+        let leading = self.log.brokers.iter().filter(|broker| leaders.contains(&Some(broker.id)));
+        leading.map(|broker| &broker.address).collect()
+    }
+
+    pub(super) fn has_joined(&self, machine: &Machine, node: Node) -> bool {
+        self.sessions.iter().filter(|session| session.is_up).any(|Session { node: joined, .. }| {
+            joined.machine == machine.name
+                && Some(joined.role) == node.role.in_sessions()
+                && joined.index == u32::from(node.index)
+        })
+    }
+}
+
+pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
+    let (sessions, stores, log, epoch, import, diary, plan) = tokio::join!(
+        voters.query(ListSessions::default()),
+        voters.query(Census),
+        voters.query(Survey),
+        voters.query(Head),
+        voters.query(ImportState),
+        voters.query(ReadDiary),
+        voters.query(ReadPlan)
+    );
+    Ok(Catalog {
+        sessions: sessions?,
+        stores: stores?,
+        log: log?.0,
+        epoch: epoch?.0,
+        import: import?,
+        diary: diary?,
+        plan: plan?,
+    })
+}

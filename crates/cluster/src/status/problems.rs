@@ -1,0 +1,83 @@
+//! What is amiss, in words.
+
+use weir_catalog::extents::Health;
+use weir_catalog::job::ImportProgress;
+use weir_engine::report::JobReport;
+use weir_meta::VoterStatus;
+
+use super::catalog::Catalog;
+use super::{SLOW_CHECKPOINT, Status};
+use crate::{Machine, Node, Role};
+
+impl Status {
+    pub(super) fn examine_job(&mut self, job: Option<(&Machine, JobReport)>) {
+        let Some((machine, report)) = job else { return self.problems.push("No coordinator leads the job.".into()) };
+        self.mark_leader(Role::Coordinator, Some(machine));
+        self.problems.extend(report.problem.iter().map(|problem| format!("The job is not committing: {problem}")));
+        self.problems.extend(report.bucket_problem.iter().map(|problem| format!("The bucket fails: {problem}")));
+        self.problems.extend(report.straggler.iter().map(|straggler| format!("{SLOW_CHECKPOINT}: {straggler}")));
+        self.job = Some(report);
+    }
+
+    pub(super) fn examine(&mut self, machine: &Machine, vote: Option<VoterStatus>, catalog: Option<&Catalog>) {
+        let name = &machine.name;
+        let own: Vec<_> = self.processes.iter().filter(|process| process.machine == *name).collect();
+        let ailment = |node: Node| match own.iter().skip(1).find(|process| process.dir.ends_with(node.name())) {
+            None => Some("is not running: see its log"),
+            Some(process) if process.paused => Some("is paused"),
+            Some(_) if node.role == Role::Meta => vote.is_none().then_some("does not answer"),
+            Some(_) => (!catalog?.has_joined(machine, node)).then_some("has not joined the cluster"),
+        };
+        let problems = match own.first() {
+            None => vec![format!("Machine {name} is down.")],
+            Some(process) if process.paused => vec![format!("Machine {name} is paused.")],
+            Some(_) => {
+                let describe = |node: Node| Some(format!("On {name}, {} {}.", node.name(), ailment(node)?));
+                machine.nodes().filter_map(describe).collect()
+            }
+        };
+        self.ailments.extend((!problems.is_empty()).then(|| (name.clone(), problems.clone())));
+        self.problems.extend(problems);
+    }
+
+    pub(super) fn examine_stores(&mut self, health: &Health) {
+        let stores = self.processes.iter().filter(|process| process.role == Role::Store && !process.paused);
+        self.unready_stores = stores.count().saturating_sub(health.ready_stores);
+        let counts = [
+            (self.unready_stores, "stores have not yet checked their disks."),
+            (health.full_stores, "stores are out of space: free some, or shorten `retention`."),
+            (health.unavailable as usize, "files have no copy on a running machine: start the machines that are down."),
+        ];
+        self.problems
+            .extend(counts.iter().filter(|(count, _)| *count > 0).map(|(count, text)| format!("{count} {text}")));
+    }
+}
+
+pub(super) fn explain_waiting(import: &ImportProgress) -> String {
+    match import {
+        ImportProgress::Staged(parts) if parts.is_complete() => {
+            format!(
+                "The job waits for a coordinator to join its import: {parts}. If this lasts, see logs/coordinator.log."
+            )
+        }
+        ImportProgress::Staged(parts) => format!(
+            "The job waits for its first state: {parts}. Run `weir import --part I/{}` for each, unless that is running.",
+            parts.plan.parts
+        ),
+        _ => "The job waits for its first state: run `weir import`, unless that is running.".into(),
+    }
+}
+
+pub(super) fn explain_no_quorum(votes: &[Option<VoterStatus>]) -> String {
+    let answering = votes.iter().flatten().count();
+    let ready = votes.iter().flatten().filter(|vote| !vote.is_catching_up).count();
+    let advice = if answering < votes.len() {
+        "Start the machines that are down: a voter that has restarted waits for a majority of the others."
+    } else {
+        "If this lasts, the cluster was never formatted, or too many voters lost their disks: see logs/meta.log."
+    };
+    format!(
+        "There is no quorum, so nothing can be written or read. Of {} voters, {answering} answer and {ready} may vote. {advice}",
+        votes.len()
+    )
+}

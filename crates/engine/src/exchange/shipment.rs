@@ -1,0 +1,59 @@
+//! What one worker sends to another.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_catalog::job::Epoch;
+
+use super::Lane;
+use crate::protocol::{EdgeId, WorkerIndex};
+use crate::time::Reading;
+
+/// One message from a worker to a peer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Shipment {
+    pub(super) credits: Vec<Credit>,
+    /// The lanes on which the sender has had to wait for credit.
+    pub(super) waited: Vec<Lane>,
+    pub(super) items: Vec<(Lane, Item)>,
+}
+
+/// Encoded records of one edge, for one worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Parcel {
+    pub edge: EdgeId,
+    pub addressee: WorkerIndex,
+    /// Travels as the message's payload, so that it is never copied.
+    #[serde(skip)]
+    pub records: Bytes,
+}
+
+/// What a channel carries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Item {
+    Parcel(Parcel),
+    Barrier { epoch: Epoch, after_bytes: u64, reading: Reading },
+}
+
+/// A receiver's leave to send.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Credit {
+    pub(super) lane: Lane,
+    pub(super) allowed_bytes: u64,
+    pub(super) window: u64,
+}
+
+impl Parcel {
+    pub(super) fn size(&self) -> u64 {
+        self.records.len() as u64
+    }
+}
+
+impl Shipment {
+    /// The records of each parcel, which are not part of the encoded message.
+    pub fn payloads(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        self.items.iter_mut().filter_map(|(_, item)| match item {
+            Item::Parcel(parcel) => Some(&mut parcel.records),
+            Item::Barrier { .. } => None,
+        })
+    }
+}
