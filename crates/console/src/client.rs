@@ -89,11 +89,6 @@ impl Client {
         Ok(Client { config: config.clone(), login, http: console_client(tls), runtime })
     }
 
-    /// The cluster's description.
-    pub fn config(&self) -> &Config {
-        &self.config
-    }
-
     /// Reads `path`, which may have parameters.
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         self.runtime.block_on(async {

@@ -195,11 +195,6 @@ impl Extents {
         self.extents.get(&extent).is_some_and(|extent| extent.is_open)
     }
 
-    /// How far `extent` is confirmed, if it is alive.
-    pub fn confirmed_bytes(&self, extent: ExtentId) -> Option<u64> {
-        self.extents.get(&extent).map(|extent| extent.confirmed_bytes)
-    }
-
     /// Lets go of all that `session` held, and stops trusting its copies if it was a store.
     fn end_session(&mut self, session: SessionId) {
         let held = self.holds.range((session, ExtentId(0))..=(session, ExtentId(u64::MAX)));

@@ -11,3 +11,9 @@ mod http;
 mod jars;
 mod transport;
 mod upgrade;
+
+use weir_cluster::LocalCluster;
+
+fn password(cluster: &LocalCluster, user: &str) -> String {
+    std::fs::read_to_string(cluster.config().password_file(user).unwrap()).unwrap().trim().to_owned()
+}

@@ -1,9 +1,11 @@
 //! `cluster.toml`: the machines of a cluster, and its settings. Every machine has the same copy.
 
 mod check;
+mod machine;
 mod plan;
 mod role;
 mod security;
+mod settings;
 mod spread;
 #[cfg(test)]
 mod tests;
@@ -11,7 +13,6 @@ mod tests;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -21,9 +22,11 @@ use weir_engine::{Connections, QueueBound};
 use weir_meta::Identity;
 use weir_runtime::{Address, Format};
 
+pub use machine::{Machine, Ports};
 pub(crate) use plan::{remember_plan, remembered_plan};
 pub use role::{Node, Role};
 pub use security::Security;
+pub use settings::Settings;
 pub use spread::Spread;
 
 const FORMAT: Format = Format { name: "cluster.toml", version: 1 };
@@ -52,118 +55,6 @@ pub struct Config {
     /// The machines. The order of those with the role `meta` numbers the voters, and must never change.
     #[serde(rename = "machine")]
     pub machines: Vec<Machine>,
-}
-
-/// What applies to all machines.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Settings {
-    /// The job's program, at the same absolute path on every machine. Without one, the billing job runs.
-    pub job: Option<PathBuf>,
-    /// The time between checkpoints.
-    #[serde(with = "humantime_serde")]
-    pub interval: Duration,
-    /// How many partitions a new topic of the job has.
-    pub partitions: u32,
-    /// How long the log keeps a record after appending it.
-    #[serde(with = "humantime_serde")]
-    pub retention: Duration,
-    /// How much the log keeps at most, counting one copy, unless a job still needs more. Without it, time alone decides.
-    pub retention_mib: Option<u64>,
-    /// The largest record that the log takes.
-    pub max_record_kib: u32,
-    /// Two brokers lead all partitions until they take in and serve this much a second. Then all brokers do.
-    pub busy_broker_mib: u32,
-    /// How long the ledger's `_changes` tables keep what an epoch wrote.
-    #[serde(with = "humantime_serde")]
-    pub kept_changes: Duration,
-    /// How much memory each worker may use for state.
-    pub worker_memory_mib: u64,
-    /// How much of a stage's work may wait in front of it, and so in front of a barrier.
-    /// Without it, 400 ms, or 3 ms for each running worker if that is more.
-    #[serde(with = "humantime_serde")]
-    pub queue_time: Option<Duration>,
-    /// In place of `queue_time`, a fixed limit for each channel. It is for comparisons: skew then stalls checkpoints.
-    pub queue_bytes: Option<u64>,
-    /// Up to how many workers all talk to each other directly, rather than through relays.
-    pub most_direct_workers: Option<usize>,
-    /// Whether the job waits for `weir import`, rather than starting with no state.
-    pub awaits_import: bool,
-}
-
-impl Default for Settings {
-    fn default() -> Settings {
-        Settings {
-            job: None,
-            interval: Duration::from_secs(10),
-            partitions: 16,
-            retention: Duration::from_secs(7 * 24 * 3600),
-            retention_mib: None,
-            max_record_kib: 1024,
-            busy_broker_mib: 96,
-            kept_changes: Duration::from_secs(2 * 3600),
-            worker_memory_mib: 1024,
-            queue_time: None,
-            queue_bytes: None,
-            most_direct_workers: None,
-            awaits_import: false,
-        }
-    }
-}
-
-/// One machine: the unit of failure.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Machine {
-    /// Its name, for good.
-    pub name: String,
-    /// Machines that may fail together share a zone. By default each has its own.
-    pub zone: Option<String>,
-    /// The name or IP address at which it listens, and at which all others reach it.
-    pub host: String,
-    /// Which of `meta`, `store`, `log`, `ledger` and `coordinator` it runs.
-    pub roles: Vec<Role>,
-    /// How many workers it runs.
-    #[serde(default)]
-    pub workers: u16,
-    /// How many `weir rescale` may give it. Without this, as many as it has free ports for.
-    pub most_workers: Option<u16>,
-    /// Where its processes listen.
-    #[serde(default)]
-    pub ports: Ports,
-}
-
-/// A machine's TCP ports.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Ports {
-    /// For Kafka clients.
-    pub kafka: u16,
-    /// For PostgreSQL clients.
-    pub ledger: u16,
-    /// For the status page.
-    pub console: u16,
-    /// The first of a run of ports for Weir's own traffic: three, and one more for each worker.
-    pub internal: u16,
-}
-
-impl Ports {
-    /// The internal ports that come before the workers'.
-    const FIXED_INTERNAL: u16 = 3;
-
-    /// How many ports [`Ports::starting_at`] takes, besides one for each worker.
-    pub(crate) const FIXED: u16 = 3 + Self::FIXED_INTERNAL;
-
-    /// Consecutive ports.
-    pub(crate) fn starting_at(first: u16) -> Ports {
-        Ports { kafka: first, ledger: first + 1, console: first + 2, internal: first + 3 }
-    }
-}
-
-impl Default for Ports {
-    fn default() -> Ports {
-        Ports { kafka: 9092, ledger: 5432, console: 8080, internal: 7400 }
-    }
 }
 
 impl Config {
@@ -302,32 +193,4 @@ fn parse<T: serde::de::DeserializeOwned>(text: &str) -> Result<T> {
         let field = field.map(|(name, _)| format!(", in `{}`", name.trim())).unwrap_or_default();
         anyhow::anyhow!("line {}{field}: {}", index + 1, error.message())
     })
-}
-
-impl Machine {
-    /// Its zone.
-    pub fn zone(&self) -> &str {
-        self.zone.as_deref().unwrap_or(&self.name)
-    }
-
-    /// The processes that it keeps running.
-    pub fn nodes(&self) -> impl Iterator<Item = Node> {
-        let workers = (0..self.workers).map(|index| Node { role: Role::Worker, index });
-        self.roles.iter().map(|&role| Node::from(role)).chain(workers)
-    }
-
-    /// Where one of its processes listens.
-    pub fn address(&self, node: impl Into<Node>) -> Address {
-        let Node { role, index } = node.into();
-        let port = match role {
-            Role::Machine => self.ports.console,
-            Role::Log => self.ports.kafka,
-            Role::Ledger => self.ports.ledger,
-            Role::Meta => self.ports.internal,
-            Role::Store => self.ports.internal + 1,
-            Role::Coordinator => self.ports.internal + 2,
-            Role::Worker => self.ports.internal + Ports::FIXED_INTERNAL + index,
-        };
-        Address::new(&self.host, port)
-    }
 }

@@ -59,11 +59,6 @@ impl Credentials {
         &self.0.folder
     }
 
-    /// Where the authority's certificate is.
-    pub fn authority_file(&self) -> PathBuf {
-        self.folder().join(Credentials::AUTHORITY_FILE)
-    }
-
     /// When the certificate expires.
     pub fn expiry(&self) -> SystemTime {
         self.current().loaded.expiry

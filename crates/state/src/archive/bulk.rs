@@ -69,11 +69,6 @@ impl<K: Key, V: Serialize> BulkWriter<K, V> {
         }
     }
 
-    /// The size of the run so far.
-    pub fn bytes(&self) -> u64 {
-        self.writer.bytes()
-    }
-
     /// Makes the run durable, and gives it in the form that [`Archive::open`](super::Archive::open) takes.
     pub async fn finish(mut self) -> ArchiveSnapshot {
         self.write_token().await;

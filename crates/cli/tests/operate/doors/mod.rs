@@ -33,7 +33,7 @@ impl Secured {
     }
 
     fn password(&self, user: &str) -> String {
-        std::fs::read_to_string(self.0.config().password_file(user).unwrap()).unwrap().trim().to_owned()
+        crate::password(&self.0, user)
     }
 
     fn as_user(&self, user: &str) -> Access {

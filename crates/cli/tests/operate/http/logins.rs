@@ -10,6 +10,7 @@ use weir_runtime::{Credentials, TlsFiles};
 
 use super::{exchange, one_machine, request, request_with, send, try_send};
 use crate::command::WEIR;
+use crate::password;
 
 #[test]
 fn a_secured_console_serves_only_those_with_the_right() {
@@ -80,8 +81,4 @@ fn check_client(cluster: &LocalCluster) {
     assert!(read(None).unwrap()["console"].as_str().unwrap().starts_with("https://"));
     assert_eq!(read(Some("reader")).unwrap()["missing_copies"], 0);
     assert_eq!(read(Some("producer")).unwrap_err().to_string(), "the user `producer` lacks the right to read");
-}
-
-pub fn password(cluster: &LocalCluster, user: &str) -> String {
-    std::fs::read_to_string(cluster.config().password_file(user).unwrap()).unwrap().trim().to_owned()
 }

@@ -9,9 +9,9 @@ use reqwest::Method;
 use serde_json::Value;
 use weir_cluster::{Layout, LocalCluster, Role, Settings};
 
-use super::logins::password;
 use super::{PATIENCE, one_machine, request, send};
 use crate::command::WEIR;
+use crate::password;
 
 const JSON_LOGS: (&str, &str) = ("WEIR_LOG_FORMAT", "json");
 /// Each coordinator dies between the decision and the commit.

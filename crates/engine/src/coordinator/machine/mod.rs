@@ -3,6 +3,8 @@
 //! A barrier is never cancelled. Whatever goes wrong, the answer is the same: a new generation, which fences
 //! the old one and starts from the latest complete checkpoint. Timeouts only choose when to do that.
 
+mod notices;
+mod recovery;
 mod reporting;
 mod switch;
 
@@ -22,12 +24,9 @@ use super::run::{Run, Step};
 use crate::Settings;
 use crate::checkpoint::Manifest;
 use crate::exchange::Routes;
-use crate::protocol::{Failure, Notice, Order, Progress, WorkerIndex};
-use crate::report::{CheckpointReport, JobReport, RecoveryReport};
+use crate::protocol::{Notice, Order};
+use crate::report::{CheckpointReport, JobReport};
 
-/// After a failure, long enough to hear of the other workers that went with it.
-const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 const KEPT_CHECKPOINTS: usize = 1024;
 const KEPT_RECOVERIES: usize = 64;
 
@@ -232,90 +231,6 @@ impl Coordinator {
         self.effects.extend(probes.into_iter().map(|(session, probe)| Effect::Send(session, Order::Probe(probe))));
     }
 
-    fn handle_left(&mut self, now: Moment, session: SessionId, why: String) {
-        self.roster.leave(now, session);
-        if let Phase::Running(run) = &self.phase
-            && let Some(worker) = run.place_of(session)
-        {
-            self.fail(now, Setback { cause: format!("lost {}: {why}", run.name(worker)), is_persistent: false });
-        }
-    }
-
-    fn handle_notice(&mut self, now: Moment, session: SessionId, notice: Notice) {
-        self.roster.hear(session);
-        if let Notice::Probed(outcomes) = notice {
-            return self.roster.note_links(session, outcomes);
-        }
-        // Notices outlive their generations, so stale ones are routine.
-        let Phase::Running(run) = &mut self.phase else { return };
-        let Some(worker) = run.place_of(session) else { return };
-        match notice {
-            Notice::Pong(activity) => run.note_answer(now, worker, activity),
-            Notice::About(generation, progress) if generation == run.generation => {
-                self.handle_progress(now, worker, progress);
-            }
-            Notice::About(..) | Notice::Probed(_) => faults::reached("coordinator-ignores-stale-notice"),
-        }
-    }
-
-    fn handle_progress(&mut self, now: Moment, worker: WorkerIndex, progress: Progress) {
-        let Phase::Running(run) = &mut self.phase else { return };
-        match (progress, &mut run.step) {
-            (Progress::Running, Step::Restoring { waiting }) => {
-                if waiting.remove(&worker) && waiting.is_empty() {
-                    // What is replayed has already waited, so it is committed as soon as it has been read.
-                    let wait = if run.catching_up.is_empty() { Duration::ZERO } else { self.settings.interval / 2 };
-                    run.step = Step::Open { barrier_at: now + wait };
-                    self.note_running(now);
-                }
-            }
-            (Progress::CaughtUp, _) => {
-                if run.catching_up.remove(&worker) && run.catching_up.is_empty() {
-                    run.hurry(now);
-                }
-            }
-            (Progress::Crowded(epoch), step) => {
-                if epoch > run.epoch || matches!(step, Step::Open { .. }) && epoch == run.epoch {
-                    run.hurry(now);
-                }
-            }
-            (Progress::Flooded(epoch), Step::Collecting(collection)) if epoch == run.epoch => {
-                if !std::mem::replace(&mut collection.is_curtailed, true) {
-                    tell_all(&mut self.effects, run, Order::Curtail(run.generation, epoch));
-                }
-            }
-            (Progress::Prepared(epoch, snapshot, cost), _) if epoch == run.epoch => {
-                let Some(manifest) = run.collect(worker, *snapshot, cost) else { return };
-                self.freshness.completing = manifest.offsets.clone();
-                self.effects.push_back(Effect::Complete(run.generation, Box::new(manifest)));
-            }
-            (Progress::Failed(failure), _) => self.handle_failure(now, worker, failure),
-            (Progress::Running | Progress::Flooded(_) | Progress::Prepared(..), _) => {}
-        }
-    }
-
-    fn handle_failure(&mut self, now: Moment, worker: WorkerIndex, failure: Failure) {
-        let Phase::Running(run) = &self.phase else { return };
-        let setback = match failure {
-            Failure::PeerLost(peer, _) | Failure::PeerSilent(peer) => {
-                // A connection that closes is nearly always a crash, so the first costs no survey.
-                let is_suspicious = self.failures >= 1 || matches!(failure, Failure::PeerSilent(_));
-                if let Some(accused) = run.members.get(peer.0).filter(|_| is_suspicious) {
-                    self.roster.suspect_link(&run.members[worker.0], accused);
-                }
-                if let Some(accused) = run.members.get(peer.0).filter(|_| self.failures >= 2) {
-                    faults::reached("coordinator-benches-worker");
-                    self.roster.bench(now, &run.members[worker.0], accused);
-                }
-                let why = if let Failure::PeerLost(_, why) = &failure { why } else { "it does not answer" };
-                let cause = format!("{} lost touch with {}: {why}", run.name(worker), run.name(peer));
-                Setback { cause, is_persistent: false }
-            }
-            failure => Setback { cause: format!("on {}, {failure}", run.name(worker)), is_persistent: true },
-        };
-        self.fail(now, setback);
-    }
-
     fn handle_committed(&mut self, now: Moment, decision: Duration, commit: Duration) {
         let committed_at_ms = self.wall_clock_ms(now);
         let Phase::Running(run) = &mut self.phase else { panic!("committed while not running") };
@@ -349,55 +264,6 @@ impl Coordinator {
         } else {
             let probes = self.roster.retry_links(now);
             self.send_probes(probes);
-        }
-    }
-
-    fn fail(&mut self, now: Moment, setback: Setback) {
-        match &mut self.phase {
-            Phase::Running(Run { step: Step::Completing { failure, .. }, .. }) => _ = failure.get_or_insert(setback),
-            _ => self.retreat(now, setback),
-        }
-    }
-
-    fn retreat(&mut self, now: Moment, setback: Setback) {
-        self.failures = self.failures.saturating_add(1);
-        let first = if setback.is_persistent { 10 * SHORTEST_PAUSE } else { SHORTEST_PAUSE };
-        let pause = (first * (1 << (self.failures - 1).min(10))).min(LONGEST_PAUSE);
-        self.report.problem = Some(setback.cause.clone());
-        self.restart(now, setback.cause, pause);
-        self.report.recoveries.back_mut().expect("a restart is noted").is_failure = true;
-    }
-
-    fn restart(&mut self, now: Moment, cause: String, pause: Duration) {
-        let (generation, epoch) = (self.report.generation.0, self.report.committed.0);
-        tracing::warn!(generation, epoch, "going back to the latest checkpoint: {cause}");
-        let recovery = RecoveryReport {
-            began_at_ms: self.wall_clock_ms(now),
-            cause,
-            is_failure: false,
-            is_planned: false,
-            took: None,
-        };
-        push_bounded(&mut self.report.recoveries, recovery, KEPT_RECOVERIES);
-        self.prepare(now, pause);
-    }
-
-    fn prepare(&mut self, now: Moment, pause: Duration) {
-        let preparing = Phase::Preparing { recovered: None, not_before: now + pause };
-        match std::mem::replace(&mut self.phase, preparing) {
-            Phase::Running(run) => {
-                self.roster.call_roll(now, &run.members, self.patience());
-                tell_all(&mut self.effects, &run, Order::Stop(run.generation));
-                self.effects.push_back(Effect::Recover { after: Duration::ZERO });
-            }
-            Phase::Preparing { .. } | Phase::Resigned => self.effects.push_back(Effect::Recover { after: pause }),
-        }
-    }
-
-    fn note_running(&mut self, now: Moment) {
-        let now_ms = self.wall_clock_ms(now);
-        if let Some(recovery) = self.report.recoveries.back_mut() {
-            recovery.took = Some(Duration::from_millis(now_ms.abs_diff(recovery.began_at_ms)));
         }
     }
 

@@ -1,0 +1,96 @@
+//! What the coordinator makes of a worker's notices, and of its leaving.
+
+use std::time::Duration;
+
+use weir_catalog::sessions::SessionId;
+use weir_runtime::{Moment, faults};
+
+use super::{Coordinator, Effect, Phase, Setback, tell_all};
+use crate::coordinator::run::Step;
+use crate::protocol::{Failure, Notice, Order, Progress, WorkerIndex};
+
+impl Coordinator {
+    pub(super) fn handle_left(&mut self, now: Moment, session: SessionId, why: String) {
+        self.roster.leave(now, session);
+        if let Phase::Running(run) = &self.phase
+            && let Some(worker) = run.place_of(session)
+        {
+            self.fail(now, Setback { cause: format!("lost {}: {why}", run.name(worker)), is_persistent: false });
+        }
+    }
+
+    pub(super) fn handle_notice(&mut self, now: Moment, session: SessionId, notice: Notice) {
+        self.roster.hear(session);
+        if let Notice::Probed(outcomes) = notice {
+            return self.roster.note_links(session, outcomes);
+        }
+        // Notices outlive their generations, so stale ones are routine.
+        let Phase::Running(run) = &mut self.phase else { return };
+        let Some(worker) = run.place_of(session) else { return };
+        match notice {
+            Notice::Pong(activity) => run.note_answer(now, worker, activity),
+            Notice::About(generation, progress) if generation == run.generation => {
+                self.handle_progress(now, worker, progress);
+            }
+            Notice::About(..) | Notice::Probed(_) => faults::reached("coordinator-ignores-stale-notice"),
+        }
+    }
+
+    fn handle_progress(&mut self, now: Moment, worker: WorkerIndex, progress: Progress) {
+        let Phase::Running(run) = &mut self.phase else { return };
+        match (progress, &mut run.step) {
+            (Progress::Running, Step::Restoring { waiting }) => {
+                if waiting.remove(&worker) && waiting.is_empty() {
+                    // What is replayed has already waited, so it is committed as soon as it has been read.
+                    let wait = if run.catching_up.is_empty() { Duration::ZERO } else { self.settings.interval / 2 };
+                    run.step = Step::Open { barrier_at: now + wait };
+                    self.note_running(now);
+                }
+            }
+            (Progress::CaughtUp, _) => {
+                if run.catching_up.remove(&worker) && run.catching_up.is_empty() {
+                    run.hurry(now);
+                }
+            }
+            (Progress::Crowded(epoch), step) => {
+                if epoch > run.epoch || matches!(step, Step::Open { .. }) && epoch == run.epoch {
+                    run.hurry(now);
+                }
+            }
+            (Progress::Flooded(epoch), Step::Collecting(collection)) if epoch == run.epoch => {
+                if !std::mem::replace(&mut collection.is_curtailed, true) {
+                    tell_all(&mut self.effects, run, Order::Curtail(run.generation, epoch));
+                }
+            }
+            (Progress::Prepared(epoch, snapshot, cost), _) if epoch == run.epoch => {
+                let Some(manifest) = run.collect(worker, *snapshot, cost) else { return };
+                self.freshness.completing = manifest.offsets.clone();
+                self.effects.push_back(Effect::Complete(run.generation, Box::new(manifest)));
+            }
+            (Progress::Failed(failure), _) => self.handle_failure(now, worker, failure),
+            (Progress::Running | Progress::Flooded(_) | Progress::Prepared(..), _) => {}
+        }
+    }
+
+    fn handle_failure(&mut self, now: Moment, worker: WorkerIndex, failure: Failure) {
+        let Phase::Running(run) = &self.phase else { return };
+        let setback = match failure {
+            Failure::PeerLost(peer, _) | Failure::PeerSilent(peer) => {
+                // A connection that closes is nearly always a crash, so the first costs no survey.
+                let is_suspicious = self.failures >= 1 || matches!(failure, Failure::PeerSilent(_));
+                if let Some(accused) = run.members.get(peer.0).filter(|_| is_suspicious) {
+                    self.roster.suspect_link(&run.members[worker.0], accused);
+                }
+                if let Some(accused) = run.members.get(peer.0).filter(|_| self.failures >= 2) {
+                    faults::reached("coordinator-benches-worker");
+                    self.roster.bench(now, &run.members[worker.0], accused);
+                }
+                let why = if let Failure::PeerLost(_, why) = &failure { why } else { "it does not answer" };
+                let cause = format!("{} lost touch with {}: {why}", run.name(worker), run.name(peer));
+                Setback { cause, is_persistent: false }
+            }
+            failure => Setback { cause: format!("on {}, {failure}", run.name(worker)), is_persistent: true },
+        };
+        self.fail(now, setback);
+    }
+}

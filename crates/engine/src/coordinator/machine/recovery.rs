@@ -1,0 +1,65 @@
+//! Ending a generation, and how long to pause before the next.
+
+use std::time::Duration;
+
+use weir_runtime::Moment;
+
+use super::{Coordinator, Effect, KEPT_RECOVERIES, Phase, Setback, push_bounded, tell_all};
+use crate::coordinator::run::{Run, Step};
+use crate::protocol::Order;
+use crate::report::RecoveryReport;
+
+/// After a failure, long enough to hear of the other workers that went with it.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+
+impl Coordinator {
+    pub(super) fn fail(&mut self, now: Moment, setback: Setback) {
+        match &mut self.phase {
+            Phase::Running(Run { step: Step::Completing { failure, .. }, .. }) => _ = failure.get_or_insert(setback),
+            _ => self.retreat(now, setback),
+        }
+    }
+
+    pub(super) fn retreat(&mut self, now: Moment, setback: Setback) {
+        self.failures = self.failures.saturating_add(1);
+        let first = if setback.is_persistent { 10 * SHORTEST_PAUSE } else { SHORTEST_PAUSE };
+        let pause = (first * (1 << (self.failures - 1).min(10))).min(LONGEST_PAUSE);
+        self.report.problem = Some(setback.cause.clone());
+        self.restart(now, setback.cause, pause);
+        self.report.recoveries.back_mut().expect("a restart is noted").is_failure = true;
+    }
+
+    pub(super) fn restart(&mut self, now: Moment, cause: String, pause: Duration) {
+        let (generation, epoch) = (self.report.generation.0, self.report.committed.0);
+        tracing::warn!(generation, epoch, "going back to the latest checkpoint: {cause}");
+        let recovery = RecoveryReport {
+            began_at_ms: self.wall_clock_ms(now),
+            cause,
+            is_failure: false,
+            is_planned: false,
+            took: None,
+        };
+        push_bounded(&mut self.report.recoveries, recovery, KEPT_RECOVERIES);
+        self.prepare(now, pause);
+    }
+
+    pub(super) fn prepare(&mut self, now: Moment, pause: Duration) {
+        let preparing = Phase::Preparing { recovered: None, not_before: now + pause };
+        match std::mem::replace(&mut self.phase, preparing) {
+            Phase::Running(run) => {
+                self.roster.call_roll(now, &run.members, self.patience());
+                tell_all(&mut self.effects, &run, Order::Stop(run.generation));
+                self.effects.push_back(Effect::Recover { after: Duration::ZERO });
+            }
+            Phase::Preparing { .. } | Phase::Resigned => self.effects.push_back(Effect::Recover { after: pause }),
+        }
+    }
+
+    pub(super) fn note_running(&mut self, now: Moment) {
+        let now_ms = self.wall_clock_ms(now);
+        if let Some(recovery) = self.report.recoveries.back_mut() {
+            recovery.took = Some(Duration::from_millis(now_ms.abs_diff(recovery.began_at_ms)));
+        }
+    }
+}
