@@ -9,7 +9,6 @@ ones to quote.
 | [000-main-job](000-main-job.md) | the main job, the target, and the number that matters most |
 | **Durability** | |
 | [processes](processes.md) | processes, folders and ports |
-| [monitoring](monitoring.md) | logins at the console, what a scrape costs, and what trying the runbook showed |
 | [metadata](metadata.md) | one Raft group, and commands that apply exactly once |
 | [boot-gate](boot-gate.md) | voters that come back with an old or an empty disk |
 | [extents](extents.md) | bulk storage, and what a byte costs |
@@ -30,7 +29,6 @@ ones to quote.
 | [real-machines](real-machines.md) | the runs on 45 and 125 machines. News of saturation lost: it is in `4744b79` |
 | [scale](scale.md) | what broke between 120 workers and 1,000 |
 | [new-job](new-job.md) | `weir new`, what its builds cost, and a tutorial that is a test |
-| [console](console.md) | telling a slow worker from its victims, and lag that includes the log |
 | **Is it right?** | |
 | [verifier](verifier.md) | a second checker, which shares no code with the job |
 | [simulator](simulator.md) | seeded faults on the real code, and the bugs that they found |
@@ -38,15 +36,19 @@ ones to quote.
 | [slow-links](slow-links.md) | four ways in which one slightly slow machine set the log's pace |
 | [traps](traps.md) | other systems' bugs, as our tests |
 | [independent-check](independent-check.md) | the promises, checked on separate machines by somebody else |
-| [logins](logins.md) | users in a file, one SCRAM for two ports, and room that a flood cannot take |
-| [attacks](attacks.md) | what a hostile reader, a stranger and a slip in `cluster.toml` could do |
+| [reading](reading.md) | the code as a newcomer found it, and how to find unused public items |
+| **Running it** | |
+| [upgrades](upgrades.md) | why state that decodes may still be wrong, and switching programs in one command |
 | [changing-shape](changing-shape.md) | rescaling, draining and restarting, with no step to resume |
+| [monitoring](monitoring.md) | logins at the console, what a scrape costs, and what trying the runbook showed |
+| [console](console.md) | telling a slow worker from its victims, and lag that includes the log |
+| [logins](logins.md) | users in a file, one SCRAM for two ports, and room that a flood cannot take |
 | [transport](transport.md) | mutual TLS inside the `Host`, and handshakes that cost ten times our guess |
+| [attacks](attacks.md) | what a hostile reader, a stranger and a slip in `cluster.toml` could do |
 | **Other systems** | |
 | [outside-kafka](outside-kafka.md) | a log that deletes, grows and is replaced under the job |
 | [postgres](postgres.md) | whole epochs and a fence on prepared transactions, and the suite for sinks |
 | **What does it cost?** | |
-| [upgrades](upgrades.md) | why state that decodes may still be wrong, and switching programs in one command |
 | [baseline](baseline.md) | the first version, beside Flink |
 | [measuring](measuring.md) | counting lag and CPU on machines that are elsewhere, and that die |
 | [cost](cost.md) | the workers' bottlenecks, in turn |
