@@ -29,7 +29,7 @@ was 5.1 MB (`crates/catalog/src/extents/tests/mod.rs`).
 
 ## What a byte costs
 
-`cargo run --release -p weir-store --example cost -- --seconds 4` runs five stores and a client as real processes.
+`cargo run --release -p weir-store --example bytes -- --seconds 4` runs five stores and a client as real processes.
 Figures are cores, stores + client. The computer was a 32-core virtual machine with ext4, **at a load average of 70 to
 90 from other work**. The columns of a table ran at the same time, once each. The same binary differed by up to 25%
 between runs, so only large differences mean anything. Figures from a quiet machine, where the stores take 0.07

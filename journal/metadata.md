@@ -36,7 +36,7 @@ ten times a second. These are single runs of 20 s, side by side, on a 32-core ma
 | A flush that is not urgent waits up to 25 ms to share a round (`Urgency::CanWait`) | **0.069** |
 | Brokers also flush on the same beat of the wall clock (not adopted) | 0.063 |
 
-`cargo run --release -p weir-meta --example cost` measures voters alone, with 20 sessions and 3 KB commands. At a load
+`cargo run --release -p weir-meta --example commands` measures voters alone, with 20 sessions and 3 KB commands. At a load
 average near 90:
 
 | Commands/s | Reads/s | Urgency | Cores | Command p50 | p99 |

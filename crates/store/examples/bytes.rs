@@ -1,6 +1,6 @@
 //! Measures the CPU that stores and their clients spend, with real processes, sockets and disks.
 //!
-//! `cargo run --release -p weir-store --example cost` starts a voter and five stores, puts the billing job's
+//! `cargo run --release -p weir-store --example bytes` starts a voter and five stores, puts the billing job's
 //! kinds of load on them in turn, and prints the cores that each took.
 
 use std::path::{Path, PathBuf};

@@ -1,6 +1,6 @@
 //! Measures what five voters cost together, idle and under the load of a billing run.
 //!
-//! `cargo run --release -p weir-meta --example cost`. The voters are threads, with their folders under `TMPDIR`.
+//! `cargo run --release -p weir-meta --example commands`. The voters are threads, with their folders under `TMPDIR`.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
