@@ -62,6 +62,8 @@ For the whole job, `weir bench --meters 1000000 --seconds 40 --warmup 10`, witho
 
 That is 5% more CPU on average, but the noise is larger than that. Memory is up by about 70 MiB, and the worst lag is the same.
 
+That guess was low. Six pairs of full standard runs, on quiet machines, gave [a median of 11%](../docs/performance.md#what-tls-costs).
+
 ## Secrets
 
 The id now reaches a job's program in its environment, which only the same user can read. `ClusterId` has no `Display`, and its `Debug` shows only the
