@@ -36,7 +36,7 @@ pub(crate) struct Receiver {
 /// Why a link broke.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Broken {
-    #[error("{0}")]
+    #[error(transparent)]
     Closed(#[from] std::io::Error),
     #[error("a message was lost")]
     Gap,

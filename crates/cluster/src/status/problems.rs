@@ -26,7 +26,7 @@ impl Status {
             None => Some("is not running: see its log"),
             Some(process) if process.paused => Some("is paused"),
             Some(_) if node.role == Role::Meta => vote.is_none().then_some("does not answer"),
-            Some(_) => (!catalog?.has_joined(machine, node)).then_some("has not joined the cluster"),
+            Some(_) => (!catalog?.has_joined(machine, node)).then_some("is not in touch with the voters"),
         };
         let problems = match own.first() {
             None => vec![format!("Machine {name} is down.")],

@@ -9,6 +9,8 @@ use crate::{MachineOverview, Role};
 
 /// For this long, a restart may be why the job is behind.
 const RECENTLY_MS: i64 = 60_000;
+/// Restarts this close together have one cause, which the one that was a failure names best.
+const INCIDENT_MS: i64 = 15_000;
 const SLOW_SYNC_SECONDS: f64 = 0.2;
 /// Below this, a store takes no new copies, or soon will not.
 const FULL_BYTES: u64 = 256 << 20;
@@ -101,7 +103,10 @@ pub(super) fn repeated_failures(overview: &Overview) -> Option<Finding> {
 }
 
 pub(super) fn recent_recovery(overview: &Overview) -> Option<Finding> {
-    let last = recent_recoveries(overview).max_by_key(|recovery| (recovery.is_failure, recovery.began_at_ms))?;
+    let latest_ms = recent_recoveries(overview).map(|recovery| recovery.began_at_ms).max()?;
+    (!has_caught_up_since(overview, latest_ms)).then_some(())?;
+    let incident = recent_recoveries(overview).filter(|recovery| latest_ms - recovery.began_at_ms <= INCIDENT_MS);
+    let last = incident.max_by_key(|recovery| (recovery.is_failure, recovery.began_at_ms))?;
     let ago = show(Duration::from_secs(overview.at_ms.abs_diff(last.began_at_ms).div_ceil(1000)));
     let clause = format!("the job is catching up after it began again {ago} ago: {}", last.cause);
     Finding::new(clause, "There is nothing to do if the lag is falling.")
@@ -173,6 +178,13 @@ pub(super) fn backlog(overview: &Overview) -> Finding {
 
 fn recent_recoveries(overview: &Overview) -> impl Iterator<Item = &RecoveryReport> {
     overview.recoveries.iter().filter(|recovery| overview.at_ms - recovery.began_at_ms < RECENTLY_MS)
+}
+
+/// One fresh commit is not enough, since the lag that it ended is still being reported.
+fn has_caught_up_since(overview: &Overview, since_ms: i64) -> bool {
+    let half_promise_ms = overview.promise.as_millis() as i64 / 2;
+    let later = overview.job.iter().flat_map(|job| &job.checkpoints).filter(|it| it.committed_at_ms > since_ms);
+    later.filter(|it| it.committed_at_ms - it.covers_ms <= half_promise_ms).count() >= 3
 }
 
 fn names(overview: &Overview, is_meant: impl Fn(&MachineOverview) -> bool) -> Vec<&str> {

@@ -1,4 +1,4 @@
-use weir_engine::report::{HotKey, JobReport, Load, RecoveryReport, WorkerReport};
+use weir_engine::report::{CheckpointReport, HotKey, JobReport, Load, RecoveryReport, WorkerReport};
 
 use super::*;
 use crate::machine::DiskReading;
@@ -181,4 +181,27 @@ fn a_lost_machine_is_a_warning_and_its_recovery_explains_lateness() {
     let sentence = "Output is late (45 s, promised 20 s) because the job is catching up after it began again 30 s \
                     ago: lost worker 0 of m3.";
     check(|it| fail(late(it), 30), Level::Critical, None, sentence);
+}
+
+#[test]
+fn a_failure_that_is_over_is_not_blamed_for_later_lateness() {
+    let caught_up = |overview: &mut Overview| {
+        fail(late(overview), 55);
+        let commit = |ago_ms| {
+            let at_ms = overview.at_ms - ago_ms;
+            CheckpointReport { committed_at_ms: at_ms, covers_ms: at_ms - 500, ..CheckpointReport::default() }
+        };
+        overview.job.as_mut().unwrap().checkpoints = [52_000, 50_000, 48_000].map(commit).into();
+    };
+    let restarted_again = |overview: &mut Overview| {
+        [55, 5].into_iter().for_each(|ago| fail(late(overview), ago));
+        let last = overview.recoveries.iter_mut().max_by_key(|recovery| recovery.began_at_ms).unwrap();
+        (last.is_failure, last.cause) = (false, "a new coordinator has taken over".into());
+    };
+    let sentence = "Output is late (45 s, promised 20 s) because 0 records wait to be committed, and no one worker or \
+                    machine stands out.";
+    check(caught_up, Level::Critical, None, sentence);
+    let sentence = "Output is late (45 s, promised 20 s) because the job is catching up after it began again 5 s \
+                    ago: a new coordinator has taken over.";
+    check(restarted_again, Level::Critical, None, sentence);
 }
