@@ -79,3 +79,10 @@ that, a rolling restart would commit nothing until its end.
 Each supervisor and the coordinator hold one more watch, which is renewed every 20 s. A machine of `weir up` now claims 64 ports, so that
 its workers can grow. The supervisor's watch has no heartbeat: if the voters' leader falls silent without closing its connections, a
 machine may hear of a change some 40 s late. The job goes on meanwhile, on the workers that it has.
+
+## A stall that 3,000 seeds missed
+
+The first long campaign with changes stopped committing for good in about one seed of 3,500. Each time, the coordinator's machine was
+draining or resting, and the voters took that coordinator for dead for a moment. It stopped leading. Then its session came back, so the catalog
+named it again, and the others waited. Its own claim was refused, because it should hand over, and nothing made it resign, because it no longer
+led. Now the refusal also frees the job. No bill was wrong. Two readers had missed it, and so had the author's 3,000 seeds.

@@ -21,6 +21,13 @@ fn seeds_that_change_the_shape_in_a_storm_pass() {
 }
 
 #[test]
+fn a_drained_coordinator_that_was_taken_for_dead_makes_way() {
+    for seed in [6_100_041, 6_103_798, 6_104_156] {
+        check_seeds(seed..seed + 1, story_with_changes);
+    }
+}
+
+#[test]
 fn in_a_calm_a_change_waits_for_no_barrier_and_is_no_recovery() {
     check_seeds(0..4, async |simulation| {
         let mut shape = Shape { is_changeable: true, ..Shape::usual(8) };

@@ -151,6 +151,9 @@ impl Command for ClaimJob {
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         if catalog.should_hand_over(context.session) {
+            // One that was taken for dead has stopped leading, but is the coordinator again once it is back.
+            // All others would wait for it.
+            catalog.job.coordinator.take_if(|session| *session == context.session);
             return Err(Refusal::NotCoordinator);
         }
         let job = &mut catalog.job;

@@ -213,3 +213,15 @@ fn a_drained_machine_is_not_removed_while_no_other_can_do_its_work() {
     fixture.coordinator(0);
     fixture.remove(3).unwrap();
 }
+
+/// It stopped leading when it was taken for dead, and so will never resign.
+#[test]
+fn a_drained_coordinator_whose_claim_is_refused_does_not_keep_the_job_from_others() {
+    let mut fixture = Fixture::new(5, 5);
+    let (drained, _) = fixture.coordinator(4);
+    let (other, has_claimed) = fixture.coordinator(0);
+    assert!(!has_claimed);
+    fixture.drain(4).unwrap();
+    assert!(!fixture.claims(drained));
+    assert!(fixture.claims(other));
+}
