@@ -72,3 +72,8 @@ messages' mark. A machine's folder was labelled with the id's first 32 bits, whi
 A test runs a secured cluster at `WEIR_LOG=debug` through a crash and a renewal, and searches its logs, its status and its command lines for the id, the keys,
 the passwords and the verifiers. We checked that the tests fail with the id back on a command line, with an internal port that needs no certificate, and
 with a machine that listens beyond loopback without credentials.
+
+## A clock that jumps back
+
+Certificates first began a day before their issue. The independent check set all clocks ten days back and killed the workers, and nothing
+committed until the clocks were put right. They now begin in 1970, since a later start protects nothing. Their end has to depend on a clock.

@@ -11,8 +11,6 @@ use rcgen::{
 
 /// Replacing the authority means touching every client, so it outlasts the cluster.
 const AUTHORITY_LIFETIME: Duration = Duration::from_secs(30 * 365 * 24 * 3600);
-/// A machine whose clock is behind must not refuse a new certificate.
-const BACKDATING: Duration = Duration::from_secs(24 * 3600);
 
 /// Browsers, Java, libpq and librdkafka all accept P-256. The library's default, P-384, makes handshakes far dearer.
 pub(super) fn new_key() -> Result<KeyPair> {
@@ -57,10 +55,12 @@ fn authority(key: &KeyPair) -> CertificateParams {
 }
 
 fn described(name: &str, lifetime: Duration) -> CertificateParams {
-    let now = rcgen::date_time_ymd(1970, 1, 1) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    // A later start would protect nothing, and a machine whose clock has jumped back would refuse its own cluster.
+    let start = rcgen::date_time_ymd(1970, 1, 1);
+    let now = start + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let mut certificate = CertificateParams::default();
     certificate.distinguished_name = DistinguishedName::new();
     certificate.distinguished_name.push(DnType::CommonName, name);
-    (certificate.not_before, certificate.not_after) = (now - BACKDATING, now + lifetime);
+    (certificate.not_before, certificate.not_after) = (start, now + lifetime);
     certificate
 }

@@ -75,3 +75,18 @@ fn a_running_process_takes_up_a_renewal_and_survives_a_broken_one() {
     assert_eq!(hours_left(), 2);
     credentials.check_host("one.example").unwrap();
 }
+
+#[test]
+fn a_clock_that_has_jumped_back_refuses_no_certificate() {
+    use rustls::pki_types::pem::PemObject;
+    use rustls::pki_types::{CertificateDer, UnixTime};
+
+    let (_dir, authority) = new_authority();
+    let folder = authority.issue_to_machine("m1", "one.example").unwrap();
+    let read = |file| CertificateDer::from_pem_file(folder.join(file)).unwrap();
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(read("authority.pem")).unwrap();
+    let verifier = rustls::server::WebPkiClientVerifier::builder(roots.into()).build().unwrap();
+    let just_booted = UnixTime::since_unix_epoch(Duration::from_secs(60));
+    verifier.verify_client_cert(&read("certificate.pem"), &[], just_booted).unwrap();
+}
