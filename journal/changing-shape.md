@@ -86,3 +86,11 @@ The first long campaign with changes stopped committing for good in about one se
 draining or resting, and the voters took that coordinator for dead for a moment. It stopped leading. Then its session came back, so the catalog
 named it again, and the others waited. Its own claim was refused, because it should hand over, and nothing made it resign, because it no longer
 led. Now the refusal also frees the job. No bill was wrong. Two readers had missed it, and so had the author's 3,000 seeds.
+
+## Two more, from 240,000 seeds
+
+- **Machines heard of a plan a minute late** (three seeds). A supervisor watches the plan without a session, so no heartbeat told it that its
+  voter had fallen silent. It had not started the workers that the plan wanted, and when the only running one died, nothing committed. We knew
+  of the delay, and had taken it for harmless. Such a watch now asks a plain question after 10 s of quiet, which finds the leader.
+- **A drain never ended** (one seed). While a store was away, an idle writer had opened an extent on the draining one. Being empty, it was never
+  queued for repair. Now it is, and whoever claims it just seals it.

@@ -71,3 +71,9 @@ One more was found on real processes, and has no test, since only its speed show
 of an upgrade. Two of three machines then started the new program 37 s after the switch: a watch without a session waits that long
 for a silent leader. A machine that is told to copy a program now also asks the voters once a second, for 90 s. In one run
 after that, all three switched within 2 ms of each other.
+
+## Damage that looked like a format
+
+In one simulated run of 500,000, a disk overwrote the beginning of a voter's journal with a sound record from further on. Any first record but
+the version meant "older than versions", so that voter refused to start, for good. Now only an owner's record means that, since such journals began
+with one, and anything else is damage. If the misplaced record is the owner's, the voter still refuses, and needs its folder emptied.

@@ -92,7 +92,11 @@ pub(crate) fn read(expected: Owner, mut journal: &[u8]) -> Result<(Ballot, Log),
     match Record::take_from(&mut journal) {
         Some(Record::Format(version)) => FORMAT.check(version)?,
         // Before there were versions, a journal began with its owner.
-        Some(_) => FORMAT.check(0)?,
+        Some(Record::Owner(_)) => FORMAT.check(0)?,
+        Some(_) => {
+            tracing::warn!("dropping the journal, whose beginning has been overwritten with a later part");
+            return Ok((ballot, log));
+        }
         None => {}
     }
     while let Some(record) = Record::take_from(&mut journal) {
@@ -167,5 +171,14 @@ mod tests {
             let refusal = read(owner, &journal).err().expect("it is refused").to_string();
             assert!(refusal.starts_with(&format!("the voter's journal has format {version},")), "{refusal}");
         }
+    }
+
+    #[test]
+    fn a_record_that_the_disk_has_put_at_the_beginning_is_damage_and_no_other_format() {
+        let owner = Owner { cluster: 1, voters: 3, slot: 0 };
+        let mut journal = Vec::new();
+        Record::Ballot(Ballot { term: 7, vote: 1, gate: Memory::founding(3) }).add_to(&mut journal);
+        journal.extend(founding_journal(owner));
+        assert_eq!(read(owner, &journal).unwrap().0, read(owner, &[]).unwrap().0);
     }
 }

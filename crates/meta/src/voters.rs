@@ -17,6 +17,8 @@ use crate::{Crowd, VoterStatus};
 
 /// After a request has waited this long, the other voters are asked whether one of them has taken over.
 const SUSPICION: Duration = Duration::from_millis(400);
+/// After a watch without a session has heard nothing for this long, it makes sure that it is asking the leader.
+const QUIET_WATCH: Duration = Duration::from_secs(10);
 const SEARCH_PAUSE: Duration = Duration::from_millis(100);
 const SEARCH_LIMIT: Duration = Duration::from_secs(2);
 
@@ -86,15 +88,17 @@ impl Voters {
         }
     }
 
-    /// Like [`Meta::watch`](crate::Meta::watch). With no beats to tell it, it may take most of a minute to notice that
-    /// the leader has fallen silent.
+    /// Like [`Meta::watch`](crate::Meta::watch). With no beats to tell it, it may take ten seconds to notice that the
+    /// leader has fallen silent.
     pub async fn watch<Q: Query>(&self, query: Q, unlike: &Q::Reply) -> Result<Q::Reply, Rewound> {
         let (ask, query) = (Ask::Watch { unlike: digest(&encode(unlike)) }, encode(&query.into()));
         loop {
-            match self.ask(None, ask, query.clone()).await {
-                Outcome::Halted(rewound) => return Err(rewound),
-                Outcome::Done => self.host.sleep(weir_consensus::TICK).await,
-                outcome => return Ok(decode(outcome)),
+            match self.host.timeout(QUIET_WATCH, self.ask(None, ask, query.clone())).await {
+                Ok(Outcome::Halted(rewound)) => return Err(rewound),
+                Ok(Outcome::Done) => self.host.sleep(weir_consensus::TICK).await,
+                Ok(outcome) => return Ok(decode(outcome)),
+                // A watch would wait most of a minute for each silent voter. A query finds the leader at once.
+                Err(_) => _ = self.ask(None, Ask::Query, query.clone()).await,
             }
         }
     }

@@ -21,8 +21,12 @@ fn seeds_that_change_the_shape_in_a_storm_pass() {
 }
 
 #[test]
-fn a_drained_coordinator_that_was_taken_for_dead_makes_way() {
-    for seed in [6_100_041, 6_103_798, 6_104_156] {
+fn seeds_that_once_stalled_pass() {
+    let coordinator_kept_the_job = [6_100_041, 6_103_798, 6_104_156];
+    let machines_did_not_hear_the_plan = [21_002_599, 23_104_860, 23_303_946];
+    let empty_extent_held_up_a_drain = [15_002_978];
+    for seed in [&coordinator_kept_the_job[..], &machines_did_not_hear_the_plan, &empty_extent_held_up_a_drain].concat()
+    {
         check_seeds(seed..seed + 1, story_with_changes);
     }
 }

@@ -221,6 +221,7 @@ impl Extents {
         }
         if extent.confirmed_bytes == 0 {
             self.drop_copies(id, |_| true);
+            self.enqueue(id, None);
         }
         for copy in &self.extents[&id].copies {
             self.stores[copy.store.index()].note_change(copy.id);

@@ -44,7 +44,9 @@ impl Extents {
         let copies = self.independent(self.expected_copies(extent), |copy| copy.store).len();
         let leaving = extent.copies.iter().filter(|copy| self.is_expected(copy) && !self.stays(copy.store)).count();
         let urgency = Urgency { failed_repairs: extent.failed_repairs, copies: (copies + leaving) as u8 };
-        self.enqueue(id, (copies < wanted && extent.confirmed_bytes > 0).then_some(urgency));
+        // An empty extent has nothing to copy. But its writer may be idle, and would keep a drain waiting for ever.
+        let needs_claim = extent.confirmed_bytes > 0 || (extent.is_open && leaving > 0);
+        self.enqueue(id, (copies < wanted && needs_claim).then_some(urgency));
     }
 
     pub(super) fn enqueue(&mut self, id: ExtentId, urgency: Option<Urgency>) {
@@ -142,6 +144,9 @@ impl Command for ClaimRepairs {
                 continue;
             }
             extents.seal(id);
+            if extents.extents[&id].confirmed_bytes == 0 {
+                continue;
+            }
             let repair = extents.begin_fetch(sessions, id, store);
             extents.review(id);
             bytes = bytes.saturating_add(repair.span.length);

@@ -58,6 +58,7 @@ impl Command for AllocateExtent {
         for store in stores {
             extents.add_copy(id, store, CopyState::Sound);
         }
+        extents.review(id);
         Ok(extents.locate(sessions, id).expect("the extent was just made"))
     }
 }

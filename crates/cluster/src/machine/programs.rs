@@ -57,7 +57,7 @@ impl Programs {
         self.expected.notify_one();
     }
 
-    /// A watch alone takes 40 s to give up on a silent leader, and the job stands still from the switch until the
+    /// A watch alone takes 10 s to give up on a silent leader, and the job stands still from the switch until the
     /// machines hear of it. A query finds the next leader at once, and the watch follows it.
     async fn keep_watch_on_leader(&self, voters: &Voters) -> Infallible {
         loop {
