@@ -91,10 +91,9 @@ pub(crate) fn read(expected: Owner, mut journal: &[u8]) -> Result<(Ballot, Log),
     let mut log = Log::new(expected.voters);
     match Record::take_from(&mut journal) {
         Some(Record::Format(version)) => FORMAT.check(version)?,
-        // Before there were versions, a journal began with its owner.
-        Some(Record::Owner(_)) => FORMAT.check(0)?,
+        // A folder from before there were versions is refused by its machine, so this is damage.
         Some(_) => {
-            tracing::warn!("dropping the journal, whose beginning has been overwritten with a later part");
+            tracing::warn!("dropping the journal, which has lost its beginning");
             return Ok((ballot, log));
         }
         None => {}
@@ -164,20 +163,18 @@ mod tests {
     fn a_journal_of_another_format_is_taken_neither_for_damaged_nor_for_empty() {
         let owner = Owner { cluster: 1, voters: 3, slot: 0 };
         assert!(read(owner, &founding_journal(owner)).is_ok());
-        for (first, version) in [(Record::Format(2), 2), (Record::Owner(owner), 0)] {
-            let mut journal = Vec::new();
-            first.add_to(&mut journal);
-            journal.extend(b"whatever that version writes");
-            let refusal = read(owner, &journal).err().expect("it is refused").to_string();
-            assert!(refusal.starts_with(&format!("the voter's journal has format {version},")), "{refusal}");
-        }
+        let mut journal = Vec::new();
+        Record::Format(2).add_to(&mut journal);
+        journal.extend(b"whatever that version writes");
+        let refusal = read(owner, &journal).err().expect("it is refused").to_string();
+        assert!(refusal.starts_with("the voter's journal has format 2,"), "{refusal}");
     }
 
     #[test]
     fn a_record_that_the_disk_has_put_at_the_beginning_is_damage_and_no_other_format() {
         let owner = Owner { cluster: 1, voters: 3, slot: 0 };
         let mut journal = Vec::new();
-        Record::Ballot(Ballot { term: 7, vote: 1, gate: Memory::founding(3) }).add_to(&mut journal);
+        Record::Owner(owner).add_to(&mut journal);
         journal.extend(founding_journal(owner));
         assert_eq!(read(owner, &journal).unwrap().0, read(owner, &[]).unwrap().0);
     }
