@@ -74,6 +74,7 @@ after that, all three switched within 2 ms of each other.
 
 ## Damage that looked like a format
 
-In one simulated run of 500,000, a disk overwrote the beginning of a voter's journal with a sound record from further on. Any first record but
-the version meant "older than versions", so that voter refused to start, for good. Now only an owner's record means that, since such journals began
-with one, and anything else is damage. If the misplaced record is the owner's, the voter still refuses, and needs its folder emptied.
+In one simulated run of 660,000, a voter's journal was damaged so that it began with a sound record, but not that of its version. That meant
+"older than versions", so the voter refused to start, for good. We first guessed that any record but the owner's could be called damage, and the
+seed still failed: a journal without its first record is exactly what an old one looks like. So now the machine refuses an old folder, which it
+knows by the note of its owner, and to the voter a missing version is always damage.

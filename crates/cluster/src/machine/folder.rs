@@ -56,12 +56,13 @@ impl Folder {
     fn check_owner(&self, config: &Config, machine: &Machine) -> Result<()> {
         let file = self.path.join("owner");
         let us = format!("machine {} of cluster {:016x}", machine.name, config.id.realm().0);
-        // Older folders have the start of the id itself, which is a secret.
+        // Folders from before there were versions have the start of the id itself, and no note of their format.
         let us_formerly = format!("machine {} of cluster {:08x}", machine.name, config.id.0 >> 96);
         match read_note(&file) {
             None => write_note(&file, &us)?,
+            Some(owner) if owner == us_formerly => FORMAT.check(0)?,
             Some(owner) => ensure!(
-                owner == us || owner == us_formerly,
+                owner == us,
                 "{} belongs to {owner}, not to {us}. Nothing was changed. Check --dir, --name and --config",
                 self.path.display()
             ),
