@@ -146,6 +146,14 @@ fn a_folder_or_a_description_of_another_format_is_left_alone() {
         fail(dir, &format!("{command} --config cluster.toml --name m1 --dir m1"), "the machine's folder has format 2");
     }
     assert_eq!(fs::read_dir(dir.join("m1")).unwrap().count(), 1);
+
+    // From before there were versions. Its voter would take the journal for damaged, so none may start.
+    fs::create_dir(dir.join("old")).unwrap();
+    fs::write(dir.join("old/owner"), "machine m1 of cluster 01234567\n").unwrap();
+    for command in ["format", "machine"] {
+        fail(dir, &format!("{command} --config cluster.toml --name m1 --dir old"), "the machine's folder has format 0");
+    }
+    assert!(!dir.join("old/meta").exists());
     fs::write(dir.join("cluster.toml"), "format = 2\nwhatever = true\n").unwrap();
     fail(dir, "status --config cluster.toml", "cluster.toml has format 2");
 }
