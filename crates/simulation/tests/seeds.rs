@@ -17,6 +17,11 @@ fn a_thousand_seeds_pass() {
 }
 
 #[test]
+fn the_seed_in_which_a_journal_loses_its_beginning_passes() {
+    check_seeds(22_356_286..22_356_287, story);
+}
+
+#[test]
 fn seeds_that_import_history_pass() {
     let summary = check_seeds(0..SEEDS / 2, story_with_import);
     let is_one_replay = summary.passed == 1;
