@@ -86,6 +86,7 @@ fn a_clock_that_has_jumped_back_refuses_no_certificate() {
     let read = |file| CertificateDer::from_pem_file(folder.join(file)).unwrap();
     let mut roots = rustls::RootCertStore::empty();
     roots.add(read("authority.pem")).unwrap();
+    #[allow(deprecated, reason = "it is the provider that Weir uses")]
     let provider = rustls::crypto::ring::default_provider().into();
     let verifier = rustls::server::WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build().unwrap();
     let just_booted = UnixTime::since_unix_epoch(Duration::from_secs(60));
