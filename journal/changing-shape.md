@@ -94,3 +94,6 @@ led. Now the refusal also frees the job. No bill was wrong. Two readers had miss
   of the delay, and had taken it for harmless. Such a watch now asks a plain question after 10 s of quiet, which finds the leader.
 - **A drain never ended** (one seed). While a store was away, an idle writer had opened an extent on the draining one. Being empty, it was never
   queued for repair. Now it is, and whoever claims it just seals it.
+
+The test on real processes then failed once: `weir restart` had asked a machine that was just taking its turn, and gave up when
+told to ask another. Changes do no harm if they arrive twice, so the commands now try up to five machines. The test is unchanged.

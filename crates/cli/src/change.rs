@@ -147,7 +147,7 @@ impl Watch {
 
     fn submit(&self, request: &Request) -> Result<Client> {
         let client = self.target.client()?;
-        client.post::<_, ()>("/api/changes", request)?;
+        client.post_idempotent::<_, ()>("/api/changes", request)?;
         Ok(client)
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::StreamExt;
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
@@ -18,6 +18,10 @@ use crate::reply::Explanation;
 const PROBE_PATIENCE: Duration = Duration::from_secs(5);
 const PROBES_AT_ONCE: usize = 5;
 const PATIENCE: Duration = Duration::from_secs(600);
+/// A machine that was ready may stop before it answers, as each does in a rolling restart.
+const TRIES: u32 = 5;
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const UNKNOWN_OUTCOME: &str = "What you asked for may or may not have happened: see `weir status`";
 
 /// Calls a cluster's API, through any machine that answers. Its methods block, so call them outside any async runtime.
 pub struct Client {
@@ -91,18 +95,41 @@ impl Client {
 
     /// Reads `path`, which may have parameters.
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        self.runtime.block_on(async {
-            let machine = self.choose().await?;
-            answer(self.request(machine, Method::GET, path), machine, "Try again").await
-        })
+        self.call(TRIES, "Try again", |machine| self.request(machine, Method::GET, path))
     }
 
     /// Sends `request` to `path`, once. If the machine fails meanwhile, the error says that the outcome is unknown.
     pub fn post<Request: Serialize, T: DeserializeOwned>(&self, path: &str, request: &Request) -> Result<T> {
+        self.call(1, UNKNOWN_OUTCOME, |machine| self.request(machine, Method::POST, path).json(request))
+    }
+
+    /// Like [`Client::post`], for a request that does no harm if it arrives twice, and so can outlast a machine.
+    pub fn post_idempotent<Request: Serialize, T: DeserializeOwned>(&self, path: &str, request: &Request) -> Result<T> {
+        self.call(TRIES, UNKNOWN_OUTCOME, |machine| self.request(machine, Method::POST, path).json(request))
+    }
+
+    fn call<T: DeserializeOwned>(
+        &self,
+        mut tries: u32,
+        advice: &str,
+        request: impl Fn(&Machine) -> RequestBuilder,
+    ) -> Result<T> {
         self.runtime.block_on(async {
-            let machine = self.choose().await?;
-            let advice = "What you asked for may or may not have happened: see `weir status`";
-            answer(self.request(machine, Method::POST, path).json(request), machine, advice).await
+            loop {
+                let machine = self.choose().await?;
+                tries -= 1;
+                let reply = exchange(request(machine)).await;
+                let is_passing = match &reply {
+                    Ok((status, _)) => *status == StatusCode::SERVICE_UNAVAILABLE,
+                    Err(error) => !error.is_timeout(),
+                };
+                if tries == 0 || !is_passing {
+                    let (status, body) =
+                        reply.with_context(|| format!("machine {} did not answer. {advice}", machine.name))?;
+                    return understand(status, &body, machine);
+                }
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
         })
     }
 
@@ -135,16 +162,53 @@ impl Client {
     }
 }
 
-async fn answer<T: DeserializeOwned>(request: RequestBuilder, machine: &Machine, advice: &str) -> Result<T> {
-    let silence = || format!("machine {} did not answer. {advice}", machine.name);
-    let response = request.send().await.with_context(silence)?;
-    let (status, body) = (response.status(), response.bytes().await.with_context(silence)?);
+async fn exchange(request: RequestBuilder) -> reqwest::Result<(StatusCode, Vec<u8>)> {
+    let response = request.send().await?;
+    Ok((response.status(), response.bytes().await?.into()))
+}
+
+fn understand<T: DeserializeOwned>(status: StatusCode, body: &[u8], machine: &Machine) -> Result<T> {
     if status.is_success() {
         let puzzle = || format!("cannot understand the answer of machine {}: does it run another Weir?", machine.name);
-        return serde_json::from_slice(&body).with_context(puzzle);
+        return serde_json::from_slice(body).with_context(puzzle);
     }
-    match serde_json::from_slice(&body) {
+    match serde_json::from_slice(body) {
         Ok(Explanation { error }) => bail!("{error}"),
         Err(_) => bail!("machine {} answers {status}", machine.name),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU32, Ordering};
+
+    use axum::Router;
+    use axum::routing::{get, post};
+
+    use super::*;
+
+    #[test]
+    fn only_a_harmless_request_is_sent_again_when_its_machine_is_stopping() {
+        let (server, calls) = (Runtime::new().unwrap(), Arc::new(AtomicU32::new(0)));
+        let listener = server.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let port = listener.local_addr().unwrap().port();
+        let counted = calls.clone();
+        let change = async move || match counted.fetch_add(1, Ordering::SeqCst) {
+            0 | 1 => (StatusCode::SERVICE_UNAVAILABLE, ""),
+            _ => (StatusCode::OK, "null"),
+        };
+        let routes = Router::new().route("/ready", get(async || "")).route("/change", post(change));
+        server.spawn(async { axum::serve(listener, routes).await });
+        let config = format!(
+            "id = '0123456789abcdef0123456789abcdef'\n[[machine]]\nname = 'm1'\nhost = '127.0.0.1'\n\
+             roles = ['meta', 'store', 'log', 'ledger']\nports.console = {port}\n"
+        );
+        let client = Client::new(&config.parse().unwrap(), None).unwrap();
+
+        assert!(client.post::<_, ()>("/change", &()).is_err());
+        assert_eq!(calls.load(Ordering::SeqCst), 1);
+        client.post_idempotent::<_, ()>("/change", &()).unwrap();
+        assert_eq!(calls.load(Ordering::SeqCst), 3);
     }
 }
