@@ -78,7 +78,7 @@ that, a rolling restart would commit nothing until its end.
 
 Each supervisor and the coordinator hold one more watch, which is renewed every 20 s. A machine of `weir up` now claims 64 ports, so that
 its workers can grow. The supervisor's watch has no heartbeat: if the voters' leader falls silent without closing its connections, a
-machine may hear of a change some 40 s late. The job goes on meanwhile, on the workers that it has.
+machine heard of a change some 40 s late. We thought that the job would go on meanwhile, on the workers that it had. See below.
 
 ## A stall that 3,000 seeds missed
 

@@ -112,7 +112,21 @@ Nine broken variants are each found within 14 steps. The model found no bug in t
 | A frozen writer wakes; a crash before the first checkpoint; an unreadable checkpoint | `recovery.rs` |
 | Empty epochs and idle writers; a scan during compaction; a reader on a cut-off node | `seeds.rs` |
 | Transactions of aborted checkpoints join a later one | Does not apply: a checkpoint is only ever abandoned by a rollback. |
-| Savepoints, bounded jobs, unaligned barriers, two jobs on one ledger | Do not apply: Weir has none of them. |
+| Going back to a savepoint after later output was seen | A cluster never goes back to one. `crates/testing/tests/upgrades` races savepoints with crashes. |
+| Bounded jobs, unaligned barriers, two jobs on one ledger | Do not apply: Weir has none of them. |
+
+## The last campaigns
+
+| code | plain seeds | with `--changes` | failed |
+| --- | --- | --- | --- |
+| `ad45490` | about 45,000 | about 33,000 | 7, all with changes: [a coordinator kept the job](changing-shape.md#a-stall-that-3000-seeds-missed) |
+| `11efc85` | 749,000 | 240,000 | 4 with changes ([two causes](changing-shape.md#two-more-from-240000-seeds)), and [1 plain](upgrades.md#damage-that-looked-like-a-format) |
+| `4bff0ae` | 251,000 | 168,000 | none |
+
+All twelve were stalls, in code that was a few hours old. None lost a record or gave a wrong answer. Each passes now, with the same limits, and each
+cause has a seed among the tests. The last row stopped short of a million for want of machine time. On it, 25 of 25 planted bugs were caught.
+
+The three rarest causes each showed in no more than one seed of 80,000, so the last row may well have missed others like them.
 
 ## What it does not see
 

@@ -74,7 +74,7 @@ after that, all three switched within 2 ms of each other.
 
 ## Damage that looked like a format
 
-In one simulated run of 660,000, a voter's journal was damaged so that it began with a sound record, but not that of its version. That meant
+In one simulated run of 749,000, a voter's journal was damaged so that it began with a sound record, but not that of its version. That meant
 "older than versions", so the voter refused to start, for good. We first guessed that any record but the owner's could be called damage, and the
 seed still failed: a journal without its first record is exactly what an old one looks like. So now the machine refuses an old folder, which it
 knows by the note of its owner, and to the voter a missing version is always damage.
