@@ -44,3 +44,9 @@ outside tool, and their way to read a password. These stay:
 - `put_varint` in `ledger` and in `state`. A library could do it, but each is a few lines of a stored format.
 
 Nothing was replaced by a library.
+
+## From a fresh clone
+
+The README's two commands were run on `ad45490`, in a minimal Debian 12 with only Rust, a C compiler, git and root certificates, and with empty caches.
+On 32 busy cores the demo took 8 minutes, nearly all of it building, and `scripts/test` 10 more. Both passed. The README's next command
+assumed that `weir` was on the path, and now says how. On `20331d6` every test program also passed when held to two cores. The slowest took 10 minutes.
