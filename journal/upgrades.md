@@ -78,3 +78,7 @@ In one simulated run of 749,000, a voter's journal was damaged so that it began 
 "older than versions", so the voter refused to start, for good. We first guessed that any record but the owner's could be called damage, and the
 seed still failed: a journal without its first record is exactly what an old one looks like. So now the machine refuses an old folder, which it
 knows by the note of its owner, and to the voter a missing version is always damage.
+
+A reviewer found the price. An old folder whose note of its owner is missing or unreadable is taken for a new one, and its voter drops its journal.
+So does one whose hidden `weir meta` is run by hand. Only builds from before any release wrote such folders. The mend, not yet made, is to refuse a
+folder that has a journal and no note of its format.
