@@ -1,0 +1,165 @@
+//! The SQL types, and the Arrow types that hold them.
+
+use std::fmt;
+
+use datafusion::arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
+
+/// The most digits of a `numeric` that is held with a fixed scale.
+pub(crate) const FIXED_DIGITS: u8 = 38;
+
+/// A SQL type. A quoted constant or a `NULL` has none until its place gives it one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "they are PostgreSQL's")]
+pub enum Type {
+    Boolean,
+    SmallInt,
+    Integer,
+    BigInt,
+    Numeric,
+    Real,
+    Double,
+    Text,
+    Bytes,
+    Date,
+    Time,
+    Timestamp,
+    TimestampTz,
+    Interval,
+}
+
+/// Types that can stand for one another. See "Type Conversion" in PostgreSQL's manual.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Category {
+    Boolean,
+    Number,
+    Text,
+    Bytes,
+    Moment,
+    Span,
+}
+
+impl Type {
+    /// Every type.
+    pub const ALL: [Type; 14] = {
+        use Type::*;
+        [
+            Boolean,
+            SmallInt,
+            Integer,
+            BigInt,
+            Numeric,
+            Real,
+            Double,
+            Text,
+            Bytes,
+            Date,
+            Time,
+            Timestamp,
+            TimestampTz,
+            Interval,
+        ]
+    };
+
+    /// The type that `data_type` holds, if any.
+    pub fn of(data_type: &DataType) -> Option<Type> {
+        match data_type {
+            DataType::Decimal128(FIXED_DIGITS, 0..) => Some(Type::Numeric),
+            _ => Type::ALL.into_iter().find(|kind| kind.data_type() == *data_type),
+        }
+    }
+
+    /// The Arrow type that can hold every value. A `numeric` whose scale is known may also be a `Decimal128`.
+    pub fn data_type(self) -> DataType {
+        match self {
+            Type::Boolean => DataType::Boolean,
+            Type::SmallInt => DataType::Int16,
+            Type::Integer => DataType::Int32,
+            Type::BigInt => DataType::Int64,
+            Type::Numeric => DataType::LargeBinary,
+            Type::Real => DataType::Float32,
+            Type::Double => DataType::Float64,
+            Type::Text => DataType::Utf8,
+            Type::Bytes => DataType::Binary,
+            Type::Date => DataType::Date32,
+            Type::Time => DataType::Time64(TimeUnit::Microsecond),
+            Type::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
+            Type::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into())),
+            Type::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
+        }
+    }
+
+    /// Its name in PostgreSQL's catalog, which also names a cast's column.
+    pub fn short_name(self) -> &'static str {
+        self.names().0
+    }
+
+    fn names(self) -> (&'static str, &'static str) {
+        match self {
+            Type::Boolean => ("bool", "boolean"),
+            Type::SmallInt => ("int2", "smallint"),
+            Type::Integer => ("int4", "integer"),
+            Type::BigInt => ("int8", "bigint"),
+            Type::Numeric => ("numeric", "numeric"),
+            Type::Real => ("float4", "real"),
+            Type::Double => ("float8", "double precision"),
+            Type::Text => ("text", "text"),
+            Type::Bytes => ("bytea", "bytea"),
+            Type::Date => ("date", "date"),
+            Type::Time => ("time", "time without time zone"),
+            Type::Timestamp => ("timestamp", "timestamp without time zone"),
+            Type::TimestampTz => ("timestamptz", "timestamp with time zone"),
+            Type::Interval => ("interval", "interval"),
+        }
+    }
+
+    #[allow(dead_code)]
+    pub(crate) fn category(self) -> Category {
+        match self {
+            Type::Boolean => Category::Boolean,
+            Type::SmallInt | Type::Integer | Type::BigInt | Type::Numeric | Type::Real | Type::Double => {
+                Category::Number
+            }
+            Type::Text => Category::Text,
+            Type::Bytes => Category::Bytes,
+            Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => Category::Moment,
+            Type::Interval => Category::Span,
+        }
+    }
+
+    /// Whether it wins a tie within its category.
+    #[allow(dead_code)]
+    pub(crate) fn is_preferred(self) -> bool {
+        matches!(self, Type::Boolean | Type::Double | Type::Text | Type::TimestampTz | Type::Interval)
+    }
+}
+
+impl fmt::Display for Type {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.names().1)
+    }
+}
+
+/// A `date`, in days from 1970-01-01.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Date(pub i32);
+
+/// A `time`, in microseconds from midnight.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Time(pub i64);
+
+/// A `timestamp`, in microseconds from 1970-01-01 00:00.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Timestamp(pub i64);
+
+/// A `timestamptz`, in microseconds from 1970-01-01 00:00 UTC. The session's time zone is always UTC.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TimestampTz(pub i64);
+
+/// An `interval`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[allow(missing_docs, reason = "the names are the units")]
+pub struct Interval {
+    pub months: i32,
+    pub days: i32,
+    pub micros: i64,
+}
