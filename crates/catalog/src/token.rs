@@ -62,7 +62,7 @@ impl TokenRange {
 }
 
 /// Hashes keys to tokens, under a secret.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Tokenizer {
     multiplier: u128,
     addend: u128,

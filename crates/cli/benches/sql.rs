@@ -77,9 +77,11 @@ impl Node {
     }
 
     fn cpu(&self) -> Duration {
-        let threads = std::fs::read_dir(format!("/proc/{}/task", self.0)).unwrap().flatten();
-        let files = threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("schedstat")).ok());
-        Duration::from_nanos(files.map(|file| file.split(' ').next().unwrap().parse::<u64>().unwrap()).sum())
+        let stat = |pid: &str| std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+        let backends = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.0)).unwrap();
+        // Its own time and that of its ended children, in hundredths of a second.
+        let ticks = |pid| stat(pid).split(' ').skip(13).take(4).flat_map(str::parse::<u64>).sum::<u64>();
+        Duration::from_millis(10 * backends.split_whitespace().chain([self.0.as_str()]).map(ticks).sum::<u64>())
     }
 
     fn memory(&self) -> String {

@@ -21,6 +21,11 @@ pub enum Command {
     #[command(hide = true)]
     Ledger(Place),
     #[command(hide = true)]
+    Backend {
+        #[arg(long)]
+        threads: usize,
+    },
+    #[command(hide = true)]
     Coordinator,
     #[command(hide = true)]
     Worker,
@@ -55,7 +60,7 @@ impl Command {
                 Some(place.name.clone())
             }
             Command::Coordinator | Command::Worker => weir::Launch::machine(),
-            Command::Ask { .. } => None,
+            Command::Ask { .. } | Command::Backend { .. } => None,
         }
     }
 
@@ -66,6 +71,7 @@ impl Command {
             Command::Store(place) => place.serve(Role::Store, store),
             Command::Log(place) => place.serve(Role::Log, log),
             Command::Ledger(place) => place.serve(Role::Ledger, ledger),
+            Command::Backend { threads } => Ok(weir_sql::run_backend(threads)?),
             Command::Coordinator | Command::Worker => billing(),
             Command::Ask { question } => {
                 let question: weir::ask::Question = serde_json::from_str(&question)?;

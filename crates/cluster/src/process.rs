@@ -117,6 +117,12 @@ pub(crate) struct Stat {
 }
 
 impl Stat {
+    /// Those of the children of its first thread that have not ended.
+    pub fn children(&self) -> Vec<Stat> {
+        let ids = fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.pid)).unwrap_or_default();
+        ids.split_whitespace().filter_map(|id| Stat::read(id.parse().ok()?)).collect()
+    }
+
     /// Returns nothing for a process that has ended, even if its parent has not yet noticed.
     pub fn read(pid: u32) -> Option<Stat> {
         let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;

@@ -95,14 +95,17 @@ impl std::iter::Sum for Usage {
     }
 }
 
-/// Includes the process's children that have ended.
+/// Includes the process's children that have ended, and the backends in which a ledger node runs queries.
 fn measure(process: &Process) -> Option<Usage> {
     let stat = Stat::read(process.pid).filter(|stat| stat.started == process.started)?;
     let io = std::fs::read_to_string(format!("/proc/{}/io", process.pid)).unwrap_or_default();
     let counter = |name| io.lines().find_map(|line| line.strip_prefix(name)?.parse().ok()).unwrap_or(0);
+    let backends = if process.role == Role::Ledger { stat.children() } else { Vec::new() };
+    let total = |part: fn(&Stat) -> u64| backends.iter().chain([&stat]).map(part).sum::<u64>();
     Some(Usage {
-        cpu_seconds: (stat.cpu_ticks + stat.reaped_cpu_ticks) as f64 / rustix::param::clock_ticks_per_second() as f64,
-        memory_bytes: stat.resident_pages * rustix::param::page_size() as u64,
+        cpu_seconds: total(|stat| stat.cpu_ticks + stat.reaped_cpu_ticks) as f64
+            / rustix::param::clock_ticks_per_second() as f64,
+        memory_bytes: total(|stat| stat.resident_pages) * rustix::param::page_size() as u64,
         disk_read_bytes: counter("read_bytes: "),
         disk_written_bytes: counter("write_bytes: "),
     })

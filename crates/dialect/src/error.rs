@@ -8,6 +8,8 @@ use datafusion::error::DataFusionError;
 use datafusion::sql::sqlparser::parser::ParserError;
 use serde::{Deserialize, Serialize};
 
+const MOST_MESSAGE_CHARACTERS: usize = 2000;
+
 /// The outcome of anything in a statement.
 pub type Result<T, E = SqlError> = std::result::Result<T, E>;
 
@@ -44,6 +46,7 @@ impl SqlState {
     pub const INVALID_POWER: Self = Self::new("2201F");
     pub const INVALID_BUCKET: Self = Self::new("2201G");
     pub const INVALID_LIMIT: Self = Self::new("2201W");
+    pub const NOT_UTF8: Self = Self::new("22021");
     pub const INVALID_SETTING: Self = Self::new("22023");
     pub const INVALID_ARGUMENT: Self = Self::new("22023");
     pub const INVALID_ESCAPE: Self = Self::new("22025");
@@ -53,7 +56,7 @@ impl SqlState {
     pub const READ_ONLY: Self = Self::new("25006");
     pub const NO_TRANSACTION: Self = Self::new("25P01");
     pub const FAILED_TRANSACTION: Self = Self::new("25P02");
-    pub const IDLE_IN_TRANSACTION: Self = Self::new("25P03");
+    pub const HELD_TOO_LONG: Self = Self::new("25P04");
     pub const UNKNOWN_STATEMENT: Self = Self::new("26000");
     pub const UNKNOWN_USER: Self = Self::new("28000");
     pub const WRONG_PASSWORD: Self = Self::new("28P01");
@@ -80,6 +83,7 @@ impl SqlState {
     pub const WINDOWING: Self = Self::new("42P20");
     pub const OUT_OF_MEMORY: Self = Self::new("53200");
     pub const TOO_MANY_CONNECTIONS: Self = Self::new("53300");
+    pub const TOO_MANY_QUERIES: Self = Self::new("53400");
     pub const LIMIT_EXCEEDED: Self = Self::new("54000");
     pub const TOO_COMPLEX: Self = Self::new("54001");
     pub const CANCELLED: Self = Self::new("57014");
@@ -96,8 +100,9 @@ impl SqlState {
         str::from_utf8(&self.0).unwrap_or("XX000")
     }
 
+    /// The message is cut short if it is long, since it may quote a value of any size.
     pub fn error(self, message: impl Into<String>) -> SqlError {
-        SqlError { state: self, message: message.into() }
+        SqlError { state: self, message: message.into().chars().take(MOST_MESSAGE_CHARACTERS).collect() }
     }
 }
 

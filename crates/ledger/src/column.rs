@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use weir_catalog::ledger::ColumnType;
 
 /// Some rows of a table.
@@ -15,7 +16,7 @@ pub struct Batch {
 }
 
 /// The cells of one column. The vectors have Arrow's layout, except that booleans take a byte each.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
     /// One value for each row. A null has the type's zero.
     pub values: Values,
@@ -24,7 +25,7 @@ pub struct Column {
 }
 
 /// The values of a [`Column`].
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Values {
     /// `BIGINT` and `TIMESTAMPTZ`.
     Integers(Vec<i64>),
@@ -39,7 +40,7 @@ pub enum Values {
 }
 
 /// Byte strings, end to end: string `i` is `data[offsets[i]..offsets[i + 1]]`.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Strings {
     /// One more offset than there are strings, starting with 0.
     pub offsets: Vec<i32>,
@@ -48,7 +49,7 @@ pub struct Strings {
 }
 
 /// One cell, for when convenience matters more than speed.
-#[derive(Clone, Debug, PartialEq, PartialOrd)]
+#[derive(Clone, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub enum Value {
     /// `NULL`.
     Null,

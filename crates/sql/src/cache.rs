@@ -30,6 +30,10 @@ impl Cache {
         self.0.get(request).filter(|(cached, _)| *cached == version).map(|(_, answer)| answer.clone())
     }
 
+    pub fn may_keep(request: &Request) -> bool {
+        request.size() <= LARGEST_ENTRY
+    }
+
     pub fn insert(&mut self, version: Version, request: Request, answer: Answer) {
         if request.size() + answer.rows.messages.len() > LARGEST_ENTRY {
             return;

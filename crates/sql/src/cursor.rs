@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Buf;
-use weir_runtime::Task;
 
+use crate::backend::Running;
 use crate::cache::Answer;
-use crate::engine::{Event, Rows, Running};
+use crate::engine::{Event, Rows};
 use crate::error::Result;
 use crate::values::Column;
 
@@ -20,7 +20,6 @@ pub(crate) struct Cursor {
 
 struct Rest {
     running: Running,
-    _reads: Task,
     remember: Option<Box<dyn FnOnce(Answer)>>,
 }
 
@@ -30,12 +29,12 @@ impl Cursor {
     }
 
     /// Waits until the query is planned. `remember` gets the answer if it is repeatable and comes in one piece.
-    pub async fn follow(mut running: Running, reads: Task, remember: impl FnOnce(Answer) + 'static) -> Result<Self> {
+    pub async fn follow(mut running: Running, remember: Option<impl FnOnce(Answer) + 'static>) -> Result<Self> {
         let Event::Planned { columns, repeatable } = running.next().await? else {
             unreachable!("a query is planned before it gives rows");
         };
-        let remember = repeatable.then(|| Box::new(remember) as Box<dyn FnOnce(Answer)>);
-        Ok(Self { columns, ready: Rows::default(), rest: Some(Rest { running, _reads: reads, remember }) })
+        let remember = remember.filter(|_| repeatable).map(|remember| Box::new(remember) as Box<dyn FnOnce(Answer)>);
+        Ok(Self { columns, ready: Rows::default(), rest: Some(Rest { running, remember }) })
     }
 
     /// Some rows, but at most `limit`, or `None` at the end. Cancel-safe.

@@ -1,20 +1,22 @@
 //! SQL over the ledger, through the PostgreSQL protocol: the process of the `ledger` role.
 //!
-//! The work is split between two kinds of thread:
+//! The work is split between two kinds of process:
 //!
-//! - The Host's thread runs the connections (`protocol`, `session`), asks the catalog for the newest epoch before each
-//!   statement (`source`), and fetches bytes from the stores. It answers repeated small queries itself (`cache`).
-//! - Query threads parse, plan, decode, compute and encode rows (`engine`, `values`). So no query, however heavy,
-//!   holds up the process's heartbeats.
+//! - The node runs the connections (`protocol`, `session`), asks the catalog for the newest epoch before each statement
+//!   (`source`), and fetches bytes from the stores. It answers repeated small queries itself (`cache`).
+//! - Its children (`backend`) parse, plan, decode, compute and encode rows (`engine`, `values`), one query at a time
+//!   each. So no query, however heavy, holds up the node's heartbeats or takes its memory.
 //!
 //! `docs/ledger.md` describes what readers see.
 
+mod backend;
 mod cache;
 mod cursor;
 mod engine;
 mod error;
 mod node;
 mod protocol;
+mod quota;
 mod session;
 mod source;
 mod statement;
@@ -24,6 +26,7 @@ mod variables;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,12 +36,13 @@ use weir_meta::Meta;
 use weir_runtime::Host;
 use weir_store::Store;
 
+pub use crate::backend::run_backend;
 use crate::node::Node;
 use crate::source::Source;
 
 /// Answers PostgreSQL clients and maintains the ledger, for ever. Fails only if it cannot listen.
 ///
-/// `host` must be a real one: this uses the operating system's sockets and threads.
+/// `host` must be a real one: this uses the operating system's sockets and processes.
 pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> io::Result<Infallible> {
     let listener = protocol::listen(settings.listen)?;
     let source = Source::new(host.clone(), Reader::new(host.clone(), meta.clone(), store.clone()));
@@ -57,16 +61,20 @@ pub struct Settings {
     pub listen: SocketAddr,
     /// How long changes are kept.
     pub retention: Retention,
-    /// Further clients are refused.
+    /// Further clients are refused, unless the cluster is secured and their user has only a few.
     pub max_connections: usize,
-    /// How many threads run queries. They start with the first query.
+    /// A program that calls [`run_backend`] when it is started with `backend --threads N`.
+    pub backend_program: PathBuf,
+    /// How many threads one query may use.
     pub query_threads: usize,
-    /// Memory for the sorts, joins and groups of all queries together, beyond a small allowance for each.
+    /// The resident memory of all queries under way.
     pub memory_bytes: usize,
     /// The part of that which one query may take.
     pub memory_bytes_per_query: usize,
-    /// A client that holds an epoch keeps its files from being deleted. It is disconnected if it stalls for this long.
-    pub stall_limit: Duration,
+    /// The CPU time in which a statement must be parsed and planned.
+    pub planning_limit: Duration,
+    /// A statement or transaction keeps its epoch's files from being deleted. Its client is disconnected after this long.
+    pub hold_limit: Duration,
 }
 
 impl Settings {
@@ -76,10 +84,13 @@ impl Settings {
             listen,
             retention: Retention::default(),
             max_connections: 200,
+            // This stays the running program, even if its file is replaced.
+            backend_program: "/proc/self/exe".into(),
             query_threads: std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 8),
             memory_bytes: 2 << 30,
             memory_bytes_per_query: 1 << 30,
-            stall_limit: Duration::from_secs(3600),
+            planning_limit: Duration::from_secs(5),
+            hold_limit: Duration::from_secs(3600),
         }
     }
 }

@@ -4,41 +4,58 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use weir_runtime::Host;
+use weir_runtime::{Host, Task};
 
 use crate::Settings;
+use crate::backend::{Pool, Running, Work};
 use crate::cache::Cache;
 use crate::cursor::Cursor;
-use crate::engine::{Description, Engine, Request};
+use crate::engine::{Description, Event, Request};
 use crate::error::Result;
+use crate::quota::Quota;
 use crate::source::{Source, View};
 
 pub(crate) struct Node {
     pub host: Host,
     pub source: Source,
     pub settings: Settings,
-    engine: Engine,
+    backends: Rc<Pool>,
+    _watchdog: Task,
     cache: Rc<RefCell<Cache>>,
 }
 
 impl Node {
     pub fn new(host: Host, source: Source, settings: Settings) -> Self {
-        Self { host, source, engine: Engine::new(settings.clone()), settings, cache: Rc::default() }
+        let backends = Rc::new(Pool::new(settings.clone()));
+        let watched = backends.clone();
+        let watchdog = host.spawn(async move { watched.watch().await });
+        Self { host, source, settings, backends, _watchdog: watchdog, cache: Rc::default() }
     }
 
     /// Starts to answer `request` from `view`.
-    pub async fn open(&self, request: Request, view: &View) -> Result<Cursor> {
-        if let Some(answer) = self.cache.borrow().get(view.version(), &request) {
+    pub async fn open(&self, request: Request, view: Rc<View>, quota: Rc<Quota>) -> Result<Cursor> {
+        let (cache, version) = (self.cache.clone(), view.version());
+        if let Some(answer) = cache.borrow().get(version, &request) {
             return Ok(Cursor::over(answer));
         }
-        let (tables, reads) = view.lend();
-        let running = self.engine.run(request.clone(), tables);
-        let (cache, version) = (self.cache.clone(), view.version());
-        Cursor::follow(running, reads, move |answer| cache.borrow_mut().insert(version, request, answer)).await
+        let key = Cache::may_keep(&request).then(|| request.clone());
+        let running = Running::start(&self.host, self.backends.clone(), Work::Run(request), view, quota);
+        let remember = key.map(|key| move |answer| cache.borrow_mut().insert(version, key, answer));
+        Cursor::follow(running, remember).await
     }
 
     /// The types that a statement takes and gives.
-    pub async fn describe(&self, text: Arc<str>, declared: Vec<u32>, view: &View) -> Result<Description> {
-        self.engine.describe(text, declared, view.lend().0).await
+    pub async fn describe(
+        &self,
+        text: Arc<str>,
+        declared: Vec<u32>,
+        view: Rc<View>,
+        quota: Rc<Quota>,
+    ) -> Result<Description> {
+        let work = Work::Describe(text, declared);
+        match Running::start(&self.host, self.backends.clone(), work, view, quota).next().await? {
+            Event::Described(description) => Ok(description),
+            _ => unreachable!("a statement that is described is not run"),
+        }
     }
 }

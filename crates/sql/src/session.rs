@@ -7,7 +7,7 @@ use pgwire::messages::response::TransactionStatus;
 use crate::error::{Result, SqlState};
 use crate::source::{Source, View};
 use crate::statement::Statement;
-use crate::variables::{self, Variables};
+use crate::variables::{EPOCH, EXPIRED_CHANGES, Variables};
 
 const MAX_SAVEPOINTS: usize = 1000;
 
@@ -61,11 +61,15 @@ impl Session {
         if let Some(view) = self.held_view() {
             return Ok(view.clone());
         }
-        let view = Rc::new(source.view(self.scope.current.epoch()).await?);
+        let view = Rc::new(source.view(self.scope.current.reading()).await?);
         if let Some(transaction) = &mut self.transaction {
             transaction.view = Some(view.clone());
         }
         Ok(view)
+    }
+
+    pub fn holds_epoch(&self) -> bool {
+        self.held_view().is_some()
     }
 
     fn held_view(&self) -> Option<&Rc<View>> {
@@ -165,8 +169,8 @@ impl Session {
     }
 
     fn replace(&mut self, scope: Scope) -> Result<()> {
-        if self.held_view().is_some() && scope.current.epoch() != self.scope.current.epoch() {
-            let message = format!("{} must be set before the transaction's first query", variables::EPOCH);
+        if self.held_view().is_some() && scope.current.reading() != self.scope.current.reading() {
+            let message = format!("{EPOCH} and {EXPIRED_CHANGES} must be set before the transaction's first query");
             return Err(SqlState::IN_TRANSACTION.error(message));
         }
         self.scope = scope;

@@ -1,6 +1,6 @@
 //! Splits a client's text into statements, and recognises those that control the session.
 //!
-//! This runs on the Host's thread, so it only tokenizes, which takes linear time. Parsing is left to the query threads.
+//! This runs in the node, so it only tokenizes, which takes linear time. Parsing is left to the backends.
 
 use std::sync::Arc;
 
@@ -8,12 +8,18 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
 
 use crate::error::{Result, SqlError, SqlState};
+use crate::quota::Quota;
 
 /// A chain such as `1 + 1 + …` becomes a tree as deep as it is long, and recursing through it could overflow a stack.
 const MAX_WORDS_AND_OPERATORS: usize = 5000;
 
 /// Names and values from such statements are kept, and copied at each savepoint.
 const MAX_CONTROL_BYTES: usize = 1024;
+
+const MAX_STATEMENTS: usize = 1000;
+
+/// A longer text would keep the Host's thread from its heartbeats, if many clients sent one.
+const MAX_INLINE_BYTES: usize = 4096;
 
 /// One statement.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,8 +49,24 @@ pub(crate) enum Statement {
 }
 
 impl Statement {
+    /// Like [`Statement::split`], but on another thread if the text is long.
+    pub async fn split_in_turn(text: Vec<u8>, quota: &Quota) -> Result<Vec<Statement>> {
+        if text.len() <= MAX_INLINE_BYTES {
+            return Self::split(&text);
+        }
+        // Tokens take a hundred times the memory of their text. The turn lasts even if the client leaves.
+        let turn = quota.tokenizer_turn().await;
+        let splitting = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            Self::split(&text)
+        });
+        splitting.await.expect("the tokenizer does not panic")
+    }
+
     /// The statements in `text`, without the empty ones.
-    pub fn split(text: &str) -> Result<Vec<Statement>> {
+    pub fn split(text: &[u8]) -> Result<Vec<Statement>> {
+        let text = str::from_utf8(text)
+            .map_err(|error| SqlState::NOT_UTF8.error(format!("the text must be UTF-8: {error}")))?;
         let tokens = Tokenizer::new(&PostgreSqlDialect {}, text)
             .tokenize_with_location()
             .map_err(|error| SqlState::SYNTAX.error(format!("syntax error: {error}")))?;
@@ -53,6 +75,11 @@ impl Statement {
         for part in tokens.split(|token| token.token == Token::SemiColon) {
             let part: Vec<_> = part.iter().filter(|token| !matches!(token.token, Token::Whitespace(_))).collect();
             if let (Some(first), Some(last)) = (part.first(), part.last()) {
+                if statements.len() == MAX_STATEMENTS {
+                    return Err(
+                        SqlState::LIMIT_EXCEEDED.error(format!("a message may have {MAX_STATEMENTS} statements"))
+                    );
+                }
                 let text = &text[offsets.seek(first.span.start)..offsets.seek(last.span.end)];
                 statements.push(recognise(text, &part.iter().map(|token| &token.token).collect::<Vec<_>>())?);
             }

@@ -11,6 +11,12 @@ pub(crate) const USER: &str = "weir";
 /// The setting that picks an epoch to read.
 pub(crate) const EPOCH: &str = "weir.epoch";
 
+/// The setting that says whether a query that may need expired changes is an `error`, or is to `skip` them.
+pub(crate) const EXPIRED_CHANGES: &str = "weir.expired_changes";
+
+/// Values are copied at each savepoint. PostgreSQL cuts an application's name to this too.
+const MOST_VALUE_BYTES: usize = 63;
+
 /// The PostgreSQL version whose catalog and protocol clients should assume.
 pub(crate) const SERVER_VERSION: &str = concat!("15.0 (Weir ", env!("CARGO_PKG_VERSION"), ")");
 
@@ -42,11 +48,20 @@ const IGNORED: &[(&str, &str)] = &[
     ("transaction_read_only", "on"),
 ];
 
-const CHANGEABLE: &[(&str, &str)] = &[(EPOCH, "newest"), ("statement_timeout", "0"), ("application_name", "")];
+const CHANGEABLE: &[(&str, &str)] =
+    &[(EPOCH, "newest"), (EXPIRED_CHANGES, "error"), ("statement_timeout", "0"), ("application_name", "")];
 
 /// The settings that differ from their defaults.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Variables(BTreeMap<&'static str, String>);
+
+/// The settings that decide what a query reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Reading {
+    /// The epoch to read, if not the newest.
+    pub epoch: Option<u64>,
+    pub skips_expired: bool,
+}
 
 impl Variables {
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
@@ -58,6 +73,12 @@ impl Variables {
             return Ok(());
         }
         match name {
+            EPOCH | "statement_timeout" if value.len() > MOST_VALUE_BYTES => {
+                Err(SqlState::INVALID_SETTING.error(format!("{name} may have {MOST_VALUE_BYTES} bytes")))
+            }
+            EXPIRED_CHANGES if value != "skip" => {
+                Err(SqlState::INVALID_SETTING.error(format!("{EXPIRED_CHANGES} must be 'error' or 'skip'")))
+            }
             EPOCH if value.parse::<u64>().is_err() => {
                 Err(SqlState::INVALID_SETTING.error(format!("{EPOCH} must be an epoch's number, or DEFAULT")))
             }
@@ -65,7 +86,7 @@ impl Variables {
                 Err(SqlState::INVALID_SETTING.error("statement_timeout must be like 500, '500ms', '5s' or '2min'"))
             }
             _ => {
-                self.0.insert(name, value.into());
+                self.0.insert(name, value[..value.floor_char_boundary(MOST_VALUE_BYTES)].into());
                 Ok(())
             }
         }
@@ -76,9 +97,9 @@ impl Variables {
         Ok(self.0.get(name).map_or(default, String::as_str))
     }
 
-    /// The epoch to read, if not the newest.
-    pub fn epoch(&self) -> Option<u64> {
-        self.0.get(EPOCH)?.parse().ok()
+    pub fn reading(&self) -> Reading {
+        let epoch = self.0.get(EPOCH).and_then(|epoch| epoch.parse().ok());
+        Reading { epoch, skips_expired: self.0.contains_key(EXPIRED_CHANGES) }
     }
 
     pub fn statement_timeout(&self) -> Option<Duration> {

@@ -1,8 +1,6 @@
 //! What a client does wrong hurts only that client.
 
-use std::time::{Duration, Instant};
-
-use weir_cluster::Role;
+use std::time::Duration;
 
 use super::client::Client;
 use super::fixture::Fixture;
@@ -147,7 +145,7 @@ fn a_cancelled_query_stops() {
         std::thread::sleep(Duration::from_millis(500));
         cancel();
         assert_eq!(client.answer().state(), "57014");
-        wait_until_idle(&fixture);
+        fixture.wait_until_idle();
     }
     client.fails("SET statement_timeout = '200ms'; SELECT sum(value) FROM range(9000000000000)", "57014");
 
@@ -157,21 +155,5 @@ fn a_cancelled_query_stops() {
     // It never reads, so its query must stall.
     let mut sleeper = fixture.client();
     sleeper.send('Q', b"SELECT * FROM range(9000000000000)\0");
-    wait_until_idle(&fixture);
-}
-
-/// Waits until none of the node's threads has been running for half a second.
-fn wait_until_idle(fixture: &Fixture) {
-    let threads = format!("/proc/{}/task", fixture.cluster.process("m1", Role::Ledger).unwrap().pid);
-    let is_running = |thread: std::fs::DirEntry| {
-        std::fs::read_to_string(thread.path().join("stat")).is_ok_and(|stat| stat.contains("(query) R"))
-    };
-    let (started, mut last_busy) = (Instant::now(), Instant::now());
-    while last_busy.elapsed() < Duration::from_millis(500) {
-        assert!(started.elapsed() < Duration::from_secs(60), "the query is still running");
-        if std::fs::read_dir(&threads).unwrap().flatten().any(is_running) {
-            last_busy = Instant::now();
-        }
-        std::thread::sleep(Duration::from_millis(20));
-    }
+    fixture.wait_until_idle();
 }

@@ -75,6 +75,57 @@ fn an_expired_epoch_is_an_error_but_not_for_who_holds_it() {
 }
 
 #[test]
+fn changes_are_read_only_if_the_condition_rules_out_every_expired_epoch() {
+    let mut fixture = Fixture::start(3, 100, Duration::from_secs(1));
+    for pause_ms in [0, 0, 1100] {
+        std::thread::sleep(Duration::from_millis(pause_ms));
+        fixture.commit();
+    }
+    let mut client = fixture.client();
+    // Each asks for what came after the epoch `?`.
+    let usual = [
+        "FROM bills_changes WHERE epoch > ?",
+        "FROM bills_changes WHERE ? < epoch AND account >= 0",
+        "FROM bills_changes WHERE epoch BETWEEN ? + 1 AND 9",
+        "FROM bills_changes WHERE epoch IN (? + 1, 3)",
+        "FROM bills_changes WHERE NOT epoch <= ?",
+        "FROM bills_changes WHERE epoch > ?.5",
+        "FROM bills_changes WHERE epoch - 1 >= ?",
+        "FROM bills_changes WHERE epoch::float8 > ?",
+        "FROM bills_changes WHERE epoch > ? OR epoch < 0",
+        "FROM bills_changes WHERE epoch > ? + 1 OR (epoch = ? + 1 AND account >= 0)",
+        "FROM bills_changes WHERE epoch > (SELECT max(epoch) FROM epochs WHERE epoch <= ?)",
+        "FROM bills_changes WHERE epoch > (WITH seen AS (SELECT ? AS epoch) SELECT epoch FROM seen)",
+        "FROM (SELECT epoch AS number FROM bills_changes) renamed WHERE number > ?",
+        "FROM bills_changes JOIN epochs USING (epoch) WHERE epochs.epoch > ?",
+    ];
+    // No scan can tell which epochs these want.
+    let opaque = [
+        "FROM bills_changes WHERE (epoch, account) > (?, 9223372036854775807)",
+        "FROM bills_changes, (SELECT max(epoch) AS seen FROM epochs WHERE epoch <= ?) last WHERE epoch > seen",
+        "FROM bills_changes WHERE epoch > ? OR account = -1",
+        "FROM bills_changes WHERE epoch > ? + readings * 0",
+        "FROM bills_changes WHERE epoch IN (SELECT epoch + 1 FROM epochs WHERE epoch >= ?)",
+        "FROM bills_changes c WHERE EXISTS (SELECT 1 FROM epochs e WHERE e.epoch >= ? AND e.epoch < c.epoch)",
+    ];
+    let after = |seen: u8, rest: &str| format!("SELECT count(*) {}", rest.replace('?', &seen.to_string()));
+    let kept = fixture.changes(3).len().to_string();
+    usual.iter().chain(&opaque).for_each(|rest| client.fails(&after(1, rest), "72000"));
+    client.fails("SELECT count(*) FROM bills_changes", "72000");
+    client.fails("SET weir.epoch = 3; SELECT count(*) FROM held_changes WHERE meter = 0", "72000");
+    for rest in usual {
+        assert_eq!(client.row(&after(2, rest)), kept, "{rest}");
+    }
+
+    client.rows("SET weir.expired_changes = 'skip'");
+    assert_eq!(client.row("SELECT count(*) FROM bills_changes"), kept);
+    for rest in opaque {
+        assert_eq!(client.row(&after(1, rest)), kept, "{rest}");
+    }
+    client.fails("RESET weir.expired_changes; SELECT count(*) FROM bills_changes", "72000");
+}
+
+#[test]
 fn a_node_that_cannot_be_sure_gives_no_old_answer() {
     let mut fixture = Fixture::small();
     let mut client = fixture.client();

@@ -1,6 +1,6 @@
 //! A cluster without a job, into which the test writes the billing job's tables.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use weir_cluster::{Layout, LocalCluster, Role, Settings};
 use weir_ledger::ColumnType::{BigInt, Boolean, Bytes, Double, Numeric, Text, Timestamp};
@@ -78,6 +78,34 @@ impl Fixture {
 
     pub fn client(&self) -> Client {
         Client::connect(&self.address(0))
+    }
+
+    /// The id of the process that [`Fixture::client`] talks to.
+    pub fn node(&self) -> u32 {
+        self.cluster.process("m1", Role::Ledger).unwrap().pid
+    }
+
+    /// The folders in `/proc` of the threads of that process, and of those that it has started.
+    pub fn threads(&self) -> Vec<std::path::PathBuf> {
+        let of = |pid: &str| std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        let node = self.node().to_string();
+        let children = std::fs::read_to_string(format!("/proc/{node}/task/{node}/children")).unwrap();
+        children.split_whitespace().chain([node.as_str()]).flat_map(of).map(|thread| thread.path()).collect()
+    }
+
+    /// Waits until none of the node's query threads has been running for half a second.
+    pub fn wait_until_idle(&self) {
+        let is_running = |thread: &std::path::PathBuf| {
+            std::fs::read_to_string(thread.join("stat")).is_ok_and(|stat| stat.contains("(query) R"))
+        };
+        let (started, mut last_busy) = (Instant::now(), Instant::now());
+        while last_busy.elapsed() < Duration::from_millis(500) {
+            assert!(started.elapsed() < Duration::from_secs(60), "the query is still running");
+            if self.threads().iter().any(is_running) {
+                last_busy = Instant::now();
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
     }
 
     /// The rows that `epoch` wrote.

@@ -11,3 +11,4 @@ mod exactness;
 mod fixture;
 #[path = "../jars/mod.rs"]
 mod jars;
+mod limits;

@@ -14,7 +14,6 @@ use crate::error::ReadError;
 /// A file in memory, whose columns are decoded when first needed.
 pub(crate) struct OpenFile {
     parquet: Option<SerializedFileReader<Bytes>>,
-    bytes: usize,
     rows: usize,
     constant_epoch: Option<Epoch>,
     columns: Vec<Option<Column>>,
@@ -22,7 +21,6 @@ pub(crate) struct OpenFile {
 
 impl OpenFile {
     pub fn new(schema: &TableSchema, file: &File, bytes: Bytes) -> Result<Self, ReadError> {
-        let size = bytes.len();
         let parquet = SerializedFileReader::new(bytes)?;
         let constant_epoch = (file.epochs.first == file.epochs.last).then_some(file.epochs.first);
         let columns = epoch_position(schema) + usize::from(constant_epoch.is_none());
@@ -32,22 +30,17 @@ impl OpenFile {
             return Err(ReadError::Undecodable(format!("{file:?} is not what the catalog says it is")));
         }
         let columns = stored_columns(schema).map(|_| None).collect();
-        Ok(Self { parquet: Some(parquet), bytes: size, rows: file.rows as usize, constant_epoch, columns })
+        Ok(Self { parquet: Some(parquet), rows: file.rows as usize, constant_epoch, columns })
     }
 
     /// Stands in for a file with these stored columns.
     pub fn of_columns(stored: Vec<Column>) -> Self {
         let rows = stored[0].len();
-        Self { parquet: None, bytes: 0, rows, constant_epoch: None, columns: stored.into_iter().map(Some).collect() }
+        Self { parquet: None, rows, constant_epoch: None, columns: stored.into_iter().map(Some).collect() }
     }
 
     pub fn rows(&self) -> usize {
         self.rows
-    }
-
-    /// The memory that it takes now.
-    pub fn bytes(&self) -> usize {
-        self.bytes + self.columns.iter().flatten().map(Column::bytes).sum::<usize>()
     }
 
     /// A stored column, if it has been [loaded](Self::load).

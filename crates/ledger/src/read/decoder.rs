@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{Bounds, File};
 
@@ -20,11 +21,13 @@ use crate::order::{latest_in_order, rank, tokens};
 
 /// Turns the reads of a [`Piece`](crate::Piece) into rows, on any thread.
 ///
-/// It holds about one file of each run.
+/// It holds about one file of each run. It can be serialized only until it has decoded something.
+#[derive(Serialize, Deserialize)]
 pub struct Decoder {
     selection: Arc<Selection>,
     tokens: Bounds<u32>,
     steps: VecDeque<Step>,
+    #[serde(skip)]
     sources: Vec<Source>,
 }
 
@@ -65,11 +68,6 @@ impl Decoder {
         let batch = self.gather(&picks)?;
         self.sources.retain(|source| !source.remaining.is_empty());
         Ok(batch)
-    }
-
-    /// The memory that it holds between calls.
-    pub fn bytes(&self) -> usize {
-        self.sources.iter().map(|source| source.file.bytes() + size_of_val(source.tokens.as_slice())).sum()
     }
 
     fn open(&self, recency: usize, entry: &File, bytes: Bytes, merges: bool) -> Result<Source, ReadError> {

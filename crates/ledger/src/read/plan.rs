@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use weir_catalog::Tokenizer;
 use weir_catalog::extents::Span;
 use weir_catalog::job::Epoch;
@@ -19,10 +20,11 @@ const STEP_ROWS: u64 = 64 * 1024;
 const STEP_BYTES: u64 = 4 << 20;
 const STEP_FILES: usize = 128;
 
-/// A part of a scan. It is `Send`, and does no I/O.
+/// A part of a scan. It does no I/O, and can be sent to another thread or process.
 ///
 /// Fetch each of `reads` with [`Snapshot::read`](crate::Snapshot::read), as far ahead as you like, and give the
 /// results to `decoder` in order.
+#[derive(Serialize, Deserialize)]
 pub struct Piece {
     /// What to fetch, a few megabytes at a time.
     pub reads: Vec<Vec<Span>>,
@@ -31,6 +33,7 @@ pub struct Piece {
 }
 
 /// What to take from the files of a table.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Selection {
     pub schema: Arc<TableSchema>,
     pub tokenizer: Tokenizer,
@@ -50,6 +53,7 @@ pub(crate) struct Stream {
 }
 
 /// Opens some files, and gives all rows that no later file can affect.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Step {
     /// Each with its place in its stream.
     pub files: Vec<(usize, File)>,

@@ -1,11 +1,12 @@
 //! Tables as readers see them.
 
+use serde::{Deserialize, Serialize};
 use weir_catalog::ledger::{ColumnSchema, ColumnType, EPOCH_OFFSETS, EPOCHS, TableSchema};
 
 use crate::file::{deleted_position, epoch_position};
 
 /// Something that can be scanned: a table, the `_changes` of a keyed table, `epochs` or `epoch_offsets`.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Relation {
     /// Its name in SQL.
     pub name: String,
@@ -24,6 +25,11 @@ pub struct Relation {
 }
 
 impl Relation {
+    /// Whether the rows of old epochs leave it.
+    pub fn expires(&self) -> bool {
+        self.is_changes
+    }
+
     /// The relations that a table gives.
     pub(super) fn all_of(schema: &TableSchema) -> impl Iterator<Item = Self> {
         [Self::current(schema)].into_iter().chain(schema.is_keyed().then(|| Self::changes(schema)))

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use weir_catalog::extents::Span;
 use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{Bounds, EPOCH_OFFSETS, EPOCHS, EpochRecord, File, Run, cover};
@@ -23,7 +24,7 @@ pub struct Snapshot {
 }
 
 /// Which rows and columns to read. Both filters are exact.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Scan {
     /// The name of a [`Relation`].
     pub relation: String,
@@ -37,8 +38,10 @@ pub struct Scan {
     pub pieces: usize,
 }
 
-/// A range of epochs, ends included. In a `_changes`, an end that has expired is an error.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// A range of epochs, ends included. In a `_changes`, one that starts at or before an expired epoch is an error.
+///
+/// So is one with no start, once any epoch has expired.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochFilter {
     /// The lowest epoch, if there is one.
     pub from: Option<Epoch>,
@@ -80,6 +83,11 @@ impl Snapshot {
     /// The oldest epoch whose changes are kept, or 0 before the first commit.
     pub fn oldest_kept(&self) -> Epoch {
         self.view.kept.first().copied().unwrap_or_default()
+    }
+
+    /// The latest epoch whose changes are gone, or 0 if none has expired.
+    pub fn latest_expired(&self) -> Epoch {
+        self.view.expired
     }
 
     /// The tables as of another epoch that was kept when this snapshot was taken.
@@ -187,7 +195,7 @@ impl Snapshot {
         let mut epochs =
             Bounds { first: from.unwrap_or_default(), last: through.unwrap_or(self.epoch).min(self.epoch) };
         let runs: Vec<&Arc<Run>> = if relation.is_changes {
-            [from, through].into_iter().flatten().try_for_each(|end| self.check_not_expired(end))?;
+            self.check_not_expired(epochs.first)?;
             epochs.first = epochs.first.max(self.oldest_kept());
             table.runs.iter().filter(|run| !run.id.merged && epochs.contains(run.id.epochs)).collect()
         } else if !table.schema.is_keyed() {

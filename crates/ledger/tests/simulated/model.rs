@@ -152,7 +152,7 @@ impl Model {
         let scan = Scan {
             relation: name,
             projection: simulation.chance(0.5).then_some(columns),
-            epochs: EpochFilter { from: end(), through: end() },
+            epochs: EpochFilter { from: end().or((lowest > 1).then_some(Epoch(lowest))), through: end() },
             key: (self.schema.is_keyed() && simulation.chance(0.3)).then(key),
             pieces: simulation.number(1..=5) as usize,
         };

@@ -252,11 +252,13 @@ fn an_expired_epoch_is_an_error_and_never_an_empty_answer() {
         assert!(matches!(snapshot.as_of(Epoch(4)), Err(ReadError::Expired { oldest_kept: Epoch(6), .. })));
         assert!(matches!(snapshot.as_of(Epoch(7)), Err(ReadError::NoSuchEpoch(_))));
         assert!(matches!(snapshot.as_of(Epoch(11)), Err(ReadError::NoSuchEpoch(_))));
-        for (from, through) in [(Some(4), Some(4)), (Some(4), None), (None, Some(4))] {
+        for (from, through) in [(Some(4), Some(4)), (Some(4), None), (None, Some(4)), (None, Some(8)), (None, None)] {
             let epochs = EpochFilter { from: from.map(Epoch), through: through.map(Epoch) };
             let rows = snapshot.rows(&Scan { epochs, ..Scan::of("latest_changes") }).await;
             assert!(matches!(rows, Err(ReadError::Expired { .. })), "{rows:?}");
         }
-        assert_eq!(integers(&snapshot, "latest_changes", &[2]).await, [[6], [8], [10]]);
+        let epochs = EpochFilter { from: Some(Epoch(5)), through: None };
+        let kept = snapshot.rows(&Scan { epochs, projection: Some(vec![2]), ..Scan::of("latest_changes") }).await;
+        assert_eq!(kept.unwrap(), [6, 8, 10].map(|epoch| [weir_ledger::Value::Integer(epoch)]));
     });
 }

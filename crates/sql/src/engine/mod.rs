@@ -1,12 +1,10 @@
-//! Runs queries with DataFusion, on threads of their own.
+//! Runs queries with DataFusion, on threads of their own, inside a backend.
 //!
 //! A query tells its connection that it is complete in so many words. If it panics instead, only its task unwinds, and
 //! the client gets an error: silence is never taken for the end of the rows.
 
 mod arithmetic;
 mod catalog;
-mod interrupt;
-mod memory;
 mod planner;
 mod subqueries;
 mod sum;
@@ -20,13 +18,12 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use datafusion::catalog::SchemaProvider;
 use futures::StreamExt;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
-use self::interrupt::Interrupt;
 use self::planner::{Planner, Query};
-use crate::Settings;
 use crate::error::{Result, SqlError, SqlState};
 use crate::values::{Column, Format, Parameter, RowEncoder};
 
@@ -34,7 +31,7 @@ use crate::values::{Column, Format, Parameter, RowEncoder};
 const PIECE_BYTES: usize = 256 << 10;
 const PIECES_AHEAD: usize = 2;
 /// Planning recurses as deeply as expressions nest. Untouched stack costs no memory.
-const STACK_BYTES: usize = 256 << 20;
+pub(crate) const STACK_BYTES: usize = 64 << 20;
 
 /// The ledger's tables at one epoch.
 pub(crate) type Tables = Arc<dyn SchemaProvider>;
@@ -48,7 +45,7 @@ pub(crate) struct Engine {
 }
 
 /// All that determines a query's answer, besides the tables.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Request {
     pub text: Arc<str>,
     /// The parameters' types, where the client gave them.
@@ -59,19 +56,21 @@ pub(crate) struct Request {
 }
 
 /// What a statement takes and gives.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Description {
     pub parameters: Vec<u32>,
     pub columns: Vec<Column>,
 }
 
 /// Rows, as whole `DataRow` messages.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Rows {
     pub messages: Bytes,
     pub count: usize,
 }
 
 /// What a query reports: first that it is planned, and then its rows.
+#[derive(Serialize, Deserialize)]
 pub(crate) enum Event {
     /// A query is `repeatable` if it would always give the same answer from the same tables.
     Planned {
@@ -82,40 +81,44 @@ pub(crate) enum Event {
         rows: Rows,
         last: bool,
     },
+    /// All that a statement reports if it is only described.
+    Described(Description),
 }
 
-/// A query under way. Dropping it stops the query.
+/// A query under way. Dropping it stops the query when that next yields, which may be never.
 pub(crate) struct Running {
     events: mpsc::Receiver<Result<Event>>,
     task: AbortHandle,
-    interrupt: Interrupt,
 }
 
 impl Engine {
-    pub fn new(settings: Settings) -> Self {
-        let thread_count = settings.query_threads;
-        let planner = Arc::new(LazyPlanner::new(Box::new(move || Planner::new(&settings))));
+    pub fn new(thread_count: usize) -> Self {
+        let planner = Arc::new(LazyPlanner::new(Box::new(move || Planner::new(thread_count))));
         Self { threads: OnceCell::new(), thread_count, planner }
     }
 
     pub fn run(&self, request: Request, tables: Tables) -> Running {
         let (sender, events) = mpsc::channel(PIECES_AHEAD);
-        let interrupt = Interrupt::default();
-        let (planner, watched) = (self.planner.clone(), interrupt.clone());
+        let planner = self.planner.clone();
         let task = self.threads().spawn(async move {
-            let query = planner.start(&request, tables, &watched);
+            let query = planner.start(&request, tables);
             if let Err(error) = async { answer(query.await?, &request.formats, &sender).await }.await {
                 // The connection may have gone.
                 let _ = sender.send(Err(error)).await;
             }
         });
-        Running { events, task: task.abort_handle(), interrupt }
+        Running { events, task: task.abort_handle() }
     }
 
     pub async fn describe(&self, text: Arc<str>, declared: Vec<u32>, tables: Tables) -> Result<Description> {
         let planner = self.planner.clone();
         let task = self.threads().spawn(async move { planner.describe(&text, &declared, tables).await });
         task.await.map_err(|_| panicked())?
+    }
+
+    /// Whether nothing is left of any query.
+    pub fn is_idle(&self) -> bool {
+        self.threads().metrics().num_alive_tasks() == 0
     }
 
     fn threads(&self) -> &Runtime {
@@ -132,7 +135,7 @@ impl Engine {
 
 impl Drop for Engine {
     fn drop(&mut self) {
-        // Merely dropping the threads would wait for them, which the Host's thread may not do.
+        // Merely dropping the threads would wait for them, which may be for ever.
         if let Some(threads) = self.threads.take() {
             threads.shutdown_background();
         }
@@ -178,7 +181,6 @@ impl Running {
 impl Drop for Running {
     fn drop(&mut self) {
         self.task.abort();
-        self.interrupt.raise();
     }
 }
 

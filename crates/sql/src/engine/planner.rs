@@ -7,7 +7,7 @@ use datafusion::catalog::{CatalogProvider, CatalogProviderList, MemoryCatalogPro
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{
     FunctionRegistry, SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext,
 };
@@ -20,11 +20,8 @@ use pgwire::api::Type;
 
 use super::arithmetic::CheckedArithmetic;
 use super::catalog::{self, SystemCatalog};
-use super::interrupt::Interrupt;
-use super::memory::SharedMemory;
 use super::sum::ExactSum;
 use super::{Description, Request, Tables, subqueries, syntax};
-use crate::Settings;
 use crate::error::{Result, SqlState};
 use crate::values::{Column, Parameter, array_type, postgres_type};
 use crate::variables::{DATABASE, SERVER_VERSION};
@@ -40,7 +37,6 @@ pub(super) struct Planner {
     /// Each query starts from a copy of this.
     template: SessionState,
     system: SystemCatalog,
-    memory: Arc<SharedMemory>,
 }
 
 pub(super) struct Query {
@@ -57,9 +53,8 @@ struct Parsed {
 }
 
 impl Planner {
-    pub fn new(settings: &Settings) -> Self {
-        let memory = SharedMemory::new(settings.memory_bytes, settings.memory_bytes_per_query);
-        Self { template: new_state(settings.query_threads), system: SystemCatalog::default(), memory }
+    pub fn new(threads: usize) -> Self {
+        Self { template: new_state(threads), system: SystemCatalog::default() }
     }
 
     pub async fn describe(&self, text: &str, declared: &[u32], tables: Tables) -> Result<Description> {
@@ -71,7 +66,7 @@ impl Planner {
         Ok(Description { parameters: types.iter().map(Type::oid).collect(), columns })
     }
 
-    pub async fn start(&self, request: &Request, tables: Tables, interrupt: &Interrupt) -> Result<Query> {
+    pub async fn start(&self, request: &Request, tables: Tables) -> Result<Query> {
         let mut parsed = self.parse(&request.text, tables).await?;
         let types = parsed.parameter_types(&request.types).await?;
         if types.len() != request.parameters.len() {
@@ -80,9 +75,13 @@ impl Planner {
         }
         let plan = parsed.plan(&types, &request.parameters).await?;
         let repeatable = is_repeatable(&plan)?;
-        let context = self.task_context(&parsed.state);
+        let context = Arc::new(
+            TaskContext::default()
+                .with_session_config(parsed.state.config().clone())
+                .with_runtime(parsed.state.runtime_env().clone()),
+        );
         let (context, state) = (&context, &parsed.state);
-        let run = |plan| async move { execute_stream(interrupt.physical_plan(&plan, state).await?, context.clone()) };
+        let run = |plan| async move { execute_stream(state.create_physical_plan(&plan).await?, context.clone()) };
         let batches = run(subqueries::evaluate_in_filters(plan, run).await?).await?;
         Ok(Query { columns: parsed.columns(&batches.schema())?, repeatable, batches })
     }
@@ -98,11 +97,6 @@ impl Planner {
         syntax::check(&statement)?;
         state.mark_start_execution();
         Ok(Parsed { names: syntax::name_columns(&mut statement), statement, state })
-    }
-
-    fn task_context(&self, state: &SessionState) -> Arc<TaskContext> {
-        let runtime = RuntimeEnv { memory_pool: self.memory.for_query(), ..(**state.runtime_env()).clone() };
-        Arc::new(TaskContext::default().with_session_config(state.config().clone()).with_runtime(Arc::new(runtime)))
     }
 }
 

@@ -43,7 +43,7 @@ async fn count_rows(engine: &Engine, text: &str, partitions: usize) -> Result<us
 
 #[tokio::test]
 async fn a_panic_is_an_error_and_never_a_short_answer() {
-    let engine = Engine::new(Settings::new(([127, 0, 0, 1], 0).into()));
+    let engine = Engine::new(2);
     for partitions in [1, 2] {
         for text in [
             "SELECT * FROM broken",

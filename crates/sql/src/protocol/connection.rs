@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{RecordBatch, StringArray};
 use datafusion::arrow::datatypes::DataType;
-use pgwire::messages::PgWireFrontendMessage as Incoming;
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use tokio::time::Instant;
@@ -14,12 +13,14 @@ use tokio::time::Instant;
 use super::cancel::Client;
 use super::extended::Named;
 use super::login::check_rights;
-use super::wire::Wire;
+use super::message::Incoming;
+use super::wire::{Wire, passed};
 use crate::cache::Answer;
 use crate::cursor::Cursor;
 use crate::engine::{Request, Rows};
-use crate::error::{Result, SqlError, SqlState};
+use crate::error::{Failure, Result, SqlState};
 use crate::node::Node;
+use crate::quota::Quota;
 use crate::session::Session;
 use crate::statement::Statement;
 use crate::values::{Column, RowEncoder};
@@ -28,6 +29,7 @@ use crate::variables::Variables;
 pub(super) struct Connection {
     pub link: Link,
     pub node: Rc<Node>,
+    pub quota: Rc<Quota>,
     pub session: Session,
     pub named: Named,
     /// After an error in the extended protocol, messages are skipped until the next `Sync`.
@@ -41,37 +43,21 @@ pub(super) struct Link {
     deadline: Option<Instant>,
 }
 
-pub(super) enum Failure {
-    Statement(SqlError),
-    Connection(io::Error),
-}
-
-impl From<SqlError> for Failure {
-    fn from(error: SqlError) -> Self {
-        Self::Statement(error)
-    }
-}
-
-impl From<io::Error> for Failure {
-    fn from(error: io::Error) -> Self {
-        Self::Connection(error)
-    }
-}
-
 impl Connection {
     pub fn new(wire: Wire, node: Rc<Node>, client: Client, variables: Variables) -> Self {
+        let quota = client.quota.clone();
         let link = Link { wire, client, deadline: None };
-        Self { link, node, session: Session::new(variables), named: Named::default(), skipping: false }
+        Self { link, node, quota, session: Session::new(variables), named: Named::default(), skipping: false }
     }
 
     pub async fn run(mut self) -> io::Result<()> {
         loop {
             match self.receive().await? {
-                Incoming::Terminate(_) => return Ok(()),
-                Incoming::Sync(_) => self.finish_exchange().await?,
+                Incoming::Terminate => return Ok(()),
+                Incoming::Sync => self.finish_exchange().await?,
                 _ if self.skipping => {}
-                Incoming::Query(query) => {
-                    let outcome = self.simple_query(&query.query).await;
+                Incoming::Query(text) => {
+                    let outcome = self.simple_query(text).await;
                     self.report(outcome)?;
                     self.finish_exchange().await?;
                 }
@@ -87,15 +73,10 @@ impl Connection {
     }
 
     async fn receive(&mut self) -> io::Result<Incoming> {
+        self.note_if_released();
         let wire = &mut self.link.wire;
         let was_idle = wire.is_drained();
-        let message = if self.session.status() == TransactionStatus::Idle && !self.named.has_portals() {
-            wire.receive().await?
-        } else if let Ok(message) = tokio::time::timeout(self.node.settings.stall_limit, wire.receive()).await {
-            message?
-        } else {
-            return Err(wire.close(SqlState::IDLE_IN_TRANSACTION.error("idle in a transaction for too long")).await);
-        };
+        let message = wire.receive().await?;
         if let Err(refusal) = check_rights(&self.link.client.caller) {
             return Err(wire.close(refusal).await);
         }
@@ -126,8 +107,8 @@ impl Connection {
         self.link.wire.flush().await
     }
 
-    async fn simple_query(&mut self, text: &str) -> Result<(), Failure> {
-        let statements = Statement::split(text)?;
+    async fn simple_query(&mut self, text: Vec<u8>) -> Result<(), Failure> {
+        let statements = self.split(text).await?;
         if statements.is_empty() {
             self.link.wire.send(EmptyQueryResponse::new());
         }
@@ -144,6 +125,11 @@ impl Connection {
         Ok(())
     }
 
+    pub async fn split(&mut self, text: Vec<u8>) -> Result<Vec<Statement>, Failure> {
+        self.start_clock();
+        self.link.wait(Statement::split_in_turn(text, &self.quota)).await
+    }
+
     /// Starts `statement` if it is one that gives rows. `request` has all but its text.
     pub async fn open(&mut self, statement: &Statement, request: Request) -> Result<Option<Cursor>, Failure> {
         self.session.admit(statement)?;
@@ -151,14 +137,24 @@ impl Connection {
         match statement {
             Statement::Query(text) => {
                 let view = self.link.wait(self.session.view(&self.node.source)).await?;
-                Ok(Some(self.link.wait(self.node.open(Request { text: text.clone(), ..request }, &view)).await?))
+                let request = Request { text: text.clone(), ..request };
+                Ok(Some(self.link.wait(self.node.open(request, view, self.quota.clone())).await?))
             }
             Statement::Show(name) => Ok(Some(self.show(name, &request)?)),
             _ => Ok(None),
         }
     }
 
+    /// Only letting go of every epoch renews the time for which the client may hold one.
+    fn note_if_released(&mut self) {
+        if !self.session.holds_epoch() && !self.named.has_portals() {
+            self.link.wire.held_until = None;
+        }
+    }
+
     pub fn start_clock(&mut self) {
+        self.note_if_released();
+        self.link.wire.held_until = Some(self.link.wire.deadline());
         self.link.deadline = self.session.variables().statement_timeout().map(|timeout| Instant::now() + timeout);
     }
 
@@ -221,20 +217,14 @@ impl Connection {
 }
 
 impl Link {
-    /// Waits for `work`, unless the client cancels it, hangs up, or has set a time limit that passes.
+    /// Waits for `work`, unless the client cancels it, hangs up, or a time limit passes.
     pub async fn wait<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T, Failure> {
-        let deadline = self.deadline;
-        let timed_out = async {
-            match deadline {
-                Some(deadline) => tokio::time::sleep_until(deadline).await,
-                None => std::future::pending().await,
-            }
-        };
         let cancelled = |cause| Err(SqlState::CANCELLED.error(format!("canceling statement due to {cause}")).into());
         tokio::select! {
             biased;
             () = self.client.cancelled() => cancelled("user request"),
-            () = timed_out => cancelled("statement timeout"),
+            () = passed(self.deadline) => cancelled("statement timeout"),
+            () = passed(self.wire.held_until) => Err(self.wire.close_as_late().await.into()),
             outcome = work => Ok(outcome?),
             () = self.wire.hung_up() => Err(io::Error::from(io::ErrorKind::ConnectionAborted).into()),
         }

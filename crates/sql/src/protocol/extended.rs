@@ -6,24 +6,25 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use datafusion::arrow::datatypes::DataType;
-use pgwire::messages::PgWireFrontendMessage as Incoming;
 use pgwire::messages::data::{NoData, ParameterDescription};
-use pgwire::messages::extendedquery::{
-    Bind, BindComplete, CloseComplete, Execute, Parse, ParseComplete, TARGET_TYPE_BYTE_PORTAL as PORTAL,
-    TARGET_TYPE_BYTE_STATEMENT as STATEMENT,
-};
+use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete};
 use pgwire::messages::response::EmptyQueryResponse;
 
-use super::connection::{Connection, Failure};
+use super::connection::Connection;
+use super::message::{Bind, Incoming, Parse, Target};
 use crate::cursor::Cursor;
 use crate::engine::Request;
-use crate::error::{Result, SqlError, SqlState};
+use crate::error::{Failure, Result, SqlError, SqlState};
+use crate::quota::Reservation;
 use crate::statement::Statement;
 use crate::values::{Column, Format, Parameter};
 
 const MAX_PREPARED_BYTES: usize = 8 << 20;
 /// What a prepared statement is taken to cost, beside its name, text and types.
 const PREPARED_OVERHEAD_BYTES: usize = 1024;
+/// The same for a portal, with its first few rows, and for each of its columns.
+const PORTAL_OVERHEAD_BYTES: usize = 16 << 10;
+const COLUMN_BYTES: usize = 128;
 const MAX_PORTALS: usize = 32;
 
 /// A connection's prepared statements and portals. The unnamed ones have the empty name.
@@ -38,13 +39,14 @@ struct Prepared {
     statement: Option<Statement>,
     /// Zero where the client left a parameter's type open.
     types: Vec<u32>,
-    size: usize,
+    size: Reservation,
 }
 
 struct Portal {
     prepared: Rc<Prepared>,
     formats: Vec<Format>,
     cursor: Option<Cursor>,
+    _size: Reservation,
 }
 
 impl Connection {
@@ -52,59 +54,52 @@ impl Connection {
         match message {
             Incoming::Parse(parse) => self.parse(parse).await?,
             Incoming::Bind(bind) => self.bind(bind).await?,
-            Incoming::Execute(execute) => self.execute(execute).await?,
-            Incoming::Describe(describe) if describe.target_type == STATEMENT => {
-                self.describe_statement(&describe.name.unwrap_or_default()).await?;
-            }
-            Incoming::Describe(describe) if describe.target_type == PORTAL => {
-                self.describe_portal(&describe.name.unwrap_or_default())?;
-            }
-            Incoming::Close(close) if matches!(close.target_type, STATEMENT | PORTAL) => {
-                self.named.close(close.target_type, &close.name.unwrap_or_default());
+            Incoming::Execute { portal, max_rows } => self.execute(portal, max_rows).await?,
+            Incoming::Describe(Target::Statement, name) => self.describe_statement(&name).await?,
+            Incoming::Describe(Target::Portal, name) => self.describe_portal(&name)?,
+            Incoming::Close(target, name) => {
+                self.named.close(target, &name);
                 self.link.wire.send(CloseComplete::new());
             }
-            Incoming::Flush(_) => self.link.wire.flush().await?,
-            _ => {
-                return Err(self
-                    .link
-                    .wire
-                    .close(SqlState::PROTOCOL_VIOLATION.error("unexpected message"))
-                    .await
-                    .into());
-            }
+            Incoming::Flush => self.link.wire.flush().await?,
+            Incoming::Query(_) | Incoming::Sync | Incoming::Terminate => unreachable!("the connection handles these"),
         }
         Ok(())
     }
 
-    async fn parse(&mut self, parse: Parse) -> Result<(), Failure> {
-        let name = parse.name.unwrap_or_default();
+    async fn parse(&mut self, Parse { name, text, mut types }: Parse) -> Result<(), Failure> {
         if name.is_empty() {
             self.named.statements.remove("");
         }
-        let mut statements = Statement::split(&parse.query)?;
+        let text_bytes = text.len();
+        let mut statements = self.split(text).await?;
         if statements.len() > 1 {
             return Err(SqlState::SYNTAX.error("cannot insert multiple commands into a prepared statement").into());
         }
-        let size = PREPARED_OVERHEAD_BYTES + name.len() + parse.query.len() + 4 * parse.type_oids.len();
-        let mut prepared = Prepared { statement: statements.pop(), types: parse.type_oids, size };
+        let statement = statements.pop();
         // The unnamed statement is about to be bound, which finds the same errors without planning twice.
         if !name.is_empty() {
-            prepared.types = self.describe(&prepared).await?.0;
+            types = self.describe(statement.as_ref(), types).await?.0;
         }
-        self.named.add_statement(name, prepared)?;
+        let size = self.quota.reserve(PREPARED_OVERHEAD_BYTES + name.len() + text_bytes + size_of_val(&types[..]))?;
+        self.named.add_statement(name, Prepared { statement, types, size })?;
         self.link.wire.send(ParseComplete::new());
         Ok(())
     }
 
     /// The types of the parameters, and the columns if the statement gives rows.
-    async fn describe(&mut self, prepared: &Prepared) -> Result<(Vec<u32>, Option<Vec<Column>>), Failure> {
-        let types = prepared.types.clone();
-        prepared.statement.iter().try_for_each(|statement| self.session.admit(statement))?;
+    async fn describe(
+        &mut self,
+        statement: Option<&Statement>,
+        types: Vec<u32>,
+    ) -> Result<(Vec<u32>, Option<Vec<Column>>), Failure> {
+        statement.iter().try_for_each(|statement| self.session.admit(statement))?;
         self.start_clock();
-        match &prepared.statement {
+        match statement {
             Some(Statement::Query(text)) => {
                 let view = self.link.wait(self.session.view(&self.node.source)).await?;
-                let description = self.link.wait(self.node.describe(text.clone(), types, &view)).await?;
+                let description =
+                    self.link.wait(self.node.describe(text.clone(), types, view, self.quota.clone())).await?;
                 Ok((description.parameters, Some(description.columns)))
             }
             Some(Statement::Show(name)) => Ok((types, Some(vec![Column::new(name, &DataType::Utf8)]))),
@@ -113,7 +108,8 @@ impl Connection {
     }
 
     async fn describe_statement(&mut self, name: &str) -> Result<(), Failure> {
-        let (types, columns) = self.describe(&*self.named.statement(name)?).await?;
+        let prepared = self.named.statement(name)?;
+        let (types, columns) = self.describe(prepared.statement.as_ref(), prepared.types.clone()).await?;
         self.link.wire.send(ParameterDescription::new(types));
         match columns {
             Some(columns) => self.link.wire.send_columns(&columns, &[]),
@@ -132,23 +128,25 @@ impl Connection {
     }
 
     async fn bind(&mut self, bind: Bind) -> Result<(), Failure> {
-        let prepared = self.named.statement(bind.statement_name.as_deref().unwrap_or_default())?;
-        let formats = formats(&bind.result_column_format_codes)?;
-        let (types, parameters) = (prepared.types.clone(), parameters(&bind)?);
+        let prepared = self.named.statement(&bind.statement)?;
+        let formats = formats(&bind.result_formats)?;
+        let (types, parameters) = (prepared.types.clone(), parameters(&bind.parameter_formats, bind.parameters)?);
         let request = Request { types, parameters, formats: formats.clone(), ..Request::default() };
-        let name = bind.portal_name.unwrap_or_default();
+        let name = bind.portal;
         self.named.make_room_for_portal(&name)?;
         let cursor = match &prepared.statement {
             Some(statement) => self.open(statement, request).await?,
             None => None,
         };
-        self.named.portals.insert(name, Portal { prepared, formats, cursor });
+        let columns = cursor.as_ref().map_or(0, |cursor| cursor.columns.len());
+        let size = self.quota.reserve(PORTAL_OVERHEAD_BYTES + name.len() + formats.len() + columns * COLUMN_BYTES)?;
+        self.named.portals.insert(name, Portal { prepared, formats, cursor, _size: size });
         self.link.wire.send(BindComplete::new());
         Ok(())
     }
 
-    async fn execute(&mut self, execute: Execute) -> Result<(), Failure> {
-        let name = execute.name.unwrap_or_default();
+    async fn execute(&mut self, name: String, max_rows: i32) -> Result<(), Failure> {
+        self.start_clock();
         // A portal that fails is not put back, so that nobody reads on past the rows that it lost.
         let mut portal = self.named.portals.remove(&name).ok_or_else(|| unknown_portal(&name))?;
         let Some(statement) = &portal.prepared.statement else {
@@ -159,8 +157,7 @@ impl Connection {
         let Some(cursor) = &mut portal.cursor else {
             return Ok(self.control(statement)?);
         };
-        let limit = usize::try_from(execute.max_rows).ok().filter(|limit| *limit > 0).unwrap_or(usize::MAX);
-        self.start_clock();
+        let limit = usize::try_from(max_rows).ok().filter(|limit| *limit > 0).unwrap_or(usize::MAX);
         self.send_rows(statement, cursor, limit).await?;
         self.named.portals.insert(name, portal);
         Ok(())
@@ -187,10 +184,10 @@ impl Named {
         Ok("DEALLOCATE")
     }
 
-    fn close(&mut self, target: u8, name: &str) {
+    fn close(&mut self, target: Target, name: &str) {
         match target {
-            STATEMENT => drop(self.statements.remove(name)),
-            _ => drop(self.portals.remove(name)),
+            Target::Statement => drop(self.statements.remove(name)),
+            Target::Portal => drop(self.portals.remove(name)),
         }
     }
 
@@ -203,7 +200,9 @@ impl Named {
         if self.statements.contains_key(&name) {
             return Err(SqlState::DUPLICATE_STATEMENT.error(format!("prepared statement \"{name}\" already exists")));
         }
-        if !name.is_empty() && self.statements.values().map(|known| known.size).sum::<usize>() > MAX_PREPARED_BYTES {
+        if !name.is_empty()
+            && self.statements.values().map(|known| known.size.num_permits()).sum::<usize>() > MAX_PREPARED_BYTES
+        {
             return Err(SqlState::LIMIT_EXCEEDED.error("too many prepared statements; close some"));
         }
         self.statements.insert(name, Rc::new(prepared));
@@ -228,12 +227,11 @@ fn unknown_portal(name: &str) -> SqlError {
     SqlState::UNKNOWN_PORTAL.error(format!("portal \"{name}\" does not exist"))
 }
 
-fn parameters(bind: &Bind) -> Result<Vec<Parameter>> {
-    let formats = formats(&bind.parameter_format_codes)?;
-    Format::check_count(&formats, bind.parameters.len())?;
-    // A copy, or the cache could keep a whole input buffer alive.
-    let values = bind.parameters.iter().map(|value| value.as_deref().map(Box::from));
-    Ok(values.enumerate().map(|(index, value)| Parameter { format: Format::of(&formats, index), value }).collect())
+fn parameters(codes: &[i16], values: Vec<Option<Box<[u8]>>>) -> Result<Vec<Parameter>> {
+    let formats = formats(codes)?;
+    Format::check_count(&formats, values.len())?;
+    let parameter = |(index, value)| Parameter { format: Format::of(&formats, index), value };
+    Ok(values.into_iter().enumerate().map(parameter).collect())
 }
 
 fn formats(codes: &[i16]) -> Result<Vec<Format>> {

@@ -1,9 +1,10 @@
-//! The PostgreSQL protocol, version 3.0. `pgwire` encodes and decodes the messages; the conversation is ours.
+//! The PostgreSQL protocol, version 3.0. `pgwire` encodes what we send; the rest is ours.
 
 mod cancel;
 mod connection;
 mod extended;
 mod login;
+mod message;
 mod startup;
 mod wire;
 
@@ -56,7 +57,7 @@ pub(crate) async fn accept(listener: TcpListener, node: Rc<Node>) -> Infallible 
 
 async fn receive(socket: TcpStream, peer: SocketAddr, node: Rc<Node>, door: Rc<Door>) {
     let note = move |error: io::Error| tracing::debug!("the connection from {peer} ended: {error}");
-    let greeting = door.greet(Wire::new(socket, node.settings.stall_limit), node.host.random() as i32);
+    let greeting = door.greet(Wire::new(socket, node.settings.hold_limit), node.host.random() as i32);
     match tokio::time::timeout(STARTUP_LIMIT, greeting).await.unwrap_or_else(|late| Err(late.into())) {
         Ok(Some((wire, client, variables))) => {
             let connection = Connection::new(wire, node.clone(), client, variables);

@@ -4,23 +4,22 @@ use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 
+use pgwire::messages::ProtocolVersion;
 use pgwire::messages::response::{ReadyForQuery, SslResponse, TransactionStatus};
-use pgwire::messages::startup::{
-    Authentication, BackendKeyData, NegotiateProtocolVersion, ParameterStatus, SecretKey, Startup,
-};
-use pgwire::messages::{PgWireFrontendMessage, ProtocolVersion, SslNegotiationMetaMessage};
+use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, ParameterStatus, SecretKey};
 use weir_runtime::{Credentials, Standing};
 use weir_security::{Caller, USERS_FILE, Users};
 
 use super::cancel::{Client, Clients};
 use super::login::{check_rights, log_in};
+use super::message::{Opening, Startup};
 use super::wire::Wire;
 use crate::error::{Result, SqlState};
 use crate::node::Node;
 use crate::variables::{DATABASE, REPORTED, USER, Variables};
 
-/// Places beyond the limit on clients, so that users cannot lock the cluster's own console out.
-const RESERVED_PLACES: usize = 20;
+/// What each user gets even on a full node, so that none can lock out another, or the cluster's own console.
+const GUARANTEED_PLACES: usize = 20;
 
 /// Decides who gets in.
 pub(super) struct Door {
@@ -42,22 +41,17 @@ impl Door {
         let mut standing = None;
         let startup = loop {
             match (wire.receive_opening().await?, &self.lock) {
-                (PgWireFrontendMessage::SslNegotiation(SslNegotiationMetaMessage::PostgresSsl(_)), Some((own, _)))
-                    if standing.is_none() =>
-                {
+                (Opening::AskForTls, Some((own, _))) if standing.is_none() => {
                     let (encrypted, found) = wire.encrypt(own).await?;
                     (wire, standing) = (encrypted, Some(found));
                 }
                 // One byte declines both TLS and GSS.
-                (PgWireFrontendMessage::SslNegotiation(_), _) => wire.send(SslResponse::Refuse),
-                (PgWireFrontendMessage::CancelRequest(request), _) => {
-                    if let Some(secret) = request.secret_key.as_i32() {
-                        self.clients.cancel(request.pid, secret);
-                    }
+                (Opening::AskForTls | Opening::AskForGss, _) => wire.send(SslResponse::Refuse),
+                (Opening::Cancel { client, secret }, _) => {
+                    self.clients.cancel(client, secret);
                     return Ok(None);
                 }
-                (PgWireFrontendMessage::Startup(startup), _) => break startup,
-                _ => return Err(wire.close(SqlState::PROTOCOL_VIOLATION.error("expected a startup message")).await),
+                (Opening::Startup(startup), _) => break startup,
             }
             wire.flush().await?;
         };
@@ -96,8 +90,7 @@ impl Door {
             return Err(SqlState::UNKNOWN_DATABASE.error(format!("the ledger's only database is \"{DATABASE}\"")));
         }
         let variables = initial_variables(&startup.parameters)?;
-        let is_machine = self.lock.is_some() && matches!(caller, Caller::Trusted);
-        let client = self.clients.admit(caller, secret, self.limit + if is_machine { RESERVED_PLACES } else { 0 });
+        let client = self.clients.admit(caller, secret, self.limit, GUARANTEED_PLACES.min(self.limit));
         let client =
             client.ok_or_else(|| SqlState::TOO_MANY_CONNECTIONS.error("too many clients; try another node"))?;
 
@@ -112,11 +105,11 @@ impl Door {
 }
 
 fn agree_on_version(wire: &mut Wire, startup: &Startup) -> Result<()> {
-    if startup.protocol_number_major != 3 {
+    if startup.major_version != 3 {
         return Err(SqlState::NOT_SUPPORTED.error("the ledger speaks version 3 of the protocol"));
     }
     let extensions: Vec<_> = startup.parameters.keys().filter(|name| name.starts_with("_pq_.")).cloned().collect();
-    if startup.protocol_number_minor > 0 || !extensions.is_empty() {
+    if startup.minor_version > 0 || !extensions.is_empty() {
         wire.send(NegotiateProtocolVersion::new(ProtocolVersion::PROTOCOL3_0.into(), extensions));
     }
     Ok(())

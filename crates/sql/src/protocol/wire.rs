@@ -1,25 +1,24 @@
 //! Messages in and out of one socket.
 
 use std::io;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use pgwire::messages::Message;
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use pgwire::messages::response::{ErrorResponse, SslResponse};
-use pgwire::messages::startup::{GssEncRequest, SslRequest};
-use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use weir_runtime::{Credentials, Standing};
 
+use super::message::{Incoming, Opening};
 use crate::error::{SqlError, SqlState};
 use crate::values::{Column, Format};
 
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 const MAX_STARTUP_BYTES: usize = 10_000;
-const MAX_ERROR_CHARACTERS: usize = 2000;
 const READ_BYTES: usize = 4096;
 const FLUSH_BYTES: usize = 32 << 10;
 
@@ -27,7 +26,9 @@ pub(super) struct Wire {
     socket: Box<dyn Socket>,
     input: BytesMut,
     output: BytesMut,
-    stall_limit: Duration,
+    hold_limit: Duration,
+    /// While the client holds an epoch, when it must have let go. No wait goes beyond that.
+    pub held_until: Option<Instant>,
 }
 
 /// A connection, bare or inside TLS.
@@ -36,8 +37,8 @@ trait Socket: AsyncRead + AsyncWrite + Unpin {}
 impl<S: AsyncRead + AsyncWrite + Unpin> Socket for S {}
 
 impl Wire {
-    pub fn new(socket: TcpStream, stall_limit: Duration) -> Self {
-        Self { socket: Box::new(socket), input: BytesMut::new(), output: BytesMut::new(), stall_limit }
+    pub fn new(socket: TcpStream, hold_limit: Duration) -> Self {
+        Self { socket: Box::new(socket), input: BytesMut::new(), output: BytesMut::new(), hold_limit, held_until: None }
     }
 
     /// Agrees to a request for TLS, and shakes hands.
@@ -62,20 +63,20 @@ impl Wire {
         Ok(frame.split_off(5).freeze())
     }
 
-    /// One of the messages that open a connection, which have no type byte.
-    pub async fn receive_opening(&mut self) -> io::Result<PgWireFrontendMessage> {
-        let mut frame = self.receive_frame(0, MAX_STARTUP_BYTES).await?;
-        let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
-        context.awaiting_frontend_ssl =
-            SslRequest::is_ssl_request_packet(&frame) || GssEncRequest::is_gss_enc_request_packet(&frame);
-        self.decode(&mut frame, &context).await
+    pub async fn receive_opening(&mut self) -> io::Result<Opening> {
+        let frame = self.receive_frame(0, MAX_STARTUP_BYTES).await?;
+        self.close_if_malformed(Opening::decode(&frame[4..])).await
     }
 
-    pub async fn receive(&mut self) -> io::Result<PgWireFrontendMessage> {
-        let mut frame = self.receive_frame(1, MAX_MESSAGE_BYTES).await?;
-        let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
-        (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
-        self.decode(&mut frame, &context).await
+    pub async fn receive(&mut self) -> io::Result<Incoming> {
+        // A client that sends without a pause must not keep the thread.
+        tokio::task::consume_budget().await;
+        let frame = tokio::select! {
+            biased;
+            () = passed(self.held_until) => return Err(self.close_as_late().await),
+            frame = self.receive_frame(1, MAX_MESSAGE_BYTES) => frame?,
+        };
+        self.close_if_malformed(Incoming::decode(frame[0], &frame[5..])).await
     }
 
     async fn receive_frame(&mut self, length_at: usize, limit: usize) -> io::Result<BytesMut> {
@@ -99,11 +100,10 @@ impl Wire {
         Ok(())
     }
 
-    async fn decode(&mut self, frame: &mut BytesMut, context: &DecodeContext) -> io::Result<PgWireFrontendMessage> {
-        // pgwire panics on a message that is shorter than its fields say. It is given that one message alone.
-        match catch_unwind(AssertUnwindSafe(|| PgWireFrontendMessage::decode(frame, context))) {
-            Ok(Ok(Some(message))) if frame.is_empty() => Ok(message),
-            _ => Err(self.close(SqlState::PROTOCOL_VIOLATION.error("malformed message")).await),
+    async fn close_if_malformed<T>(&mut self, message: Option<T>) -> io::Result<T> {
+        match message {
+            Some(message) => Ok(message),
+            None => Err(self.close(SqlState::PROTOCOL_VIOLATION.error("malformed or unexpected message")).await),
         }
     }
 
@@ -133,9 +133,9 @@ impl Wire {
     }
 
     fn send_report(&mut self, severity: &str, error: &SqlError) {
-        let message = error.message.chars().filter(|character| *character != '\0').take(MAX_ERROR_CHARACTERS).collect();
+        let message = error.message.chars().filter(|character| *character != '\0').collect();
         let fields =
-            [(b'S', severity), (b'V', severity), (b'C', error.state.0)].map(|(code, text)| (code, text.into()));
+            [(b'S', severity), (b'V', severity), (b'C', error.state.code())].map(|(code, text)| (code, text.into()));
         self.send(ErrorResponse::new(fields.into_iter().chain([(b'M', message)]).collect()));
     }
 
@@ -154,7 +154,7 @@ impl Wire {
             return Ok(());
         }
         let mut both = Buf::chain(&self.output[..], messages);
-        tokio::time::timeout(self.stall_limit, write(&mut self.socket, &mut both)).await??;
+        timeout_at(self.deadline(), write(&mut self.socket, &mut both)).await??;
         self.output.clear();
         Ok(())
     }
@@ -165,7 +165,18 @@ impl Wire {
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {
-        tokio::time::timeout(self.stall_limit, write(&mut self.socket, &mut self.output)).await?
+        timeout_at(self.deadline(), write(&mut self.socket, &mut self.output)).await?
+    }
+
+    /// When the client must let go of what it holds, or would have to if it took hold now.
+    pub fn deadline(&self) -> Instant {
+        self.held_until.unwrap_or_else(|| Instant::now() + self.hold_limit)
+    }
+
+    /// Ends the connection of a client whose deadline has passed.
+    pub async fn close_as_late(&mut self) -> io::Error {
+        let message = format!("a transaction or a statement may last {:?}; read in shorter ones", self.hold_limit);
+        self.close(SqlState::HELD_TOO_LONG.error(message)).await
     }
 
     /// Tells the client why its connection ends, and returns the error that ends it.
@@ -179,4 +190,12 @@ async fn write(socket: &mut Box<dyn Socket>, bytes: &mut impl Buf) -> io::Result
     socket.write_all_buf(bytes).await?;
     // TLS may hold the end back. For a bare socket this does nothing.
     socket.flush().await
+}
+
+/// Ends at `deadline`, if there is one.
+pub(super) async fn passed(deadline: Option<Instant>) {
+    match deadline {
+        Some(deadline) => tokio::time::sleep_until(deadline).await,
+        None => std::future::pending().await,
+    }
 }

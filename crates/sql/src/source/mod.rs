@@ -1,31 +1,31 @@
 //! The ledger, as DataFusion's tables.
 //!
-//! A snapshot cannot leave the Host's thread. So a query borrows it through a channel: it asks for plans and for bytes,
-//! and decodes them on its own threads.
+//! A snapshot stays in the node. A query borrows it: it asks for plans and for bytes, and decodes them in its backend.
 
 mod columns;
+mod expiry;
 mod filters;
 mod table;
 
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use tokio::sync::{mpsc, oneshot};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use weir_catalog::extents::Span;
-use weir_ledger::{Epoch, Piece, ReadError, Reader, Scan, Snapshot};
-use weir_runtime::{Host, Task};
+use weir_ledger::{Epoch, Piece, ReadError, Reader, Relation, Scan, Snapshot};
+use weir_runtime::Host;
 
-use self::table::LedgerTables;
-use crate::engine::Tables;
+pub(crate) use self::table::LedgerTables;
 use crate::error::{Result, SqlError, SqlState};
+use crate::variables::{EXPIRED_CHANGES, Reading};
 
 /// How long a statement waits to learn the newest epoch. Enough for an election.
 const HEAD_PATIENCE: Duration = Duration::from_secs(2);
 /// How long it waits for a few megabytes. Enough to give up on two silent stores and ask the third.
 const READ_PATIENCE: Duration = Duration::from_secs(20);
-const ERRANDS_AT_ONCE: usize = 16;
 
 pub(crate) struct Source {
     host: Host,
@@ -36,6 +36,7 @@ pub(crate) struct Source {
 pub(crate) struct View {
     host: Host,
     snapshot: Snapshot,
+    skips_expired: bool,
 }
 
 /// Views of equal versions give equal answers.
@@ -43,6 +44,7 @@ pub(crate) struct View {
 pub(crate) struct Version {
     catalog: u64,
     epoch: Epoch,
+    skips_expired: bool,
 }
 
 impl Source {
@@ -50,94 +52,113 @@ impl Source {
         Self { host, reader }
     }
 
-    /// The tables as of `epoch`, or else as of the newest epoch that anybody has seen.
-    pub async fn view(&self, epoch: Option<u64>) -> Result<View> {
+    /// The tables as of the epoch that `reading` names, or else as of the newest epoch that anybody has seen.
+    pub async fn view(&self, reading: Reading) -> Result<View> {
         let newest = self.host.timeout(HEAD_PATIENCE, self.reader.snapshot()).await;
         let newest = newest.map_err(|_| unavailable("confirm the newest epoch"))?;
-        let snapshot = match epoch {
-            Some(epoch) => newest.as_of(Epoch(epoch))?,
+        let snapshot = match reading.epoch {
+            Some(epoch) => newest.as_of(Epoch(epoch)).map_err(read_failed)?,
             None => newest,
         };
-        Ok(View { host: self.host.clone(), snapshot })
+        Ok(View { host: self.host.clone(), snapshot, skips_expired: reading.skips_expired })
     }
 }
 
 impl View {
     pub fn version(&self) -> Version {
-        Version { catalog: self.snapshot.version(), epoch: self.snapshot.epoch() }
+        Version { catalog: self.snapshot.version(), epoch: self.snapshot.epoch(), skips_expired: self.skips_expired }
     }
 
-    /// The tables for one query. They can be read for as long as the task is kept.
-    pub fn lend(&self) -> (Tables, Task) {
-        let (sender, mut errands) = mpsc::channel::<Errand>(ERRANDS_AT_ONCE);
-        let (host, snapshot) = (self.host.clone(), self.snapshot.clone());
-        let task = self.host.spawn(async move {
-            let errands = futures::stream::poll_fn(|context| errands.poll_recv(context));
-            errands.for_each_concurrent(ERRANDS_AT_ONCE, |errand| errand.run(&host, &snapshot)).await;
-        });
-        (Arc::new(LedgerTables::new(self.snapshot.relations().clone(), Loan(sender))), task)
+    pub fn contents(&self) -> Contents {
+        let relations = self.snapshot.relations().clone();
+        Contents { relations, expired: self.snapshot.latest_expired(), skips_expired: self.skips_expired }
+    }
+
+    pub async fn fetch(&self, errand: Errand) -> Result<Fetched> {
+        let work = async {
+            match errand {
+                Errand::Plan(scan) => self.snapshot.plan(&scan).await.map(Fetched::Pieces),
+                Errand::Read(spans) => self.snapshot.read(&spans).await.map(Fetched::Files),
+            }
+        };
+        match self.host.timeout(READ_PATIENCE, work).await {
+            Ok(Err(ReadError::Expired { oldest_kept: Epoch(oldest), .. })) => Err(SqlState::EXPIRED.error(format!(
+                "the query may need changes that have expired. Those from epoch {oldest} on are kept: compare `epoch` \
+                 with a number or a subquery, as in WHERE epoch >= {oldest}, or SET {EXPIRED_CHANGES} = 'skip'"
+            ))),
+            Ok(outcome) => outcome.map_err(read_failed),
+            Err(_) => Err(unavailable("reach the ledger's files")),
+        }
     }
 }
 
-/// A query thread's way to a snapshot.
-#[derive(Clone, Debug)]
-struct Loan(mpsc::Sender<Errand>);
+/// What a query must know of a [`View`] to be planned.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Contents {
+    relations: Arc<[Relation]>,
+    /// The latest epoch whose changes are gone.
+    expired: Epoch,
+    skips_expired: bool,
+}
 
-type Reply<T> = oneshot::Sender<Result<T>>;
+/// What a query asks of its [`View`].
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Errand {
+    Plan(Scan),
+    Read(Vec<Span>),
+}
 
-enum Errand {
-    Plan(Scan, Reply<Vec<Piece>>),
-    Read(Vec<Span>, Reply<Vec<Bytes>>),
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Fetched {
+    Pieces(Vec<Piece>),
+    Files(Vec<Bytes>),
+}
+
+/// Takes errands to a [`View`].
+pub(crate) trait Lender: Send + Sync {
+    fn ask(&self, errand: Errand) -> oneshot::Receiver<Result<Fetched>>;
+}
+
+/// A query's way to a snapshot.
+#[derive(Clone)]
+struct Loan(Arc<dyn Lender>);
+
+impl fmt::Debug for Loan {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Loan").finish_non_exhaustive()
+    }
 }
 
 impl Loan {
     async fn plan(&self, scan: Scan) -> Result<Vec<Piece>> {
-        self.ask(|reply| Errand::Plan(scan, reply)).await
+        let Fetched::Pieces(pieces) = self.ask(Errand::Plan(scan)).await? else { unreachable!("a plan has pieces") };
+        Ok(pieces)
     }
 
     async fn read(self, spans: Vec<Span>) -> Result<Vec<Bytes>> {
         if spans.is_empty() {
             return Ok(Vec::new());
         }
-        self.ask(|reply| Errand::Read(spans, reply)).await
+        let Fetched::Files(files) = self.ask(Errand::Read(spans)).await? else { unreachable!("a read gives files") };
+        Ok(files)
     }
 
-    async fn ask<T>(&self, errand: impl FnOnce(Reply<T>) -> Errand) -> Result<T> {
-        let ended = || SqlState::CANCELLED.error("the query has ended");
-        let (reply, answer) = oneshot::channel();
-        self.0.send(errand(reply)).await.map_err(|_| ended())?;
-        answer.await.map_err(|_| ended())?
+    async fn ask(&self, errand: Errand) -> Result<Fetched> {
+        self.0.ask(errand).await.expect("every errand is answered, or the backend ends")
     }
-}
-
-impl Errand {
-    async fn run(self, host: &Host, snapshot: &Snapshot) {
-        match self {
-            Self::Plan(scan, reply) => answer(host, snapshot.plan(&scan), reply).await,
-            Self::Read(spans, reply) => answer(host, snapshot.read(&spans), reply).await,
-        }
-    }
-}
-
-async fn answer<T>(host: &Host, work: impl Future<Output = Result<T, ReadError>>, reply: Reply<T>) {
-    let outcome = host.timeout(READ_PATIENCE, work).await.map_err(|_| unavailable("reach the ledger's files"));
-    // A query with a LIMIT stops listening early.
-    let _ = reply.send(outcome.and_then(|outcome| Ok(outcome?)));
 }
 
 fn unavailable(action: &str) -> SqlError {
     SqlState::UNAVAILABLE.error(format!("this node cannot {action}; it may be cut off, so try another node"))
 }
 
-impl From<ReadError> for SqlError {
-    fn from(error: ReadError) -> Self {
-        let state = match error {
-            ReadError::Expired { .. } => SqlState::EXPIRED,
-            ReadError::NoSuchEpoch(_) => SqlState::INVALID_SETTING,
-            ReadError::NoSuchTable(_) => SqlState::UNKNOWN_TABLE,
-            ReadError::InvalidScan(_) => SqlState::LIMIT_EXCEEDED,
-            ReadError::Store(_) | ReadError::Undecodable(_) => SqlState::UNREADABLE,
-        };
-        state.error(error.to_string())
-    }
+fn read_failed(error: ReadError) -> SqlError {
+    let state = match error {
+        ReadError::Expired { .. } => SqlState::EXPIRED,
+        ReadError::NoSuchEpoch(_) => SqlState::INVALID_SETTING,
+        ReadError::NoSuchTable(_) => SqlState::UNKNOWN_TABLE,
+        ReadError::InvalidScan(_) => SqlState::LIMIT_EXCEEDED,
+        ReadError::Store(_) | ReadError::Undecodable(_) => SqlState::UNREADABLE,
+    };
+    state.error(error.to_string())
 }

@@ -8,6 +8,7 @@ mod rows;
 
 use datafusion::arrow::datatypes::DataType;
 use pgwire::api::Type;
+use serde::{Deserialize, Serialize};
 
 pub(crate) use self::parameters::{Parameter, array_type, exact_number};
 pub(crate) use self::rows::RowEncoder;
@@ -18,7 +19,7 @@ const DAYS_FROM_1970_TO_2000: i32 = 10_957;
 const MICROS_FROM_1970_TO_2000: i64 = DAYS_FROM_1970_TO_2000 as i64 * 86_400_000_000;
 
 /// How a value is written on the wire.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Format {
     Text = 0,
     Binary = 1,
@@ -40,9 +41,10 @@ impl Format {
 }
 
 /// A column of a result.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Column {
     pub name: String,
+    #[serde(with = "as_oid")]
     pub kind: Type,
     /// PostgreSQL's packing of a `NUMERIC`'s precision and scale, or -1.
     pub modifier: i32,
@@ -63,6 +65,21 @@ impl Column {
             Type::INTERVAL => 16,
             _ => -1,
         }
+    }
+}
+
+mod as_oid {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::Type;
+
+    pub fn serialize<S: Serializer>(kind: &Type, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u32(kind.oid())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Type, D::Error> {
+        Type::from_oid(u32::deserialize(deserializer)?).ok_or_else(|| D::Error::custom("no type has this id"))
     }
 }
 

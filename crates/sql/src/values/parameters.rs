@@ -6,12 +6,13 @@ use bytes::Buf;
 use datafusion::arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
 use datafusion::sql::sqlparser::ast::{Array, CastKind, DataType, ExactNumberInfo, Expr, TimezoneInfo, Value};
 use pgwire::api::Type;
+use serde::{Deserialize, Serialize};
 
 use super::{DAYS_FROM_1970_TO_2000, Format, MICROS_FROM_1970_TO_2000, numeric};
 use crate::error::{Result, SqlError, SqlState};
 
 /// A parameter's value, as the client sent it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Parameter {
     pub format: Format,
     pub value: Option<Box<[u8]>>,

@@ -88,6 +88,8 @@ fn no_crowd_shuts_the_ledgers_port_to_the_cluster() {
             readers.push(connect(&cluster, &reader).await.unwrap());
         }
         assert_eq!(connect(&cluster, &reader).await.err().unwrap().code(), Some(&SqlState::TOO_MANY_CONNECTIONS));
+        let other = format!("user=admin password={}", cluster.password("admin"));
+        connect(&cluster, &other).await.expect("one user cannot take every place");
         for _ in 0..1030 {
             silent.push(TcpStream::connect(node.to_string()).await.unwrap());
         }

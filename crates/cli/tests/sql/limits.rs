@@ -1,0 +1,168 @@
+//! Whatever a statement or a message costs, the node and its other clients do not pay for it.
+
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::time::{Duration, Instant};
+
+use weir_cluster::Role;
+use weir_meta::{Identity, Meta};
+use weir_store::Store;
+
+use super::client::Client;
+use super::fixture::Fixture;
+
+/// Short statements on which the parser, the planner or the optimizer would work for days.
+fn dear_to_plan() -> [String; 3] {
+    let doubled =
+        |level: usize| format!(", t{} AS (SELECT n FROM t{level} UNION ALL SELECT n FROM t{level})", level + 1);
+    let pairs = |level: usize| format!(", t{} AS (SELECT a.n FROM t{level} a, t{level} b)", level + 1);
+    [
+        format!("SELECT {}1", "position(".repeat(40)),
+        format!("WITH t0 AS (SELECT 1 AS n){} SELECT * FROM t40", (0..40).map(doubled).collect::<String>()),
+        format!("WITH t0 AS (SELECT 1 AS n){} SELECT * FROM t40", (0..40).map(pairs).collect::<String>()),
+    ]
+}
+
+#[test]
+fn planning_ends_with_its_timeout_or_its_client() {
+    let fixture = Fixture::small();
+    for sql in dear_to_plan() {
+        let mut client = fixture.client();
+        client.rows("SET statement_timeout = 300");
+        assert!(client.query(&sql).error.is_some());
+        // A named statement is planned when it is prepared.
+        let mut leaver = fixture.client();
+        leaver.send('P', format!("named\0{sql}\0\0\0").as_bytes());
+        std::thread::sleep(Duration::from_millis(300));
+        drop(leaver);
+        fixture.wait_until_idle();
+    }
+}
+
+#[test]
+fn planning_has_a_limit_of_its_own_and_holds_up_nobody() {
+    let fixture = Fixture::small();
+    let [sql, ..] = dear_to_plan();
+    let mut hostile: Vec<_> = (0..9).map(|_| fixture.client()).collect();
+    hostile.iter_mut().for_each(|client| client.send('Q', format!("{sql}\0").as_bytes()));
+    assert_eq!(fixture.client().row("SELECT count(*) FROM bills"), "1000");
+    hostile.truncate(1);
+    assert_eq!(hostile[0].answer().state(), "54001");
+}
+
+#[test]
+fn memory_counts_wherever_a_query_takes_it() {
+    let fixture = Fixture::small();
+    let (mut greedy, mut bystander) = (fixture.client(), fixture.client());
+    let thousand = "lpad('', 1000, 'x')";
+    let million = format!("replace({thousand}, 'x', {thousand})");
+    // The first is worked out by the optimizer, and the second for a batch of rows.
+    for sql in [
+        format!("SELECT length(replace({million}, 'x', {thousand}) || replace({million}, 'x', {thousand}))"),
+        format!("SELECT max(length(replace({million}, 'x', lpad(epoch::text, 2, 'y')))) FROM bills"),
+    ] {
+        greedy.fails(&sql, "53200");
+        assert_eq!(bystander.row("SELECT count(*) FROM bills"), "1000");
+    }
+    let status = std::fs::read_to_string(format!("/proc/{}/status", fixture.node())).unwrap();
+    let peak_kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse().ok());
+    assert!(peak_kib.is_some_and(|kib: u64| kib < 200 << 10), "the node itself took {peak_kib:?} KiB");
+}
+
+#[test]
+fn what_a_user_leaves_on_the_node_is_bounded_over_all_its_connections() {
+    let fixture = Fixture::small();
+    // A portal keeps its statement, even once that has been replaced.
+    let parse = [b"\0SHOW timezone", &[b' '; 2][..], b"/*", &[b'x'; 1_000_000], b"*/\0\0\0"].concat();
+    let mut clients = Vec::new();
+    let refusal = (0..20).find_map(|_| {
+        let mut client = fixture.client();
+        client.rows("BEGIN");
+        for portal in 0..30 {
+            client.send('P', &parse);
+            client.send('B', format!("{portal}\0\0\0\0\0\0\0\0").as_bytes());
+        }
+        client.send('S', b"");
+        let error = client.answer().error;
+        clients.push(client);
+        error
+    });
+    assert_eq!(refusal.expect("600 MB of statements were kept").0, "53200");
+    clients.iter_mut().for_each(|client| drop(client.query("ROLLBACK")));
+    clients[0].send('P', &parse);
+    clients[0].send('S', b"");
+    assert_eq!(clients[0].answer().messages, "1Z");
+}
+
+#[test]
+fn a_malformed_message_leaves_nothing_in_the_log() {
+    let fixture = Fixture::small();
+    let whole: [(char, &[u8]); 5] = [
+        ('P', b"a\0SELECT 1\0\0\x01\0\0\0\x14"),
+        ('B', b"\0\0\0\x01\0\0\0\x01\0\0\0\x011\0\x01\0\0"),
+        ('E', b"\0\0\0\0\0"),
+        ('D', b"S\0"),
+        ('C', b"P\0"),
+    ];
+    for (kind, body) in whole {
+        for length in 0..body.len() {
+            let mut client = fixture.client();
+            client.send(kind, &body[..length]);
+            client.send('S', b"");
+            let answer = client.answer();
+            assert!(answer.closed && answer.state() == "08P01", "{kind} {:?}: {answer:?}", &body[..length]);
+        }
+    }
+    let found = std::process::Command::new("grep").args(["-rlI", "panicked"]).arg(fixture.cluster.dir()).output();
+    assert_eq!(String::from_utf8(found.unwrap().stdout).unwrap(), "");
+}
+
+#[test]
+fn text_that_is_not_utf8_is_refused_and_never_repaired() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    client.send('Q', b"SELECT 'caf\xe9'\0");
+    assert_eq!(client.answer().state(), "22021");
+    assert_eq!(client.row("SELECT 1"), "1");
+}
+
+#[test]
+fn no_client_holds_an_epoch_for_ever_by_keeping_busy() {
+    let fixture = Fixture::small();
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let (_stop, stopped) = tokio::sync::oneshot::channel();
+    serve_with_short_hold_limit(&fixture, address, stopped);
+
+    let mut idle = Client::connect(&address.to_string());
+    let mut talker = Client::connect(&address.to_string());
+    let started = Instant::now();
+    let mut answer = talker.query("BEGIN; SELECT 1");
+    while !answer.closed {
+        assert!(started.elapsed() < Duration::from_secs(30), "the transaction is still open");
+        answer = talker.query("SELECT 1");
+    }
+    let mut computer = Client::connect(&address.to_string());
+    assert_eq!(computer.query("SELECT max(value) FROM generate_series(1, 9000000000000)").state(), "25P04");
+    assert_eq!(idle.row("SHOW timezone"), "UTC", "it held nothing");
+}
+
+/// Runs one more node in this process, until the sender of `stopped` is dropped.
+fn serve_with_short_hold_limit(fixture: &Fixture, address: SocketAddr, stopped: tokio::sync::oneshot::Receiver<()>) {
+    let (config, folder) = (fixture.cluster.config().clone(), fixture.cluster.dir().to_owned());
+    let settings = weir_sql::Settings {
+        hold_limit: Duration::from_secs(1),
+        backend_program: env!("CARGO_BIN_EXE_weir").into(),
+        ..weir_sql::Settings::new(address)
+    };
+    std::thread::spawn(move || {
+        weir_runtime::real::run(&folder, async |host| {
+            let meta = Meta::join(&host, Identity::tool(config.id, config.addresses(Role::Meta))).await;
+            let serving = weir_sql::serve(host.clone(), meta.clone(), Store::new(host, meta), settings);
+            tokio::select! { outcome = serving => drop(outcome.unwrap()), _ = stopped => {} }
+        });
+    });
+    let started = Instant::now();
+    while TcpStream::connect(address).is_err() {
+        assert!(started.elapsed() < Duration::from_secs(60), "the node does not listen");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
