@@ -22,6 +22,7 @@ ones to quote.
 | [engine](engine.md) | one thread, one graph, one way back |
 | [alignment](alignment.md) | queues bounded in time. Unaligned barriers lost: they are in `9b12f5d` |
 | [event-time](event-time.md) | time moves only at barriers, and a storm of timers spreads over epochs |
+| [clocks](clocks.md) | event time that never reads the time of day, and what that gives up |
 | [hot-state](hot-state.md) | a dense table, and a chain of deltas |
 | [cold-state](cold-state.md) | our own LSM tree. SlateDB and fjall lost: they are in `9a3f45f` |
 | [state-size](state-size.md) | whether checkpoints and recovery feel the size of the state |
@@ -40,6 +41,7 @@ ones to quote.
 | [reading](reading.md) | the code as a newcomer found it, and how to find unused public items |
 | **Running it** | |
 | [upgrades](upgrades.md) | why state that decodes may still be wrong, and switching programs in one command |
+| [sources-and-sinks](sources-and-sinks.md) | holds, added and dropped sinks, and hand-made packing across upgrades |
 | [changing-shape](changing-shape.md) | rescaling, draining and restarting, with no step to resume |
 | [monitoring](monitoring.md) | logins at the console, what a scrape costs, and what trying the runbook showed |
 | [console](console.md) | telling a slow worker from its victims, and lag that includes the log |

@@ -32,7 +32,7 @@ before the exchange. Flink would still accept a record behind the watermark if i
 A side output that nobody reads is a silent drop too. A job that leaves its rejected records unconnected is refused.
 
 One record from the year 3000 on the only busy partition would make everything after it late, for good, since the
-watermark is saved. So a record more than an hour ahead of the wall clock is rejected.
+watermark is saved. So a record more than an hour ahead of the wall clock was rejected, until [that proved wrong](clocks.md).
 
 ## Idle means that the broker said so
 
@@ -126,4 +126,3 @@ join's last partner; the earliest time, with the widest windows and bounds.
 ## Known weaknesses
 
 - Nothing slows a partition that runs ahead during a catch-up, so more windows are open than need be.
-- Whether a partition is quiet is read off its offset. So one whose records are all rejected or aborted is never idle.

@@ -22,7 +22,7 @@ bytes cannot be traced, and then we refuse rather than guess.
 
 The coordinator could stop after a checkpoint and then name the new program. That is two steps, with a crash between them. Instead
 the command that completes the checkpoint also switches the release and fences the generation. The new coordinator finishes that
-checkpoint's commits if the old has not, as after any crash. That is why a sink can never be dropped.
+checkpoint's commits if the old has not, as after any crash. That is why a sink could not be dropped, [until later](sources-and-sinks.md).
 
 Two cases shaped it:
 

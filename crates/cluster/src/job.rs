@@ -38,7 +38,7 @@ const MOST_ENTRIES: usize = 10_000;
 pub struct Upgrade {
     /// The new program, at the same absolute path on every machine.
     pub path: String,
-    /// The states, sources and tables that it may do without.
+    /// The states, sources, sinks and tables that it may do without.
     #[serde(default)]
     pub drops: BTreeSet<String>,
     /// Whether only to check, and change nothing.

@@ -9,8 +9,9 @@ use weir_catalog::extents::ExtentId;
 use weir_catalog::job::{Epoch, Generation};
 use weir_runtime::Format;
 
-use crate::layout::Layout;
+use crate::layout::{Layout, sink_part};
 use crate::report::Counts;
+use crate::time::Position;
 
 /// For each source by name, and each of its partitions, the first offset that has not been read.
 pub type Offsets = BTreeMap<String, BTreeMap<u32, i64>>;
@@ -40,9 +41,12 @@ pub(crate) struct Manifest {
     pub identities: Identities,
     /// The state still holds the effect of their records, so these must not be read again if a source comes back.
     pub former_sources: FormerSources,
+    /// For each sink that an upgrade has dropped, the last epoch that it was given.
+    pub former_sinks: BTreeMap<String, Epoch>,
     /// By the name of their sink.
     pub transactions: BTreeMap<String, Vec<Transaction>>,
     pub state: Vec<StatePart>,
+    pub clock: Position,
     /// That of the program which took it.
     pub layout: Layout,
     /// Of all epochs so far.
@@ -66,6 +70,7 @@ pub(crate) struct WorkerSnapshot {
     pub offsets: Offsets,
     pub transactions: Vec<(String, Transaction)>,
     pub state: Vec<StatePart>,
+    pub clock: Position,
     /// Of this epoch alone.
     pub counts: Counts,
 }
@@ -85,6 +90,7 @@ impl Manifest {
                 manifest.transactions.entry(sink).or_default().push(transaction);
             }
             manifest.state.extend(snapshot.state);
+            manifest.clock = manifest.clock.max(snapshot.clock);
             manifest.counts.add(&snapshot.counts);
         }
         manifest
@@ -95,13 +101,15 @@ impl Manifest {
         self.state.iter().flat_map(|part| &part.extents).copied().collect()
     }
 
-    /// Leaves out the states of these `names`, and sets such sources aside.
+    /// Leaves out the states of these `names`, and sets such sources and sinks aside.
     pub fn let_go(&mut self, names: &BTreeSet<String>) {
         self.state.retain(|part| !names.contains(&part.name));
         for (source, offsets) in names.iter().filter_map(|name| self.offsets.remove_entry(name)) {
             let identity = self.identities.remove(&source);
             self.former_sources.insert(source, (identity, offsets));
         }
+        let sinks = self.transactions.extract_if(.., |sink, _| names.contains(&sink_part(sink)));
+        self.former_sinks.extend(sinks.map(|(sink, _)| (sink, self.epoch)));
     }
 
     pub fn encode(&self) -> Bytes {

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::{Key, Tokenizer};
 use weir_state::{Shape, encode};
 
+use crate::protocol::Stage;
+
 /// All of a job that outlives its program. Every checkpoint records the layout of the program that took it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Layout {
@@ -18,6 +20,8 @@ pub(crate) struct Layout {
     pub sinks: BTreeSet<String>,
     /// The columns of each destination that has any.
     pub tables: BTreeMap<String, String>,
+    /// Where each operator that has state stands. A clock that is behind refers to these.
+    pub stages: BTreeMap<String, Stage>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,7 +38,7 @@ pub(crate) struct StateLayout {
 /// How a program that fits a checkpoint differs from the one that took it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
-    /// The states, sources and tables that the checkpoint does not have.
+    /// The states, sources, sinks and tables that the checkpoint does not have.
     pub added: BTreeSet<String>,
     /// Those that the job does without from now on.
     pub dropped: BTreeSet<String>,
@@ -51,20 +55,18 @@ impl Layout {
         let (old_names, new_names) = (self.names(), new.names());
         let changes = Changes { added: &new_names - &old_names, dropped: &old_names - &new_names };
         let lost = changes.dropped.difference(drops).map(|name| {
+            let caveat = if name.starts_with(SINK) { ", and a sink cannot be dropped unasked" } else { "" };
             format!(
-                "it holds `{name}`, which this job does not have: give that its old name and parameters back, or \
-                 let it go with `weir upgrade --drop '{name}'`"
+                "it holds `{name}`, which this job does not have{caveat}: give that its old name and parameters \
+                 back, or let it go with `weir upgrade --drop '{name}'`"
             )
         });
-        // Only the sink itself can finish what the checkpoint has decided to commit.
-        let sinks = (self.sinks.difference(&new.sinks))
-            .map(|name| format!("it holds `{name}`, which this job does not have, and a sink cannot be dropped"));
         let tables = self.tables.iter().filter_map(|(name, old)| {
             let new = new.tables.get(name).filter(|new| *new != old)?;
             Some(format!("`{name}` had ({old}) and now has ({new}): write the new rows to a table with a new name"))
         });
         let states = self.states.keys().filter_map(|name| self.check_state(new, name).err()).flat_map(|it| it.0);
-        let problems: Vec<_> = states.chain(tables).chain(sinks).chain(lost).collect();
+        let problems: Vec<_> = states.chain(tables).chain(lost).collect();
         if problems.is_empty() { Ok(changes) } else { Err(Misfit(problems)) }
     }
 
@@ -77,8 +79,16 @@ impl Layout {
     }
 
     fn names(&self) -> BTreeSet<String> {
-        self.states.keys().chain(&self.sources).chain(self.tables.keys()).cloned().collect()
+        let names = self.states.keys().chain(&self.sources).chain(self.tables.keys()).cloned();
+        names.chain(self.sinks.iter().map(|sink| sink_part(sink))).collect()
     }
+}
+
+const SINK: &str = "sink ";
+
+/// What an upgrade calls the sink `name`.
+pub(crate) fn sink_part(name: &str) -> String {
+    format!("{SINK}{name}")
 }
 
 impl StateLayout {
@@ -102,7 +112,10 @@ impl StateLayout {
             return Some(format!("{change}: undo that, or keep this state as it was and add one with a new name"));
         }
         let is_placed_alike = self.placement.keys().any(|key| new.placement.contains_key(key));
-        let is_proved = is_same_program || is_placed_alike && self.key.is_complete() && self.value.is_complete();
+        let is_plain = |shape: &Shape| shape.is_complete() && !shape.is_packed_by_hand();
+        let are_plain = [&self.key, &self.value].into_iter().all(is_plain)
+            && ![&new.key, &new.value].into_iter().any(Shape::is_packed_by_hand);
+        let is_proved = is_same_program || is_placed_alike && are_plain;
         (!is_proved && new.version.is_none()).then(|| {
             "a type encodes itself by hand or refuses made-up values, so Weir cannot tell whether it has changed: if it \
              has not, say so with `Pipeline::declare_version` and the version 0"

@@ -13,6 +13,7 @@ use crate::ProgramId;
 use crate::checkpoint::{Identities, Offsets, StatePart, WorkerSnapshot};
 use crate::exchange::{Routes, Shipment};
 use crate::report::ArchiveReport;
+use crate::time::Position;
 
 /// A worker's place among those of one generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -84,6 +85,7 @@ pub(crate) struct Deployment {
     pub identities: Identities,
     /// The checkpoint's state that overlaps this worker's keys.
     pub state: Vec<StatePart>,
+    pub clock: Position,
     /// What the coordinator's build of the job consists of. A worker whose build differs would drop some of it.
     pub parts: BTreeSet<String>,
 }

@@ -22,7 +22,7 @@ use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
 use tokio_postgres::error::SqlState;
 use weir_engine::connections::Postgres;
-use weir_engine::{Commit, Settings, Sink, Transaction};
+use weir_engine::{Commit, Settings, Sink, Skip, Transaction};
 use weir_ledger::{Generation, RowBuffer, TableSchema};
 use weir_runtime::rpc::Realm;
 use weir_runtime::{Host, faults};
@@ -117,7 +117,11 @@ impl Sink for PostgresSink {
 
     async fn check(&self) -> Result<()> {
         let (schema, schemas) = (&self.server.connection.schema, self.schemas());
-        self.server.call("weir:check", async |session| setup::check_tables(session, schema, &schemas).await).await
+        let check = async |session: &Session| {
+            setup::check_server(session, self.settings.workers).await?;
+            setup::check_schema(session, schema, &self.owner, &schemas).await
+        };
+        self.server.call("weir:check", check).await
     }
 
     async fn fence(&self, generation: Generation) -> Result<()> {
@@ -153,6 +157,11 @@ impl Sink for PostgresSink {
             Ok(())
         };
         self.server.call(&self.owner.coordinator(), abort).await
+    }
+
+    async fn skip(&self, Skip { generation, after, through }: Skip) -> Result<()> {
+        let skip = format!("SELECT skip('{}', {}, {}, {})", self.owner, generation.0, after.0, through.0);
+        self.server.call(&self.owner.coordinator(), async |session| session.run(&skip).await.map(drop)).await
     }
 }
 

@@ -39,10 +39,19 @@ pub(crate) async fn claim_schema(session: &Session, schema: &str, owner: &Owner)
     Ok(())
 }
 
-/// Fails if [`declare`] would refuse one of `tables`, and changes nothing.
-pub(crate) async fn check_tables(session: &Session, schema: &str, tables: &[Arc<TableSchema>]) -> Result<()> {
+/// Fails if the schema is another cluster's, or if [`declare`] would refuse one of `tables`. Changes nothing.
+pub(crate) async fn check_schema(
+    session: &Session,
+    schema: &str,
+    owner: &Owner,
+    tables: &[Arc<TableSchema>],
+) -> Result<()> {
     let found = session.run(&format!("SELECT to_regclass('{}.tables')", private_schema(schema))).await?;
-    let known = if found[0][0].is_empty() { Vec::new() } else { session.run(KNOWN_TABLES).await? };
+    let mut known = Vec::new();
+    if !found[0][0].is_empty() {
+        session.run(&format!("SELECT check_fence(job, '{owner}', fence) FROM job")).await?;
+        known = session.run(KNOWN_TABLES).await?;
+    }
     tables.iter().try_for_each(|table| is_new(table, &known).map(drop))
 }
 

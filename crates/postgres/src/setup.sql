@@ -1,6 +1,6 @@
 -- The sink's own tables and functions. They go into the private schema, which is the session's search path.
 
--- One row. `head` is the newest epoch that readers see, and the changes of those up to `trimmed` are gone.
+-- One row. `head` is the newest epoch that is shown or skipped, and the changes of those up to `trimmed` are gone.
 CREATE TABLE job (owner text NOT NULL, fence bigint NOT NULL, head bigint NOT NULL, trimmed bigint NOT NULL);
 INSERT INTO job VALUES ('{owner}', 0, 0, 0);
 
@@ -38,6 +38,13 @@ CREATE FUNCTION fence(caller text, generation bigint) RETURNS void LANGUAGE plpg
 BEGIN
     PERFORM check_fence(job, caller, generation) FROM job FOR UPDATE;
     UPDATE job SET fence = generation;
+END $$;
+
+-- Passes over the epochs that the job completed without this sink. `given` is the last that it had before them.
+CREATE FUNCTION skip(caller text, generation bigint, given bigint, through bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM check_fence(job, caller, generation), check_head(job, given + 1) FROM job FOR UPDATE;
+    UPDATE job SET head = greatest(head, through);
 END $$;
 
 -- Begins a worker's transaction. It takes no lock on `job`: a prepared transaction would keep that, and block the fence.
@@ -88,9 +95,9 @@ BEGIN
     DELETE FROM receipts;
 
     -- A few epochs at a time, so that the first commit after a long stop is as quick as any.
-    SELECT coalesce(max(epoch), state.trimmed) INTO expired FROM epochs
-    WHERE epoch BETWEEN state.trimmed + 1 AND state.trimmed + 4
-        AND extract(epoch FROM now() - committed_at) > kept_seconds;
+    SELECT coalesce(max(epoch), state.trimmed) INTO expired
+    FROM (SELECT * FROM epochs WHERE epoch > state.trimmed ORDER BY epoch LIMIT 4) AS oldest
+    WHERE extract(epoch FROM now() - committed_at) > kept_seconds;
     FOR keyed IN SELECT name FROM tables WHERE is_keyed LOOP
         EXECUTE format('SELECT %I($1, $2, $3)', keyed || '_merge') USING new_epoch, state.trimmed, expired;
     END LOOP;

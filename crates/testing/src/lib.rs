@@ -106,7 +106,7 @@ pub struct TestCluster {
     brokers: SimulatedBrokers,
     client: Client,
     reader: Reader,
-    timestamp_ms: Cell<i64>,
+    timestamp_ms: Cell<Option<i64>>,
     /// For each topic and partition, the offset after the last record that was sent.
     sent: Rc<RefCell<BTreeMap<(String, i64), i64>>>,
     crashes: Cell<usize>,
@@ -127,7 +127,7 @@ impl TestCluster {
             reader: Reader::new(simulation.host(), base.meta.clone(), base.store.clone()),
             programs: Programs::beginning_with(job),
             settings: settings.clone(),
-            timestamp_ms: Cell::new(0),
+            timestamp_ms: Cell::new(None),
             sent: Rc::default(),
             crashes: Cell::new(0),
             simulation,
@@ -143,9 +143,9 @@ impl TestCluster {
         cluster
     }
 
-    /// Sets the timestamp of the records that are sent from now on.
+    /// Sets the timestamp of the records that are sent from now on. Until then it is the simulator's wall clock.
     pub fn set_timestamp_ms(&self, timestamp_ms: i64) {
-        self.timestamp_ms.set(timestamp_ms);
+        self.timestamp_ms.set(Some(timestamp_ms));
     }
 
     /// Appends one record to `topic`, and returns when the log has acknowledged it.
@@ -165,8 +165,9 @@ impl TestCluster {
         let producer = Producer::new(&self.client, ProducerSettings::default(), &[topic], note).await;
         let producer = producer.expect("the topic exists");
         let topic = producer.topic(topic).expect("the producer was made for it");
+        let timestamp_ms = self.timestamp_ms.get().unwrap_or_else(|| self.simulation.host().wall_clock_ms());
         for (key, value) in records {
-            producer.send(topic, self.timestamp_ms.get(), Some(key.as_ref()), Some(value.as_ref()), 0).await;
+            producer.send(topic, timestamp_ms, Some(key.as_ref()), Some(value.as_ref()), 0).await;
         }
         producer.flush().await.expect("the log takes the records");
     }

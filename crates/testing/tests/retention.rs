@@ -167,3 +167,54 @@ fn a_job_whose_hold_was_lifted_by_hand_stops_rather_than_skip_records() {
         assert!(problem.contains("offset 10"), "{problem}");
     });
 }
+
+fn copying_two(pipeline: &Pipeline) {
+    let [numbers, others] = ["numbers", "others"].map(|topic| weir::log::read(pipeline, topic, |it| it.offset as u64));
+    numbers.merge(others).map(Number).write_to(Ledger::new(pipeline).table());
+}
+
+async fn expect_retention_to_go_on(cluster: &TestCluster) {
+    cluster.simulation().sleep(10 * SECOND).await;
+    cluster.send("others", "", "").await;
+    send(cluster, 0..10).await;
+    cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+    assert_eq!(oldest_kept(cluster).await, 10, "a source that the job does not have holds the log");
+}
+
+#[test]
+fn a_dropped_source_lets_go_of_the_log() {
+    run_with_retention(settings(), RETENTION, copying_two, async |cluster| {
+        cluster.send("others", "", "").await;
+        cluster.commit().await;
+        cluster.upgrade(copying, &["others"]).await.unwrap();
+        expect_retention_to_go_on(cluster).await;
+    });
+}
+
+#[test]
+fn so_does_the_source_of_a_program_that_never_completed_a_checkpoint() {
+    run_with_retention(settings(), RETENTION, copying, async |cluster| {
+        cluster.commit().await;
+        processes(cluster, "worker").iter().for_each(Process::stop);
+        for program in [copying_two, copying] {
+            cluster.upgrade(program, &[]).await.unwrap();
+            cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+        }
+        processes(cluster, "worker").iter().for_each(Process::start);
+        expect_retention_to_go_on(cluster).await;
+    });
+}
+
+#[test]
+fn a_dropped_source_is_held_for_as_long_as_the_latest_checkpoint_has_it() {
+    run_with_retention(settings(), RETENTION, copying_two, async |cluster| {
+        cluster.commit().await;
+        processes(cluster, "worker").iter().for_each(Process::stop);
+        cluster.send("others", "", "").await;
+        cluster.upgrade(copying, &["others"]).await.unwrap();
+        cluster.simulation().sleep(2 * LONG_PAST_RETENTION).await;
+        cluster.upgrade(copying_two, &[]).await.unwrap();
+        processes(cluster, "worker").iter().for_each(Process::start);
+        expect_each_once(cluster, 0..1).await;
+    });
+}

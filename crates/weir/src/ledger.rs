@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
-use weir_engine::{Commit, Destination, Environment, Pipeline, Sink, Transaction};
+use weir_engine::{Commit, Destination, Environment, Pipeline, Sink, Skip, Transaction};
 pub use weir_ledger::{ColumnType, Row as Cells, TableSchema};
 use weir_ledger::{Epoch, EpochDescription, Generation, Offset, Progress, RowBuffer, TransactionId};
 use weir_postgres::PostgresSink;
@@ -239,6 +239,10 @@ impl Sink for Tables {
             self.ledger.abort(&leftovers).await?;
         }
         Ok(())
+    }
+
+    async fn skip(&self, Skip { generation, after, through }: Skip) -> anyhow::Result<()> {
+        Ok(self.ledger.skip(generation, after, through).await?)
     }
 }
 

@@ -83,7 +83,8 @@ pub use weir_catalog::job::{Epoch, Generation};
 pub use weir_catalog::{Key, Token, Tokenizer};
 pub use weir_engine::connections::{self, Connections};
 pub use weir_engine::{
-    Archive, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Environment, Expiring, Interrupt, Job,
-    Keyed, Offsets, Operator, Output, Partitions, Pipeline, ProgramId, QueueBound, Reader, Rejected, Replica, Settings,
-    Setup, SideOutput, Sink, Source, State, Stream, Timed, Timers, Transaction, Watermarks, Window, Windows,
+    Archive, Arrival, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Environment, Expiring, Interrupt,
+    Job, Keyed, Offsets, Operator, Output, Partitions, Pipeline, ProgramId, QueueBound, Reader, Rejected, Replica,
+    Settings, Setup, SideOutput, Sink, Skip, Source, State, Stream, Timed, Timers, Transaction, Watermarks, Window,
+    Windows,
 };

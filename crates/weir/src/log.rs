@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use weir_catalog::sessions::{ListSessions, Role};
-use weir_engine::{Environment, Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
+use weir_engine::{Arrival, Environment, Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
 use weir_kafka::{Batch, BatchReader, Client, Consumer, ConsumerSettings};
 
 pub use self::topic::Topic;
@@ -97,7 +97,12 @@ pub fn read_timed<T: 'static, E: 'static>(
     watermarks: Watermarks,
     decode: impl Fn(Record<'_>) -> Result<(i64, T), E> + 'static,
 ) -> (Timed<T>, Stream<Rejected<T, E>>) {
-    read(pipeline, topic, move |record| (record.partition, decode(record))).with_watermarks(watermarks)
+    // Producers that give a record no timestamp write -1 or 0.
+    let arrival = |record: Record<'_>| Arrival {
+        partition: record.partition,
+        timestamp_ms: Some(record.timestamp_ms).filter(|&it| it > 0),
+    };
+    read(pipeline, topic, move |record| (arrival(record), decode(record))).with_watermarks(watermarks)
 }
 
 impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode> {

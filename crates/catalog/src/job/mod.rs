@@ -8,6 +8,7 @@ mod diary;
 mod import;
 mod program;
 mod savepoints;
+mod sinks;
 
 use std::collections::BTreeSet;
 
@@ -20,6 +21,7 @@ pub use self::import::{
 };
 pub use self::program::{JobRelease, Program, Release, ReleaseId, Upgrade};
 pub use self::savepoints::{CheckpointWanted, DeleteSavepoint, ListSavepoints, Savepoint, TakeSavepoint};
+pub use self::sinks::{CloseSinks, OpenSinks, SinksToClose};
 use crate::extents::{self, ExtentId, Extents, Span};
 use crate::sessions::{Session, SessionId};
 use crate::{Catalog, Command, Context, Query};
@@ -40,6 +42,7 @@ pub struct Job {
     /// The generation that completed the latest checkpoint. An import counts as generation 0.
     completed_by: Option<Generation>,
     release: Release,
+    sinks: sinks::Sinks,
     savepoints: savepoints::Savepoints,
     checkpoints_asked_for: u64,
     diary: Diary,
@@ -50,6 +53,11 @@ impl Job {
     pub fn references(&self) -> impl Iterator<Item = ExtentId> {
         let staged = self.staging.iter().flat_map(import::Staging::references);
         self.extents.iter().copied().chain(self.pinned()).chain(staged)
+    }
+
+    /// Whether the running generation has completed a checkpoint.
+    pub(crate) fn is_established(&self) -> bool {
+        self.completed_by == Some(self.generation)
     }
 }
 

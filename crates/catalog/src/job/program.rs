@@ -2,7 +2,8 @@
 //!
 //! An upgrade is one command, [`Upgrade`]. The new *release* takes over with the command that completes the next
 //! checkpoint or begins the next generation. That same command fences the old program for good, and the machines then
-//! start the new one. So there is no moment at which a crash could leave an upgrade half done.
+//! start the new one. So there is no moment at which a crash could leave an upgrade half done. A program that drops
+//! a sink takes over with [`CloseSinks`](super::CloseSinks) instead.
 
 use std::collections::BTreeSet;
 
@@ -23,8 +24,14 @@ pub struct Program {
     pub path: String,
     /// The SHA-256 of the file, in hexadecimal.
     pub digest: String,
-    /// The states, sources and tables of the checkpoint that it may do without.
+    /// The states, sources, sinks and tables of the checkpoint that it may do without.
     pub drops: BTreeSet<String>,
+}
+
+impl Program {
+    fn as_reason(&self) -> String {
+        format!("the job is upgraded to {}", self.path)
+    }
 }
 
 /// The program that runs the job, and the one that is about to.
@@ -45,6 +52,8 @@ pub struct Upgrade {
     pub program: Program,
     /// The generation whose checkpoint the program was found to fit, if there was a checkpoint.
     pub fits: Option<Generation>,
+    /// The names of its sinks.
+    pub sinks: BTreeSet<String>,
 }
 
 impl Command for Upgrade {
@@ -59,9 +68,13 @@ impl Command for Upgrade {
             return Err(Refusal::CheckedAnother);
         }
         let id = ReleaseId(job.release.id.0 + 1);
-        job.release.next = Some(self.program);
+        let reason = self.program.as_reason();
+        (job.release.next, job.sinks.next) = (Some(self.program), self.sinks);
         let is_led = job.coordinator.is_some_and(|coordinator| sessions.is_up(coordinator));
-        if is_led && job.completed_by == Some(job.generation) {
+        if !job.sinks_to_close().is_empty() {
+            // Whichever coordinator of the old program comes next closes them, and runs no further.
+            catalog.depose_coordinator(reason);
+        } else if is_led && job.is_established() {
             job.checkpoints_asked_for += 1;
         } else {
             reached("upgrade-takes-over-at-once");
@@ -75,9 +88,15 @@ impl Catalog {
     /// Lets a program that is waiting take over, and fences the old one.
     pub(super) fn switch_program(&mut self) {
         let job = &mut self.job;
-        let Some(program) = job.release.next.take() else { return };
-        let reason = format!("the job is upgraded to {}", program.path);
+        let is_free = job.sinks_to_close().is_empty();
+        let Some(program) = job.release.next.take_if(|_| is_free) else { return };
+        let reason = program.as_reason();
         job.release = Release { id: ReleaseId(job.release.id.0 + 1), program: Some(program), next: None };
+        self.depose_coordinator(reason);
+    }
+
+    fn depose_coordinator(&mut self, reason: String) {
+        let job = &mut self.job;
         // A job that has never been claimed can still take an import.
         if job.generation > Generation(0) && !planted("upgrade-skips-fence") {
             (job.coordinator, job.generation) = (None, Generation(job.generation.0 + 1));

@@ -8,7 +8,7 @@ use weir_runtime::faults::{planted, reached};
 
 use super::{Bounds, File, Ledger, Refusal, Run, RunId, TransactionId, digest, release_retired};
 use crate::extents::Extents;
-use crate::job::Epoch;
+use crate::job::{Epoch, Generation};
 use crate::{Catalog, Command, Context, Query};
 
 /// A repeated commit is recognised for this many epochs, however briefly changes are kept.
@@ -36,12 +36,23 @@ pub struct CommitMore {
     pub transactions: Vec<TransactionId>,
 }
 
+/// Says that the job did without the ledger for some epochs, so that the next may follow the head. Repeating it is harmless.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkipEpochs {
+    /// The generation that says so.
+    pub generation: Generation,
+    /// The last epoch that the job has committed here.
+    pub after: Epoch,
+    /// The last that it never will.
+    pub through: Epoch,
+}
+
 /// All that an epoch consists of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochDescription {
     /// Its number.
     pub epoch: Epoch,
-    /// The epoch that must be visible before it, or 0 for the first.
+    /// The epoch that must be visible or [skipped](SkipEpochs) before it, or 0 for the first.
     pub previous: Epoch,
     /// All of its transactions, in any order. Where two write the same key, the higher id wins.
     pub transactions: Vec<TransactionId>,
@@ -96,6 +107,9 @@ impl Command for Commit {
         self.description.transactions.dedup();
         self.description.offsets.sort_unstable();
         let (epoch, ledger) = (self.description.epoch, &mut catalog.ledger);
+        if self.description.previous == ledger.skipped.1 {
+            self.description.previous = ledger.skipped.0;
+        }
         if ledger.check_commit(&self)? == Progress::Visible {
             reached("ledger-commit-repeated");
             return Ok(Progress::Visible);
@@ -117,6 +131,23 @@ impl Command for CommitMore {
             None if ledger.visible.iter().rev().any(|visible| visible.epoch == epoch) => Ok(Progress::Visible),
             None => conflict("its commit has not begun, or it is too old to tell"),
         }
+    }
+}
+
+impl Command for SkipEpochs {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, Catalog { ledger, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+        let (SkipEpochs { generation, after, through }, head) = (self, ledger.head());
+        if generation < ledger.fence {
+            return Err(Refusal::Fenced { generation, fence: ledger.fence });
+        }
+        if !(after..=through).contains(&head) || !ledger.committing.is_empty() {
+            let problem = format!("the job left the ledger at {after}, and it is at {head}; is it another job's?");
+            return Err(Refusal::Conflict { epoch: through.next(), problem });
+        }
+        ledger.skipped = (head, through);
+        Ok(())
     }
 }
 

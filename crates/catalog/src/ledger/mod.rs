@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub use commit::{Commit, CommitMore, EpochDescription, EpochRecord, Head, Offset, Progress};
+pub use commit::{Commit, CommitMore, EpochDescription, EpochRecord, Head, Offset, Progress, SkipEpochs};
 pub use maintenance::{Abandon, Claim, Claims, InstallArchive, InstallMerge, Retention, SetRetention};
 pub use prepare::{
     Abort, CanDeclare, Declare, Fence, ListPrepared, Prepare, SurveyWaiting, TableFiles, TransactionId, Waiting,
@@ -49,6 +49,8 @@ pub struct Ledger {
     aborted: BTreeSet<TransactionId>,
     /// Epochs whose commit has begun, and which are not visible yet.
     committing: BTreeMap<Epoch, EpochDescription>,
+    /// The job's latest run of epochs without the ledger: the head before it, and its last epoch.
+    skipped: (Epoch, Epoch),
 
     /// The latest visible epochs, oldest first. It goes back at least as far as changes are kept.
     visible: VecDeque<commit::VisibleEpoch>,
@@ -74,6 +76,7 @@ impl Default for Ledger {
             transactions: BTreeMap::new(),
             aborted: BTreeSet::new(),
             committing: BTreeMap::new(),
+            skipped: Default::default(),
             visible: VecDeque::new(),
             unarchived: VecDeque::new(),
             expired: Epoch::default(),

@@ -1,6 +1,6 @@
 //! The offsets that groups of consumers have committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +46,13 @@ impl Groups {
         let holds = self.0.range(HOLD_PREFIX.to_owned()..).take_while(|(id, _)| id.starts_with(HOLD_PREFIX));
         let mut offsets = holds.flat_map(|(_, group)| &group.offsets);
         offsets.any(|(partition, held)| starts.get(partition.0 as usize).is_some_and(|&start| held.offset < start))
+    }
+
+    /// Forgets a group's offsets for all other `partitions`.
+    pub fn keep_only(&mut self, group: &str, partitions: &BTreeSet<PartitionId>) {
+        if let Some(group) = self.0.get_mut(group) {
+            group.offsets.retain(|partition, _| partitions.contains(partition));
+        }
     }
 
     pub fn expire(&mut self, clock_ms: u64) {

@@ -7,6 +7,7 @@
 mod append;
 mod groups;
 mod index;
+mod job_hold;
 mod layout;
 mod producers;
 mod retention;
@@ -23,6 +24,7 @@ use crate::{Catalog, Command, Context, Event};
 pub use append::{Append, Appended, Fate, StagedBatch, StagedPage};
 pub use groups::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, HOLD_PREFIX, TooManyGroups};
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
+pub use job_hold::{JOB_HOLD, NarrowJobHold};
 pub use layout::{
     AddPartitions, Broker, BrokerId, CreateTopic, Glance, Layout, LayoutVersion, PartitionId, SetFar, Survey, Topic,
     TopicRefusal,

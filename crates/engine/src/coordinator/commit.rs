@@ -5,20 +5,27 @@
 //! coordinator that has been replaced can only commit what was decided or abort what never can be.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::Context;
-use weir_catalog::job::{BeginGeneration, Checkpoint, CompleteCheckpoint, Epoch, Generation, JobRelease};
+use weir_catalog::job::{
+    BeginGeneration, Checkpoint, CloseSinks, CompleteCheckpoint, Epoch, Generation, JobRelease, OpenSinks, SinksToClose,
+};
+use weir_catalog::log::NarrowJobHold;
 use weir_runtime::faults;
 use weir_state::DepotWriter;
 use weir_store::AppenderOptions;
 
 use super::inputs::Inputs;
 use super::machine::Event;
-use crate::checkpoint::Manifest;
+use crate::checkpoint::{Manifest, Offsets};
 use crate::dataflow::Outline;
 use crate::layout::Layout;
 use crate::stored::misfit;
-use crate::{Commit, Environment};
+use crate::{Commit, Environment, Sink, Skip};
+
+/// For how long an upgrade waits for a sink that it drops, if that is owed no epoch.
+const CLOSING_PATIENCE: Duration = Duration::from_secs(15);
 
 pub(super) struct Committer {
     environment: Environment,
@@ -46,6 +53,12 @@ impl Committer {
             None => Manifest::default(),
         };
         let dropped = self.check_fit(&manifest).await?;
+        let closing = self.environment.meta.query(SinksToClose).await;
+        if !closing.is_empty() {
+            self.close_sinks(generation, &manifest, &closing).await?;
+            // The new program has taken over, as this process is about to hear.
+            return std::future::pending().await;
+        }
 
         for (name, sink) in &self.job.sinks {
             sink.fence(generation).await.with_context(|| format!("cannot open the sink `{name}`"))?;
@@ -61,8 +74,60 @@ impl Committer {
         faults::crash_point("coordinator-after-aborts");
 
         manifest.let_go(&dropped);
+        manifest.clock = manifest.clock.restaged(&manifest.layout.stages, &self.layout.stages);
+        if faults::planted("upgrade-forgets-watermark") && !dropped.is_disjoint(&manifest.layout.sources) {
+            manifest.clock = Default::default();
+        }
+        self.open_sinks(generation, &mut manifest).await?;
         self.inputs.resume(&mut manifest).await?;
-        Ok(Event::Recovered(generation, manifest))
+        Ok(Event::Recovered(generation, Box::new(manifest)))
+    }
+
+    /// Tells the sinks that `manifest` lacks what they have missed, and the catalog which sinks will be written to.
+    async fn open_sinks(&self, generation: Generation, manifest: &mut Manifest) -> anyhow::Result<()> {
+        for (name, sink) in self.job.sinks.iter().filter(|(name, _)| !manifest.transactions.contains_key(*name)) {
+            let (after, through) = (manifest.former_sinks.remove(name).unwrap_or_default(), manifest.epoch);
+            if after < through && !faults::planted("added-sink-hears-of-no-gap") {
+                let skipping = sink.skip(Skip { generation, after, through });
+                skipping.await.with_context(|| format!("cannot add the sink `{name}`"))?;
+            }
+        }
+        Ok(self.environment.meta.execute(OpenSinks(generation, self.layout.sinks.clone())).await?)
+    }
+
+    /// Leaves nothing unfinished in the sinks that an upgrade drops, and then lets the new program take over.
+    async fn close_sinks(
+        &self,
+        generation: Generation,
+        manifest: &Manifest,
+        names: &BTreeSet<String>,
+    ) -> anyhow::Result<()> {
+        let Environment { host, meta, .. } = &self.environment;
+        for (name, sink) in self.job.sinks.iter().filter(|(name, _)| names.contains(*name)) {
+            let close = async {
+                sink.fence(generation).await?;
+                commit_to(name, &**sink, manifest).await?;
+                sink.abort_before(generation).await
+            };
+            if manifest.transactions.contains_key(name) {
+                close.await.with_context(|| format!("the upgrade waits until the sink `{name}` has its last epoch"))?;
+            } else if !matches!(host.timeout(CLOSING_PATIENCE, close).await, Ok(Ok(()))) {
+                // That it never worked may be just why it is dropped.
+                tracing::warn!("the sink `{name}` may be left with pre-committed transactions: abort them by hand");
+            }
+        }
+        faults::crash_point("coordinator-before-closing-sinks");
+        Ok(meta.execute(CloseSinks(generation)).await?)
+    }
+
+    /// Lets the input forget what lies before the `offsets` of a complete checkpoint, and all of any dropped source.
+    pub async fn release(&self, generation: Generation, offsets: &Offsets) {
+        let narrow = async {
+            if !faults::planted("dropped-source-keeps-its-hold") {
+                self.environment.meta.execute(NarrowJobHold { generation, kept: self.inputs.held_topics() }).await;
+            }
+        };
+        futures::join!(narrow, self.inputs.release(offsets));
     }
 
     /// Completes the checkpoint, and then commits it.
@@ -87,11 +152,8 @@ impl Committer {
     }
 
     async fn commit(&self, manifest: &Manifest) -> anyhow::Result<()> {
-        let Manifest { epoch, offsets, transactions, .. } = manifest;
         for (name, sink) in &self.job.sinks {
-            let Some(transactions) = transactions.get(name) else { continue };
-            let commit = Commit { epoch: *epoch, transactions, offsets };
-            sink.commit(commit).await.with_context(|| format!("cannot commit {epoch} to the sink `{name}`"))?;
+            commit_to(name, &**sink, manifest).await?;
         }
         Ok(())
     }
@@ -113,4 +175,11 @@ impl Committer {
         }
         Ok(changes.with_context(|| misfit(manifest.epoch))?.dropped)
     }
+}
+
+async fn commit_to(name: &str, sink: &dyn Sink, manifest: &Manifest) -> anyhow::Result<()> {
+    let Manifest { epoch, offsets, transactions, .. } = manifest;
+    let Some(transactions) = transactions.get(name) else { return Ok(()) };
+    let commit = Commit { epoch: *epoch, transactions, offsets };
+    sink.commit(commit).await.with_context(|| format!("cannot commit {epoch} to the sink `{name}`"))
 }

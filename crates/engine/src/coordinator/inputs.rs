@@ -1,7 +1,7 @@
 //! The coordinator's dealings with the sources.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
@@ -48,7 +48,13 @@ impl Inputs {
                 let mut offsets = source.start().await.with_context(failure)?;
                 if let Some((_, read)) = checkpoint.former_sources.remove(name).filter(|(it, _)| *it == identity) {
                     for (partition, offset) in &mut offsets {
-                        *offset = read.get(partition).map_or(*offset, |&read| read.max(*offset));
+                        match read.get(partition) {
+                            Some(&read) if read >= *offset => *offset = read,
+                            Some(read) => tracing::warn!(
+                                "offsets {read} to {offset} of partition {partition} expired while the job did without the source `{name}`"
+                            ),
+                            None => {}
+                        }
                     }
                 }
                 checkpoint.offsets.insert(name.clone(), offsets);
@@ -92,6 +98,11 @@ impl Inputs {
             }
             self.host.sleep(WATCH_PERIOD).await;
         }
+    }
+
+    /// Every name under which a source may hold a topic of Weir's own log.
+    pub fn held_topics(&self) -> BTreeSet<String> {
+        self.sources.iter().flat_map(|(name, source)| source.held_topic().into_iter().chain([name.clone()])).collect()
     }
 
     /// Lets the sources forget what lies before `offsets`, which must be those of a complete checkpoint.

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use tokio::sync::mpsc;
-use weir_catalog::job::{ClaimJob, CurrentCoordinator, ImportProgress, ImportState, Refusal};
+use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation, ImportProgress, ImportState, Refusal};
 use weir_catalog::plan::{AssignmentOf, PlanNews, Revision};
 use weir_meta::Meta;
 use weir_runtime::{Moment, Task, faults, rpc};
@@ -184,7 +184,7 @@ struct Shell<'a> {
     workers: Rc<Workers>,
     /// The recovery or the completion that is under way.
     step: Option<LocalBoxFuture<'a, anyhow::Result<Event>>>,
-    completing: Option<Offsets>,
+    completing: Option<(Generation, Offsets)>,
     releasing: Option<(Moment, Task)>,
     /// Looks for new partitions, from one recovery until the next.
     watching: Option<Task<Event>>,
@@ -213,7 +213,7 @@ impl Shell<'_> {
                 }))
             }
             Effect::Complete(generation, manifest) => {
-                self.completing = Some(manifest.offsets.clone());
+                self.completing = Some((generation, manifest.offsets.clone()));
                 self.step.replace(Box::pin(async move { committer.complete(generation, *manifest).await }))
             }
         };
@@ -230,8 +230,8 @@ impl Shell<'_> {
         };
         let event = step.await.unwrap_or_else(|error| Event::Obstructed(format!("{error:#}")));
         self.step = None;
-        if let (Some(offsets), Event::Committed { .. }) = (self.completing.take(), &event) {
-            self.release(offsets);
+        if let (Some((generation, offsets)), Event::Committed { .. }) = (self.completing.take(), &event) {
+            self.release(generation, offsets);
         }
         if let Event::Recovered(_, checkpoint) = &event {
             let (committer, known) = (self.committer.clone(), checkpoint.offsets.clone());
@@ -240,10 +240,11 @@ impl Shell<'_> {
         event
     }
 
-    fn release(&mut self, offsets: Offsets) {
+    fn release(&mut self, generation: Generation, offsets: Offsets) {
         let (host, committer) = (&self.environment.host, self.committer.clone());
         if self.releasing.as_ref().is_none_or(|(began, _)| host.now() - *began >= RELEASE_PERIOD) {
-            self.releasing = Some((host.now(), host.spawn(async move { committer.inputs.release(&offsets).await })));
+            self.releasing =
+                Some((host.now(), host.spawn(async move { committer.release(generation, &offsets).await })));
         }
     }
 }

@@ -33,6 +33,7 @@ pub(super) struct Run {
     places: BTreeMap<SessionId, WorkerIndex>,
     identities: Identities,
     former_sources: FormerSources,
+    former_sinks: BTreeMap<String, Epoch>,
 }
 
 #[derive(Debug)]
@@ -78,6 +79,7 @@ impl Run {
             epoch: restored.epoch.next(),
             identities: restored.identities.clone(),
             former_sources: restored.former_sources.clone(),
+            former_sinks: restored.former_sinks.clone(),
             step: Step::Restoring { waiting: everyone.clone() },
             catching_up: everyone,
         }
@@ -114,6 +116,7 @@ impl Run {
             offsets: Offsets::new(),
             identities: self.identities.clone(),
             state: Vec::new(),
+            clock: checkpoint.clock,
             parts: parts.clone(),
         };
         let mut deployments: Vec<_> = (0..workers).map(WorkerIndex).map(without_shares).collect();
@@ -178,6 +181,7 @@ impl Run {
         let mut manifest = Manifest::assemble(self.epoch, std::mem::take(snapshots).into_values());
         manifest.identities = self.identities.clone();
         manifest.former_sources = self.former_sources.clone();
+        manifest.former_sinks = self.former_sinks.clone();
         self.counts.add(&manifest.counts);
         self.latest_counts = std::mem::replace(&mut manifest.counts, self.counts.clone());
         if faults::planted("manifest-leaves-out-a-transaction") {

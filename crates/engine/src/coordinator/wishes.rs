@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use weir_catalog::job::{BeginGeneration, CheckpointWanted, JobRelease};
+use weir_catalog::job::{BeginGeneration, CheckpointWanted, JobRelease, SinksToClose};
 
 use super::machine::Event;
 use crate::Environment;
@@ -21,7 +21,10 @@ pub(super) async fn follow(Environment { host, meta, .. }: Environment, events: 
         _ = events.send(Event::CheckpointWanted).await;
         match host.timeout(UPGRADE_PATIENCE, meta.watch(CheckpointWanted, &wanted)).await {
             Ok(changed) => wanted = changed,
-            Err(_) if meta.query(JobRelease).await.next.is_some() => _ = meta.execute(BeginGeneration).await,
+            // Closing sinks may take any time, and another generation would only have to begin it again.
+            Err(_) if meta.query(JobRelease).await.next.is_some() && meta.query(SinksToClose).await.is_empty() => {
+                _ = meta.execute(BeginGeneration).await
+            }
             Err(_) => {}
         }
     }

@@ -115,7 +115,12 @@ impl Dataflow {
         let state = |(name, state): (&String, &Rc<dyn Saved>)| {
             (name.clone(), StateLayout { version: self.versions.get(name).copied(), ..state.contents().layout() })
         };
+        let has_state = |operator: &str| {
+            self.states.keys().any(|it| it.strip_prefix(operator).is_some_and(|it| it.starts_with('/')))
+        };
+        let operators = self.nodes.iter().filter(|node| has_state(&node.name));
         Layout {
+            stages: operators.map(|node| (node.name.to_string(), node.stage)).collect(),
             program: environment.settings.program.digest.clone(),
             states: self.states.iter().map(state).collect(),
             sources: self.outline.sources.keys().cloned().collect(),

@@ -16,6 +16,7 @@ impl Import {
     pub async fn carry_on_from(&self, origin: &Origin, is_new_input: bool) -> Result<()> {
         let layout = self.dataflow.layout(&self.context.environment);
         origin.layout.admit(&layout, &BTreeSet::new()).context("this program cannot carry on from the savepoint")?;
+        self.start.borrow_mut().clock = origin.clock.restaged(&origin.layout.stages, &layout.stages);
         for (name, offsets) in &origin.offsets {
             let identity = self.dataflow.outline.sources[name].identity().await;
             let identity = identity.with_context(|| format!("cannot open the source `{name}`"))?;

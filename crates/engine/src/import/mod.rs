@@ -45,7 +45,7 @@ pub struct Import {
     /// For each archive in use, whether compaction has fallen behind.
     backlogs: RefCell<Vec<Box<dyn Fn() -> bool>>>,
     holds: RefCell<Holds>,
-    /// The offsets of the sources that do not start at their beginning.
+    /// The offsets of the sources that do not start at their beginning, and the clock.
     start: RefCell<Manifest>,
 }
 

@@ -52,6 +52,12 @@ pub trait Partitions: 'static {
     async fn identity(&self) -> anyhow::Result<Option<String>> {
         Ok(None)
     }
+
+    /// The topic of Weir's own log that it keeps from expiring, if that is not named like the source. The job lets go
+    /// of all topics that none of its sources names.
+    fn held_topic(&self) -> Option<String> {
+        None
+    }
 }
 
 /// One worker's side of a [`Source`].
@@ -82,7 +88,9 @@ pub trait Reader<T>: 'static {
 pub trait Sink: 'static {
     /// On a worker: takes all that was written since the last call, at once, and then makes it durable and
     /// invisible as `transaction`. From then on it must never expire. Fails if the generation is fenced.
-    /// The epoch before it is already visible.
+    /// The epoch before it is already visible, or was [skipped](Sink::skip).
+    ///
+    /// This is the last moment at which a sink may refuse the output. After it, the commit must be able to succeed.
     fn pre_commit(&self, transaction: Transaction) -> LocalBoxFuture<'static, anyhow::Result<()>>;
 
     /// On a worker: the memory taken by what was written since the last pre-commit.
@@ -96,17 +104,36 @@ pub trait Sink: 'static {
     /// On the coordinator: refuses every later pre-commit of a generation before `generation`.
     async fn fence(&self, generation: Generation) -> anyhow::Result<()>;
 
-    /// On the coordinator: shows an epoch to readers, whole. The epoch before it is already visible.
+    /// On the coordinator: shows an epoch to readers, whole. The epoch before it is already visible, or was skipped.
     async fn commit(&self, commit: Commit<'_>) -> anyhow::Result<()>;
 
     /// On the coordinator: finds and aborts what is still pre-committed by generations before `generation`.
     async fn abort_before(&self, generation: Generation) -> anyhow::Result<()>;
+
+    /// On the coordinator, after an upgrade has added this sink: says which epochs it will never get. A store that
+    /// insists on epochs without gaps must note that durably, or fail. It must ignore a generation that is fenced.
+    ///
+    /// If the upgrade is undone before its first checkpoint, a later one may skip further.
+    async fn skip(&self, _skip: Skip) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+/// The epochs that the job completed without a [`Sink`].
+#[derive(Clone, Copy, Debug)]
+pub struct Skip {
+    /// The generation that says so.
+    pub generation: Generation,
+    /// The last epoch that the sink was given, or 0 if it is new.
+    pub after: Epoch,
+    /// The last that it has missed. It gets the next.
+    pub through: Epoch,
 }
 
 /// The output of one complete checkpoint.
 #[derive(Clone, Copy, Debug)]
 pub struct Commit<'a> {
-    /// Its number. The first is 1, and each is one more than the last.
+    /// Its number. The first is 1, and each is one more than the last, apart from those that were [skipped](Sink::skip).
     pub epoch: Epoch,
     /// All of its transactions, of which some or all may be committed already.
     pub transactions: &'a [Transaction],

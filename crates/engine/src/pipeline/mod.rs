@@ -14,7 +14,7 @@ use std::rc::Rc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::connector::{Commit, Destination, Partitions, Reader, Sink, Source};
+pub use self::connector::{Commit, Destination, Partitions, Reader, Sink, Skip, Source};
 pub use self::keyed::{Either, Keyed};
 pub use self::operator::{Current, Interrupt, Operator, Output, Setup};
 pub use self::state::{Archive, Broadcast, Replica, State};
@@ -116,7 +116,7 @@ impl Pipeline {
     /// checkpoint that has another.
     ///
     /// Weir sees for itself when a state's types change. Raise the version when only their meaning does, such as a
-    /// unit. A type that encodes itself by hand must have one, or no other program can take over.
+    /// unit. A type that encodes or converts itself by hand must have one, or no other program can take over.
     pub fn declare_version(&self, state: &str, version: u32) {
         self.dataflow().versions.insert(state.to_owned(), version);
         let name = state.to_owned();

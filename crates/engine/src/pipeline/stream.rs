@@ -144,7 +144,11 @@ impl<T: 'static> Stream<T> {
 
     /// Writes each record to `destination`, where readers see it once its epoch commits.
     pub fn write_to(self, mut destination: impl Destination<T>) {
-        self.pipeline.dataflow().tables.extend(destination.columns().map(|columns| (destination.name(), columns)));
+        if let Some(columns) = destination.columns() {
+            let (name, tables) = (destination.name(), &mut self.pipeline.dataflow().tables);
+            let is_alike = *tables.entry(name.clone()).or_insert_with(|| columns.clone()) == columns;
+            assert!(is_alike, "the job has `{name}` twice, with different columns; rename one");
+        }
         self.chart(&destination.name(), PartKind::Sink);
         self.attach(destination.name().into(), move |batch| destination.write(batch));
     }

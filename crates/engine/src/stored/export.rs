@@ -10,6 +10,7 @@ use weir_catalog::job::Epoch;
 use super::{Entry, Program, read_savepoint};
 use crate::checkpoint::{Identities, Manifest};
 use crate::layout::Layout;
+use crate::time::Position;
 use crate::{Environment, Job, Offsets};
 
 /// A savepoint that is being read whole.
@@ -27,6 +28,7 @@ pub struct Origin {
     pub offsets: Offsets,
     pub(crate) identities: Identities,
     pub(crate) layout: Layout,
+    pub(crate) clock: Position,
 }
 
 impl Export {
@@ -39,8 +41,14 @@ impl Export {
 
     /// What an import must know beside the entries.
     pub fn origin(&self) -> Origin {
-        let Manifest { epoch, offsets, identities, layout, .. } = &self.manifest;
-        Origin { epoch: *epoch, offsets: offsets.clone(), identities: identities.clone(), layout: layout.clone() }
+        let Manifest { epoch, offsets, identities, layout, clock, .. } = &self.manifest;
+        Origin {
+            epoch: *epoch,
+            offsets: offsets.clone(),
+            identities: identities.clone(),
+            layout: layout.clone(),
+            clock: *clock,
+        }
     }
 
     /// The names of its states.

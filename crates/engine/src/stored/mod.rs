@@ -35,6 +35,8 @@ pub struct Fit {
     pub generation: Option<Generation>,
     /// How the program differs.
     pub changes: Changes,
+    /// The names of its sinks.
+    pub sinks: BTreeSet<String>,
 }
 
 /// Fails unless `job` can carry on from the latest checkpoint, losing nothing but what it `drops`.
@@ -44,7 +46,7 @@ pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<St
         let Some((checkpoint, generation)) = latest else { return Ok(Fit::default()) };
         let changes = read(environment, checkpoint).await?.layout.admit(&program.layout, drops);
         let changes = changes.with_context(|| misfit(checkpoint.epoch))?;
-        Ok(Fit { generation: Some(generation), changes })
+        Ok(Fit { generation: Some(generation), changes, ..Fit::default() })
     });
     let fit = fit.await?;
     // A sink also remembers tables that no checkpoint names any more.
@@ -52,7 +54,7 @@ pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<St
         let unfit = || format!("Nothing was changed, since this program could not write to the sink `{name}`");
         sink.check().await.with_context(unfit)?;
     }
-    Ok(fit)
+    Ok(Fit { sinks: program.layout.sinks, ..fit })
 }
 
 pub(crate) fn misfit(epoch: Epoch) -> String {

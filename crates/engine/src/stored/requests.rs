@@ -13,8 +13,8 @@ pub async fn upgrade(
     check: impl AsyncFn() -> Result<Fit>,
 ) -> Result<(ReleaseId, Changes)> {
     for _ in 0..ATTEMPTS {
-        let Fit { generation, changes } = check().await?;
-        match meta.execute(Upgrade { program: program.clone(), fits: generation }).await {
+        let Fit { generation, changes, sinks } = check().await?;
+        match meta.execute(Upgrade { program: program.clone(), fits: generation, sinks }).await {
             Err(Refusal::CheckedAnother) => {}
             outcome => return Ok((outcome?, changes)),
         }

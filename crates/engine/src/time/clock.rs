@@ -1,4 +1,5 @@
 use std::cell::Cell;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -17,9 +18,9 @@ pub(crate) struct Clock {
     has_fired: Cell<bool>,
 }
 
-/// What a snapshot keeps of the clock.
+/// What a checkpoint keeps of the clock. It belongs to the job, so it outlives every source and every program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Position {
+pub(crate) struct Position {
     /// All timers up to here have fired, and a record from before it is late.
     watermark: i64,
     /// Timers up to here are due.
@@ -42,6 +43,17 @@ pub(crate) struct Reading {
 impl Default for Position {
     fn default() -> Position {
         Position { watermark: -FURTHEST, target: -FURTHEST, behind_at: None }
+    }
+}
+
+impl Position {
+    /// The same position, for a program whose operators are at the `new` stages in place of the `old`.
+    pub fn restaged(self, old: &BTreeMap<String, Stage>, new: &BTreeMap<String, Stage>) -> Position {
+        let restage = |behind_at: Stage| {
+            let may_have_fired = old.iter().filter(|(_, stage)| **stage <= behind_at);
+            may_have_fired.filter_map(|(name, _)| new.get(name).copied()).max().unwrap_or(Stage::SOURCES)
+        };
+        Position { behind_at: self.behind_at.map(restage), ..self }
     }
 }
 
@@ -123,11 +135,26 @@ impl Clock {
         self.position.get().target.max(offered.unwrap_or(i64::MIN))
     }
 
-    pub(super) fn position(&self) -> Position {
+    pub fn position(&self) -> Position {
         self.position.get()
     }
 
-    pub(super) fn restore(&self, position: Position) {
-        self.position.set(self.position.get().max(position));
+    pub fn restore(&self, position: Position) {
+        self.position.set(position);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_is_behind_follows_its_operators_to_their_new_stages() {
+        let stages = |first, second| [("first".to_owned(), Stage(first)), ("second".to_owned(), Stage(second))].into();
+        let (clock, behind) = (Clock::default(), Position { watermark: 0, target: 9, behind_at: Some(Stage(1)) });
+        clock.restore(behind.restaged(&stages(1, 2), &stages(2, 3)));
+        assert_eq!([1, 2].map(|stage| clock.watermark_after(Stage(stage))), [9, 0]);
+        clock.restore(behind.restaged(&stages(1, 2), &BTreeMap::new()));
+        assert!(clock.is_behind());
     }
 }

@@ -8,6 +8,8 @@ mod clock;
 mod expiring;
 mod join;
 mod panes;
+mod progress;
+mod quiet;
 mod schedule;
 mod sessions;
 mod timed;
@@ -17,13 +19,13 @@ mod windows;
 
 use std::time::Duration;
 
-pub(crate) use self::clock::{Clock, Reading};
+pub(crate) use self::clock::{Clock, Position, Reading};
 pub use self::expiring::Expiring;
 pub use self::timed::Timed;
 pub(crate) use self::timers::PendingTimers;
 pub use self::timers::Timers;
 pub(crate) use self::watermarks::SourceTimes;
-pub use self::watermarks::{Rejected, Watermarks};
+pub use self::watermarks::{Arrival, Rejected, Watermarks};
 pub use self::windows::{Window, Windows};
 
 /// Event times lie within this many milliseconds of 1970, and so do lengths of time, so that sums cannot overflow.

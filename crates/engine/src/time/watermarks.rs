@@ -7,10 +7,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::Value;
 use weir_catalog::{Token, TokenRange};
-use weir_runtime::Moment;
+use weir_runtime::{Moment, faults};
 use weir_state::Holds;
 
-use super::clock::Position;
+use super::progress::{Limits, Progress};
+use super::quiet::Quiet;
 use super::{FURTHEST, Reading, Timed, milliseconds};
 use crate::Stream;
 use crate::dataflow::{Contents, Context, Durable, Entry, Input, Saved, Snapshot, Visit, decode_all, encode};
@@ -20,7 +21,8 @@ use crate::protocol::Stage;
 /// How a source's records move the job's *watermark*: the time before which no more records are expected.
 ///
 /// Each partition offers its highest event time, less the lateness. At each barrier the watermark moves to the
-/// lowest offer of all partitions, of all sources, that are not idle. It never goes back, not even after a crash.
+/// lowest offer of all partitions, of all sources, that are not idle. It never goes back, not even after a crash
+/// or an upgrade.
 ///
 /// ```
 /// # use std::time::Duration;
@@ -41,15 +43,35 @@ impl Watermarks {
     }
 
     /// A partition that is read to its end, and has had no record for so long, holds nothing up until it has another.
+    /// Nor does one that has had only rejected records for so long.
     ///
     /// The default is a minute. With [`Duration::MAX`] the job waits for every partition, however long it is quiet.
     pub fn idle_after(self, idle_after: Duration) -> Watermarks {
         Watermarks { idle_after, ..self }
     }
 
-    /// A record further ahead of the worker's own clock is [`Rejected::Future`]. The default is an hour.
+    /// A record further ahead of its own [timestamp](Arrival) is [`Rejected::Future`]. The default is an hour.
+    ///
+    /// One that is this far ahead of all before it is counted, but may come from a wrong clock. It moves the watermark
+    /// only once its partition has had no other kind of record for this much event time, or for `idle_after` if less.
     pub fn most_ahead(self, most_ahead: Duration) -> Watermarks {
         Watermarks { most_ahead, ..self }
+    }
+}
+
+/// What a source knows of a record, without reading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Arrival {
+    /// The partition that holds it.
+    pub partition: u32,
+    /// When it was written, in milliseconds since 1970. It must be the same whenever the record is read.
+    pub timestamp_ms: Option<i64>,
+}
+
+/// A partition, for a source whose records have no timestamps.
+impl From<u32> for Arrival {
+    fn from(partition: u32) -> Arrival {
+        Arrival { partition, timestamp_ms: None }
     }
 }
 
@@ -58,17 +80,17 @@ impl Watermarks {
 pub enum Rejected<T, E> {
     /// Its time lies before the watermark, so its windows may have closed.
     Late(i64, T),
-    /// Its time is too far ahead to be true. Believing it could make all other records late, for good.
+    /// Its time is too far ahead of when it was written to be true.
     Future(i64, T),
     /// It has no time, since it could not be decoded.
     Unreadable(E),
 }
 
-impl<T: 'static, E: 'static> Stream<(u32, Result<(i64, T), E>)> {
+impl<A: Into<Arrival> + 'static, T: 'static, E: 'static> Stream<(A, Result<(i64, T), E>)> {
     /// Lets a source's records move the watermark, and parts those that are in time from the rest.
     ///
-    /// Each record is its partition, and either its time in milliseconds since 1970 and its value, or an error.
-    /// For topics, `weir::log::read_timed` does this.
+    /// Each record is its partition or its [`Arrival`], and either its time in milliseconds since 1970 and its value, or
+    /// an error. For topics, `weir::log::read_timed` does this.
     ///
     /// ```
     /// # use std::time::Duration;
@@ -95,25 +117,32 @@ impl<T: 'static, E: 'static> Stream<(u32, Result<(i64, T), E>)> {
         let rejected = self.follower(self.stage).required("rejected records");
         let rejects = rejected.pipe.clone();
         let in_time = self.then("with_watermarks", move |batch, output| {
-            let (earliest, latest) = (times.context.clock.watermark(), times.latest_credible());
+            let (limits, mut partitions) = (times.limits(), times.partitions.borrow_mut());
+            let wall_clock =
+                faults::planted("future-follows-workers-clock").then(|| times.context.environment.host.wall_clock_ms());
             // Records come in runs from one partition, which spares nearly all of them a look-up.
-            let mut run = (batch.first().map_or(0, |record| record.0), i64::MIN);
-            output.extend(batch.drain(..).filter_map(|(partition, record)| {
-                if partition != run.0 {
-                    times.note(std::mem::replace(&mut run, (partition, i64::MIN)));
-                }
+            let mut run: Option<(u32, Progress)> = None;
+            output.extend(batch.drain(..).filter_map(|(arrival, record)| {
+                let Arrival { partition, timestamp_ms } = arrival.into();
+                partitions.extend(run.take_if(|(current, _)| *current != partition));
+                let (_, progress) =
+                    run.get_or_insert_with(|| (partition, partitions.get(&partition).copied().unwrap_or_default()));
+                let timestamp = |time: i64| wall_clock.or(timestamp_ms).unwrap_or(time).min(FURTHEST);
                 rejects.push(match record {
-                    Ok((time, value)) if time < earliest => Rejected::Late(time, value),
-                    Ok((time, value)) if time > latest => Rejected::Future(time, value),
+                    Ok((time, value)) if time < limits.watermark => Rejected::Late(time, value),
+                    Ok((time, value)) if time > FURTHEST.min(timestamp(time) + limits.most_ahead) => {
+                        Rejected::Future(time, value)
+                    }
                     Ok((time, value)) => {
-                        run.1 = run.1.max(time);
+                        progress.note(time, timestamp(time), limits);
                         return Some((time, value));
                     }
                     Err(error) => Rejected::Unreadable(error),
                 });
+                progress.is_active |= faults::planted("rejects-keep-partition-active");
                 None
             }));
-            times.note(run);
+            partitions.extend(run);
         });
         (Timed(in_time), rejected)
     }
@@ -125,9 +154,8 @@ pub(crate) struct SourceTimes {
     watermarks: Watermarks,
     /// The source's place among the dataflow's inputs.
     pub input: usize,
-    highest: RefCell<BTreeMap<u32, i64>>,
-    /// Each partition's offset at the last barrier, and when a barrier first found it there.
-    positions: RefCell<BTreeMap<u32, (i64, Moment)>>,
+    partitions: RefCell<BTreeMap<u32, Progress>>,
+    quiet: RefCell<BTreeMap<u32, Quiet>>,
     frozen: RefCell<Option<Bytes>>,
 }
 
@@ -138,35 +166,34 @@ impl SourceTimes {
         let input = input.filter(|_| stream.stage == Stage::SOURCES);
         let input =
             input.unwrap_or_else(|| panic!("watermarks follow `{source}`; give them straight after one source"));
-        let (context, (highest, positions, frozen)) = (pipeline.context().clone(), Default::default());
-        let times = Rc::new(SourceTimes { context, watermarks, input, highest, positions, frozen });
+        let (context, (partitions, quiet, frozen)) = (pipeline.context().clone(), Default::default());
+        let times = Rc::new(SourceTimes { context, watermarks, input, partitions, quiet, frozen });
         pipeline.add_state(&format!("{source}/watermarks"), times.clone());
         pipeline.dataflow().timed_sources.push(times.clone());
         times
     }
 
-    fn latest_credible(&self) -> i64 {
-        (self.context.environment.host.wall_clock_ms() + milliseconds(self.watermarks.most_ahead)).min(FURTHEST)
-    }
-
-    fn note(&self, (partition, time): (u32, i64)) {
-        let mut highest = self.highest.borrow_mut();
-        let highest = highest.entry(partition).or_insert(-FURTHEST);
-        *highest = time.max(*highest);
+    fn limits(&self) -> Limits {
+        let Watermarks { idle_after, most_ahead, .. } = self.watermarks;
+        Limits {
+            watermark: self.context.clock.watermark(),
+            most_ahead: milliseconds(most_ahead),
+            confirmation: milliseconds(idle_after.min(most_ahead)),
+        }
     }
 
     /// What the partitions offer, now that they stand at a barrier.
     pub fn read(&self, now: Moment, input: &dyn Input) -> Reading {
-        let (offsets, mut highest) = (input.offsets(), self.highest.borrow_mut());
-        highest.retain(|partition, _| offsets.contains_key(partition));
-        let mut positions = self.positions.borrow_mut();
+        let (offsets, mut partitions) = (input.offsets(), self.partitions.borrow_mut());
+        partitions.retain(|partition, _| offsets.contains_key(partition));
+        let mut quiet = self.quiet.borrow_mut();
         let offers = offsets.into_iter().map(|(partition, offset)| {
-            let position = positions.entry(partition).or_insert((offset, now));
-            if position.0 != offset {
-                *position = (offset, now);
-            }
-            let is_idle = now - position.1 >= self.watermarks.idle_after && input.is_at_end(partition, offset);
-            let offer = highest.get(&partition).unwrap_or(&-FURTHEST) - milliseconds(self.watermarks.lateness);
+            let (progress, quiet) =
+                (partitions.entry(partition).or_default(), quiet.entry(partition).or_insert(Quiet::new(now, offset)));
+            let is_quiet =
+                quiet.at_barrier(now, offset, std::mem::take(&mut progress.is_active), self.watermarks.idle_after);
+            let is_idle = is_quiet && input.is_at_end(partition, offset);
+            let offer = progress.highest - milliseconds(self.watermarks.lateness);
             Reading { slowest: (!is_idle).then_some(offer), fastest: Some(offer), behind_at: None }
         });
         offers.fold(Reading::default(), Reading::merge)
@@ -181,17 +208,14 @@ impl Saved for SourceTimes {
     }
 
     async fn restore(&self, descriptions: Vec<Bytes>, _memory: usize) -> anyhow::Result<()> {
-        for (position, highest) in decode_all::<(Position, BTreeMap<u32, i64>)>(&descriptions)? {
-            self.context.clock.restore(position);
-            self.highest.borrow_mut().extend(highest);
-        }
+        let saved = decode_all::<BTreeMap<u32, Progress>>(&descriptions)?;
+        self.partitions.replace(saved.into_iter().flatten().collect());
         Ok(())
     }
 
     fn freeze(&self) {
-        let highest = self.highest.borrow();
-        let has_news = self.context.here.0 == 0 || !highest.is_empty();
-        self.frozen.replace(has_news.then(|| encode(&(self.context.clock.position(), &*highest))));
+        let partitions = self.partitions.borrow();
+        self.frozen.replace((!partitions.is_empty()).then(|| encode(&*partitions)));
     }
 
     fn snapshot(&self, _bytes: &mut Vec<Bytes>) -> Option<Snapshot> {
@@ -201,28 +225,28 @@ impl Saved for SourceTimes {
     }
 }
 
-/// Only the clock is exported. Another cluster's partitions may be other ones, and they speak for themselves.
+/// It has no entries to export. Another cluster's partitions may be other ones, and they speak for themselves.
 #[async_trait(?Send)]
 impl Contents for SourceTimes {
     fn layout(&self) -> StateLayout {
-        StateLayout::of::<u32, (Position, i64)>("the watermarks of a source")
+        StateLayout::of::<u32, Progress>("the watermarks of a source")
     }
 
     fn locate(&self, _key: &Value) -> Option<Token> {
         None
     }
 
-    async fn scan(&self, descriptions: &[Bytes], _range: TokenRange, visit: Visit<'_>) -> anyhow::Result<()> {
-        let saved = decode_all::<(Position, BTreeMap<u32, i64>)>(descriptions)?;
-        saved.iter().try_for_each(|(position, _)| visit(Entry { key: &[], slot: None, value: &encode(position) }))
-    }
-
-    fn show(&self, entry: Entry<'_>) -> anyhow::Result<(Value, String)> {
-        Ok((Value::Null, serde_json::to_string(&postcard::from_bytes::<Position>(entry.value)?)?))
-    }
-
-    fn load(&self, entry: Entry<'_>) -> anyhow::Result<()> {
-        self.context.clock.restore(postcard::from_bytes(entry.value)?);
+    async fn scan(&self, _descriptions: &[Bytes], _range: TokenRange, _visit: Visit<'_>) -> anyhow::Result<()> {
         Ok(())
     }
+
+    fn show(&self, _entry: Entry<'_>) -> anyhow::Result<(Value, String)> {
+        anyhow::bail!(NO_ENTRIES)
+    }
+
+    fn load(&self, _entry: Entry<'_>) -> anyhow::Result<()> {
+        anyhow::bail!(NO_ENTRIES)
+    }
 }
+
+const NO_ENTRIES: &str = "the watermarks of a source have no entries";

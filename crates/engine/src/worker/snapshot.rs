@@ -18,12 +18,14 @@ use crate::checkpoint::{Offsets, Transaction, WorkerSnapshot};
 use crate::dataflow::{Context, Dataflow, Saved, States, save};
 use crate::protocol::{Deployment, Failure, Progress, SnapshotCost};
 use crate::report::Counts;
+use crate::time::Position;
 
 /// An extent lives as long as its newest snapshot, so small ones keep few dead snapshots on disk.
 const EXTENTS: AppenderOptions = AppenderOptions { roll_bytes: 16 << 20, roll_age: Duration::from_secs(120) };
 
 /// Loads this worker's keys of every piece of state.
 pub(super) async fn restore(context: &Context, states: &States, deployment: &Deployment) -> Result<(), Failure> {
+    context.clock.restore(deployment.clock);
     // The other half of the budget is for output that waits for its barrier.
     let archives = states.values().filter(|state| state.is_archive()).count();
     let memory = context.environment.settings.memory_budget as usize / 2 / archives.max(1);
@@ -54,6 +56,7 @@ struct Uploader {
 struct Taken {
     offsets: Offsets,
     states: States,
+    clock: Position,
     counts: Counts,
     transaction: Transaction,
     pre_commits: Vec<(String, LocalBoxFuture<'static, anyhow::Result<()>>)>,
@@ -113,12 +116,13 @@ impl Uploader {
         let pre_commits =
             dataflow.outline.sinks.iter().map(|(name, sink)| (name.clone(), sink.pre_commit(transaction)));
         let (states, counts) = (dataflow.states.clone(), dataflow.outline.chart.take_counts());
-        Taken { offsets, states, counts, transaction, pre_commits: pre_commits.collect() }
+        let clock = self.context.clock.position();
+        Taken { offsets, states, clock, counts, transaction, pre_commits: pre_commits.collect() }
     }
 
     /// Also says how many bytes of tables that wrote.
     async fn make_durable(&self, taken: Taken) -> Result<(WorkerSnapshot, u64), Failure> {
-        let Taken { offsets, states, counts, transaction, pre_commits } = taken;
+        let Taken { offsets, states, clock, counts, transaction, pre_commits } = taken;
         faults::crash_point("worker-before-snapshot");
         let pre_commits =
             try_join_all(pre_commits.into_iter().map(async |(sink, pre_commit)| match pre_commit.await {
@@ -130,7 +134,7 @@ impl Uploader {
         let (saved, transactions) = futures::try_join!(save(&self.context, &self.appender, &states), pre_commits)?;
         self.holds.borrow_mut().add(&saved.holds);
         faults::crash_point("worker-after-snapshot");
-        Ok((WorkerSnapshot { offsets, transactions, state: saved.parts, counts }, saved.table_bytes))
+        Ok((WorkerSnapshot { offsets, transactions, state: saved.parts, clock, counts }, saved.table_bytes))
     }
 }
 

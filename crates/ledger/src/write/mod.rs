@@ -13,7 +13,7 @@ use extents::Extents;
 use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::ledger::{
     Abort, CanDeclare, Commit, CommitMore, Declare, EpochDescription, Fence, Head, ListPrepared, Prepare, Progress,
-    Refusal, TableFiles, TableSchema, TransactionId,
+    Refusal, SkipEpochs, TableFiles, TableSchema, TransactionId,
 };
 use weir_meta::Meta;
 use weir_runtime::Host;
@@ -103,6 +103,11 @@ impl Ledger {
         let progress = self.meta.execute(CommitMore { epoch, transactions: transactions.to_vec() }).await?;
         crash_point("ledger-after-commit");
         Ok(progress)
+    }
+
+    /// Lets the epoch that follows `through` be committed, though none `after` the head has been.
+    pub async fn skip(&self, generation: Generation, after: Epoch, through: Epoch) -> Result<(), Refusal> {
+        self.meta.execute(SkipEpochs { generation, after, through }).await
     }
 
     /// Stops all generations before this one from preparing. Refused if a later one has fenced already.

@@ -18,6 +18,8 @@ pub struct Shape {
     kind: String,
     /// Fields, variants or elements, in the order of the encoding.
     parts: Vec<(String, Shape)>,
+    /// Whether code of the type's own stands between these parts and its value.
+    is_converted: bool,
 }
 
 const ENUM: &str = "enum";
@@ -37,6 +39,14 @@ impl Shape {
     /// Whether it says all there is to say. Not so if the type packs itself into bytes, or refuses made-up values.
     pub fn is_complete(&self) -> bool {
         !["", BYTES].contains(&self.kind.as_str()) && self.parts.iter().all(|(_, part)| part.is_complete())
+    }
+
+    /// Whether a type in it turns itself into another for saving, as with `serde(from)`, `serde(with)` or a
+    /// `Deserialize` of its own. That code can change while the shape stays the same.
+    ///
+    /// A `serde(transparent)` type looks just like one that does.
+    pub fn is_packed_by_hand(&self) -> bool {
+        self.is_converted || self.parts.iter().any(|(_, part)| part.is_packed_by_hand())
     }
 
     /// The first reason why `new` would misread what was saved as this, which is called `path`.

@@ -93,3 +93,32 @@ fn a_type_may_contain_itself_without_a_name() {
 
     assert!(!Shape::of::<Trie>().is_complete());
 }
+
+#[test]
+fn a_type_that_converts_itself_is_told_from_a_derived_one() {
+    #[derive(Deserialize)]
+    #[serde(from = "Saved", bound = "Saved: DeserializeOwned")]
+    struct Packed<Saved>(std::marker::PhantomData<Saved>);
+
+    impl<Saved> From<Saved> for Packed<Saved> {
+        fn from(_: Saved) -> Self {
+            Packed(std::marker::PhantomData)
+        }
+    }
+
+    #[derive(Deserialize)]
+    struct Wrapped<T>(T);
+
+    fn is_packed<T: DeserializeOwned>() -> bool {
+        Shape::of::<T>().is_packed_by_hand()
+    }
+
+    assert!(is_packed::<Packed<u64>>() && is_packed::<Packed<String>>() && is_packed::<Packed<Vec<u8>>>());
+    assert!(is_packed::<Packed<Swapped>>() && is_packed::<Packed<(u8, u8)>>());
+    assert!(is_packed::<Option<Packed<u64>>>() && is_packed::<Box<Packed<u64>>>() && is_packed::<Vec<Packed<u64>>>());
+    assert!(is_packed::<Wrapped<Packed<u64>>>() && is_packed::<Result<u8, Packed<u64>>>());
+    assert!(is_packed::<Bill<weir_catalog::Token>>());
+
+    assert!(!is_packed::<Tree<Option<Box<Wrapped<Swapped>>>>>() && !is_packed::<GrownTree>());
+    assert!(!is_packed::<(BTreeMap<String, [Swapped; 2]>, std::time::Duration, Box<[Swapped]>, std::num::NonZeroU8)>());
+}

@@ -3,6 +3,7 @@
 //! One pass sees one variant of each enum, so passes are repeated until nothing is left to see.
 
 use std::any::type_name;
+use std::marker::PhantomData;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use serde::de::value::U32Deserializer;
@@ -40,7 +41,7 @@ pub(super) fn samples<T: DeserializeOwned>() -> impl Iterator<Item = T> {
 
 /// `None` if it panics, as hand-written code may on values that its own `Serialize` would never write.
 fn make<T: DeserializeOwned>(node: &mut Node, mut walk: Walk) -> Option<Made<T>> {
-    catch_unwind(AssertUnwindSafe(|| T::deserialize(Tracer { node, walk: &mut walk, depth: 0 }))).ok()
+    catch_unwind(AssertUnwindSafe(|| Tracer { node, walk: &mut walk, depth: 0 }.make(PhantomData::<T>))).ok()
 }
 
 /// A [`Shape`] that is being found.
@@ -49,6 +50,10 @@ struct Node {
     kind: String,
     parts: Vec<(String, Node)>,
     visits: usize,
+    /// The Rust type that was asked for here, unless it is one of the standard library's.
+    wanted: Option<&'static str>,
+    /// The Rust type that says it consists of the parts, as a struct, an enum or a collection does.
+    composed: Option<&'static str>,
 }
 
 impl Node {
@@ -57,7 +62,26 @@ impl Node {
     }
 
     fn into_shape(self) -> Shape {
-        Shape { kind: self.kind, parts: self.parts.into_iter().map(|(name, it)| (name, it.into_shape())).collect() }
+        let parts = self.parts.into_iter().map(|(name, it)| (name, it.into_shape())).collect();
+        Shape { kind: self.kind, parts, is_converted: self.wanted.is_some() && self.wanted != self.composed }
+    }
+}
+
+/// A type's `name`, or that of what it merely wraps, unless that is a type whose encoding serde itself defines.
+fn custom_name(mut name: &'static str) -> Option<&'static str> {
+    const WRAPPERS: &[&str] = &["Box", "Rc", "Arc", "Cow", "Cell", "RefCell", "Mutex", "RwLock", "Reverse", "Wrapping"];
+    loop {
+        // A type that is declared inside a method, as `serde(with)` declares one.
+        if name.starts_with('<') {
+            return Some(name);
+        }
+        let (path, argument) = name.split_once('<').unwrap_or((name, ""));
+        let (root, _) = path.split_once("::").filter(|_| !name.starts_with(['(', '[', '&']))?;
+        if !["core", "alloc", "std"].contains(&root) {
+            return Some(name);
+        }
+        path.rsplit("::").next().filter(|last| WRAPPERS.contains(last))?;
+        name = argument.strip_suffix('>')?.trim_start_matches("'_, ");
     }
 }
 
@@ -100,6 +124,15 @@ impl<'a> Tracer<'a> {
         self.node.visits += 1;
     }
 
+    fn make<'de, S: DeserializeSeed<'de>>(self, seed: S) -> Made<S::Value> {
+        self.node.wanted = custom_name(type_name::<S::Value>());
+        seed.deserialize(self)
+    }
+
+    fn compose<T>(&mut self) {
+        self.node.composed = Some(type_name::<T>());
+    }
+
     fn part(&mut self, place: usize) -> Made<Tracer<'_>> {
         let part = self.node.parts.get_mut(place).filter(|_| self.depth < DEEPEST_PART);
         Ok(Tracer { node: &mut part.ok_or(EncodingError::Invalid)?.1, walk: self.walk, depth: self.depth + 1 })
@@ -118,6 +151,7 @@ impl<'a> Tracer<'a> {
     /// Runs `make` for the named type `T`. Within itself, `T` is only noted as such.
     fn named<T>(mut self, name: &str, make: impl FnOnce(Tracer<'_>) -> Made<T>) -> Made<T> {
         let (is_repeat, mut scratch) = (self.walk.within.contains(&type_name::<T>()), Node::default());
+        self.compose::<T>();
         if is_repeat {
             self.note(&format!("another {name}"), NO_PARTS);
         }
@@ -190,16 +224,24 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
 
     fn deserialize_option<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
         self.note("option", [""]);
-        if self.is_filled() { visitor.visit_some(self.part(0)?) } else { visitor.visit_none() }
+        if !self.is_filled() {
+            return visitor.visit_none();
+        }
+        let part = self.part(0)?;
+        let inner = type_name::<V::Value>().split_once('<').and_then(|(_, inner)| inner.strip_suffix('>'));
+        part.node.wanted = inner.and_then(custom_name);
+        visitor.visit_some(part)
     }
 
     fn deserialize_seq<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
+        self.compose::<V::Value>();
         self.note("list", ["element"]);
         let count = usize::from(self.is_filled());
         visitor.visit_seq(self.elements(count))
     }
 
     fn deserialize_map<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
+        self.compose::<V::Value>();
         self.note("map", ["key", "value"]);
         let count = 2 * usize::from(self.is_filled());
         visitor.visit_map(self.elements(count))
@@ -211,6 +253,7 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
     }
 
     fn deserialize_unit_struct<V: Visitor<'de>>(mut self, name: &'static str, visitor: V) -> Made<V::Value> {
+        self.compose::<V::Value>();
         self.note(&format!("struct {name}"), NO_PARTS);
         visitor.visit_unit()
     }
@@ -218,7 +261,8 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, name: &'static str, visitor: V) -> Made<V::Value> {
         self.named(name, |mut tracer| {
             tracer.note(&format!("struct {name}"), [""]);
-            visitor.visit_newtype_struct(tracer.part(0)?)
+            // This way in tells which type the field has, and the other does not.
+            visitor.visit_seq(tracer.elements(1))
         })
     }
 
@@ -270,7 +314,7 @@ impl<'de> de::SeqAccess<'de> for Elements<'_> {
     type Error = EncodingError;
 
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Made<Option<S::Value>> {
-        self.places.next().map(|place| seed.deserialize(self.tracer.part(place)?)).transpose()
+        self.places.next().map(|place| self.tracer.part(place)?.make(seed)).transpose()
     }
 }
 
@@ -309,7 +353,7 @@ impl<'de> de::VariantAccess<'de> for Variant<'_> {
     }
 
     fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Made<S::Value> {
-        seed.deserialize(self.tracer)
+        self.tracer.make(seed)
     }
 
     fn tuple_variant<V: Visitor<'de>>(self, length: usize, visitor: V) -> Made<V::Value> {

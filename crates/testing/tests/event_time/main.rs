@@ -1,9 +1,11 @@
 //! Watermarks, timers, windows and joins on the simulated cluster.
 
+mod clocks;
 mod edges;
 mod made_up;
 mod model;
 mod storm;
+mod upgrades;
 mod watermarks;
 
 use std::time::Duration;

@@ -11,7 +11,7 @@ use crate::{Event, SECOND, advance, read, rescale, send, settings, write};
 const NOTHING: [&str; 0] = [];
 
 /// Counts events by the second, with no lateness.
-fn counting(idle_after: Duration) -> impl Fn(&Pipeline) {
+pub fn counting(idle_after: Duration) -> impl Fn(&Pipeline) {
     move |pipeline| {
         let (events, rejected) =
             read(pipeline, "events", Watermarks::with_lateness(Duration::ZERO).idle_after(idle_after));
@@ -23,7 +23,7 @@ fn counting(idle_after: Duration) -> impl Fn(&Pipeline) {
 }
 
 /// Sends an event to a partition, for each pair of partition and time. Its id is its time.
-async fn send_times(cluster: &TestCluster, times: &[(u32, i64)]) {
+pub async fn send_times(cluster: &TestCluster, times: &[(u32, i64)]) {
     send(cluster, "events", times.iter().map(|&(partition, time)| (partition, Event { id: time, time, key: 0 }))).await;
 }
 
@@ -83,6 +83,18 @@ fn idle_partitions_hold_nothing_up_until_they_wake_and_never_take_the_watermark_
 
         // With all idle, time goes as far as any has come, and no further.
         assert_eq!(rows_after(cluster, 100 * SECOND).await, ["1 from 1000", "2 from 0", "late 300"]);
+    });
+}
+
+#[test]
+fn a_partition_that_gets_only_rejected_records_is_idle() {
+    run_with(settings(), counting(20 * SECOND), async |cluster| {
+        send_times(cluster, &[(0, 100), (0, 5000)]).await;
+        for _ in 0..40 {
+            send_times(cluster, &[(1, i64::MAX)]).await;
+            cluster.simulation().sleep(SECOND).await;
+        }
+        assert_eq!(cluster.rows("lines").await[0], "1 from 0");
     });
 }
 

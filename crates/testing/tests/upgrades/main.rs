@@ -4,6 +4,7 @@ mod export;
 mod job;
 mod keys;
 mod refusals;
+mod sinks;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;

@@ -25,7 +25,7 @@ struct Swapped {
     cents: u64,
 }
 
-struct Narrow;
+pub struct Narrow;
 
 impl Row for Narrow {
     fn schema() -> TableSchema {
@@ -144,6 +144,34 @@ fn a_type_that_packs_itself_needs_a_declared_version() {
         cluster.commit().await;
         refuse(cluster, noting::<Bytes>("packed", None), "encodes itself by hand").await;
         cluster.upgrade(noting::<Bytes>("packed", Some(0)), &[]).await.unwrap();
+    });
+}
+
+/// Two numbers in one, with the first in the upper `SHIFT` bits.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "u64", into = "u64")]
+struct Packed<const SHIFT: u32>(u64, u64);
+
+impl<const SHIFT: u32> From<u64> for Packed<SHIFT> {
+    fn from(both: u64) -> Self {
+        Packed(both >> SHIFT, both % (1 << SHIFT))
+    }
+}
+
+impl<const SHIFT: u32> From<Packed<SHIFT>> for u64 {
+    fn from(Packed(high, low): Packed<SHIFT>) -> u64 {
+        high << SHIFT | low
+    }
+}
+
+#[test]
+fn a_type_that_packs_itself_into_a_number_needs_one_too() {
+    run(noting::<Sums<Packed<16>>>("packed", None), async |cluster| {
+        cluster.commit().await;
+        refuse(cluster, noting::<Sums<Packed<20>>>("packed", None), "encodes itself by hand").await;
+        refuse(cluster, noting::<Sums<u64>>("packed", None), "encodes itself by hand").await;
+        refuse(cluster, noting::<Sums<Packed<20>>>("packed", Some(1)), "the declared version was 0").await;
+        cluster.upgrade(noting::<Sums<Packed<16>>>("packed", Some(0)), &[]).await.unwrap();
     });
 }
 

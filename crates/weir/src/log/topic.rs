@@ -7,14 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use async_trait::async_trait;
+use weir_catalog::log::JOB_HOLD;
 use weir_engine::Partitions;
 use weir_kafka::{Client, Error, OutsideKafka, Position, TopicId, TopicPartition};
 use weir_runtime::Host;
 
 use super::Record;
 
-/// Weir's log keeps whatever a group of such a name has not yet committed, whatever its retention says.
-const HOLD: &str = "hold:job";
 /// For how long an outside cluster may give no answer before the job says so. It keeps trying afterwards.
 const PATIENCE: Duration = Duration::from_secs(15);
 
@@ -72,7 +71,7 @@ impl<Decode> Topic<Decode> {
         let new = (0..count as u32).filter(|number| !known.contains_key(number));
         let beginnings: BTreeMap<_, _> = new.map(|number| (number, 0)).collect();
         if matches!(self.home, Home::BuiltIn { .. }) && !beginnings.is_empty() {
-            self.client.commit_offsets(HOLD, &self.locate(&beginnings)).await?;
+            self.client.commit_offsets(JOB_HOLD, &self.locate(&beginnings)).await?;
         }
         Ok(beginnings)
     }
@@ -93,7 +92,7 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
 
     async fn release(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()> {
         let group = match &self.home {
-            Home::BuiltIn { .. } => HOLD,
+            Home::BuiltIn { .. } => JOB_HOLD,
             Home::Outside { group: Some(group) } => group,
             Home::Outside { group: None } => return Ok(()),
         };
@@ -111,6 +110,10 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
             .copied()
             .zip(self.ask(self.client.list_offsets(&partitions, Position::Latest)).await?)
             .collect())
+    }
+
+    fn held_topic(&self) -> Option<String> {
+        matches!(self.home, Home::BuiltIn { .. }).then(|| self.name.clone())
     }
 
     async fn identity(&self) -> anyhow::Result<Option<String>> {

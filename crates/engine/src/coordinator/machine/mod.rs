@@ -68,7 +68,7 @@ pub(super) enum Event {
     Left(SessionId, String),
     Heard(SessionId, Notice),
     /// The outcome of [`Effect::Recover`].
-    Recovered(Generation, Manifest),
+    Recovered(Generation, Box<Manifest>),
     /// The outcome of [`Effect::Complete`].
     Committed {
         decision: Duration,
@@ -153,7 +153,7 @@ impl Coordinator {
                 (self.report.generation, self.report.committed) = (generation, checkpoint.epoch);
                 self.report.counts = checkpoint.counts.clone();
                 self.freshness.resume(&checkpoint.offsets);
-                *recovered = Some((generation, checkpoint));
+                *recovered = Some((generation, *checkpoint));
             }
             Event::Committed { decision, commit } => self.handle_committed(now, decision, commit),
             Event::Obstructed(cause) => self.retreat(now, Setback { cause, is_persistent: self.failures > 0 }),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::LocalBoxFuture;
-use weir::{Commit, Destination, Epoch, Generation, Offsets, Transaction};
+use weir::{Commit, Destination, Epoch, Generation, Offsets, Skip, Transaction};
 use weir_runtime::Host;
 
 use super::Store;
@@ -56,6 +56,23 @@ impl<'a> Job<'a> {
         self.recover().await?;
         ensure!(self.in_time(sink.pre_commit(late)).await?.is_err(), "a fenced generation could pre-commit");
         Ok(())
+    }
+
+    /// An upgrade drops the sink, or it has never been there. Another adds it and is undone, and a third stays.
+    pub async fn miss_epochs(&mut self) -> Result<()> {
+        self.recover().await?;
+        let after = Epoch(self.ends.len() as u64 - 1);
+        self.latest.clear();
+        for _ in 0..2 {
+            self.ends.extend([self.decided.len(); 10]);
+            self.recover().await?;
+            let skip = Skip { generation: self.generation, after, through: Epoch(self.ends.len() as u64 - 1) };
+            self.in_time(self.store.connect().await.0.skip(skip)).await??;
+            self.pre_commit_all().await?;
+        }
+        self.decide();
+        self.commit().await?;
+        self.recover().await
     }
 
     pub async fn lose_a_transaction(&mut self) -> Result<()> {

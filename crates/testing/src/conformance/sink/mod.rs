@@ -50,6 +50,7 @@ pub trait Store {
 pub async fn check(host: &Host, store: &dyn Store) -> Result<usize> {
     let mut job = Job::new(host, store);
     job.run_undisturbed().await.context("without any fault")?;
+    job.miss_epochs().await.context("after epochs that the job completed without the sink")?;
     let mut faults = 0;
     for victim in [Victim::PreCommit, Victim::Commit, Victim::Fence, Victim::Abort] {
         for fault in [Fault::CallerIsKilled, Fault::CallerFreezes, Fault::StoreCrashes] {

@@ -97,3 +97,25 @@ fn every_value_that_the_ledger_takes_can_be_written() {
         assert!(stored == ["a\u{ffff}0", "a\u{ffff}\u{ffff}0", "\\101", "A", "é\u{fffd}", "", &long].join("\n"));
     });
 }
+
+#[test]
+fn a_sink_that_an_upgrade_adds_takes_later_epochs_and_still_trims_its_changes() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let settings = Settings { kept_changes: Duration::ZERO, ..Settings::default() };
+        let job = Process::with(&host, Realm(1), &connection(&server), &settings, stock());
+        let skip =
+            |after, through| weir::Skip { generation: Generation(1), after: Epoch(after), through: Epoch(through) };
+        job.fence(1).await.unwrap();
+        assert_fails(job.sink.skip(skip(50, 100)).await, "It has lost what it committed");
+        job.sink.skip(skip(0, 100)).await.unwrap();
+        for epoch in 101..=103 {
+            job.write_epoch(epoch, |rows| set(rows, "a", epoch as i64)).await;
+        }
+        assert_eq!(server.query("SELECT min(epoch) FROM epochs"), "101");
+        assert_eq!(server.query("SELECT epoch FROM order_changes"), "103");
+
+        let stranger = Process::with(&host, Realm(2), &connection(&server), &settings, stock());
+        assert_fails(stranger.sink.check().await, "belongs to another cluster");
+    });
+}

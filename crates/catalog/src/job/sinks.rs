@@ -1,0 +1,77 @@
+//! Which sinks may hold unfinished transactions.
+//!
+//! Only a sink's own code can commit what was decided, and abort the rest. So a program takes over only if it has
+//! every sink that is *open*. If it lacks one, the old program closes that first, and the upgrade waits until it has.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::faults::{planted, reached};
+
+use super::{Generation, Job, Refusal};
+use crate::{Catalog, Command, Context, Query};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Sinks {
+    open: BTreeSet<String>,
+    /// Those of the program that waits to take over.
+    pub next: BTreeSet<String>,
+}
+
+impl Job {
+    /// The open sinks that keep a waiting program from taking over.
+    pub(super) fn sinks_to_close(&self) -> BTreeSet<String> {
+        let waits = self.release.next.is_some() && !planted("upgrade-abandons-dropped-sink");
+        if waits { &self.sinks.open - &self.sinks.next } else { BTreeSet::new() }
+    }
+}
+
+/// Says which sinks a generation will write to, before any worker does.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenSinks(pub Generation, pub BTreeSet<String>);
+
+impl Command for OpenSinks {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, Catalog { job, .. }: &mut Catalog, _: &Context) -> Self::Reply {
+        let OpenSinks(generation, sinks) = self;
+        if generation != job.generation {
+            return Err(Refusal::Fenced(generation));
+        }
+        job.sinks.open = sinks;
+        Ok(())
+    }
+}
+
+/// Says that a generation has left nothing unfinished in the [`SinksToClose`], and so lets the new program take over.
+///
+/// They are still the same ones, since another upgrade would have fenced the generation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseSinks(pub Generation);
+
+impl Command for CloseSinks {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
+        let (CloseSinks(generation), job) = (self, &mut catalog.job);
+        if generation != job.generation {
+            return Err(Refusal::Fenced(generation));
+        }
+        reached("upgrade-closes-sinks");
+        job.sinks.open = &job.sinks.open - &job.sinks_to_close();
+        catalog.switch_program();
+        Ok(())
+    }
+}
+
+/// Asks for the sinks that must be closed before a waiting program can take over.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SinksToClose;
+
+impl Query for SinksToClose {
+    type Reply = BTreeSet<String>;
+
+    fn answer(&self, catalog: &Catalog) -> BTreeSet<String> {
+        catalog.job.sinks_to_close()
+    }
+}

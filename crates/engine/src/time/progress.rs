@@ -1,0 +1,89 @@
+//! How far in event time one partition has come, by its records alone.
+
+use serde::{Deserialize, Serialize};
+
+use super::FURTHEST;
+
+/// One partition's progress. No machine's clock has a say in it.
+///
+/// A record far ahead of those before it is a *leap*. Either time has passed in silence, or its producer's clock is
+/// wrong, and believing that would make all other records late for good. So the partition follows a leap only once
+/// it has had nothing but leaps for a while, as measured by their own times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Progress {
+    /// The highest event time that is believed.
+    pub highest: i64,
+    /// The timestamp of the last record that was believed. Records about times before it are history, and never leap.
+    timestamp: i64,
+    /// The lowest time of the leaps since then.
+    leap: Option<i64>,
+    /// Whether a record has been believed since the last barrier.
+    #[serde(skip)]
+    pub is_active: bool,
+}
+
+/// What a record is judged by, in milliseconds.
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    pub watermark: i64,
+    pub most_ahead: i64,
+    /// How much event time the leaps must span.
+    pub confirmation: i64,
+}
+
+impl Default for Progress {
+    fn default() -> Progress {
+        Progress { highest: -FURTHEST, timestamp: -FURTHEST, leap: None, is_active: false }
+    }
+}
+
+impl Progress {
+    /// Notes a record that is in time.
+    #[inline]
+    pub fn note(&mut self, time: i64, timestamp: i64, limits: Limits) {
+        if self.is_leap(time, limits)
+            && let Some(first) = self.leap.take_if(|first| time - *first >= limits.confirmation)
+        {
+            (self.highest, self.is_active) = (first, true);
+        }
+        if self.is_leap(time, limits) {
+            self.leap = Some(self.leap.map_or(time, |first| first.min(time)));
+        } else {
+            *self = Progress { highest: self.highest.max(time), timestamp, leap: None, is_active: true };
+        }
+    }
+
+    #[inline]
+    fn is_leap(&self, time: i64, limits: Limits) -> bool {
+        let known = self.highest.max(self.timestamp).max(limits.watermark);
+        time > known + limits.most_ahead && known > -FURTHEST
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Where a partition stands after records whose timestamps are `timestamp`, or else their own times.
+    fn highest(times: &[i64], timestamp: Option<i64>) -> i64 {
+        let (mut progress, limits) =
+            (Progress::default(), Limits { watermark: -FURTHEST, most_ahead: 100, confirmation: 10 });
+        times.iter().for_each(|&time| progress.note(time, timestamp.unwrap_or(time), limits));
+        progress.highest
+    }
+
+    #[test]
+    fn a_leap_is_followed_only_once_nothing_else_has_come_for_a_while() {
+        assert_eq!(highest(&[5000, 5100], None), 5100);
+        assert_eq!(highest(&[0, 101, 110], None), 0);
+        assert_eq!(highest(&[0, 101, 111], None), 111);
+        assert_eq!(highest(&[0, 900, 1, 910, 2, 920], None), 2);
+        assert_eq!(highest(&[0, 9000, 500, 510], None), 510);
+    }
+
+    #[test]
+    fn sparse_records_are_followed_one_behind_unless_they_are_history() {
+        assert_eq!(highest(&[0, 1000, 2000, 3000], None), 2000);
+        assert_eq!(highest(&[0, 1000, 2000, 3000], Some(3000)), 3000);
+    }
+}

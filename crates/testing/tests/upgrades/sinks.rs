@@ -1,0 +1,148 @@
+//! Upgrades that add and drop a sink. It gets each epoch of the programs that have it, and is left with nothing pending.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir::ledger::Ledger;
+use weir::{Epoch, Pipeline};
+use weir_catalog::job::JobRelease;
+use weir_catalog::ledger::ListPrepared;
+use weir_simulator::{Process, check_seeds};
+use weir_testing::{TestCluster, run};
+
+use crate::job::{Counted, NUMBERS, counts, expect_rounds, note, send_round, settle, version};
+use crate::refusals::{Narrow, refuse};
+
+const SECOND: Duration = Duration::from_secs(1);
+const LEDGER: &[&str] = &["table counts", "sink ledger"];
+
+fn without_ledger(pipeline: &Pipeline) {
+    drop(counts(pipeline));
+}
+
+/// Which rounds the ledger has. Each must be whole.
+async fn rounds(cluster: &TestCluster) -> Vec<u64> {
+    let count = |row: &String| row.split(' ').nth(1).unwrap().parse().unwrap();
+    let mut counts: Vec<u64> = cluster.rows("counts").await.iter().map(count).collect();
+    counts.sort();
+    let rounds = counts.chunk_by(|one, other| one == other);
+    rounds.inspect(|round| assert_eq!(round.len() as u64, NUMBERS)).map(|round| round[0]).collect()
+}
+
+async fn count_a_round(cluster: &TestCluster) {
+    settle(cluster).await;
+    send_round(cluster).await;
+    settle(cluster).await;
+}
+
+#[test]
+fn the_ledger_can_be_added_dropped_and_added_again() {
+    run(without_ledger, async |cluster| {
+        count_a_round(cluster).await;
+        cluster.upgrade(version(0), &[]).await.unwrap();
+        count_a_round(cluster).await;
+        assert_eq!(rounds(cluster).await, [2]);
+
+        refuse(cluster, without_ledger, "--drop 'sink ledger'").await;
+        cluster.upgrade(without_ledger, LEDGER).await.unwrap();
+        count_a_round(cluster).await;
+        cluster.upgrade(version(0), &[]).await.unwrap();
+        count_a_round(cluster).await;
+        cluster.crash_a_machine();
+        count_a_round(cluster).await;
+        assert_eq!(rounds(cluster).await, [2, 4, 5]);
+    });
+}
+
+#[test]
+fn a_dropped_sink_first_gets_what_was_decided_and_keeps_nothing_pending() {
+    for point in ["coordinator-before-decision", "coordinator-after-decision"] {
+        check_seeds(0..4, async move |simulation| {
+            let cluster = &TestCluster::on(simulation.clone(), version(0)).await;
+            count_a_round(cluster).await;
+            let all = cluster.machines().iter().flat_map(|machine| machine.processes());
+            let coordinators: Vec<_> = all.filter(|process| process.name().starts_with("coordinator")).collect();
+            let victims = coordinators.clone();
+            simulation.at_crash_point(point, move |_| victims.iter().for_each(Process::stop));
+            simulation.until(60 * SECOND, "the outage", || !coordinators[0].is_running()).await;
+            let decided = cluster.look_up("count", "0", None).await.unwrap().epoch;
+
+            cluster.upgrade(without_ledger, LEDGER).await.unwrap();
+            settle(cluster).await;
+            coordinators.iter().for_each(Process::start);
+            count_a_round(cluster).await;
+            assert!(cluster.report().await.unwrap().committed > decided);
+            assert_eq!(cluster.epoch().await, decided);
+            assert_eq!(cluster.tool().meta.query(ListPrepared).await, []);
+        });
+    }
+}
+
+/// The workers pre-commit to the new sink, and the coordinator dies each time that it would decide.
+#[test]
+fn going_back_clears_a_sink_that_never_got_an_epoch() {
+    run(without_ledger, async |cluster| {
+        count_a_round(cluster).await;
+        let (simulation, meta) = (cluster.simulation().clone(), cluster.tool().meta);
+        let old = cluster.report().await.unwrap().committed;
+        cluster.upgrade(version(0), &[]).await.unwrap();
+        while meta.query(JobRelease).await.next.is_some() {
+            simulation.sleep(SECOND / 100).await;
+        }
+        let is_undone = Rc::new(Cell::new(false));
+        let is_over = is_undone.clone();
+        simulation.on_crash_point(move |name, process| {
+            if name == "coordinator-before-decision" && !is_over.get() {
+                process.crash();
+            }
+        });
+        settle(cluster).await;
+        while meta.query(ListPrepared).await.is_empty() {
+            simulation.sleep(SECOND / 100).await;
+        }
+        cluster.upgrade(without_ledger, &[]).await.unwrap();
+        is_undone.set(true);
+        count_a_round(cluster).await;
+        assert!(cluster.report().await.unwrap().committed > old);
+        assert_eq!(meta.query(ListPrepared).await, []);
+        assert_eq!(cluster.epoch().await, Epoch(0));
+
+        cluster.upgrade(version(0), &[]).await.unwrap();
+        count_a_round(cluster).await;
+        assert_eq!(rounds(cluster).await, [3]);
+    });
+}
+
+#[test]
+fn a_program_that_drops_the_ledger_and_never_works_loses_nothing() {
+    let broken = |pipeline: &Pipeline| drop(note::<u8, i64>(counts(pipeline).map_values(|_| panic!("a bug")), "new"));
+    run(version(0), async move |cluster| {
+        count_a_round(cluster).await;
+        let all = cluster.machines().iter().flat_map(|machine| machine.processes());
+        let workers: Vec<_> = all.filter(|process| process.name().starts_with("worker")).collect();
+        workers.iter().for_each(Process::stop);
+        send_round(cluster).await;
+        cluster.upgrade(broken, LEDGER).await.unwrap();
+        settle(cluster).await;
+        workers.iter().for_each(Process::start);
+        settle(cluster).await;
+        assert!(cluster.report().await.unwrap().problem.unwrap().contains("a bug"));
+        cluster.upgrade(version(0), &[]).await.unwrap();
+        expect_rounds(cluster, 2).await;
+    });
+}
+
+#[test]
+fn a_program_that_gives_one_table_two_shapes_is_refused() {
+    let twice = |pipeline: &Pipeline| {
+        let (ledger, (wide, narrow)) = (Ledger::new(pipeline), counts(pipeline).into_stream().tee());
+        wide.map(|(number, count)| Counted(number, count, [0; 2])).write_to(ledger.table());
+        narrow.map(|_| Narrow).write_to(ledger.table());
+    };
+    run(without_ledger, async move |cluster| {
+        count_a_round(cluster).await;
+        let refusal = format!("{:#}", cluster.upgrade(twice, &[]).await.unwrap_err());
+        assert!(refusal.contains("`table counts` twice"), "{refusal}");
+    });
+}

@@ -1,0 +1,43 @@
+# Event time without the time of day
+
+## The problem
+
+A record was `Future` if it was an hour ahead of the worker's clock. With the clocks two hours behind, punctual records were
+rejected, and that was committed. The rule had a purpose, though: one record from the year 3000 must not move a watermark that
+never goes back.
+
+## Options
+
+They were weighed by reasoning. Only the last was built.
+
+| option | why not |
+| --- | --- |
+| the log's append times | they are a broker's clock, and brokers run on the same machines. Kafka also keeps only one time for a record |
+| the catalog's time, or the median of the machines | the case that showed the bug sets every clock back |
+| count the record, and let the clock only hold the watermark | a slow clock stalls the job, and a fast one lets the bad record through. Results still depend on it |
+| reject what is far ahead of the records before it | the first record after a quiet night is rejected, and so is each one after it |
+| compare a record with its own timestamp | no help when the event time *is* the timestamp |
+| **that, and count a leap without following it at once** | chosen |
+
+So there are two rules, and both read only the input. A time far ahead of the record's own timestamp is rejected, as billing
+rejects readings. A time far ahead of its partition is counted, and is believed once the partition has had nothing else for `idle_after`. A
+wrong clock still ticks, so the leaps' own times measure how long the punctual producers have been silent.
+
+What we gave up: a producer with a wrong clock that is alone in its partition is now believed, where a right clock on the worker
+used to stop it. From the input alone, that case and a quiet night are the same.
+
+## What went wrong on the way
+
+**Timestamps of 0.** Nexmark's tests give none, and all their events came out as `Future`. A timestamp of 0 or less now counts as none.
+
+**Rejected records and idleness.** A partition with only rejected records was never idle, and held the watermark for ever. We first made idleness
+ignore rejected records altogether. An older test failed: it expects a late record to wake an idle partition. It is right, since a producer that
+comes back sends its oldest records first. So a rejected record ends a silence, but does not keep a partition active.
+
+## The watermark was kept in the wrong place
+
+Each source saved the job's clock beside its partitions' times. Dropping the only source dropped the clock, and a window gave a second result. The clock is now a
+field of the manifest, so it also outlasts a program that has no event time at all.
+
+A clock that is behind names a stage, and an upgrade may renumber the stages. The documents said not to do that, and nothing checked. The layout now
+records each operator's stage, and the clock is translated. That has a unit test only.
