@@ -1,8 +1,8 @@
 use bytes::{Bytes, BytesMut};
 use kafka_protocol::messages::{
-    CreatePartitionsRequest, CreateTopicsRequest, FetchRequest, FindCoordinatorRequest, InitProducerIdRequest,
-    ListOffsetsRequest, MetadataRequest, OffsetCommitRequest, OffsetFetchRequest, ProduceRequest, RequestHeader,
-    ResponseHeader, SaslAuthenticateRequest, SaslHandshakeRequest,
+    CreatePartitionsRequest, CreateTopicsRequest, FetchRequest, FindCoordinatorRequest, HeartbeatRequest,
+    InitProducerIdRequest, JoinGroupRequest, ListOffsetsRequest, MetadataRequest, OffsetCommitRequest,
+    OffsetFetchRequest, ProduceRequest, RequestHeader, ResponseHeader, SaslAuthenticateRequest, SaslHandshakeRequest,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use weir_runtime::{Address, Host, Tls};
@@ -35,7 +35,9 @@ versions! {
     CreateTopicsRequest => 4,
     FetchRequest => 11,
     FindCoordinatorRequest => 2,
+    HeartbeatRequest => 2,
     InitProducerIdRequest => 1,
+    JoinGroupRequest => 4,
     ListOffsetsRequest => 4,
     MetadataRequest => 10,
     OffsetCommitRequest => 7,

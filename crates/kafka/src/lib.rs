@@ -17,7 +17,10 @@ mod security;
 
 use std::fmt;
 
-pub use batch::{Batch, BatchBuilder, BatchError, BatchReader, Compression, HEADER_BYTES, Record, Records, Sequence};
+pub use batch::{
+    Batch, BatchBuilder, BatchError, BatchReader, Compression, HEADER_BYTES, Progress, Record, Records, Sequence,
+    Validation,
+};
 pub use client::{Client, Metadata, TopicId};
 pub use connection::{Connection, Versioned};
 pub use consumer::{Consumer, ConsumerSettings, DETOUR_RACK, Fetched};

@@ -1,9 +1,10 @@
 //! What a broker's tasks share, and how it keeps in touch with the catalog.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::Cell, cell::RefCell, rc::Rc, time::Duration};
 
 use tokio::sync::{Mutex, Notify};
+use weir_catalog::Command;
 use weir_catalog::log::{Glance, LayoutVersion, Survey};
 use weir_kafka::BatchReader;
 use weir_meta::Meta;
@@ -11,6 +12,7 @@ use weir_runtime::faults::reached;
 use weir_runtime::{Host, TimedOut};
 use weir_store::Store;
 
+use crate::door::Guest;
 use crate::remedy::Strain;
 use crate::{Settings, group::Group, load::Load, staging::Staging, surplus::Surplus, tail::Tail, view::View};
 
@@ -29,12 +31,11 @@ pub(crate) struct Broker {
     pub news: Notify,
     /// The consumer groups that this broker coordinates, by id.
     pub groups: RefCell<BTreeMap<String, Group>>,
-    /// Tells members that wait for others to look again.
-    pub group_news: Notify,
     /// Closes every connection.
     pub dismissal: Notify,
+    /// Kept for the sake of its buffer.
+    pub spare_reader: Cell<Option<BatchReader>>,
     surveying: Mutex<()>,
-    reader: RefCell<BatchReader>,
 }
 
 /// Closes the broker's connections when it is dropped.
@@ -51,10 +52,9 @@ impl Broker {
             strain: Strain::default(),
             news: Notify::new(),
             groups: RefCell::default(),
-            group_news: Notify::new(),
             dismissal: Notify::new(),
             surveying: Mutex::new(()),
-            reader: RefCell::new(BatchReader::with_limit(settings.max_batch_bytes)),
+            spare_reader: Cell::new(None),
             host,
             meta,
             store,
@@ -118,14 +118,10 @@ impl Broker {
         self.host.timeout(self.settings.isolation_limit, call).await
     }
 
-    /// Lends the buffer for decompressing, and lets it go if an unusual batch has made it large.
-    pub fn with_reader<T>(&self, work: impl FnOnce(&mut BatchReader) -> T) -> T {
-        let mut reader = self.reader.borrow_mut();
-        let outcome = work(&mut reader);
-        if reader.buffer_bytes() > 8 << 20 {
-            *reader = BatchReader::with_limit(self.settings.max_batch_bytes);
-        }
-        outcome
+    /// Applies `command` for a client.
+    pub async fn execute_for<C: Command>(&self, guest: &Guest, command: C) -> Result<C::Reply, TimedOut> {
+        let _call = guest.allowance.catalog_call().await;
+        self.patiently(self.meta.execute(command)).await
     }
 
     /// Only a partition's leader appends to it, so ends change behind this broker's back only along with the layout.

@@ -3,16 +3,15 @@
 //! Produce requests are staged as they arrive, so that several share a flush. All other work is done in turn, and all
 //! answers leave in the order of their requests.
 
-use std::{cell::RefCell, pin::pin, rc::Rc, time::Duration};
+use std::{cell::RefCell, pin::pin, rc::Rc, task::Poll, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
-use weir_runtime::{Connection, FrameReceiver, FrameSender};
+use weir_runtime::{Connection, Frame, FrameReceiver, FrameSender};
 
 use crate::api::{self, Answer};
-use crate::door::{Allowance, Guest};
-use crate::{broker::Broker, pace::Pace};
+use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace};
 
 const MOST_UNANSWERED: usize = 1024;
 /// Answers of up to this many bytes wait for each other.
@@ -21,23 +20,26 @@ const SMALL_ANSWERS: usize = 64 << 10;
 const FAREWELL: Duration = Duration::from_millis(100);
 /// How long a user's request may take to arrive, once memory is set aside for it.
 const ARRIVAL_PATIENCE: Duration = Duration::from_secs(60);
+/// What a request takes besides its bytes, both of memory and of work.
+const REQUEST_OVERHEAD: usize = 2 << 10;
 
-/// The memory of a request, which counts against its connection and against its user until it is answered.
-type Held<'a> = (SemaphorePermit<'a>, Option<SemaphorePermit<'a>>);
+/// The room that a request takes until it is answered: its connection's, its user's, and that of the broker's memory.
+type Room<'a> = (SemaphorePermit<'a>, Option<SemaphorePermit<'a>>, Held<'a>);
 
 pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, guest: Guest) {
     if broker.is_isolated() {
         return;
     }
     let pace = RefCell::default();
-    let memory = Semaphore::new(broker.settings.max_batch_bytes);
+    let backlog = Semaphore::new(broker.settings.max_batch_bytes);
     let (queue, answers) = mpsc::channel(MOST_UNANSWERED);
-    let mut writing = pin!(write(&mut *link.sender, guest.allowance.as_deref(), answers));
+    let mut writing = pin!(write(&mut *link.sender, &guest, answers));
     let outcome = tokio::select! {
         biased;
         () = broker.dismissal.notified() => None,
+        () = guest.memory.eviction() => Some(Err(anyhow!("its user holds too much memory, and it holds the most"))),
         outcome = &mut writing => Some(outcome),
-        outcome = read(&broker, &guest, &mut *link.receiver, &pace, &memory, queue) => Some(outcome),
+        outcome = read(&broker, &guest, &mut *link.receiver, &pace, &backlog, queue) => Some(outcome),
     };
     if outcome.is_none() {
         let _ = broker.host.timeout(FAREWELL, writing).await;
@@ -50,15 +52,18 @@ async fn read<'a>(
     guest: &'a Guest,
     receiver: &mut dyn FrameReceiver,
     pace: &'a RefCell<Pace>,
-    memory: &'a Semaphore,
-    queue: mpsc::Sender<(Answer<'a>, Held<'a>)>,
+    backlog: &'a Semaphore,
+    queue: mpsc::Sender<(Answer<'a>, Room<'a>)>,
 ) -> Result<()> {
     loop {
         let (frame, allowed) = receive(broker, guest, receiver).await?;
-        let held = (memory.acquire_many(frame.len() as u32).await?, allowed);
+        let held = guest.memory.hold(REQUEST_OVERHEAD + frame.len());
+        let room = (backlog.acquire_many(frame.len() as u32).await?, allowed, held);
+        guest.allowance.take_turn().await;
+        guest.allowance.charge(REQUEST_OVERHEAD);
         let rights = guest.caller.rights().context("the user was removed, or has a new password")?;
-        let answer = api::begin(broker, pace, rights, frame).await?;
-        queue.send((answer, held)).await.ok().context("the connection has closed")?;
+        let answer = api::begin(broker, guest, pace, rights, frame).await?;
+        queue.send((answer, room)).await.ok().context("the connection has closed")?;
     }
 }
 
@@ -68,39 +73,58 @@ async fn receive<'a>(
     guest: &'a Guest,
     receiver: &mut dyn FrameReceiver,
 ) -> Result<(Bytes, Option<SemaphorePermit<'a>>)> {
-    let Some(allowance) = &guest.allowance else { return Ok((receiver.receive().await?, None)) };
-    let allowed = allowance.request_bytes.acquire_many(receiver.next_length().await?.try_into()?).await?;
+    let length = receiver.next_length().await?;
+    let Some(request_bytes) = &guest.allowance.request_bytes else {
+        let _arriving = guest.memory.hold(length);
+        return Ok((receiver.receive().await?, None));
+    };
+    let allowed = request_bytes.acquire_many(length.try_into()?).await?;
+    let _arriving = guest.memory.hold(length);
     Ok((broker.host.timeout(ARRIVAL_PATIENCE, receiver.receive()).await??, Some(allowed)))
 }
 
 async fn write(
     sender: &mut dyn FrameSender,
-    allowance: Option<&Allowance>,
-    mut answers: mpsc::Receiver<(Answer<'_>, Held<'_>)>,
+    guest: &Guest,
+    mut answers: mpsc::Receiver<(Answer<'_>, Room<'_>)>,
 ) -> Result<()> {
     // Answers that are ready together, as after a flush, leave in one write.
-    let (mut frames, mut bytes) = (Vec::new(), 0);
-    while let Some((mut answer, _held)) = answers.recv().await {
-        let frame = match futures::poll!(&mut answer) {
-            std::task::Poll::Ready(frame) => frame,
-            std::task::Poll::Pending => {
-                if !frames.is_empty() {
-                    sender.send(std::mem::take(&mut frames)).await?;
-                }
-                answer.await
-            }
+    let mut unsent = Unsent::default();
+    while let Some((answer, _room)) = answers.recv().await {
+        let mut answer = pin!(async {
+            let Some(frame) = answer.await? else { return anyhow::Ok(None) };
+            guest.allowance.charge(frame.len());
+            Ok(Some((guest.memory.hold(frame.len()), frame)))
+        });
+        let ready = match futures::poll!(&mut answer) {
+            Poll::Ready(ready) => ready?,
+            // The answer may be first in one of its user's lines, so it must not stop for a client that does not read.
+            Poll::Pending => futures::try_join!(std::mem::take(&mut unsent).send(sender), answer)?.1,
         };
-        if let Some(frame) = frame? {
-            bytes = frame.len() + if frames.is_empty() { 0 } else { bytes };
-            frames.push(vec![frame]);
+        if let Some((held, frame)) = ready {
+            unsent.bytes += frame.len();
+            unsent.frames.push(vec![frame]);
+            unsent.held.push(held);
         }
-        if !frames.is_empty() && (answers.is_empty() || bytes > SMALL_ANSWERS) {
-            // The answer is in memory already, so waiting for room would save none.
-            let charged = allowance.filter(|_| bytes > SMALL_ANSWERS);
-            let held = charged.map(|allowance| allowance.answer_bytes.try_acquire_many(bytes as u32));
-            let _held = held.transpose().context("the user leaves too many answers unread")?;
-            sender.send(std::mem::take(&mut frames)).await?;
+        if answers.is_empty() || unsent.bytes > SMALL_ANSWERS {
+            std::mem::take(&mut unsent).send(sender).await?;
         }
     }
     Ok(())
+}
+
+#[derive(Default)]
+struct Unsent<'a> {
+    frames: Vec<Frame>,
+    bytes: usize,
+    held: Vec<Held<'a>>,
+}
+
+impl Unsent<'_> {
+    async fn send(self, sender: &mut dyn FrameSender) -> Result<()> {
+        if !self.frames.is_empty() {
+            sender.send(self.frames).await?;
+        }
+        Ok(())
+    }
 }

@@ -1,4 +1,4 @@
-//! Who gets a connection, and how much each user may take of the broker.
+//! Who gets a connection.
 //!
 //! The cluster's machines, its users and strangers each have room of their own, so no flood of the last two keeps the
 //! job from reading.
@@ -12,27 +12,25 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_runtime::{Connection, Listener, Standing};
 use weir_security::{Caller, Login, USERS_FILE, Users};
 
-use crate::{api, broker::Broker, connection};
+use crate::{allowance::Allowance, api, broker::Broker, connection, memory::Memory};
 
 /// A stranger loses its connection once this many more have come. So holding them open does not shut the port.
 const MOST_STRANGERS: usize = 1024;
 const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
 const LARGEST_LOGIN_FRAME: usize = 4 << 10;
-/// For the requests of all of a user's connections together, and as much again for the answers.
-const BYTES_PER_USER: usize = 256 << 20;
 
 /// A client that has been let in.
 pub(crate) struct Guest {
     pub caller: Caller,
-    /// None for those who are trusted.
-    pub allowance: Option<Rc<Allowance>>,
+    pub allowance: Rc<Allowance>,
+    pub memory: Memory,
     _seat: OwnedSemaphorePermit,
 }
 
-/// What the connections of one user share.
-pub(crate) struct Allowance {
-    pub request_bytes: Semaphore,
-    pub answer_bytes: Semaphore,
+impl Guest {
+    fn new(caller: Caller, allowance: Rc<Allowance>, seat: OwnedSemaphorePermit) -> Guest {
+        Guest { caller, memory: allowance.memory.join(), allowance, _seat: seat }
+    }
 }
 
 /// The way in for those without a certificate.
@@ -46,13 +44,14 @@ struct Reception {
 pub(crate) async fn keep(broker: Rc<Broker>, mut listener: Box<dyn Listener>) -> Infallible {
     let host = &broker.host;
     let trusted_seats = Arc::new(Semaphore::new(broker.settings.max_connections));
+    let trusted = Rc::new(Allowance::for_trusted(host, broker.settings.trusted_bytes));
     let reception = host.credentials().map(|own| Reception::new(&broker, Users::open(own.folder().join(USERS_FILE))));
     let mut strangers = VecDeque::new();
     loop {
         match listener.accept_with_standing().await {
             (link, Standing::Trusted) => {
                 if let Ok(seat) = trusted_seats.clone().try_acquire_owned() {
-                    let guest = Guest { caller: Caller::Trusted, allowance: None, _seat: seat };
+                    let guest = Guest::new(Caller::Trusted, trusted.clone(), seat);
                     host.spawn(connection::serve(broker.clone(), link, guest)).detach();
                 }
             }
@@ -82,17 +81,17 @@ impl Reception {
         link.receiver.limit_frames(LARGEST_LOGIN_FRAME);
         let login = self.broker.host.timeout(LOGIN_PATIENCE, api::log_in(link, &self.users)).await??;
         link.receiver.limit_frames(self.broker.settings.max_batch_bytes);
-        let allowance = Some(self.allowance(&login)?);
+        let allowance = self.allowance(&login)?;
         let seat = self.seats.clone().try_acquire_owned().context("the users have too many connections")?;
-        Ok(Guest { caller: Caller::User(self.users.clone(), login), allowance, _seat: seat })
+        Ok(Guest::new(Caller::User(self.users.clone(), login), allowance, seat))
     }
 
     /// One user may take half of the users' seats.
     fn allowance(&self, login: &Login) -> Result<Rc<Allowance>> {
         let mut allowances = self.allowances.borrow_mut();
         allowances.retain(|_, allowance| Rc::strong_count(allowance) > 1);
-        let bytes = || Semaphore::new(BYTES_PER_USER.max(2 * self.broker.settings.max_batch_bytes));
-        let fresh = || Rc::new(Allowance { request_bytes: bytes(), answer_bytes: bytes() });
+        let fresh =
+            || Rc::new(Allowance::for_user(&self.broker.host, login.name(), self.broker.settings.max_batch_bytes));
         let allowance = allowances.entry(login.name().to_owned()).or_insert_with(fresh);
         let has_room = Rc::strong_count(allowance) <= self.broker.settings.max_connections / 4;
         has_room.then(|| allowance.clone()).with_context(|| format!("`{}` has too many connections", login.name()))

@@ -123,10 +123,16 @@ async fn commit(broker: &Broker, appender: &Appender, chunk: &Chunk, urgency: Ur
 /// Lets consumers see the batches that were appended.
 fn publish(broker: &Broker, chunk: Bytes, batches: &[StagedBatch], fates: &[Fate]) {
     let (mut view, mut tail) = (broker.view.borrow_mut(), broker.tail.borrow_mut());
+    // A slice keeps the whole chunk in memory, while the tail counts only the slice.
+    let refused = batches.iter().zip(fates).filter(|(_, fate)| !matches!(fate, Fate::Appended(_)));
+    let is_sparse = refused.map(|(staged, _)| staged.bytes as usize).sum::<usize>() > chunk.len() / 8;
     let mut chunk = BytesMut::from(chunk);
     for (staged, fate) in batches.iter().zip(fates) {
         let mut bytes = chunk.split_to(staged.bytes as usize);
         if let Fate::Appended(offset) = *fate {
+            if is_sparse {
+                bytes = BytesMut::from(&bytes[..]);
+            }
             Batch::place(&mut bytes, offset);
             let batch = Batch::split_from(&mut bytes.freeze()).ok().flatten().expect("the batch was validated");
             view.advance(staged.partition, Bounds { start: 0, end: batch.next_offset() });

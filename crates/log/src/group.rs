@@ -4,21 +4,27 @@
 //! unknown, and join again at the next. Their offsets are in the catalog.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::{rc::Rc, time::Duration};
 
 use bytes::Bytes;
+use tokio::sync::Notify;
+use weir_catalog::log::UserId;
 use weir_kafka::ErrorCode;
 use weir_runtime::Moment;
 
 /// How long a new group waits for more members, as in Apache Kafka.
 const FIRST_WAIT: Duration = Duration::from_secs(3);
 const MOST_MEMBERS: usize = 1000;
+/// What a member takes besides its subscriptions, even if it has a group to itself.
+const MEMBER_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 pub(crate) struct Group {
     generation: i32,
     phase: Phase,
     members: BTreeMap<String, Member>,
+    /// Tells members that wait for others to look again.
+    pub news: Rc<Notify>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -33,6 +39,7 @@ enum Phase {
 
 /// What a consumer says of itself when it joins.
 pub(crate) struct Applicant {
+    pub user: UserId,
     /// The ways of sharing partitions that it knows, best first, each with its subscription.
     pub protocols: Vec<(String, Bytes)>,
     pub session_timeout: Duration,
@@ -45,6 +52,8 @@ struct Member {
     is_joining: bool,
     welcome: Option<Welcome>,
     assignment: Bytes,
+    /// The size of all members' assignments, if this one made them.
+    assigned_bytes: usize,
 }
 
 /// The end of a round of joining, for one member.
@@ -65,6 +74,16 @@ impl Group {
         self.members.contains_key(id)
     }
 
+    pub fn len(&self) -> usize {
+        self.members.len()
+    }
+
+    /// The members that `user` brought: the id of each, the memory that it takes, and when it was last heard from.
+    pub fn members_of(&self, user: UserId) -> impl Iterator<Item = (&str, usize, Moment)> {
+        let own = self.members.iter().filter(move |(_, member)| member.applicant.user == user);
+        own.map(|(id, member)| (id.as_str(), member.bytes(), member.last_heard))
+    }
+
     /// Starts a round of joining, unless one is under way. [`Group::take_welcome`] gives the outcome.
     pub fn join(&mut self, id: &str, applicant: Applicant, now: Moment) -> Result<(), ErrorCode> {
         let others = || self.members.iter().filter(|(other, _)| *other != id).map(|(_, member)| member);
@@ -74,7 +93,14 @@ impl Group {
             return Err(ErrorCode::GroupMaxSizeReached);
         }
         let wait = if self.is_empty() { FIRST_WAIT } else { Duration::ZERO };
-        let member = Member { applicant, last_heard: now, is_joining: true, welcome: None, assignment: Bytes::new() };
+        let member = Member {
+            applicant,
+            last_heard: now,
+            is_joining: true,
+            welcome: None,
+            assignment: Bytes::new(),
+            assigned_bytes: 0,
+        };
         self.members.insert(id.to_owned(), member);
         self.start_joining(now + wait);
         Ok(())
@@ -98,6 +124,7 @@ impl Group {
             for (id, assignment) in assignments {
                 self.members.get_mut(id).into_iter().for_each(|member| member.assignment = assignment.clone());
             }
+            self.members.get_mut(id).expect("it was heard from").assigned_bytes = size(assignments);
         }
         Ok((self.phase == Phase::Stable).then(|| self.members[id].assignment.clone()))
     }
@@ -138,6 +165,9 @@ impl Group {
         if !matches!(self.phase, Phase::Joining { .. }) {
             let longest = self.members.values().map(|member| member.applicant.rebalance_timeout).max();
             self.phase = Phase::Joining { earliest_end, latest_end: earliest_end + longest.unwrap_or_default() };
+            for member in self.members.values_mut() {
+                (member.assignment, member.assigned_bytes) = (Bytes::new(), 0);
+            }
         }
     }
 
@@ -163,7 +193,16 @@ impl Group {
 }
 
 impl Member {
+    fn bytes(&self) -> usize {
+        let welcome_bytes = self.welcome.as_ref().map_or(0, |it| it.protocol.len() + size(&it.subscriptions));
+        MEMBER_BYTES + size(&self.applicant.protocols) + welcome_bytes + self.assigned_bytes
+    }
+
     fn subscription(&self, protocol: &str) -> Option<Bytes> {
         self.applicant.protocols.iter().find(|(name, _)| name == protocol).map(|(_, bytes)| bytes.clone())
     }
+}
+
+pub(crate) fn size(entries: &[(String, Bytes)]) -> usize {
+    entries.iter().map(|(name, bytes)| size_of::<(String, Bytes)>() + name.len() + bytes.len()).sum()
 }

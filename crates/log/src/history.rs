@@ -9,7 +9,7 @@ use weir_runtime::Format;
 use weir_runtime::faults::reached;
 use weir_store::ReadError;
 
-use crate::broker::Broker;
+use crate::{allowance::Allowance, broker::Broker};
 
 const PAGE_FORMAT: Format = Format { name: "a page of the log's index", version: 1 };
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -17,11 +17,18 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// For each want, neighbouring batches from the first that can satisfy it. None, if there is none or if its offset
 /// is below the partition's start, which the broker's view then shows.
 ///
+/// The reading stops with the entry that passes `most_bytes`, so later wants may get fewer batches or none.
+///
 /// However many the wants, this takes one query, and then one round of reads for each level of the index.
-pub(crate) async fn read(broker: &Broker, wants: &[Want]) -> Result<Vec<Vec<Batch>>, ErrorCode> {
+pub(crate) async fn read(
+    broker: &Broker,
+    allowance: &Allowance,
+    wants: &[Want],
+    most_bytes: u64,
+) -> Result<Vec<Vec<Batch>>, ErrorCode> {
     let reading = async {
         loop {
-            match read_once(broker, wants).await {
+            match read_once(broker, allowance, wants, most_bytes).await {
                 Ok(batches) => return Ok(batches),
                 // Retention overtook the read. The catalog will say so.
                 Err(ReadError::Gone { .. }) => broker.host.sleep(Duration::from_millis(100)).await,
@@ -35,7 +42,12 @@ pub(crate) async fn read(broker: &Broker, wants: &[Want]) -> Result<Vec<Vec<Batc
     broker.host.timeout(PATIENCE, reading).await.unwrap_or(Err(ErrorCode::NotLeaderOrFollower))
 }
 
-async fn read_once(broker: &Broker, wants: &[Want]) -> Result<Vec<Vec<Batch>>, ReadError> {
+async fn read_once(
+    broker: &Broker,
+    allowance: &Allowance,
+    wants: &[Want],
+    most_bytes: u64,
+) -> Result<Vec<Vec<Batch>>, ReadError> {
     reached("log-reads-history");
     let mut selections = Vec::new();
     for (want, (bounds, entries)) in wants.iter().zip(broker.meta.query(FindRecords(wants.to_vec())).await) {
@@ -45,8 +57,16 @@ async fn read_once(broker: &Broker, wants: &[Want]) -> Result<Vec<Vec<Batch>>, R
     while selections.iter().flatten().any(|entry| entry.level > 0) {
         descend(broker, wants, &mut selections).await?;
     }
+    // However little is wanted, each entry is read whole, and can be as large as a batch.
+    let mut bytes = 0;
+    for entries in &mut selections {
+        entries.retain(|entry| (bytes < most_bytes).then(|| bytes += entry.bytes).is_some());
+    }
+    let _reading = allowance.store_read(bytes).await;
     let spans: Vec<_> = selections.iter().flatten().map(|entry| entry.span).collect();
     let mut stretches = broker.store.read_many(&spans).await?.into_iter();
+    allowance.take_turn().await;
+    allowance.charge(bytes as usize);
     let batches = wants.iter().zip(&selections).map(|(want, entries)| {
         let batches = entries.iter().zip(stretches.by_ref()).flat_map(|(entry, bytes)| place_batches(entry, bytes));
         batches.filter(|batch| batch.next_offset() > want.offset).collect()

@@ -9,14 +9,17 @@
 //!                                      └─► tail ─► Fetch ◄─ history ◄─ catalog, index pages, stores
 //! ```
 
+mod allowance;
 mod api;
 mod broker;
 mod connection;
 mod door;
+mod expansion;
 mod flusher;
 mod group;
 mod history;
 mod load;
+mod memory;
 mod pace;
 mod remedy;
 #[cfg(feature = "simulator")]
@@ -64,6 +67,10 @@ pub struct Settings {
     /// Further connections are closed at once. In a secured cluster this is for the machines: users have half as many
     /// more, and each a quarter.
     pub max_connections: usize,
+    /// The memory for the requests and answers of the cluster's machines, or of everybody if the cluster is open.
+    pub trusted_bytes: usize,
+    /// The memory for the members of consumer groups, for each user.
+    pub member_bytes: usize,
 }
 
 impl Settings {
@@ -81,6 +88,8 @@ impl Settings {
             extents: AppenderOptions { roll_bytes: 256 << 20, roll_age: Duration::from_secs(3600) },
             isolation_limit: Duration::from_secs(2),
             max_connections: 10_000,
+            trusted_bytes: 1 << 30,
+            member_bytes: 64 << 20,
         }
     }
 }

@@ -29,6 +29,8 @@ pub(crate) struct Staging {
 pub(crate) struct Request {
     pub batches: Vec<(StagedBatch, Bytes)>,
     pub fates: oneshot::Sender<Vec<Fate>>,
+    /// The batches are slices of the request, and keep all of it in memory.
+    frame_bytes: usize,
 }
 
 impl Staging {
@@ -44,9 +46,14 @@ impl Staging {
     }
 
     /// Queues `batches`. The answer gives their fates, in order.
-    pub fn push(&self, batches: Vec<(StagedBatch, Bytes)>, is_urgent: bool) -> oneshot::Receiver<Vec<Fate>> {
+    pub fn push(
+        &self,
+        batches: Vec<(StagedBatch, Bytes)>,
+        frame_bytes: usize,
+        is_urgent: bool,
+    ) -> oneshot::Receiver<Vec<Fate>> {
         let (fates, answer) = oneshot::channel();
-        let request = Request { batches, fates };
+        let request = Request { batches, fates, frame_bytes };
         let was_empty = self.bytes.replace(self.bytes.get() + request.cost()) == 0;
         self.requests.borrow_mut().push_back(request);
         self.is_urgent.set(self.is_urgent.get() || is_urgent || self.bytes.get() >= self.flush_bytes);
@@ -93,6 +100,6 @@ impl Staging {
 
 impl Request {
     fn cost(&self) -> usize {
-        self.batches.iter().map(|(_, bytes)| bytes.len() + BATCH_OVERHEAD_BYTES).sum()
+        self.frame_bytes + self.batches.len() * BATCH_OVERHEAD_BYTES
     }
 }

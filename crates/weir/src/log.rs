@@ -2,7 +2,7 @@
 
 mod topic;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use weir_catalog::sessions::{ListSessions, Role};
 use weir_engine::{Arrival, Environment, Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
-use weir_kafka::{Batch, BatchReader, Client, Consumer, ConsumerSettings};
+use weir_kafka::{Batch, BatchReader, Client, Consumer, ConsumerSettings, Progress};
 
 pub use self::topic::Topic;
 
@@ -147,12 +147,15 @@ pub struct TopicReader<Decode> {
 /// What has been fetched of one partition, and not yet yielded.
 struct Stretch {
     index: usize,
-    batches: std::vec::IntoIter<Batch>,
+    batches: VecDeque<Batch>,
+    /// Whether the first of them is open in the reader.
+    is_begun: bool,
     end: i64,
 }
 
-/// Small batches are read several at a time.
+/// Small batches are read several at a time, until either is reached. Large ones take several reads.
 const ENOUGH_RECORDS: usize = 512;
+const ENOUGH_WORK: usize = 256 << 10;
 
 impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode> {
     fn poll_read(&mut self, task: &mut Context<'_>, records: &mut Vec<T>) -> Poll<anyhow::Result<()>> {
@@ -160,17 +163,27 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
             Some(stretch) => stretch,
             None => {
                 let fetched = ready!(pin!(self.consumer.next()).poll(task))?;
-                Stretch { index: fetched.index, batches: fetched.batches.into_iter(), end: fetched.next_offset }
+                Stretch {
+                    index: fetched.index,
+                    batches: fetched.batches.into(),
+                    is_begun: false,
+                    end: fetched.next_offset,
+                }
             }
         };
         self.latest_read.0 = stretch.index;
         self.latest_read.1.clear();
         let (partition, next_offset) = &mut self.offsets[stretch.index];
-        for batch in stretch.batches.by_ref() {
+        let mut work = 0;
+        while let Some(batch) = stretch.batches.front().filter(|_| records.len() < ENOUGH_RECORDS && work < ENOUGH_WORK)
+        {
             let unreadable =
                 || format!("cannot read the batch at offset {} of partition {partition}", batch.base_offset());
-            for record in self.batches.records(&batch, *next_offset).with_context(unreadable)? {
-                let weir_kafka::Record { offset, timestamp, key, value } = record.with_context(unreadable)?;
+            let work_before = if stretch.is_begun { self.batches.work() } else { 0 };
+            if !stretch.is_begun {
+                self.batches.open(batch, *next_offset).with_context(unreadable)?;
+            }
+            let progress = self.batches.step(|weir_kafka::Record { offset, timestamp, key, value }| {
                 self.latest_read.1.push(offset);
                 records.push((self.decode)(Record {
                     partition: *partition,
@@ -179,13 +192,19 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
                     key,
                     value,
                 }));
-            }
-            *next_offset = batch.next_offset().max(*next_offset);
-            if records.len() >= ENOUGH_RECORDS {
-                break;
+            });
+            stretch.is_begun = progress.with_context(unreadable)? == Progress::Unfinished;
+            work += self.batches.work() - work_before;
+            if stretch.is_begun {
+                *next_offset =
+                    self.latest_read.1.last().map_or(*next_offset, |last| (*next_offset).max(last.saturating_add(1)));
+            } else {
+                *next_offset = batch.next_offset().max(*next_offset);
+                stretch.batches.pop_front();
+                self.batches.close();
             }
         }
-        if stretch.batches.len() == 0 {
+        if stretch.batches.is_empty() {
             *next_offset = stretch.end;
         } else {
             self.stretch = Some(stretch);

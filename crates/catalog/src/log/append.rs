@@ -70,6 +70,8 @@ pub enum Fate {
     StaleEpoch,
     /// Its producer was never known, or was idle until forgotten.
     UnknownProducer,
+    /// It is its producer's first for the partition, and its user has too many such pairs. That will pass.
+    TooManyProducers,
     /// Another broker leads the partition. Taking the batch would be safe, but that broker's readers would not hear.
     NotLeader,
 }

@@ -4,24 +4,37 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::PartitionId;
+use super::{JOB_HOLD, PartitionId, UserId};
 use crate::{Catalog, Command, Context, Query};
 
 /// A group whose id starts with this never expires, and retention never passes its offsets.
 pub const HOLD_PREFIX: &str = "hold:";
 
 const IDLE_LIFETIME_MS: u64 = 7 * 86_400_000;
-const MOST_GROUPS: usize = 10_000;
-/// For all offsets and their notes. Any reader can commit them, and every voter keeps them in memory.
+/// For the groups and offsets of one [`Payer`]. Any reader can commit them, and every voter keeps them in memory.
 const MOST_BYTES: usize = 16 << 20;
+/// About what a group takes in memory, with the longest id and no offsets.
+const GROUP_BYTES: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Groups(BTreeMap<String, Group>);
+pub(super) struct Groups {
+    by_id: BTreeMap<String, Group>,
+    used_bytes: BTreeMap<Payer, usize>,
+}
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Group {
+    founder: Payer,
     last_commit_ms: u64,
-    offsets: BTreeMap<PartitionId, Committed>,
+    /// Each takes the room of whoever committed it, so nobody can use up another's by adding to their group.
+    offsets: BTreeMap<PartitionId, (Payer, Committed)>,
+}
+
+/// Holds have room apart from other groups, so that a flood of consumers cannot keep an administrator from making one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Payer {
+    user: UserId,
+    for_holds: bool,
 }
 
 /// How far a group has read one partition.
@@ -36,68 +49,107 @@ pub struct Committed {
 impl Committed {
     /// About what it takes in memory.
     fn bytes(&self) -> usize {
-        32 + self.note.len()
+        64 + self.note.len()
     }
 }
 
 impl Groups {
     /// Whether a hold is in the way of making `starts` the partitions' oldest offsets.
     pub fn hold_back(&self, starts: &[i64]) -> bool {
-        let holds = self.0.range(HOLD_PREFIX.to_owned()..).take_while(|(id, _)| id.starts_with(HOLD_PREFIX));
+        let holds = self.by_id.range(HOLD_PREFIX.to_owned()..).take_while(|(id, _)| id.starts_with(HOLD_PREFIX));
         let mut offsets = holds.flat_map(|(_, group)| &group.offsets);
-        offsets.any(|(partition, held)| starts.get(partition.0 as usize).is_some_and(|&start| held.offset < start))
+        offsets.any(|(partition, (_, held))| starts.get(partition.0 as usize).is_some_and(|&start| held.offset < start))
     }
 
     /// Forgets a group's offsets for all other `partitions`.
     pub fn keep_only(&mut self, group: &str, partitions: &BTreeSet<PartitionId>) {
-        if let Some(group) = self.0.get_mut(group) {
-            group.offsets.retain(|partition, _| partitions.contains(partition));
+        if let Some(group) = self.by_id.get_mut(group) {
+            let others = group.offsets.extract_if(.., |partition, _| !partitions.contains(partition));
+            others.for_each(|(_, (by, committed))| refund(&mut self.used_bytes, by, committed.bytes()));
         }
     }
 
     pub fn expire(&mut self, clock_ms: u64) {
-        self.0.retain(|id, group| id.starts_with(HOLD_PREFIX) || clock_ms - group.last_commit_ms < IDLE_LIFETIME_MS);
+        let is_idle = |group: &Group| !group.founder.for_holds && clock_ms - group.last_commit_ms >= IDLE_LIFETIME_MS;
+        let idle = Vec::from_iter(self.by_id.iter().filter(|(_, group)| is_idle(group)).map(|(id, _)| id.clone()));
+        idle.iter().for_each(|id| _ = self.remove(id));
     }
 
-    /// Holds have room of their own, so that a flood of consumers cannot stop a job.
-    fn have_room_for(&self, CommitOffsets { group, offsets }: &CommitOffsets) -> bool {
-        let known = self.0.get(group);
-        if group.starts_with(HOLD_PREFIX) {
-            return known.is_some() || self.0.len() < 2 * MOST_GROUPS;
+    fn has_room_for(&self, payer: Payer, CommitOffsets { group, offsets, .. }: &CommitOffsets) -> bool {
+        // The job must never be refused. Without notes, the number of partitions bounds its hold.
+        if group == JOB_HOLD && offsets.iter().all(|(_, committed)| committed.note.is_empty()) {
+            return true;
         }
-        let before = |partition| known.and_then(|group| group.offsets.get(partition)).map_or(0, Committed::bytes);
+        let known = self.by_id.get(group);
+        let paid = |partition| known?.offsets.get(partition).filter(|(by, _)| *by == payer).map(|(_, it)| it.bytes());
         let kept = offsets.iter().filter(|(_, committed)| committed.offset >= 0);
-        let growth: usize = kept.map(|(partition, after)| after.bytes().saturating_sub(before(partition))).sum();
-        let used = || self.0.values().flat_map(|group| group.offsets.values()).map(Committed::bytes).sum::<usize>();
-        (known.is_some() || self.0.len() < MOST_GROUPS) && (growth == 0 || used() + growth <= MOST_BYTES)
+        let added = kept.map(|(partition, after)| after.bytes().saturating_sub(paid(partition).unwrap_or(0)));
+        let growth = added.sum::<usize>() + if known.is_some() { 0 } else { GROUP_BYTES };
+        growth == 0 || self.used_bytes.get(&payer).unwrap_or(&0) + growth <= MOST_BYTES
+    }
+
+    fn commit(&mut self, payer: Payer, CommitOffsets { group, offsets, .. }: CommitOffsets, clock_ms: u64) {
+        let Groups { by_id, used_bytes } = self;
+        let group = by_id.entry(group).or_insert_with(|| {
+            *used_bytes.entry(payer).or_default() += GROUP_BYTES;
+            Group { founder: payer, last_commit_ms: clock_ms, offsets: BTreeMap::new() }
+        });
+        group.last_commit_ms = clock_ms;
+        for (partition, committed) in offsets {
+            let replaced = if committed.offset < 0 {
+                group.offsets.remove(&partition)
+            } else {
+                *used_bytes.entry(payer).or_default() += committed.bytes();
+                group.offsets.insert(partition, (payer, committed))
+            };
+            if let Some((by, committed)) = replaced {
+                refund(used_bytes, by, committed.bytes());
+            }
+        }
+    }
+
+    /// Says whether there was a group `id`.
+    fn remove(&mut self, id: &str) -> bool {
+        let Some(group) = self.by_id.remove(id) else { return false };
+        refund(&mut self.used_bytes, group.founder, GROUP_BYTES);
+        group.offsets.values().for_each(|(by, committed)| refund(&mut self.used_bytes, *by, committed.bytes()));
+        true
+    }
+}
+
+fn refund(used_bytes: &mut BTreeMap<Payer, usize>, payer: Payer, bytes: usize) {
+    let used = used_bytes.entry(payer).or_default();
+    *used = used.saturating_sub(bytes);
+    if *used == 0 {
+        used_bytes.remove(&payer);
     }
 }
 
 /// Sets some of a group's offsets. A negative one is removed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitOffsets {
+    /// Who commits.
+    pub user: UserId,
     /// The group's id.
     pub group: String,
     /// Its new offsets.
     pub offsets: Vec<(PartitionId, Committed)>,
 }
 
-/// There is no room for another group, or for more offsets.
+/// The user has no room for another group, or for more offsets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("too many groups have committed offsets in the last week; delete some, or reuse their ids")]
+#[error("this user has committed offsets for too many groups in the last week; delete some, or reuse their ids")]
 pub struct TooManyGroups;
 
 impl Command for CommitOffsets {
     type Reply = Result<(), TooManyGroups>;
 
     fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
-        if !log.groups.have_room_for(&self) {
+        let payer = Payer { user: self.user, for_holds: self.group.starts_with(HOLD_PREFIX) };
+        if !log.groups.has_room_for(payer, &self) {
             return Err(TooManyGroups);
         }
-        let group = log.groups.0.entry(self.group).or_default();
-        group.last_commit_ms = log.clock_ms;
-        group.offsets.extend(self.offsets);
-        group.offsets.retain(|_, committed| committed.offset >= 0);
+        log.groups.commit(payer, self, log.clock_ms);
         Ok(())
     }
 }
@@ -110,7 +162,7 @@ impl Command for DeleteGroup {
     type Reply = bool;
 
     fn apply(self, catalog: &mut Catalog, _: &Context) -> bool {
-        catalog.log.groups.0.remove(&self.0).is_some()
+        catalog.log.groups.remove(&self.0)
     }
 }
 
@@ -122,6 +174,7 @@ impl Query for CommittedOffsets {
     type Reply = BTreeMap<PartitionId, Committed>;
 
     fn answer(&self, catalog: &Catalog) -> Self::Reply {
-        catalog.log.groups.0.get(&self.0).map(|group| group.offsets.clone()).unwrap_or_default()
+        let offsets = catalog.log.groups.by_id.get(&self.0).into_iter().flat_map(|group| &group.offsets);
+        offsets.map(|(&partition, (_, committed))| (partition, committed.clone())).collect()
     }
 }

@@ -14,6 +14,7 @@ mod retention;
 mod spread;
 #[cfg(test)]
 mod tests;
+mod user;
 
 use std::collections::BTreeMap;
 
@@ -32,6 +33,7 @@ pub use layout::{
 pub use producers::{NewProducer, ProducerId, Sequence};
 pub use retention::Retention;
 pub use spread::SpreadLeaders;
+pub use user::UserId;
 
 /// Everything about the log but its records and the older pages of its index.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,11 +60,13 @@ pub struct LogPolicy {
     pub page_entries: usize,
     /// How long after the last [`SpreadLeaders`] two brokers lead all partitions again.
     pub calm_ms: u64,
+    /// How long an idle producer is remembered. A retry that comes later than this is taken for a new batch.
+    pub producer_idle_ms: u64,
 }
 
 impl Default for LogPolicy {
     fn default() -> LogPolicy {
-        LogPolicy { retention: Retention::default(), page_entries: 128, calm_ms: 6_000 }
+        LogPolicy { retention: Retention::default(), page_entries: 128, calm_ms: 6_000, producer_idle_ms: 86_400_000 }
     }
 }
 
@@ -79,7 +83,7 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
     match event {
         Event::Tick => {
             log.clock_ms = context.running_ms;
-            log.producers.expire(log.clock_ms);
+            log.producers.expire(log.clock_ms, log.policy.producer_idle_ms);
             log.groups.expire(log.clock_ms);
             log.gather_leaders_if_calm();
             log.apply_retention(extents, context.index);

@@ -1,27 +1,45 @@
 //! What makes a producer's retries harmless.
+//!
+//! A producer's batches for one partition are a *stream*. Each stream takes room here, and forgetting one could let a
+//! retry in twice. So none is ever forgotten to make room: a user who has too many can only begin more slowly.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
-use super::{Fate, PartitionId, StagedBatch};
+use super::{Fate, PartitionId, StagedBatch, UserId};
 use crate::{Catalog, Command, Context};
 
 /// Kafka's clients keep at most this many batches in flight for a partition.
 const REMEMBERED_BATCHES: usize = 5;
 /// Sequence numbers wrap at this.
 const SEQUENCE_MODULUS: u32 = 1 << 31;
-const HOUR_MS: u64 = 3_600_000;
-/// With more streams and producers than this, idle ones are forgotten after an hour rather than a day.
-const CROWD: usize = 100_000;
-const MOST_PRODUCERS: usize = 2 * CROWD;
+/// With this many streams, a user gets another only every [`SLOW_START_MS`].
+const MANY_STREAMS: usize = 250_000;
+/// At this rate it takes a day to reach [`MOST_STREAMS`], and by then the idle ones go.
+const SLOW_START_MS: u64 = 350;
+/// How many such starts a user can save up, so that a producer of many partitions need not wait.
+const SAVED_STARTS: u64 = 10_000;
+const MOST_STREAMS: usize = 2 * MANY_STREAMS;
+/// How often idle producers are looked for, in the time for which they are remembered.
+const SWEEPS: u64 = 144;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Producers {
-    known: BTreeMap<ProducerId, Producer>,
+    /// Ids are easy to guess, so each user has streams of their own, which no other can disturb.
+    users: BTreeMap<UserId, UserStreams>,
     next_id: ProducerId,
-    next_sweep_ms: u64,
+    /// No producer from this one on has been forgotten.
+    forgotten_below: ProducerId,
+    last_sweep_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct UserStreams {
+    streams: BTreeMap<(ProducerId, PartitionId), Stream>,
+    /// The time up to which the user's slow starts are spent.
+    spent_until_ms: u64,
 }
 
 /// Names an idempotent producer. None is given out twice.
@@ -32,6 +50,8 @@ pub struct ProducerId(pub i64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sequence {
     /// Who sent it.
+    pub user: UserId,
+    /// Which of that user's producers did.
     pub producer: ProducerId,
     /// Raised by the producer when it starts counting again.
     pub epoch: i16,
@@ -40,13 +60,10 @@ pub struct Sequence {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Producer {
-    last_used_ms: u64,
-    streams: BTreeMap<PartitionId, Stream>,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Stream {
+    last_used_ms: u64,
+    /// Whether its producer may have had other streams, which were forgotten.
+    has_lost_others: bool,
     epoch: i16,
     next: u32,
     recent: VecDeque<Remembered>,
@@ -62,36 +79,75 @@ struct Remembered {
 impl Producers {
     /// Notes that `batch` goes at `offset` if it is the next of its stream, and otherwise says what it is.
     pub fn admit(&mut self, batch: &StagedBatch, sequence: Sequence, offset: i64, clock_ms: u64) -> Result<(), Fate> {
-        let producer = match self.known.get_mut(&sequence.producer) {
-            Some(producer) => producer,
-            // A producer that was forgotten carries on under its old id, counting from 0 in a new epoch.
-            None if sequence.first == 0 && sequence.producer < self.next_id => {
-                self.known.entry(sequence.producer).or_default()
-            }
-            None => return Err(Fate::UnknownProducer),
-        };
-        producer.last_used_ms = clock_ms;
-        let stream = producer.streams.entry(batch.partition).or_default();
-        if let Err(fate) = stream.check(sequence, batch.records)
-            && !planted("log-skips-deduplication")
-        {
-            return Err(fate);
+        if sequence.producer >= self.next_id {
+            return Err(Fate::UnknownProducer);
         }
-        stream.advance(sequence, batch.records, offset);
+        let (user, key) = (self.users.entry(sequence.user).or_default(), (sequence.producer, batch.partition));
+        if let Some(stream) = user.streams.get_mut(&key) {
+            return stream.admit(sequence, batch.records, offset, clock_ms);
+        }
+        let sibling = user.streams_of(sequence.producer).next();
+        let has_lost_others = sibling.map_or(sequence.producer < self.forgotten_below, |it| it.has_lost_others);
+        // A producer that was forgotten carries on under its old id, counting from 0 in a new epoch. Any other must
+        // not be told to: its first batch is only late.
+        if sequence.first > 0 && has_lost_others {
+            return Err(Fate::UnknownProducer);
+        }
+        let mut stream = Stream { has_lost_others, ..Stream::default() };
+        stream.admit(sequence, batch.records, offset, clock_ms)?;
+        user.take_room(clock_ms)?;
+        user.streams.insert(key, stream);
         Ok(())
     }
 
-    pub fn expire(&mut self, clock_ms: u64) {
-        if clock_ms >= self.next_sweep_ms {
-            self.next_sweep_ms = clock_ms + HOUR_MS / 6;
-            let size: usize = self.known.values().map(|producer| 1 + producer.streams.len()).sum();
-            let lifetime_ms = if size > CROWD { HOUR_MS } else { 24 * HOUR_MS };
-            self.known.retain(|_, producer| clock_ms - producer.last_used_ms < lifetime_ms);
+    /// Forgets the producers that have sent nothing to any partition for `idle_ms`.
+    pub fn expire(&mut self, clock_ms: u64, idle_ms: u64) {
+        if clock_ms - self.last_sweep_ms < idle_ms / SWEEPS {
+            return;
         }
+        self.last_sweep_ms = clock_ms;
+        for UserStreams { streams, .. } in self.users.values_mut() {
+            let recent = streams.iter().filter(|(_, stream)| clock_ms - stream.last_used_ms < idle_ms);
+            let active = BTreeSet::from_iter(recent.map(|(&(producer, _), _)| producer));
+            let forgotten = streams.extract_if(.., |(producer, _), _| !active.contains(producer));
+            if let Some(((newest, _), _)) = forgotten.last() {
+                reached("log-forgets-producer");
+                self.forgotten_below = self.forgotten_below.max(ProducerId(newest.0 + 1));
+            }
+        }
+        self.users.retain(|_, user| !user.streams.is_empty());
+    }
+}
+
+impl UserStreams {
+    fn streams_of(&self, producer: ProducerId) -> impl Iterator<Item = &Stream> {
+        self.streams.range((producer, PartitionId(0))..=(producer, PartitionId(u32::MAX))).map(|(_, stream)| stream)
+    }
+
+    fn take_room(&mut self, clock_ms: u64) -> Result<(), Fate> {
+        if self.streams.len() >= MANY_STREAMS {
+            let from_ms = self.spent_until_ms.max(clock_ms.saturating_sub(SAVED_STARTS * SLOW_START_MS));
+            if from_ms + SLOW_START_MS > clock_ms || self.streams.len() >= MOST_STREAMS {
+                return Err(Fate::TooManyProducers);
+            }
+            self.spent_until_ms = from_ms + SLOW_START_MS;
+        }
+        Ok(())
     }
 }
 
 impl Stream {
+    fn admit(&mut self, sequence: Sequence, records: u32, offset: i64, clock_ms: u64) -> Result<(), Fate> {
+        self.last_used_ms = clock_ms;
+        if let Err(fate) = self.check(sequence, records)
+            && !planted("log-skips-deduplication")
+        {
+            return Err(fate);
+        }
+        self.advance(sequence, records, offset);
+        Ok(())
+    }
+
     fn check(&self, sequence: Sequence, records: u32) -> Result<(), Fate> {
         let expected = if sequence.epoch > self.epoch { 0 } else { self.next };
         if sequence.epoch < self.epoch {
@@ -134,18 +190,15 @@ impl Stream {
     }
 }
 
-/// Gives out a producer id, unless too many producers were active in the last hour.
+/// Gives out a producer id. It takes no room until it is used.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct NewProducer;
 
 impl Command for NewProducer {
-    type Reply = Option<ProducerId>;
+    type Reply = ProducerId;
 
-    fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Option<ProducerId> {
-        let Producers { known, next_id, .. } = &mut log.producers;
-        (known.len() < MOST_PRODUCERS).then(|| {
-            known.insert(*next_id, Producer { last_used_ms: log.clock_ms, streams: BTreeMap::new() });
-            std::mem::replace(next_id, ProducerId(next_id.0 + 1))
-        })
+    fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> ProducerId {
+        let next_id = &mut log.producers.next_id;
+        std::mem::replace(next_id, ProducerId(next_id.0 + 1))
     }
 }

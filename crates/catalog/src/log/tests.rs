@@ -1,3 +1,5 @@
+mod users;
+
 use weir_runtime::Address;
 
 use super::*;
@@ -86,12 +88,16 @@ impl Fixture {
     }
 
     fn send(&mut self, producer: ProducerId, epoch: i16, first: u32, records: u32) -> Fate {
-        self.append(vec![StagedBatch { records, sequence: Some(Sequence { producer, epoch, first }), ..batch(0) }])[0]
+        self.append(vec![StagedBatch {
+            records,
+            sequence: Some(Sequence { user: UserId::TRUSTED, producer, epoch, first }),
+            ..batch(0)
+        }])[0]
     }
 
     fn hold(&mut self, offset: i64) {
         let offsets = vec![(PartitionId(0), Committed { offset, note: String::new() })];
-        self.apply(CommitOffsets { group: "hold:job".into(), offsets }).unwrap();
+        self.apply(CommitOffsets { user: UserId::TRUSTED, group: "hold:job".into(), offsets }).unwrap();
     }
 
     fn bounds(&self) -> Bounds {
@@ -110,7 +116,7 @@ fn batch(partition: u32) -> StagedBatch {
 #[test]
 fn a_producers_batches_are_taken_once_and_in_order() {
     let mut log = Fixture::new(1);
-    let producer = log.apply(NewProducer).unwrap();
+    let producer = log.apply(NewProducer);
     assert_eq!(log.send(producer, 0, 10, 10), Fate::OutOfOrder, "the first batch may only be late");
     assert_eq!(log.send(producer, 0, 0, 10), Fate::Appended(0));
     assert_eq!(log.send(producer, 0, 0, 10), Fate::Repeated(0));
@@ -125,7 +131,7 @@ fn a_producers_batches_are_taken_once_and_in_order() {
 #[test]
 fn a_producer_is_forgotten_after_an_idle_day_but_not_when_a_clock_leaps() {
     let mut log = Fixture::new(1);
-    let producer = log.apply(NewProducer).unwrap();
+    let producer = log.apply(NewProducer);
     assert_eq!(log.send(producer, 0, 0, 10), Fate::Appended(0));
     log.context.now_ms += 1000 * HOUR_MS;
     log.pass(HOUR_MS);
@@ -135,6 +141,24 @@ fn a_producer_is_forgotten_after_an_idle_day_but_not_when_a_clock_leaps() {
     log.pass(25 * HOUR_MS);
     assert_eq!(log.send(producer, 0, 10, 10), Fate::UnknownProducer);
     assert_eq!(log.send(producer, 1, 0, 10), Fate::Appended(10));
+}
+
+#[test]
+fn a_producer_that_was_forgotten_hears_so_of_each_partition_and_no_other_does() {
+    let mut log = Fixture::new(2);
+    let [busy, idle] = [(); 2].map(|()| log.apply(NewProducer));
+    let to_second = |producer| {
+        let sequence = Sequence { user: UserId::TRUSTED, producer, epoch: 0, first: 10 };
+        vec![StagedBatch { sequence: Some(sequence), ..batch(1) }]
+    };
+    log.send(idle, 0, 0, 10);
+    for first in 0..25 {
+        log.send(busy, 0, first, 1);
+        log.pass(HOUR_MS);
+    }
+    assert_eq!(log.send(idle, 1, 0, 10), Fate::Appended(35));
+    assert_eq!(log.append(to_second(idle)), [Fate::UnknownProducer]);
+    assert_eq!(log.append(to_second(busy)), [Fate::OutOfOrder], "its first batch is only late");
 }
 
 #[test]
@@ -197,9 +221,10 @@ fn retention_by_size_keeps_the_newest_bytes() {
 fn the_catalog_levels_off_over_weeks_of_1024_partitions() {
     let (mut log, mut largest) = (Fixture::new(1024), [0; 3]);
     for hour in 0..3 * 7 * 24 {
-        let producer = log.apply(NewProducer).unwrap();
+        let producer = log.apply(NewProducer);
         for flush in 0..60 {
-            let sequence = Some(Sequence { producer, epoch: 0, first: 0 }).filter(|_| flush == 0);
+            let sequence =
+                Some(Sequence { user: UserId::TRUSTED, producer, epoch: 0, first: 0 }).filter(|_| flush == 0);
             log.append((0..1024).map(|partition| StagedBatch { sequence, ..batch(partition) }).collect());
             log.pass(LONGEST_STEP_MS);
         }
@@ -222,7 +247,7 @@ fn consumers_cannot_fill_the_catalog_with_notes() {
     let mut fixture = Fixture::new(16);
     let commit = |group: String, offset| {
         let offsets = (0..16).map(|number| (PartitionId(number), Committed { offset, note: "x".repeat(4096) }));
-        CommitOffsets { group, offsets: offsets.collect() }
+        CommitOffsets { user: UserId::TRUSTED, group, offsets: offsets.collect() }
     };
     let refused = (0..1000).filter(|number| fixture.apply(commit(number.to_string(), 0)).is_err()).count();
     assert!(refused > 0 && fixture.size() < 17 << 20);

@@ -3,7 +3,9 @@
 use std::io::Write;
 use std::process::{Command, Output, Stdio};
 
-use weir_cluster::LocalCluster;
+use weir_cluster::{LocalCluster, Role};
+use weir_log::LogPolicy;
+use weir_meta::{Identity, Meta};
 
 use crate::start_cluster;
 
@@ -12,14 +14,21 @@ const CODECS: [&str; 5] = ["none", "gzip", "snappy", "lz4", "zstd"];
 #[test]
 fn java_produces_and_consumes() {
     let cluster = start_cluster();
-    let jar = crate::jars::kafka_client();
-    let program = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/log/JavaClient.java");
-    let mut java = Command::new("timeout");
-    java.args(["300", "java", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-cp", jar.to_str().unwrap(), program]);
-    succeeded(run(java.arg(bootstrap(&cluster)), ""));
+    run_java(&cluster, "JavaClient");
 
     // Java frames snappy and lz4 in ways of its own, which other clients must be able to read.
     assert_eq!(succeeded(kcat(&cluster, "-C -t codecs -e -q -f %o\\n", "")).lines().count(), 50_000);
+}
+
+#[test]
+fn java_carries_on_when_the_log_has_forgotten_it() {
+    let cluster = start_cluster();
+    let config = cluster.config();
+    weir_clients::block_on(async |host| {
+        let meta = Meta::join(&host, Identity::tool(config.id, config.addresses(Role::Meta))).await;
+        meta.execute(LogPolicy { producer_idle_ms: 500, ..LogPolicy::default() }).await;
+    });
+    run_java(&cluster, "IdleProducer");
 }
 
 #[test]
@@ -58,6 +67,14 @@ fn kcat_is_told_what_is_wrong() {
     assert!(complaint("-P -t readings -X message.max.bytes=9999999", &huge).contains("Broker: Message size too large"));
     assert!(complaint("-C -t absent -e", "").contains("Unknown topic"));
     assert_eq!(succeeded(kcat(&cluster, "-C -t readings -e -q", "")), "");
+}
+
+fn run_java(cluster: &LocalCluster, class: &str) {
+    let (jar, program) =
+        (crate::jars::kafka_client(), format!("{}/tests/log/{class}.java", env!("CARGO_MANIFEST_DIR")));
+    let mut java = Command::new("timeout");
+    java.args(["300", "java", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-cp", jar.to_str().unwrap(), &program]);
+    succeeded(run(java.arg(bootstrap(cluster)), ""));
 }
 
 fn kcat(cluster: &LocalCluster, arguments: &str, input: &str) -> Output {

@@ -2,16 +2,21 @@
 
 mod builder;
 mod compression;
+mod expander;
 mod reader;
+mod records;
 #[cfg(test)]
 mod tests;
+mod validation;
 mod varint;
 
 use bytes::Bytes;
 
 pub use builder::BatchBuilder;
 pub use compression::Compression;
-pub use reader::{BatchReader, Record, Records};
+pub use reader::{BatchReader, Progress};
+pub use records::{Record, Records};
+pub use validation::Validation;
 
 /// The size of a batch's header.
 pub const HEADER_BYTES: usize = 61;
@@ -97,6 +102,15 @@ impl Batch {
     pub fn place(bytes: &mut [u8], base_offset: i64) {
         bytes[..LENGTH].copy_from_slice(&base_offset.to_be_bytes());
         bytes[LEADER_EPOCH..MAGIC].copy_from_slice(&(-1i32).to_be_bytes());
+    }
+
+    /// The same records, at another place in their producer's stream.
+    pub(crate) fn resequenced(&self, sequence: Sequence) -> Batch {
+        let mut bytes = self.0.to_vec();
+        bytes[PRODUCER_EPOCH..BASE_SEQUENCE].copy_from_slice(&sequence.epoch.to_be_bytes());
+        bytes[BASE_SEQUENCE..RECORD_COUNT].copy_from_slice(&sequence.first.to_be_bytes());
+        builder::seal(&mut bytes);
+        Batch(bytes.into())
     }
 
     /// Checks the batch's CRC.

@@ -1,47 +1,56 @@
-use super::{APPEND_TIME, BASE_TIMESTAMP, Batch, BatchError, Compression, HEADER_BYTES, field, varint};
+use bytes::Bytes;
 
-/// Reads batches' records without allocating: it decompresses into one buffer, which it keeps.
+use super::expander::{Expander, Output};
+use super::records::{Cursor, MALFORMED, is_cut_short};
+use super::{Batch, BatchError, HEADER_BYTES, Record, Records};
+
+/// A step ends after about this much [work](BatchReader::work), or with the block or record that passes it.
+const STEP_WORK: usize = 256 << 10;
+const STEP_RECORDS: u32 = 4096;
+/// The work of setting up a codec.
+const OPENING_WORK: usize = 2 << 10;
+/// A buffer that an unusual batch has made larger than this is not kept.
+const LARGEST_KEPT_BUFFER: usize = 8 << 20;
+
+/// Reads batches' records without allocating for each: it decompresses into one buffer, which it keeps.
+///
+/// A kilobyte can expand to many megabytes. So whoever has other duties [opens](Self::open) a batch, and reads it in
+/// [steps](Self::step) of bounded time. Others can have all its [records](Self::records) at once.
 ///
 /// ```
-/// # use weir_kafka::{BatchBuilder, BatchReader, Compression};
+/// # use weir_kafka::{BatchBuilder, BatchReader, Compression, Progress};
 /// let mut builder = BatchBuilder::default();
 /// builder.push(1_000, Some(b"17"), Some(b"first"));
 /// builder.push(1_001, Some(b"17"), Some(b"second"));
 /// let batch = builder.finish(Compression::Lz4, None);
 ///
 /// let mut reader = BatchReader::default();
-/// for record in reader.records(&batch, 1)? {
-///     assert_eq!(record?.value, Some(&b"second"[..]));
-/// }
+/// reader.open(&batch, 1)?;
+/// while reader.step(|record| assert_eq!(record.value, Some(&b"second"[..])))? == Progress::Unfinished {}
 /// # Ok::<(), weir_kafka::BatchError>(())
 /// ```
 pub struct BatchReader {
-    buffer: Vec<u8>,
-    max_expanded_bytes: usize,
+    /// The records of the open batch, if it is not compressed.
+    plain: Bytes,
+    /// Otherwise, what fills `output` with them.
+    expander: Option<Expander>,
+    pub(super) output: Output,
+    /// Where the next record starts, in `plain` or in `output`.
+    position: usize,
+    /// Whether no whole record is left there.
+    is_drained: bool,
+    cursor: Cursor,
+    pub(super) expanded_bytes: usize,
+    pub(super) work: usize,
 }
 
-/// One record, borrowed from its batch or from the reader's buffer. Headers are checked but not kept.
+/// Whether a batch needs another step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Record<'a> {
-    /// Its place in the partition.
-    pub offset: i64,
-    /// Milliseconds since 1970.
-    pub timestamp: i64,
-    /// The key, unless it is null.
-    pub key: Option<&'a [u8]>,
-    /// The value, unless it is null.
-    pub value: Option<&'a [u8]>,
-}
-
-/// The records of one batch, in order. It ends after an error.
-pub struct Records<'a> {
-    input: &'a [u8],
-    remaining: u32,
-    from_offset: i64,
-    base_offset: i64,
-    base_timestamp: i64,
-    /// Set when a broker stamped the whole batch with the time of appending.
-    append_time: Option<i64>,
+#[allow(missing_docs)]
+#[must_use]
+pub enum Progress {
+    Unfinished,
+    Finished,
 }
 
 impl Default for BatchReader {
@@ -51,117 +60,130 @@ impl Default for BatchReader {
 }
 
 impl BatchReader {
-    /// A reader that refuses batches whose records expand to more than `max_expanded_bytes`.
+    /// A reader that refuses to hold more than `max_expanded_bytes`. In steps, it holds little more than one record.
     pub fn with_limit(max_expanded_bytes: usize) -> Self {
-        BatchReader { buffer: Vec::new(), max_expanded_bytes }
+        let (plain, expander, position, is_drained, cursor, expanded_bytes, work) = Default::default();
+        let output = Output { limit: max_expanded_bytes, ..Output::default() };
+        BatchReader { plain, expander, output, position, is_drained, cursor, expanded_bytes, work }
     }
 
-    /// The size to which the largest batch so far has grown the buffer.
+    /// The size to which the buffer has grown.
     pub fn buffer_bytes(&self) -> usize {
-        self.buffer.len()
+        self.output.buffer.len()
+    }
+
+    /// How much of the open batch has been decompressed. A codec may keep that much to refer back to.
+    pub fn expanded_bytes(&self) -> usize {
+        self.expanded_bytes
+    }
+
+    /// What the open batch has cost so far. The unit is the work of expanding one byte.
+    pub fn work(&self) -> usize {
+        self.work
     }
 
     /// The records of `batch` whose offset is `from_offset` or more. A control batch has none.
-    pub fn records<'a>(&'a mut self, batch: &'a Batch, from_offset: i64) -> Result<Records<'a>, BatchError> {
-        let count = u32::try_from(batch.record_count()).map_err(|_| BatchError::Invalid("its count is negative"))?;
-        let body = &batch.0[HEADER_BYTES..];
-        let input = match batch.compression()? {
-            Compression::None => body,
-            codec => codec.expand(body, &mut self.buffer, self.max_expanded_bytes)?,
-        };
-        Ok(Records {
-            input,
-            remaining: if batch.is_control() { 0 } else { count },
-            from_offset,
-            base_offset: batch.base_offset(),
-            base_timestamp: i64::from_be_bytes(field(&batch.0, BASE_TIMESTAMP)),
-            append_time: (batch.attributes() & APPEND_TIME != 0).then(|| batch.max_timestamp()),
+    pub fn records(&mut self, batch: &Batch, from_offset: i64) -> Result<Records<'_>, BatchError> {
+        self.open(batch, from_offset)?;
+        self.expand(usize::MAX)?;
+        Ok(Records { input: self.unread(), cursor: self.cursor })
+    }
+
+    /// Makes the next steps give those same records.
+    pub fn open(&mut self, batch: &Batch, from_offset: i64) -> Result<(), BatchError> {
+        self.close();
+        let body = batch.0.slice(HEADER_BYTES..);
+        self.cursor = Cursor::new(batch, from_offset)?;
+        self.expander = Expander::new(batch.compression()?, body.clone())?;
+        match self.expander {
+            Some(_) => (self.work, self.is_drained) = (OPENING_WORK, true),
+            None => self.plain = body,
+        }
+        Ok(())
+    }
+
+    /// Lets go of the open batch.
+    pub fn close(&mut self) {
+        let buffer = Some(std::mem::take(&mut self.output.buffer)).filter(|it| it.len() <= LARGEST_KEPT_BUFFER);
+        *self = BatchReader::with_limit(self.output.limit);
+        self.output.buffer = buffer.unwrap_or_default();
+    }
+
+    /// Gives `visit` the next records of the open batch: a few thousand at most, and perhaps none.
+    #[inline]
+    pub fn step(&mut self, mut visit: impl FnMut(Record<'_>)) -> Result<Progress, BatchError> {
+        let from_offset = self.cursor.from_offset;
+        self.step_with_headers(|record, _| {
+            if record.offset >= from_offset {
+                visit(record);
+            }
+            Ok(())
         })
     }
 
-    /// Checks all that a broker must before it stores a producer's batch, so that no consumer can choke on it.
-    /// Gives the records' highest timestamp.
-    pub fn validate(&mut self, batch: &Batch, max_record_bytes: usize) -> Result<i64, BatchError> {
-        batch.verify_checksum()?;
-        validate_header(batch)?;
-        let mut records = self.records(batch, i64::MIN)?;
-        let mut max_timestamp = i64::MIN;
-        for index in 0..records.remaining {
-            let record = records.parse().ok_or(MALFORMED)?;
-            if record.offset.wrapping_sub(records.base_offset) != i64::from(index) {
-                return Err(BatchError::Invalid("its records' offsets are not consecutive"));
-            }
-            if record.key.map_or(0, <[u8]>::len) + record.value.map_or(0, <[u8]>::len) > max_record_bytes {
-                return Err(BatchError::TooLarge { what: "a record", limit: max_record_bytes });
-            }
-            max_timestamp = max_timestamp.max(record.timestamp);
-        }
-        if records.input.is_empty() { Ok(max_timestamp) } else { Err(BatchError::Invalid("bytes follow its records")) }
-    }
-}
-
-const MALFORMED: BatchError = BatchError::Invalid("a record is malformed or missing");
-
-fn validate_header(batch: &Batch) -> Result<(), BatchError> {
-    if batch.is_control() || batch.is_transactional() {
-        return Err(BatchError::Invalid("Kafka transactions are not supported; leave transactional.id unset"));
-    }
-    if batch.record_count() < 1 || batch.last_offset_delta() != batch.record_count() - 1 {
-        return Err(BatchError::Invalid("its count does not match its offsets"));
-    }
-    if batch.sequence().is_some_and(|sequence| sequence.epoch < 0 || sequence.first < 0) {
-        return Err(BatchError::Invalid("it has a producer id, but a negative epoch or sequence number"));
-    }
-    Ok(())
-}
-
-impl<'a> Iterator for Records<'a> {
-    type Item = Result<Record<'a>, BatchError>;
-
     #[inline(always)]
-    fn next(&mut self) -> Option<Self::Item> {
-        while self.remaining > 0 {
-            self.remaining -= 1;
-            let Some(record) = self.parse() else {
-                self.remaining = 0;
-                return Some(Err(MALFORMED));
+    pub(super) fn step_with_headers(
+        &mut self,
+        mut visit: impl FnMut(Record<'_>, &[u8]) -> Result<(), BatchError>,
+    ) -> Result<Progress, BatchError> {
+        if self.is_drained {
+            self.discard_what_was_read();
+            self.expand(STEP_WORK)?;
+        }
+        let (mut cursor, mut input) = (self.cursor, self.unread());
+        let (before, last) = (input.len(), cursor.remaining.saturating_sub(STEP_RECORDS));
+        let (mut outcome, mut is_drained) = (Ok(()), false);
+        while outcome.is_ok() && cursor.remaining > last && before - input.len() < STEP_WORK {
+            let Some((record, headers)) = cursor.parse(&mut input) else {
+                is_drained = true;
+                outcome = (self.has_more_to_expand() && is_cut_short(input)).then_some(()).ok_or(MALFORMED);
+                break;
             };
-            if record.offset >= self.from_offset {
-                return Some(Ok(record));
-            }
+            outcome = visit(record, headers);
         }
-        None
+        let read = before - input.len();
+        (self.cursor, self.position, self.is_drained) =
+            (cursor, self.position + read, is_drained || cursor.remaining == 0);
+        self.work += if self.expander.is_some() { 0 } else { read };
+        outcome?;
+        Ok(if cursor.remaining > 0 || self.has_more_to_expand() { Progress::Unfinished } else { Progress::Finished })
     }
-}
 
-impl<'a> Records<'a> {
-    #[inline(always)]
-    fn parse(&mut self) -> Option<Record<'a>> {
-        let (_attributes, mut body) = nullable_bytes(&mut self.input)??.split_first()?;
-        let timestamp = self.base_timestamp.wrapping_add(varint::read(&mut body)?);
-        let offset = self.base_offset.wrapping_add(varint::read_short(&mut body)?.into());
-        let key = nullable_bytes(&mut body)?;
-        let value = nullable_bytes(&mut body)?;
-        if body != [0] {
-            check_headers(body)?;
+    /// Whether more has been seen than the batch's records.
+    pub(super) fn has_stray_bytes(&self) -> bool {
+        self.cursor.remaining == 0 && !self.unread().is_empty()
+    }
+
+    /// How much is there of a record that needs more steps.
+    pub(super) fn partial_record_bytes(&self) -> usize {
+        if self.is_drained { self.unread().len() } else { 0 }
+    }
+
+    fn unread(&self) -> &[u8] {
+        let bytes = if self.expander.is_some() { &self.output.buffer[..self.output.length] } else { &self.plain[..] };
+        &bytes[self.position..]
+    }
+
+    fn has_more_to_expand(&self) -> bool {
+        self.expander.as_ref().is_some_and(|expander| !expander.is_finished())
+    }
+
+    fn discard_what_was_read(&mut self) {
+        let Output { buffer, length, .. } = &mut self.output;
+        let start = if self.cursor.remaining == 0 { *length } else { self.position };
+        if start > 0 {
+            buffer.copy_within(start..*length, 0);
         }
-        Some(Record { offset, timestamp: self.append_time.unwrap_or(timestamp), key, value })
+        (*length, self.position) = (*length - start, 0);
     }
-}
 
-fn check_headers(mut input: &[u8]) -> Option<()> {
-    for _ in 0..u32::try_from(varint::read_short(&mut input)?).ok()? {
-        let _name = nullable_bytes(&mut input)??;
-        let _value = nullable_bytes(&mut input)?;
-    }
-    input.is_empty().then_some(())
-}
-
-/// The outer `None` is for malformed input, and the inner for null.
-#[inline(always)]
-fn nullable_bytes<'a>(input: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
-    match varint::read_short(input)? {
-        -1 => Some(None),
-        length => input.split_off(..usize::try_from(length).ok()?).map(Some),
+    fn expand(&mut self, enough_work: usize) -> Result<(), BatchError> {
+        let Some(expander) = &mut self.expander else { return Ok(()) };
+        let (work, length) = (self.work, self.output.length);
+        while !expander.is_finished() && self.work - work < enough_work {
+            expander.expand_block(&mut self.output, &mut self.work)?;
+        }
+        self.expanded_bytes += self.output.length - length;
+        Ok(())
     }
 }

@@ -92,3 +92,45 @@ fn whatever_passes_validation_can_be_read() {
         }
     }
 }
+
+/// The sizes of the values that each step gives, and the most that any step cost.
+fn read_in_steps(batch: &Batch, reader: &mut BatchReader) -> (Vec<Vec<usize>>, usize) {
+    reader.open(batch, 0).unwrap();
+    let (mut steps, mut most_work) = (Vec::new(), 0);
+    loop {
+        let (mut sizes, before) = (Vec::new(), reader.work());
+        let progress = reader.step(|record| sizes.push(record.value.map_or(0, <[u8]>::len))).unwrap();
+        steps.push(sizes);
+        most_work = most_work.max(reader.work() - before);
+        if progress == Progress::Finished {
+            return (steps, most_work);
+        }
+    }
+}
+
+#[test]
+fn steps_give_every_record_and_are_short_however_far_the_batch_expands() {
+    let mut random = StdRng::seed_from_u64(1);
+    let noise = Vec::from_iter((0..300_000).map(|_| random.random::<u8>()));
+    let zeros = vec![0; 1 << 20];
+    let values = [vec![&zeros[..]; 8], vec![&[][..]; 50_000], vec![&noise[..]; 2], vec![&noise[..100]; 5_000]].concat();
+    // Snappy's bare block cannot be taken apart, but neither can it expand far.
+    for compression in [Compression::None, Compression::Gzip, Compression::Lz4, Compression::Zstd] {
+        let mut builder = BatchBuilder::default();
+        values.iter().for_each(|value| builder.push(0, None, Some(value)));
+        let mut reader = BatchReader::with_limit(2 << 20);
+        let (steps, most_work) = read_in_steps(&builder.finish(compression, None), &mut reader);
+        assert!(steps.concat().into_iter().eq(values.iter().map(|value| value.len())), "{compression:?}");
+        assert!(most_work < 2 << 20 && steps.iter().all(|step| step.len() <= 4096), "{compression:?}");
+    }
+}
+
+#[test]
+fn input_that_expands_to_nothing_takes_steps_too() {
+    for compression in [Compression::Gzip, Compression::Zstd] {
+        let mut nothing = Vec::new();
+        compression.compress(&[], &mut nothing);
+        let batch = altered(&sample(compression, 1), |bytes| bytes.extend(nothing.repeat(1_000_000 / nothing.len())));
+        assert!(read_in_steps(&batch, &mut BatchReader::default()).0.len() > 30, "{compression:?}");
+    }
+}

@@ -1,5 +1,6 @@
 //! A producer's traffic with one broker.
 
+use std::cell::RefMut;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
@@ -12,6 +13,7 @@ use weir_runtime::{Address, Moment};
 
 use super::Shared;
 use crate::Error;
+use crate::ErrorCode::{NotEnoughReplicas, NotLeaderOrFollower, UnknownProducerId};
 use crate::client::by_topic;
 use crate::routing::Lanes;
 
@@ -57,7 +59,8 @@ impl Lane<'_> {
             };
             tokio::select! {
                 biased;
-                response = connection.receive::<ProduceRequest>(), if give_up_at.is_some() => self.settle(response?)?,
+                // Even when idle: a batch that went into a closed connection would have an unknown fate.
+                response = connection.receive::<ProduceRequest>() => self.settle(response?)?,
                 () = sleep_until(give_up_at) => return Err(Error::unanswered("the broker is silent")),
                 () = sleep_until(self.linger_until), if has_room => {}
                 () = wake.notified(), if has_room => {}
@@ -111,7 +114,7 @@ impl Lane<'_> {
 
     /// Reports the fates in the answer to the oldest request. Any error ends the lane, and the next one resends.
     fn settle(&mut self, response: ProduceResponse) -> Result<(), Error> {
-        let (_, sent) = self.in_flight.pop_front().expect("a request was in flight");
+        let (_, sent) = self.in_flight.pop_front().ok_or_else(|| Error::unanswered("an answer came unasked"))?;
         let answers: BTreeMap<_, _> = (response.responses.iter())
             .flat_map(|topic| topic.partition_responses.iter().map(|one| ((topic.name.as_str(), one.index), one)))
             .collect();
@@ -120,8 +123,22 @@ impl Lane<'_> {
             let partition = &self.shared.partitions[index];
             let answer = answers.get(&(partition.topic.as_str(), partition.partition));
             let answer = answer.ok_or_else(|| Error::unanswered("a partition was left out"))?;
-            match Error::check(answer.error_code, format_args!("a batch for {partition}")) {
+            let verdict = Error::check(answer.error_code, format_args!("a batch for {partition}"));
+            let queue = || RefMut::map(self.shared.queues.borrow_mut(), |queues| &mut queues[index]);
+            if let Err(Error::Refused { code: NotLeaderOrFollower | NotEnoughReplicas | UnknownProducerId, .. }) =
+                verdict
+            {
+                queue().note_refusal();
+            }
+            match verdict {
                 Ok(()) => self.shared.acknowledge(index, answer.base_offset),
+                Err(error @ Error::Refused { code: UnknownProducerId, .. }) if queue().resequence() => {
+                    outcome = Err(Error::unanswered(error));
+                }
+                Err(error @ Error::Refused { code: UnknownProducerId, .. }) => {
+                    outcome = Err(Error::unanswered(&error));
+                    self.shared.abandon(index, Error::unanswered(error));
+                }
                 Err(error) if error.is_retriable() => outcome = Err(error),
                 Err(error) => {
                     outcome = Err(Error::unanswered(&error));

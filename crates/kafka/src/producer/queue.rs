@@ -24,6 +24,8 @@ pub(super) struct Sealed {
     pub tags: Vec<u64>,
     /// What the records count for in the producer's buffer.
     pub size: usize,
+    /// How often it was sent, apart from the times that it is known not to have been stored.
+    open_attempts: u32,
 }
 
 impl Queue {
@@ -39,7 +41,12 @@ impl Queue {
             let batch = self.builder.finish(compression, Some(self.next));
             self.next = self.next.after(batch.record_count());
             let room = Vec::with_capacity(self.tags.len());
-            self.sealed.push_back(Sealed { batch, tags: std::mem::replace(&mut self.tags, room), size });
+            self.sealed.push_back(Sealed {
+                batch,
+                tags: std::mem::replace(&mut self.tags, room),
+                size,
+                open_attempts: 0,
+            });
         }
     }
 
@@ -52,7 +59,8 @@ impl Queue {
         if !self.has_unsent_batch() {
             self.seal(compression);
         }
-        let sealed = self.sealed.get(self.in_flight)?;
+        let sealed = self.sealed.get_mut(self.in_flight)?;
+        sealed.open_attempts += 1;
         self.in_flight += 1;
         Some(&sealed.batch)
     }
@@ -66,6 +74,26 @@ impl Queue {
     pub fn acknowledge_oldest(&mut self) -> Sealed {
         self.in_flight -= 1;
         self.sealed.pop_front().expect("a batch was in flight")
+    }
+
+    /// Notes that the latest attempt of the oldest batch stored nothing.
+    pub fn note_refusal(&mut self) {
+        self.sealed[0].open_attempts -= 1;
+    }
+
+    /// Numbers the sealed batches afresh, for a log that has forgotten the producer. Says no if that could store one twice.
+    #[must_use]
+    pub fn resequence(&mut self) -> bool {
+        // The log leaves no gaps, so if it never took the oldest it took none.
+        if self.sealed[0].open_attempts > 0 {
+            return false;
+        }
+        for Sealed { batch, tags, size, .. } in self.abandon() {
+            let batch = batch.resequenced(self.next);
+            self.next = self.next.after(batch.record_count());
+            self.sealed.push_back(Sealed { batch, tags, size, open_attempts: 0 });
+        }
+        true
     }
 
     /// Gives up every sealed batch: after a refused one, their sequence numbers have a gap. A new epoch counts afresh.

@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -8,7 +8,8 @@ use weir_catalog::log::{PartitionId, Want};
 use weir_kafka::{Batch, DETOUR_RACK, ErrorCode};
 use weir_runtime::faults::{planted, reached};
 
-use crate::{broker::Broker, history, surplus::size, view::View};
+use crate::allowance::{Allowance, LOOKUP_WORK};
+use crate::{broker::Broker, door::Guest, history, surplus::size, view::View};
 
 const LARGEST_RESPONSE: usize = 16 << 20;
 const LONGEST_WAIT_MS: i32 = 30_000;
@@ -25,23 +26,29 @@ struct Cursor {
 type Cursors = Vec<Result<Cursor, ErrorCode>>;
 
 /// There are no fetch sessions: the response's session id of 0 tells clients to send whole requests.
-pub(super) async fn fetch(broker: &Broker, request: FetchRequest) -> Result<FetchResponse> {
+pub(super) async fn fetch(
+    broker: &Broker,
+    Guest { allowance, .. }: &Guest,
+    request: FetchRequest,
+) -> Result<FetchResponse> {
     let max_wait = Duration::from_millis(request.max_wait_ms.clamp(0, LONGEST_WAIT_MS) as u64);
-    let _ = broker.host.timeout(max_wait, wait_for_records(broker, &request)).await;
+    let _ = broker.host.timeout(max_wait, wait_for_records(broker, allowance, &request)).await;
     if is_detour(&request) {
         // Nothing tells a broker of records in partitions that it does not lead.
         reached("log-serves-detour");
         broker.refresh(&named_in(&request)).await?;
     }
 
+    allowance.take_turn().await;
     let mut cursors = resolve(broker, &request);
     if cursors.iter().any(Result::is_err) && !planted("log-trusts-stale-view") {
         // A consumer acts on "out of range" by jumping, so that must not come from a view that lags.
         broker.refresh(&named_in(&request)).await?;
+        allowance.take_turn().await;
         cursors = resolve(broker, &request);
     }
     let max_bytes = (request.max_bytes.max(1) as usize).min(LARGEST_RESPONSE);
-    let batches = gather(broker, &mut cursors, max_bytes).await;
+    let batches = gather(broker, allowance, &mut cursors, max_bytes).await;
 
     let mut room = Room { bytes: max_bytes, is_untouched: true };
     let mut answers =
@@ -66,31 +73,39 @@ fn is_detour(request: &FetchRequest) -> bool {
 }
 
 fn resolve(broker: &Broker, request: &FetchRequest) -> Cursors {
-    let view = broker.view.borrow();
+    let (view, mut named) = (broker.view.borrow(), BTreeSet::new());
     let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.topic, asked)));
     let cursors = asked.map(|(topic, asked)| {
         let find = if is_detour(request) { View::find } else { View::find_led };
         let partition = find(&view, topic, asked.partition)?;
+        if !named.insert(partition) {
+            return Err(ErrorCode::InvalidRequest);
+        }
         let bounds = view.bounds(partition);
         if !(bounds.start..=bounds.end).contains(&asked.fetch_offset) {
             return Err(ErrorCode::OffsetOutOfRange);
         }
-        Ok(Cursor { partition, offset: asked.fetch_offset, max_bytes: asked.partition_max_bytes.max(0) as usize })
+        let max_bytes = (asked.partition_max_bytes.max(0) as usize).min(LARGEST_RESPONSE);
+        Ok(Cursor { partition, offset: asked.fetch_offset, max_bytes })
     });
     cursors.collect()
 }
 
-async fn wait_for_records(broker: &Broker, request: &FetchRequest) {
-    while !is_worth_answering(broker, &resolve(broker, request), request.min_bytes.max(0) as usize) {
+async fn wait_for_records(broker: &Broker, allowance: &Allowance, request: &FetchRequest) {
+    let min_bytes = (request.min_bytes.max(0) as usize).min(LARGEST_RESPONSE);
+    while !is_worth_answering(broker, allowance, &resolve(broker, request), min_bytes) {
         broker.news.notified().await;
+        allowance.take_turn().await;
     }
 }
 
-fn is_worth_answering(broker: &Broker, cursors: &Cursors, min_bytes: usize) -> bool {
+fn is_worth_answering(broker: &Broker, allowance: &Allowance, cursors: &Cursors, min_bytes: usize) -> bool {
+    allowance.charge(LOOKUP_WORK * cursors.len());
     let mut bytes = 0;
     for cursor in cursors {
         let Ok(cursor) = cursor else { return true };
         let (batches, is_all) = cursor.read_tail(broker);
+        allowance.charge(LOOKUP_WORK * batches.len());
         bytes += size(&batches);
         if !is_all || bytes >= min_bytes {
             return true;
@@ -116,13 +131,14 @@ impl Cursor {
 }
 
 /// The batches for each cursor, from the tail, from an earlier read, or else from the stores.
-async fn gather(broker: &Broker, cursors: &mut Cursors, max_bytes: usize) -> Vec<Vec<Batch>> {
+async fn gather(broker: &Broker, allowance: &Allowance, cursors: &mut Cursors, max_bytes: usize) -> Vec<Vec<Batch>> {
     let (mut batches, mut behind, mut room) = (vec![Vec::new(); cursors.len()], Vec::new(), max_bytes);
     for (index, cursor) in cursors.iter().enumerate() {
         // Partitions are served in the order asked, so none that comes after the response is full needs reading.
         let Some(cursor) = cursor.as_ref().ok().filter(|_| room > 0) else { continue };
         let surplus = broker.surplus.borrow_mut().take(cursor.partition, cursor.offset);
         let (found, is_all) = surplus.map_or_else(|| cursor.read_tail(broker), |found| (found, false));
+        allowance.charge(LOOKUP_WORK * found.len());
         room = room.saturating_sub(size(&found));
         if found.is_empty() && !is_all {
             room = room.saturating_sub(SMALLEST_SHARE);
@@ -137,7 +153,7 @@ async fn gather(broker: &Broker, cursors: &mut Cursors, max_bytes: usize) -> Vec
     // Equal shares keep neighbouring partitions in step, and so the stores' reads long.
     let share = (SMALLEST_SHARE + room / behind.len()) as u64;
     let wants: Vec<_> = behind.iter().map(|(_, want)| Want { bytes: want.bytes.min(share), ..*want }).collect();
-    match history::read(broker, &wants).await {
+    match history::read(broker, allowance, &wants, 2 * max_bytes as u64).await {
         Ok(found) => behind.iter().zip(found).for_each(|((index, _), found)| batches[*index] = found),
         Err(code) => behind.iter().for_each(|(index, _)| cursors[*index] = Err(code)),
     }

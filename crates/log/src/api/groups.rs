@@ -1,6 +1,6 @@
 //! The requests by which consumers form groups.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use bytes::Bytes;
 use kafka_protocol::messages::{
@@ -11,20 +11,22 @@ use weir_kafka::ErrorCode;
 use weir_runtime::Moment;
 
 use super::{code_of, text};
-use crate::broker::Broker;
-use crate::group::{Applicant, Group, Welcome};
+use crate::group::{Applicant, Group, Welcome, size};
+use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest};
 
-const MOST_GROUPS: usize = 1000;
+/// Each member's protocols are compared with every other's. Clients know of about four.
+const MOST_PROTOCOLS: usize = 16;
+const LONGEST_PROTOCOL_NAME: usize = 255;
 const LARGEST_SUBSCRIPTIONS: usize = 256 << 10;
 const LONGEST_TIMEOUT_MS: i32 = 1_800_000;
 /// How often a member that waits for others looks whether their time is up.
 const RECHECK: Duration = Duration::from_millis(500);
 
-pub(super) async fn join(broker: &Broker, request: JoinGroupRequest) -> JoinGroupResponse {
+pub(super) async fn join(broker: &Broker, guest: &Guest, request: JoinGroupRequest) -> JoinGroupResponse {
     let is_new = request.member_id.is_empty();
     let id = if is_new { format!("member-{:016x}", broker.host.random()) } else { request.member_id.to_string() };
     let response = JoinGroupResponse::default();
-    match welcome(broker, &request, &id).await {
+    match welcome(broker, guest, &request, &id).await {
         Ok(Welcome { generation, protocol, leader, subscriptions }) => {
             let members = subscriptions.into_iter().map(|(id, subscription)| {
                 JoinGroupResponseMember::default().with_member_id(text(id)).with_metadata(subscription)
@@ -38,35 +40,60 @@ pub(super) async fn join(broker: &Broker, request: JoinGroupRequest) -> JoinGrou
     }
 }
 
-async fn welcome(broker: &Broker, request: &JoinGroupRequest, id: &str) -> Result<Welcome, ErrorCode> {
+async fn welcome(broker: &Broker, guest: &Guest, request: &JoinGroupRequest, id: &str) -> Result<Welcome, ErrorCode> {
     if !(1_000..=LONGEST_TIMEOUT_MS).contains(&request.session_timeout_ms) {
         return Err(ErrorCode::InvalidSessionTimeout);
     }
-    let size: usize =
-        request.protocols.iter().map(|protocol| 1024 + protocol.name.len() + protocol.metadata.len()).sum();
-    if size > LARGEST_SUBSCRIPTIONS {
+    super::offsets::check_group_id(&request.group_id)?;
+    let protocols = Vec::from_iter(request.protocols.iter().map(|one| (one.name.to_string(), copy(&one.metadata))));
+    let has_long_name = protocols.iter().any(|(name, _)| name.len() > LONGEST_PROTOCOL_NAME);
+    if protocols.len() > MOST_PROTOCOLS || has_long_name || size(&protocols) > LARGEST_SUBSCRIPTIONS {
         return Err(ErrorCode::InvalidRequest);
     }
-    make_room(broker, &request.group_id)?;
     let applicant = Applicant {
-        protocols: request.protocols.iter().map(|one| (one.name.to_string(), copy(&one.metadata))).collect(),
+        user: guest.allowance.user,
+        protocols,
         session_timeout: Duration::from_millis(request.session_timeout_ms as u64),
         rebalance_timeout: Duration::from_millis(
             request.rebalance_timeout_ms.clamp(request.session_timeout_ms, LONGEST_TIMEOUT_MS) as u64,
         ),
     };
-    with_group(broker, &request.group_id, |group, now| match request.member_id.is_empty() || group.has_member(id) {
+    let (group_id, is_new) = (request.group_id.as_str(), request.member_id.is_empty());
+    found_unless_it_has_members(broker, group_id);
+    let joined = with_group(broker, group_id, |group, now| match is_new || group.has_member(id) {
         true => group.join(id, applicant, now),
         false => Err(ErrorCode::UnknownMemberId),
-    })?;
-    wait_for(broker, &request.group_id, |group, _| group.take_welcome(id)).await
+    });
+    make_room(broker, guest);
+    joined?;
+    let mut newcomer = Newcomer { broker, group_id, id: is_new.then_some(id) };
+    let welcome = wait_for(broker, group_id, |group, _| group.take_welcome(id)).await;
+    newcomer.id = None;
+    welcome
 }
 
-pub(super) async fn sync(broker: &Broker, request: SyncGroupRequest) -> SyncGroupResponse {
+/// Takes a member out again if its client hangs up before it has learned its id, since nobody could speak for it.
+struct Newcomer<'a> {
+    broker: &'a Broker,
+    group_id: &'a str,
+    id: Option<&'a str>,
+}
+
+impl Drop for Newcomer<'_> {
+    fn drop(&mut self) {
+        let _ = self.id.map(|id| with_group(self.broker, self.group_id, |group, now| group.leave(id, now)));
+    }
+}
+
+pub(super) async fn sync(broker: &Broker, guest: &Guest, request: SyncGroupRequest) -> SyncGroupResponse {
     let assignments = request.assignments.iter().map(|one| (one.member_id.to_string(), copy(&one.assignment)));
     let assignments: Vec<_> = assignments.collect();
+    let _held = guest.memory.hold(size(&assignments));
     let sync = |group: &mut Group, now| group.sync(&request.member_id, request.generation_id, &assignments, now);
     let outcome = wait_for(broker, &request.group_id, sync).await;
+    if !assignments.is_empty() {
+        make_room(broker, guest);
+    }
     SyncGroupResponse::default().with_error_code(code_of(&outcome)).with_assignment(outcome.unwrap_or_default())
 }
 
@@ -102,28 +129,48 @@ async fn wait_for<T>(
     look: impl Fn(&mut Group, Moment) -> Result<Option<T>, ErrorCode>,
 ) -> Result<T, ErrorCode> {
     loop {
-        if let Some(found) = with_group(broker, id, &look)? {
+        let (found, news) = with_group(broker, id, |group, now| Ok((look(group, now)?, group.news.clone())))?;
+        if let Some(found) = found {
             // What ended this member's wait ends the others' too.
-            broker.group_news.notify_waiters();
+            news.notify_waiters();
             return Ok(found);
         }
-        let _ = broker.host.timeout(RECHECK, broker.group_news.notified()).await;
+        let _ = broker.host.timeout(RECHECK, news.notified()).await;
     }
 }
 
-/// Makes sure that there is a group `id`. Starting one forgets those whose members have all gone.
-fn make_room(broker: &Broker, id: &str) -> Result<(), ErrorCode> {
-    super::offsets::check_group_id(id)?;
+fn found_unless_it_has_members(broker: &Broker, id: &str) {
     let mut groups = broker.groups.borrow_mut();
     if groups.get(id).is_none_or(Group::is_empty) {
-        groups.values_mut().for_each(|group| group.advance(broker.host.now()));
-        groups.retain(|_, group| !group.is_empty());
-        if groups.len() >= MOST_GROUPS {
-            return Err(ErrorCode::CoordinatorNotAvailable);
-        }
         groups.insert(id.to_owned(), Group::default());
     }
-    Ok(())
+}
+
+/// Forgets the groups whose members have all gone, and keeps the members of the guest's user within their memory.
+///
+/// Large and silent members go first. Refusing newcomers instead would let a flood keep an open cluster's consumers out
+/// for half an hour, whereas a member that is dropped only has to join again.
+fn make_room(broker: &Broker, Guest { allowance, .. }: &Guest) {
+    let (mut groups, now) = (broker.groups.borrow_mut(), broker.host.now());
+    groups.retain(|_, group| {
+        allowance.charge(LOOKUP_WORK * (1 + group.len()));
+        group.advance(now);
+        !group.is_empty()
+    });
+    let members = || groups.iter().flat_map(|(id, group)| group.members_of(allowance.user).map(move |it| (id, it)));
+    let mut used: usize = members().map(|(_, (_, bytes, _))| bytes).sum();
+    if used <= broker.settings.member_bytes {
+        return;
+    }
+    let mut members = Vec::from_iter(members());
+    members.sort_by_key(|&(_, (_, bytes, last_heard))| Reverse(bytes as u64 * (1 + (now - last_heard).as_secs())));
+    let dropped = Vec::from_iter(members.into_iter().map_while(|(group_id, (id, bytes, _))| {
+        (used > broker.settings.member_bytes).then(|| used -= bytes)?;
+        Some((group_id.clone(), id.to_owned()))
+    }));
+    for (group_id, id) in dropped {
+        let _ = groups.get_mut(&group_id).map(|group| group.leave(&id, now));
+    }
 }
 
 /// A slice would keep the connection's whole buffer alive for as long as the member stays.

@@ -24,10 +24,12 @@ use weir_security::Rights;
 
 pub(crate) use self::login::log_in;
 use self::{rationed::Rationed, rights::Guarded};
-use crate::{broker::Broker, pace::Pace};
+use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace};
 
 /// Only records need much room.
 const LARGEST_OTHER_REQUEST: usize = 4 << 20;
+/// For lists of which each entry is a command, which the voters must sync.
+const MOST_COMMANDS: usize = 1000;
 
 /// The versions served. librdkafka turns features off unless certain old ones are listed, so Produce is listed from 0,
 /// as Apache Kafka lists it, although neither serves any below 3.
@@ -57,6 +59,7 @@ pub(crate) type Answer<'a> = LocalBoxFuture<'a, Result<Option<Bytes>>>;
 /// Does what cannot wait for a request's turn to be answered.
 pub(crate) async fn begin<'a>(
     broker: &'a Broker,
+    guest: &'a Guest,
     pace: &'a RefCell<Pace>,
     rights: Rights,
     frame: Bytes,
@@ -67,28 +70,28 @@ pub(crate) async fn begin<'a>(
         return Ok(ready(call.offer_older(versions(VERSIONS))).boxed_local());
     }
     if key == ApiKey::Produce {
-        return produce::begin(broker, pace, rights, call, call.decode(frame)?).await;
+        return produce::begin(broker, guest, pace, rights, call, frame).await;
     }
     ensure!(frame.len() <= LARGEST_OTHER_REQUEST, "a request of {} bytes is too large", frame.len());
-    Ok(respond(broker, key, Asked { call, frame, rights }).boxed_local())
+    Ok(respond(broker, key, Asked { guest, call, frame, rights }).boxed_local())
 }
 
-async fn respond(broker: &Broker, key: ApiKey, asked: Asked) -> Result<Option<Bytes>> {
-    let version = asked.call.version;
+async fn respond(broker: &Broker, key: ApiKey, asked: Asked<'_>) -> Result<Option<Bytes>> {
+    let (guest, version) = (asked.guest, asked.call.version);
     match key {
         ApiKey::ApiVersions => asked.serve(async |_: ApiVersionsRequest| Ok(versions(VERSIONS))).await,
-        ApiKey::Fetch => asked.serve(async |it| fetch::fetch(broker, it).await).await,
-        ApiKey::ListOffsets => asked.serve(async |it| list_offsets::list(broker, it).await).await,
-        ApiKey::Metadata => asked.serve(async |it| topics::describe(broker, it, version).await).await,
-        ApiKey::CreateTopics => asked.serve(async |it| Ok(topics::create(broker, it).await)).await,
-        ApiKey::CreatePartitions => asked.serve(async |it| Ok(topics::grow(broker, it).await)).await,
-        ApiKey::InitProducerId => asked.serve(async |it| Ok(produce::new_producer(broker, it).await)).await,
+        ApiKey::Fetch => asked.serve(async |it| fetch::fetch(broker, guest, it).await).await,
+        ApiKey::ListOffsets => asked.serve(async |it| list_offsets::list(broker, guest, it).await).await,
+        ApiKey::Metadata => asked.serve(async |it| topics::describe(broker, guest, it, version).await).await,
+        ApiKey::CreateTopics => asked.serve(async |it| topics::create(broker, guest, it).await).await,
+        ApiKey::CreatePartitions => asked.serve(async |it| topics::grow(broker, guest, it).await).await,
+        ApiKey::InitProducerId => asked.serve(async |it| Ok(produce::new_producer(broker, guest, it).await)).await,
         ApiKey::FindCoordinator => asked.serve(async |it| Ok(offsets::find_coordinator(broker, it))).await,
-        ApiKey::OffsetCommit => asked.serve(async |it| offsets::commit(broker, it).await).await,
-        ApiKey::OffsetFetch => asked.serve(async |it| offsets::fetch(broker, it).await).await,
-        ApiKey::DeleteGroups => asked.serve(async |it| offsets::delete_groups(broker, it).await).await,
-        ApiKey::JoinGroup => asked.serve(async |it| Ok(groups::join(broker, it).await)).await,
-        ApiKey::SyncGroup => asked.serve(async |it| Ok(groups::sync(broker, it).await)).await,
+        ApiKey::OffsetCommit => asked.serve(async |it| offsets::commit(broker, guest, it).await).await,
+        ApiKey::OffsetFetch => asked.serve(async |it| offsets::fetch(broker, guest, it).await).await,
+        ApiKey::DeleteGroups => asked.serve(async |it| offsets::delete_groups(broker, guest, it).await).await,
+        ApiKey::JoinGroup => asked.serve(async |it| Ok(groups::join(broker, guest, it).await)).await,
+        ApiKey::SyncGroup => asked.serve(async |it| Ok(groups::sync(broker, guest, it).await)).await,
         ApiKey::Heartbeat => asked.serve(async |it| Ok(groups::heartbeat(broker, it))).await,
         ApiKey::LeaveGroup => asked.serve(async |it| Ok(groups::leave(broker, it))).await,
         _ => bail!("{key:?} is not supported"),
@@ -96,15 +99,17 @@ async fn respond(broker: &Broker, key: ApiKey, asked: Asked) -> Result<Option<By
 }
 
 /// A request that waits for its turn, and the rights that its client had when it came.
-struct Asked {
+struct Asked<'a> {
+    guest: &'a Guest,
     call: Call,
     frame: Bytes,
     rights: Rights,
 }
 
-impl Asked {
+impl Asked<'_> {
     async fn serve<R: Guarded>(self, work: impl AsyncFnOnce(R) -> Result<R::Response>) -> Result<Option<Bytes>> {
-        let request: R = self.call.decode(self.frame)?;
+        self.guest.allowance.take_turn().await;
+        let (request, _held) = self.call.decode_for::<R>(self.guest, self.frame)?;
         match request.refusal(self.rights) {
             Some(refusal) => self.call.encode(&refusal),
             None => self.call.encode(&work(request).await?),
@@ -136,7 +141,18 @@ impl Call {
     }
 
     fn decode<R: Request>(self, frame: Bytes) -> Result<R> {
+        self.decode_rationed(&mut Rationed::new(frame))
+    }
+
+    /// Decodes at the expense of `guest`, who pays for the memory as long as it is held.
+    fn decode_for<R: Request>(self, guest: &Guest, frame: Bytes) -> Result<(R, Held<'_>)> {
         let mut frame = Rationed::new(frame);
+        let request = self.decode_rationed(&mut frame);
+        guest.allowance.charge(frame.price());
+        Ok((request?, guest.memory.hold(frame.price())))
+    }
+
+    fn decode_rationed<R: Request>(self, frame: &mut Rationed) -> Result<R> {
         frame.decode::<RequestHeader>(R::header_version(self.version))?;
         frame.decode(self.version)
     }
@@ -176,6 +192,11 @@ impl From<ErrorCode> for Failure {
     fn from(code: ErrorCode) -> Failure {
         Failure { code, message: None }
     }
+}
+
+fn check_commands(count: usize) -> Result<()> {
+    ensure!(count <= MOST_COMMANDS, "a request may name at most {MOST_COMMANDS} topics or groups to change");
+    Ok(())
 }
 
 fn text(value: impl ToString) -> StrBytes {

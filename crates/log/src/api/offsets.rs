@@ -1,5 +1,7 @@
 //! Groups' committed offsets. They are in the catalog, so any broker can serve them.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::Result;
 use kafka_protocol::messages::offset_commit_response::{OffsetCommitResponsePartition, OffsetCommitResponseTopic};
 use kafka_protocol::messages::offset_fetch_response::{OffsetFetchResponsePartition, OffsetFetchResponseTopic};
@@ -11,8 +13,8 @@ use kafka_protocol::messages::{
 use weir_catalog::log::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, PartitionId};
 use weir_kafka::ErrorCode;
 
-use super::{code_of, groups::with_group, text};
-use crate::broker::Broker;
+use super::{check_commands, code_of, groups::with_group, text};
+use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest};
 
 const LONGEST_GROUP_ID: usize = 255;
 const LONGEST_NOTE: usize = 4096;
@@ -32,16 +34,23 @@ pub(super) fn find_coordinator(broker: &Broker, request: FindCoordinatorRequest)
     }
 }
 
-pub(super) async fn commit(broker: &Broker, request: OffsetCommitRequest) -> Result<OffsetCommitResponse> {
+pub(super) async fn commit(
+    broker: &Broker,
+    guest: &Guest,
+    request: OffsetCommitRequest,
+) -> Result<OffsetCommitResponse> {
     let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.name, asked)));
     if asked.clone().any(|(topic, asked)| broker.view.borrow().find(topic, asked.partition_index).is_err()) {
         broker.refresh_layout().await?;
     }
     let checks: Vec<_> = asked.map(|(topic, asked)| check(broker, topic, asked)).collect();
-    let command =
-        CommitOffsets { group: request.group_id.to_string(), offsets: checks.iter().flatten().cloned().collect() };
+    let command = CommitOffsets {
+        user: guest.allowance.user,
+        group: request.group_id.to_string(),
+        offsets: checks.iter().flatten().cloned().collect(),
+    };
     let outcome = match check_committer(broker, &request) {
-        Ok(()) => broker.patiently(broker.meta.execute(command)).await?.map_err(|_| ErrorCode::InvalidCommitOffsetSize),
+        Ok(()) => broker.execute_for(guest, command).await?.map_err(|_| ErrorCode::InvalidCommitOffsetSize),
         refusal => refusal,
     };
 
@@ -83,23 +92,27 @@ fn check(
     Ok((partition, Committed { offset: asked.committed_offset, note: note.to_owned() }))
 }
 
-pub(super) async fn fetch(broker: &Broker, request: OffsetFetchRequest) -> Result<OffsetFetchResponse> {
+pub(super) async fn fetch(broker: &Broker, guest: &Guest, request: OffsetFetchRequest) -> Result<OffsetFetchResponse> {
+    let _call = guest.allowance.catalog_call().await;
     let committed = broker.patiently(broker.meta.query(CommittedOffsets(request.group_id.to_string()))).await?;
     // A view that lacked a topic would pass its offsets off as never committed.
     broker.refresh_layout().await?;
+    guest.allowance.take_turn().await;
     let view = broker.view.borrow();
     let find = |topic: &str, number| committed.get(&view.find(topic, number).ok()?);
-    let asked: Vec<(TopicName, Vec<i32>)> = match request.topics {
-        Some(topics) => topics.into_iter().map(|topic| (topic.name, topic.partition_indexes)).collect(),
-        None => Vec::from_iter(view.layout.topics.iter().filter_map(|(name, topic)| {
-            let numbers: Vec<_> = (0..topic.partitions as i32).filter(|&number| find(name, number).is_some()).collect();
+    // Repeats would let a small request ask for a huge response.
+    let mut asked = BTreeMap::<TopicName, BTreeSet<i32>>::new();
+    match request.topics {
+        Some(topics) => {
+            topics.into_iter().for_each(|it| asked.entry(it.name).or_default().extend(it.partition_indexes))
+        }
+        None => asked.extend(view.layout.topics.iter().filter_map(|(name, topic)| {
+            guest.allowance.charge(LOOKUP_WORK * topic.partitions as usize);
+            let numbers = BTreeSet::from_iter((0..topic.partitions as i32).filter(|&it| find(name, it).is_some()));
             (!numbers.is_empty()).then(|| (TopicName(text(name)), numbers))
         })),
-    };
-    let topics = asked.into_iter().map(|(name, mut numbers)| {
-        // Repeats would let a small request ask for a huge response.
-        numbers.sort_unstable();
-        numbers.dedup();
+    }
+    let topics = asked.into_iter().map(|(name, numbers)| {
         let answers = numbers.into_iter().map(|number| {
             let (offset, note) = find(&name, number).map_or((-1, ""), |found| (found.offset, &found.note));
             let answer = OffsetFetchResponsePartition::default().with_partition_index(number);
@@ -110,10 +123,15 @@ pub(super) async fn fetch(broker: &Broker, request: OffsetFetchRequest) -> Resul
     Ok(OffsetFetchResponse::default().with_topics(topics.collect()))
 }
 
-pub(super) async fn delete_groups(broker: &Broker, request: DeleteGroupsRequest) -> Result<DeleteGroupsResponse> {
+pub(super) async fn delete_groups(
+    broker: &Broker,
+    guest: &Guest,
+    request: DeleteGroupsRequest,
+) -> Result<DeleteGroupsResponse> {
+    check_commands(request.groups_names.len())?;
     let mut results = Vec::new();
     for group in request.groups_names {
-        let existed = broker.patiently(broker.meta.execute(DeleteGroup(group.to_string()))).await?;
+        let existed = broker.execute_for(guest, DeleteGroup(group.to_string())).await?;
         let code = if existed { 0 } else { ErrorCode::GroupIdNotFound.code() };
         results.push(DeletableGroupResult::default().with_group_id(group).with_error_code(code));
     }

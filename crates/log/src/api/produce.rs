@@ -6,12 +6,12 @@ use futures::future::{FutureExt, ready};
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse};
 use weir_catalog::log::{Fate, NewProducer, PartitionId, ProducerId, Sequence, StagedBatch};
-use weir_kafka::{Batch, BatchError, ErrorCode};
+use weir_kafka::{Batch, BatchError, ErrorCode, Validation};
 use weir_runtime::faults::reached;
 use weir_security::Rights;
 
 use super::{Answer, Call, Failure, rights::check_producer};
-use crate::{broker::Broker, pace::Pace};
+use crate::{broker::Broker, door::Guest, expansion::Expansion, pace::Pace};
 
 /// After a flush has taken this long, the stores are full or away, and further writes are refused.
 const STUCK: Duration = Duration::from_secs(5);
@@ -19,33 +19,27 @@ const STUCK: Duration = Duration::from_secs(5);
 /// Validates and stages a request's batches. The answer waits for their flush.
 pub(super) async fn begin<'a>(
     broker: &'a Broker,
+    guest: &'a Guest,
     pace: &'a RefCell<Pace>,
     rights: Rights,
     call: Call,
-    mut request: ProduceRequest,
+    frame: Bytes,
 ) -> Result<Answer<'a>> {
-    let host = &broker.host;
-    let deadline = host.now() + Duration::from_millis(request.timeout_ms.clamp(1_000, 30_000) as u64);
-    let admission = admit(broker, rights, &request).await;
-    let (mut batches, mut checks) = (Vec::new(), Vec::new());
-    for topic in &mut request.topic_data {
-        for data in &mut topic.partition_data {
-            checks.push(admission.clone().and_then(|()| {
-                let partition = broker.view.borrow().find_led(&topic.name, data.index)?;
-                batches.push(validate(broker, partition, data.records.take().unwrap_or_default())?);
-                Ok(partition)
-            }));
-        }
-    }
+    let (host, frame_bytes) = (&broker.host, frame.len());
+    let (mut request, held) = call.decode_for::<ProduceRequest>(guest, frame)?;
+    let timeout = Duration::from_millis(request.timeout_ms.clamp(1_000, 30_000) as u64);
+    let (batches, checks) = check_all(broker, guest, rights, &mut request, timeout / 2).await;
+    let stage = |is_urgent| (!batches.is_empty()).then(|| broker.staging.push(batches, frame_bytes, is_urgent));
     if request.acks == 0 {
-        let _ = (!batches.is_empty()).then(|| broker.staging.push(batches, false));
+        let _ = stage(false);
         // Such a client hears of trouble only by losing its connection.
         ensure!(checks.iter().all(Result::is_ok), "a batch that asked for no answer was refused");
         return Ok(ready(Ok(None)).boxed_local());
     }
-    let is_held_up = pace.borrow_mut().on_request(host.now());
-    let flushed = (!batches.is_empty()).then(|| broker.staging.push(batches, is_held_up));
+    let flushed = stage(pace.borrow_mut().on_request(host.now()));
+    let deadline = host.now() + timeout;
     Ok(Box::pin(async move {
+        let _held = held;
         let fates = match flushed {
             Some(flushed) => tokio::select! {
                 biased;
@@ -58,6 +52,36 @@ pub(super) async fn begin<'a>(
         pace.borrow_mut().on_answer(host.now());
         call.encode(&response(broker, request, checks, fates.unwrap_or_default()))
     }))
+}
+
+/// Takes the valid batches out of `request`, and says for each of its entries where it goes or what is wrong with it.
+///
+/// Once the checks have taken `patience`, the rest are left for the client's retry. It would soon have gone anyway.
+async fn check_all(
+    broker: &Broker,
+    guest: &Guest,
+    rights: Rights,
+    request: &mut ProduceRequest,
+    patience: Duration,
+) -> (Vec<(StagedBatch, Bytes)>, Vec<Result<PartitionId, Failure>>) {
+    let mut admission = admit(broker, rights, request).await;
+    let (mut batches, mut checks, began) = (Vec::new(), Vec::new(), broker.host.now());
+    for topic in &mut request.topic_data {
+        for data in &mut topic.partition_data {
+            let check = async {
+                admission.clone()?;
+                let partition = broker.view.borrow().find_led(&topic.name, data.index)?;
+                batches.push(validate(broker, guest, partition, data.records.take().unwrap_or_default()).await?);
+                Ok(partition)
+            };
+            checks.push(check.await);
+            if admission.is_ok() && broker.host.now() - began > patience {
+                let message = "there was no time to decompress this batch; nothing of it was stored. Send it again";
+                admission = Err(Failure::new(ErrorCode::RequestTimedOut, message));
+            }
+        }
+    }
+    (batches, checks)
 }
 
 /// Waits until the broker can take the request, or says why it cannot.
@@ -82,13 +106,23 @@ async fn admit(broker: &Broker, rights: Rights, request: &ProduceRequest) -> Res
     Ok(())
 }
 
-fn validate(broker: &Broker, partition: PartitionId, mut bytes: Bytes) -> Result<(StagedBatch, Bytes), BatchError> {
+async fn validate(
+    broker: &Broker,
+    guest: &Guest,
+    partition: PartitionId,
+    mut bytes: Bytes,
+) -> Result<(StagedBatch, Bytes), BatchError> {
     let batch = Batch::split_from(&mut bytes)?.ok_or(BatchError::Corrupt("it is cut short"))?;
     if !bytes.is_empty() {
         return Err(BatchError::Invalid("a request may hold only one batch for a partition"));
     }
-    let max_timestamp = broker.with_reader(|reader| reader.validate(&batch, broker.settings.max_record_bytes))?;
+    guest.allowance.charge(batch.bytes().len());
+    let mut expansion = Expansion::new(broker, guest, &batch);
+    let mut validation = Validation::begin(&mut expansion.reader, &batch, broker.settings.max_record_bytes)?;
+    expansion.run(|reader| validation.step(reader)).await?;
+    let max_timestamp = validation.max_timestamp();
     let sequence = batch.sequence().map(|sent| Sequence {
+        user: guest.allowance.user,
         producer: ProducerId(sent.producer),
         epoch: sent.epoch,
         first: sent.first as u32,
@@ -106,13 +140,12 @@ fn response(
 ) -> ProduceResponse {
     let (mut checks, mut fates) = (checks.into_iter(), fates.into_iter());
     let mut answer = |index| {
-        let outcome = checks.next().expect("each partition was checked");
-        let outcome = outcome.and_then(|partition| Ok((partition, offset_of(fates.next())?)));
-        let answer = PartitionProduceResponse::default().with_index(index);
-        match outcome {
-            Ok((id, offset)) => {
-                answer.with_base_offset(offset).with_log_start_offset(broker.view.borrow().bounds(id).start)
-            }
+        let check = checks.next().expect("each partition was checked");
+        // Without this, Java takes "unknown producer" for a passing doubt, and retries until its record fails.
+        let start = check.as_ref().map_or(-1, |&partition| broker.view.borrow().bounds(partition).start);
+        let answer = PartitionProduceResponse::default().with_index(index).with_log_start_offset(start);
+        match check.and_then(|_| offset_of(fates.next())) {
+            Ok(offset) => answer.with_base_offset(offset),
             Err(failure) => {
                 answer.with_base_offset(-1).with_error_code(failure.code.code()).with_error_message(failure.message)
             }
@@ -125,20 +158,27 @@ fn response(
     ProduceResponse::default().with_responses(topics.collect())
 }
 
-fn offset_of(fate: Option<Fate>) -> Result<i64, ErrorCode> {
-    match fate {
-        Some(Fate::Appended(offset) | Fate::Repeated(offset)) => Ok(offset),
-        Some(Fate::RepeatedLongAgo) => Err(ErrorCode::DuplicateSequenceNumber),
-        Some(Fate::OutOfOrder) => Err(ErrorCode::OutOfOrderSequenceNumber),
-        Some(Fate::StaleEpoch) => Err(ErrorCode::InvalidProducerEpoch),
-        Some(Fate::UnknownProducer) => Err(ErrorCode::UnknownProducerId),
-        Some(Fate::NotLeader) => Err(ErrorCode::NotLeaderOrFollower),
+fn offset_of(fate: Option<Fate>) -> Result<i64, Failure> {
+    let code = match fate {
+        Some(Fate::Appended(offset) | Fate::Repeated(offset)) => return Ok(offset),
+        Some(Fate::RepeatedLongAgo) => ErrorCode::DuplicateSequenceNumber,
+        Some(Fate::OutOfOrder) => ErrorCode::OutOfOrderSequenceNumber,
+        Some(Fate::StaleEpoch) => ErrorCode::InvalidProducerEpoch,
+        Some(Fate::UnknownProducer) => ErrorCode::UnknownProducerId,
+        Some(Fate::NotLeader) => ErrorCode::NotLeaderOrFollower,
+        // Kafka has no code for this. All clients take this one to mean that nothing was stored, and retry.
+        Some(Fate::TooManyProducers) => {
+            let message = "this user has started too many producers in the last day, so new ones must wait; nothing was \
+                           stored. Reuse producers";
+            return Err(Failure::new(ErrorCode::NotEnoughReplicas, message));
+        }
         // The batch may yet be committed, so this must be neither a success nor a final failure.
         None => {
             reached("log-outcome-unknown");
-            Err(ErrorCode::RequestTimedOut)
+            ErrorCode::RequestTimedOut
         }
-    }
+    };
+    Err(code.into())
 }
 
 impl From<BatchError> for Failure {
@@ -154,7 +194,11 @@ impl From<BatchError> for Failure {
     }
 }
 
-pub(super) async fn new_producer(broker: &Broker, request: InitProducerIdRequest) -> InitProducerIdResponse {
+pub(super) async fn new_producer(
+    broker: &Broker,
+    guest: &Guest,
+    request: InitProducerIdRequest,
+) -> InitProducerIdResponse {
     let refusal = |code: ErrorCode| {
         InitProducerIdResponse::default()
             .with_error_code(code.code())
@@ -164,8 +208,8 @@ pub(super) async fn new_producer(broker: &Broker, request: InitProducerIdRequest
     if request.transactional_id.is_some_and(|id| !id.is_empty()) {
         return refusal(ErrorCode::UnsupportedVersion);
     }
-    match broker.patiently(broker.meta.execute(NewProducer)).await {
-        Ok(Some(ProducerId(id))) => InitProducerIdResponse::default().with_producer_id(id.into()),
-        Ok(None) | Err(_) => refusal(ErrorCode::CoordinatorLoadInProgress),
+    match broker.execute_for(guest, NewProducer).await {
+        Ok(ProducerId(id)) => InitProducerIdResponse::default().with_producer_id(id.into()),
+        Err(_) => refusal(ErrorCode::CoordinatorLoadInProgress),
     }
 }

@@ -12,20 +12,28 @@ use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
 
 /// For all of a request's numbers and lengths. That is enough to fetch from 15,000 partitions.
 const RATION: usize = 512 << 10;
+/// The most that a number or a length takes once it is decoded, with its share of what is made of it for the answer.
+const FIELD_BYTES: usize = 128;
 
 /// A frame that seems to end once its ration has been read.
 pub(super) struct Rationed {
     frame: Bytes,
     ration: usize,
+    fields: usize,
 }
 
 impl Rationed {
     pub fn new(frame: Bytes) -> Rationed {
-        Rationed { frame, ration: RATION }
+        Rationed { frame, ration: RATION, fields: 0 }
     }
 
     pub fn decode<T: Decodable>(&mut self, version: i16) -> Result<T> {
         T::decode(self, version).context("the request is malformed, or its lists are too long")
+    }
+
+    /// About how much memory, and work, all that was decoded takes.
+    pub fn price(&self) -> usize {
+        self.fields * FIELD_BYTES
     }
 }
 
@@ -41,6 +49,7 @@ impl Buf for Rationed {
     fn advance(&mut self, count: usize) {
         self.frame.advance(count);
         self.ration -= count;
+        self.fields += 1;
     }
 }
 

@@ -13,15 +13,21 @@ use kafka_protocol::messages::{
 use weir_catalog::log::{AddPartitions, CreateTopic, TopicRefusal};
 use weir_kafka::ErrorCode;
 
-use super::{Failure, text};
-use crate::{broker::Broker, view::View};
+use super::{Failure, check_commands, text};
+use crate::{broker::Broker, door::Guest, view::View};
 
 const COPIES: i16 = 3;
 const NO_ASSIGNMENTS: &str = "Weir places partitions itself; give a number of partitions instead";
 
 /// A broker that cannot reach the catalog closes the connection rather than name leaders that may be out of date.
-pub(super) async fn describe(broker: &Broker, request: MetadataRequest, version: i16) -> Result<MetadataResponse> {
+pub(super) async fn describe(
+    broker: &Broker,
+    guest: &Guest,
+    request: MetadataRequest,
+    version: i16,
+) -> Result<MetadataResponse> {
     broker.refresh_layout().await?;
+    guest.allowance.take_turn().await;
     let view = broker.view.borrow();
     let names: BTreeSet<_> = match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
         Some(topics) => topics.into_iter().map(|topic| topic.name).collect(),
@@ -57,45 +63,60 @@ fn describe_topic(view: &View, name: Option<TopicName>) -> MetadataResponseTopic
     MetadataResponseTopic::default().with_name(name).with_partitions(partitions.collect())
 }
 
-pub(super) async fn create(broker: &Broker, request: CreateTopicsRequest) -> CreateTopicsResponse {
+pub(super) async fn create(
+    broker: &Broker,
+    guest: &Guest,
+    request: CreateTopicsRequest,
+) -> Result<CreateTopicsResponse> {
+    check_commands(request.topics.len())?;
     let mut results = Vec::new();
     for topic in request.topics {
         let result = CreatableTopicResult::default().with_name(topic.name.clone());
-        results.push(match create_topic(broker, topic, request.validate_only).await {
+        results.push(match create_topic(broker, guest, topic, request.validate_only).await {
             Ok(count) => result.with_error_message(None).with_num_partitions(count).with_replication_factor(COPIES),
             Err(failure) => result.with_error_code(failure.code.code()).with_error_message(failure.message),
         });
     }
-    CreateTopicsResponse::default().with_topics(results)
+    Ok(CreateTopicsResponse::default().with_topics(results))
 }
 
 /// Gives the number of partitions. The replication factor is ignored: everything has three copies.
-async fn create_topic(broker: &Broker, topic: CreatableTopic, is_trial: bool) -> Result<i32, Failure> {
+async fn create_topic(broker: &Broker, guest: &Guest, topic: CreatableTopic, is_trial: bool) -> Result<i32, Failure> {
     check_options(&topic)?;
     let count = if topic.num_partitions == -1 { 1 } else { topic.num_partitions };
     let command = CreateTopic { name: topic.name.to_string(), partitions: count.max(0) as u32, is_trial };
-    let outcome = broker.patiently(broker.meta.execute(command)).await.map_err(|_| ErrorCode::RequestTimedOut)?;
+    let outcome = broker.execute_for(guest, command).await.map_err(|_| ErrorCode::RequestTimedOut)?;
     outcome.map(|()| count).map_err(refuse)
 }
 
-pub(super) async fn grow(broker: &Broker, request: CreatePartitionsRequest) -> CreatePartitionsResponse {
+pub(super) async fn grow(
+    broker: &Broker,
+    guest: &Guest,
+    request: CreatePartitionsRequest,
+) -> Result<CreatePartitionsResponse> {
+    check_commands(request.topics.len())?;
     let mut results = Vec::new();
     for topic in request.topics {
         let result = CreatePartitionsTopicResult::default().with_name(topic.name.clone());
-        results.push(match grow_topic(broker, topic, request.validate_only).await {
+        results.push(match grow_topic(broker, guest, topic, request.validate_only).await {
             Ok(()) => result,
             Err(failure) => result.with_error_code(failure.code.code()).with_error_message(failure.message),
         });
     }
-    CreatePartitionsResponse::default().with_results(results)
+    Ok(CreatePartitionsResponse::default().with_results(results))
 }
 
-async fn grow_topic(broker: &Broker, topic: CreatePartitionsTopic, is_trial: bool) -> Result<(), Failure> {
+async fn grow_topic(
+    broker: &Broker,
+    guest: &Guest,
+    topic: CreatePartitionsTopic,
+    is_trial: bool,
+) -> Result<(), Failure> {
     if topic.assignments.is_some_and(|assignments| !assignments.is_empty()) {
         return Err(Failure::new(ErrorCode::InvalidReplicaAssignment, NO_ASSIGNMENTS));
     }
     let command = AddPartitions { name: topic.name.to_string(), partitions: topic.count.max(0) as u32, is_trial };
-    broker.patiently(broker.meta.execute(command)).await.map_err(|_| ErrorCode::RequestTimedOut)?.map_err(refuse)
+    broker.execute_for(guest, command).await.map_err(|_| ErrorCode::RequestTimedOut)?.map_err(refuse)
 }
 
 fn refuse(refusal: TopicRefusal) -> Failure {

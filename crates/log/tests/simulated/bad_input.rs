@@ -12,11 +12,6 @@ fn altered(bytes: Bytes, position: usize, value: u8) -> Bytes {
     bytes.into()
 }
 
-/// With a checksum that matches again.
-fn resealed(bytes: Bytes) -> Bytes {
-    [&bytes[..17], &crc_fast::crc32_iscsi(&bytes[21..]).to_be_bytes(), &bytes[21..]].concat().into()
-}
-
 #[test]
 fn a_bad_batch_gets_its_error_and_stores_nothing() {
     check_seeds(0..1, async |simulation| {

@@ -4,6 +4,8 @@ mod bad_input;
 mod chaos;
 mod crowd;
 mod failover;
+mod idle_producers;
+mod prices;
 mod reading;
 mod slow_links;
 mod world;

@@ -100,6 +100,11 @@ pub fn batch(value: &str, timestamp: i64, sequence: Option<Sequence>) -> Bytes {
     builder.finish(Compression::Lz4, sequence).bytes().clone()
 }
 
+/// With a checksum that matches again.
+pub fn resealed(bytes: Bytes) -> Bytes {
+    [&bytes[..17], &crc_fast::crc32_iscsi(&bytes[21..]).to_be_bytes(), &bytes[21..]].concat().into()
+}
+
 /// A request to write `records` to partition 0.
 pub fn produce(records: Bytes) -> ProduceRequest {
     let data = PartitionProduceData::default().with_records(Some(records));

@@ -1,12 +1,12 @@
 //! Weir's own log, in the simulator.
 
-use std::time::Duration;
+use std::{future::poll_fn, time::Duration};
 
 use async_trait::async_trait;
-use weir::Pipeline;
 use weir::ledger::Ledger;
 use weir::log::Topic;
-use weir_kafka::{Producer, ProducerSettings};
+use weir::{Partitions, Pipeline, Reader, Source};
+use weir_kafka::{Compression, Producer, ProducerSettings};
 use weir_testing::TestCluster;
 use weir_testing::conformance::source::{Input, check};
 
@@ -42,6 +42,42 @@ fn a_running_job_reads_new_partitions_whole_whoever_crashes() {
             sent.sort();
             assert_eq!(cluster.rows("numbers").await, sent);
         }
+    });
+}
+
+#[test]
+fn a_batch_that_expands_far_is_read_in_short_steps_and_can_be_resumed_after_any() {
+    weir_testing::run(copying, async |cluster| {
+        let topic =
+            Topic::built_in(cluster.log().clone(), "dense", 1, |record| (record.offset, record.value.unwrap().len()));
+        let mut offsets = topic.start().await.unwrap();
+        let settings = ProducerSettings {
+            compression: Compression::Zstd,
+            batch_bytes: 32 << 20,
+            linger: OUTAGE,
+            ..Default::default()
+        };
+        let producer = Producer::new(cluster.log(), settings, &["dense"], |_| {}).await.unwrap();
+        let sizes = [vec![1 << 20; 10], vec![0; 30_000]].concat();
+        for &size in &sizes {
+            producer.send(producer.topic("dense").unwrap(), 0, None, Some(&vec![0; size]), 0).await;
+        }
+        producer.flush().await.unwrap();
+
+        let (mut read, mut reader) = (Vec::<(i64, usize)>::new(), topic.open(offsets.clone()));
+        while read.len() < sizes.len() {
+            let mut step = Vec::new();
+            poll_fn(|task| reader.poll_read(task, &mut step)).await.unwrap();
+            let bytes: usize = step.iter().map(|(_, size)| size).sum();
+            assert!(step.len() < 5_000 && bytes <= 1 << 20, "one step gave {} records of {bytes} bytes", step.len());
+            read.extend(&step);
+            offsets = reader.offsets(0);
+            assert_eq!(offsets[&0], read.len() as i64);
+            if !step.is_empty() && cluster.simulation().chance(0.5) {
+                reader = topic.open(offsets.clone());
+            }
+        }
+        assert!(read.into_iter().eq((0..).zip(sizes)));
     });
 }
 

@@ -64,13 +64,18 @@ fn no_user_can_take_all_memory() {
         drop(hoarders);
         assert!(waiting.await);
 
+        // The user's 512 MiB hold 33 answers of 16 MB. Each one more closes a connection.
         let mut unread = Vec::new();
-        for count in 1..=17 {
+        for _ in 0..36 {
             let mut wire = Wire::user(&cluster, "reader").await;
             wire.send(11, &fetch()).await.unwrap();
-            assert_eq!(wire.0.read_u32().await.is_ok(), count <= 16, "answer {count} of 16 MB");
-            unread.push(wire);
+            unread.push((wire.0.read_u32().await.unwrap(), wire));
         }
+        let mut whole = 0;
+        for (length, wire) in &mut unread {
+            whole += usize::from(wire.0.read_exact(&mut vec![0; *length as usize]).await.is_ok());
+        }
+        assert_eq!(whole, 33);
         assert!(Wire::user(&cluster, "admin").await.call(11, &fetch()).await.is_ok());
 
         // Each of these takes six bytes to send, and hundreds to decode and refuse.

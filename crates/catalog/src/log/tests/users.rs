@@ -1,0 +1,86 @@
+//! No user can use up the catalog, or disturb another's producers.
+
+use std::collections::BTreeSet;
+
+use super::*;
+
+fn send(log: &mut Fixture, user: &str, producer: ProducerId, partitions: u32) -> Vec<Fate> {
+    let sequence = Some(Sequence { user: UserId::named(user), producer, epoch: 0, first: 0 });
+    log.append((0..partitions).map(|partition| StagedBatch { sequence, ..batch(partition) }).collect())
+}
+
+/// Starts a producer that writes to `partitions`, and says whether all took its batch.
+fn start(log: &mut Fixture, user: &str, partitions: u32) -> bool {
+    let producer = log.apply(NewProducer);
+    send(log, user, producer, partitions).iter().all(|fate| matches!(fate, Fate::Appended(_)))
+}
+
+fn commit(user: &str, group: impl ToString, note_bytes: usize) -> CommitOffsets {
+    let offsets = (0..16).map(|number| (PartitionId(number), Committed { offset: 1, note: "x".repeat(note_bytes) }));
+    CommitOffsets { user: UserId::named(user), group: group.to_string(), offsets: offsets.collect() }
+}
+
+/// Makes groups until not even the smallest has room, and says how many.
+fn flood(log: &mut Fixture, user: &str, prefix: &str) -> usize {
+    let mut fill = |bytes| (0..).find(|n| log.apply(commit(user, format!("{prefix}{bytes}-{n}"), bytes)).is_err());
+    fill(4096).unwrap() + fill(0).unwrap()
+}
+
+#[test]
+fn producer_ids_never_run_out_and_take_no_room() {
+    let mut log = Fixture::new(1);
+    let before = log.size();
+    assert_eq!(BTreeSet::from_iter((0..300_000).map(|_| log.apply(NewProducer))).len(), 300_000);
+    assert!(log.size() < before + 10);
+}
+
+#[test]
+fn a_flood_of_producers_slows_only_its_own_user_and_lets_no_retry_in_twice() {
+    let mut log = Fixture::new(1000);
+    let early = log.apply(NewProducer);
+    assert_eq!(send(&mut log, "mallory", early, 1), [Fate::Appended(0)]);
+    assert!((0..300).any(|_| !start(&mut log, "mallory", 1000)));
+    assert!(log.size() < 16 << 20);
+    assert!(start(&mut log, "ada", 1000));
+
+    assert!(!start(&mut log, "mallory", 100));
+    log.pass(LONGEST_STEP_MS);
+    assert!(start(&mut log, "mallory", 100), "on an open cluster, this is everybody");
+    log.pass(2 * HOUR_MS);
+    assert_eq!(send(&mut log, "mallory", early, 1), [Fate::Repeated(0)]);
+}
+
+#[test]
+fn a_user_cannot_pass_off_anothers_batch_as_a_repeat() {
+    let mut log = Fixture::new(1);
+    let producer = log.apply(NewProducer);
+    assert_eq!(send(&mut log, "mallory", producer, 1), [Fate::Appended(0)]);
+    assert_eq!(send(&mut log, "ada", producer, 1), [Fate::Appended(10)]);
+}
+
+#[test]
+fn a_reader_cannot_take_the_room_for_anothers_offsets() {
+    let mut log = Fixture::new(16);
+    log.apply(commit("ada", "ada's", 0)).unwrap();
+    flood(&mut log, "mallory", "");
+    assert_eq!(log.apply(commit("ada", "another", 4096)), Ok(()));
+    assert_eq!(log.apply(commit("mallory", "ada's", 4096)), Err(TooManyGroups), "nor by adding to her group");
+}
+
+#[test]
+fn room_for_offsets_comes_back_when_groups_go() {
+    let mut log = Fixture::new(16);
+    let groups = flood(&mut log, "ada", "");
+    log.apply(DeleteGroup("4096-0".into()));
+    assert_eq!(log.apply(commit("ada", "next", 4096)), Ok(()));
+    log.pass(8 * 24 * HOUR_MS);
+    assert_eq!(flood(&mut log, "ada", ""), groups);
+}
+
+#[test]
+fn holds_are_bounded_but_the_job_can_always_make_its_own() {
+    let mut log = Fixture::new(16);
+    flood(&mut log, "everybody", HOLD_PREFIX);
+    assert!(log.size() < 17 << 20);
+    assert_eq!(log.apply(commit("everybody", JOB_HOLD, 0)), Ok(()));
+}

@@ -1,0 +1,94 @@
+//! The records inside a batch, once they are decompressed.
+
+use super::{APPEND_TIME, BASE_TIMESTAMP, Batch, BatchError, field, varint};
+
+pub(super) const MALFORMED: BatchError = BatchError::Invalid("a record is malformed or missing");
+
+/// One record, borrowed from its batch or from the reader's buffer. Its headers are passed over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record<'a> {
+    /// Its place in the partition.
+    pub offset: i64,
+    /// Milliseconds since 1970.
+    pub timestamp: i64,
+    /// The key, unless it is null.
+    pub key: Option<&'a [u8]>,
+    /// The value, unless it is null.
+    pub value: Option<&'a [u8]>,
+}
+
+/// The records of one batch, in order. It ends after an error.
+pub struct Records<'a> {
+    pub(super) input: &'a [u8],
+    pub(super) cursor: Cursor,
+}
+
+/// What it takes to read on in a batch's records, apart from their bytes.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Cursor {
+    pub remaining: u32,
+    pub from_offset: i64,
+    base_offset: i64,
+    base_timestamp: i64,
+    /// Set when a broker stamped the whole batch with the time of appending.
+    append_time: Option<i64>,
+}
+
+impl<'a> Iterator for Records<'a> {
+    type Item = Result<Record<'a>, BatchError>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        while self.cursor.remaining > 0 {
+            let Some((record, _)) = self.cursor.parse(&mut self.input) else {
+                self.cursor.remaining = 0;
+                return Some(Err(MALFORMED));
+            };
+            if record.offset >= self.cursor.from_offset {
+                return Some(Ok(record));
+            }
+        }
+        None
+    }
+}
+
+impl Cursor {
+    pub fn new(batch: &Batch, from_offset: i64) -> Result<Cursor, BatchError> {
+        let count = u32::try_from(batch.record_count()).map_err(|_| BatchError::Invalid("its count is negative"))?;
+        Ok(Cursor {
+            remaining: if batch.is_control() { 0 } else { count },
+            from_offset,
+            base_offset: batch.base_offset(),
+            base_timestamp: i64::from_be_bytes(field(&batch.0, BASE_TIMESTAMP)),
+            append_time: (batch.attributes() & APPEND_TIME != 0).then(|| batch.max_timestamp()),
+        })
+    }
+
+    /// Takes a record and its headers off `input`, or nothing if it is malformed or [cut short](is_cut_short).
+    #[inline(always)]
+    pub fn parse<'a>(&mut self, input: &mut &'a [u8]) -> Option<(Record<'a>, &'a [u8])> {
+        let mut rest = *input;
+        let (_attributes, mut body) = nullable_bytes(&mut rest)??.split_first()?;
+        let timestamp = self.base_timestamp.wrapping_add(varint::read(&mut body)?);
+        let offset = self.base_offset.wrapping_add(varint::read_short(&mut body)?.into());
+        let key = nullable_bytes(&mut body)?;
+        let value = nullable_bytes(&mut body)?;
+        (*input, self.remaining) = (rest, self.remaining - 1);
+        Some((Record { offset, timestamp: self.append_time.unwrap_or(timestamp), key, value }, body))
+    }
+}
+
+/// Whether `input` is only the beginning of a record.
+pub(super) fn is_cut_short(mut input: &[u8]) -> bool {
+    let may_lack_length = input.len() < 5;
+    varint::read_short(&mut input).map_or(may_lack_length, |length| i64::from(length) > input.len() as i64)
+}
+
+/// The outer `None` is for malformed input, and the inner for null.
+#[inline(always)]
+pub(super) fn nullable_bytes<'a>(input: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
+    match varint::read_short(input)? {
+        -1 => Some(None),
+        length => input.split_off(..usize::try_from(length).ok()?).map(Some),
+    }
+}

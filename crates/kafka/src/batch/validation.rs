@@ -1,0 +1,104 @@
+//! All that a broker must check before it stores a producer's batch, so that no consumer can choke on it.
+
+use super::records::{MALFORMED, nullable_bytes};
+use super::{Batch, BatchError, BatchReader, Progress, Record, varint};
+
+/// A record's length, attributes, timestamp and offset, and the lengths of its key and value, take at most this.
+const FRAMING_BYTES: usize = 32;
+/// The work for each byte of headers, which can be little but lengths.
+const HEADER_WORK: usize = 3;
+
+/// The check of one batch, in steps like its reading.
+pub struct Validation {
+    max_record_bytes: usize,
+    next_offset: i64,
+    max_timestamp: i64,
+}
+
+impl Validation {
+    /// Checks the header, and opens `batch` in `reader`, whose limit it may not expand beyond. No record may have more
+    /// than `max_record_bytes` of key, value and headers.
+    pub fn begin(reader: &mut BatchReader, batch: &Batch, max_record_bytes: usize) -> Result<Validation, BatchError> {
+        batch.verify_checksum()?;
+        check_header(batch)?;
+        reader.open(batch, i64::MIN)?;
+        Ok(Validation { max_record_bytes, next_offset: batch.base_offset(), max_timestamp: i64::MIN })
+    }
+
+    /// Checks the next records. The batch is valid once this has finished.
+    pub fn step(&mut self, reader: &mut BatchReader) -> Result<Progress, BatchError> {
+        let mut header_bytes = 0;
+        let progress = reader.step_with_headers(|record, headers| {
+            header_bytes += headers.len();
+            self.check(record, headers)
+        });
+        reader.work += HEADER_WORK * header_bytes;
+        let progress = progress?;
+        if reader.has_stray_bytes() {
+            return Err(BatchError::Invalid("bytes follow its records"));
+        }
+        self.check_size(reader.partial_record_bytes().saturating_sub(FRAMING_BYTES))?;
+        reader.output.check_limit(reader.expanded_bytes)?;
+        Ok(progress)
+    }
+
+    /// The highest timestamp of the records so far.
+    pub fn max_timestamp(&self) -> i64 {
+        self.max_timestamp
+    }
+
+    #[inline(always)]
+    fn check(&mut self, record: Record<'_>, headers: &[u8]) -> Result<(), BatchError> {
+        if record.offset != self.next_offset {
+            return Err(BatchError::Invalid("its records' offsets are not consecutive"));
+        }
+        let payload_bytes = record.key.map_or(0, <[u8]>::len) + record.value.map_or(0, <[u8]>::len);
+        if headers == [0] {
+            self.check_size(payload_bytes)?;
+        } else {
+            self.check_size(payload_bytes + headers.len())?;
+            check_headers(headers).ok_or(MALFORMED)?;
+        }
+        self.next_offset = self.next_offset.wrapping_add(1);
+        self.max_timestamp = self.max_timestamp.max(record.timestamp);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn check_size(&self, record_bytes: usize) -> Result<(), BatchError> {
+        if record_bytes > self.max_record_bytes {
+            return Err(BatchError::TooLarge { what: "a record", limit: self.max_record_bytes });
+        }
+        Ok(())
+    }
+}
+
+impl BatchReader {
+    /// A whole [`Validation`] at once. Gives the records' highest timestamp.
+    pub fn validate(&mut self, batch: &Batch, max_record_bytes: usize) -> Result<i64, BatchError> {
+        let mut validation = Validation::begin(self, batch, max_record_bytes)?;
+        while validation.step(self)? == Progress::Unfinished {}
+        Ok(validation.max_timestamp)
+    }
+}
+
+fn check_header(batch: &Batch) -> Result<(), BatchError> {
+    if batch.is_control() || batch.is_transactional() {
+        return Err(BatchError::Invalid("Kafka transactions are not supported; leave transactional.id unset"));
+    }
+    if batch.record_count() < 1 || batch.last_offset_delta() != batch.record_count() - 1 {
+        return Err(BatchError::Invalid("its count does not match its offsets"));
+    }
+    if batch.sequence().is_some_and(|sequence| sequence.epoch < 0 || sequence.first < 0) {
+        return Err(BatchError::Invalid("it has a producer id, but a negative epoch or sequence number"));
+    }
+    Ok(())
+}
+
+fn check_headers(mut input: &[u8]) -> Option<()> {
+    for _ in 0..u32::try_from(varint::read_short(&mut input)?).ok()? {
+        let _name = nullable_bytes(&mut input)??;
+        let _value = nullable_bytes(&mut input)?;
+    }
+    input.is_empty().then_some(())
+}

@@ -1,0 +1,95 @@
+//! How much of a broker each user may take: of its memory, of its thread, and of its ways to the catalog and the stores.
+//!
+//! A user's connections share one [`Allowance`]. So do the cluster's machines, and all clients of an open cluster.
+
+use std::{cell::Cell, rc::Rc, time::Duration};
+
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
+use weir_catalog::log::UserId;
+use weir_runtime::Host;
+use weir_runtime::faults::reached;
+
+use crate::memory::MemoryPool;
+
+/// For the requests of a user who has logged in. As much again is for what they are decoded to, and for answers.
+const REQUEST_BYTES: usize = 256 << 20;
+/// After this much work for one user, all else gets a turn. The unit is the work of expanding a byte: a nanosecond at most.
+const SLICE_WORK: usize = 1 << 20;
+/// The work of finding something in a map, or of copying a handle to it.
+pub(crate) const LOOKUP_WORK: usize = 64;
+/// How fast work is done that is out of proportion to the bytes that caused it.
+const THROTTLED_WORK_PER_SECOND: f64 = (64 << 20) as f64;
+/// Flushes share the broker's few places for commands.
+const CATALOG_CALLS: usize = 8;
+const STORE_READ_BYTES: usize = 128 << 20;
+
+pub(crate) struct Allowance {
+    pub user: UserId,
+    pub memory: Rc<MemoryPool>,
+    /// Further requests wait in their sockets. The trusted have none: on an open cluster, one could keep all waiting.
+    pub request_bytes: Option<Semaphore>,
+    host: Host,
+    /// Since the thread was last given up on this user's account.
+    work: Cell<usize>,
+    turns: Mutex<()>,
+    throttle: Mutex<()>,
+    catalog_calls: Semaphore,
+    store_read_bytes: Semaphore,
+}
+
+impl Allowance {
+    pub fn for_trusted(host: &Host, memory_bytes: usize) -> Allowance {
+        Allowance {
+            user: UserId::TRUSTED,
+            memory: MemoryPool::new(memory_bytes),
+            request_bytes: None,
+            host: host.clone(),
+            work: Cell::new(0),
+            turns: Mutex::new(()),
+            throttle: Mutex::new(()),
+            catalog_calls: Semaphore::new(CATALOG_CALLS),
+            store_read_bytes: Semaphore::new(STORE_READ_BYTES),
+        }
+    }
+
+    pub fn for_user(host: &Host, name: &str, largest_request: usize) -> Allowance {
+        let bytes = REQUEST_BYTES.max(2 * largest_request);
+        let (user, request_bytes) = (UserId::named(name), Some(Semaphore::new(bytes)));
+        Allowance { user, request_bytes, ..Allowance::for_trusted(host, 2 * bytes) }
+    }
+
+    /// Comes before each piece of work, which is then [charged](Self::charge).
+    ///
+    /// A user's connections wait here in line, and not in the thread's queue. So however many they are, heartbeats and
+    /// other users wait for only one slice.
+    pub async fn take_turn(&self) {
+        if self.work.get() >= SLICE_WORK {
+            let _first_in_line = self.turns.lock().await;
+            if self.work.get() >= SLICE_WORK {
+                self.host.yield_now().await;
+                self.work.set(0);
+            }
+        }
+    }
+
+    pub fn charge(&self, work: usize) {
+        self.work.set(self.work.get().saturating_add(work));
+    }
+
+    /// Pays in time for `work` that was not paid for in bytes. Only others who do the same wait for it.
+    pub async fn throttle(&self, work: usize) {
+        reached("log-throttles");
+        let _first_in_line = self.throttle.lock().await;
+        self.host.sleep(Duration::from_secs_f64(work as f64 / THROTTLED_WORK_PER_SECOND)).await;
+    }
+
+    /// To be held during a command, or a query whose answer may be large.
+    pub async fn catalog_call(&self) -> SemaphorePermit<'_> {
+        self.catalog_calls.acquire().await.expect("it is never closed")
+    }
+
+    /// To be held while `bytes` are read from the stores.
+    pub async fn store_read(&self, bytes: u64) -> SemaphorePermit<'_> {
+        self.store_read_bytes.acquire_many(bytes.min(STORE_READ_BYTES as u64) as u32).await.expect("it is never closed")
+    }
+}

@@ -1,0 +1,57 @@
+//! Going through a batch's records at a client's expense.
+
+use weir_kafka::{Batch, BatchError, BatchReader, Progress};
+
+use crate::{broker::Broker, door::Guest};
+
+/// Each byte of a batch pays for this much work. Ordinary records stay well below it, with any codec.
+const WORK_PER_BYTE: usize = 64;
+/// What a codec takes, besides what it has put out.
+const CODEC_BYTES: usize = 256 << 10;
+
+/// Lends a reader for one batch, and has the client pay for each step.
+///
+/// A batch that expands out of proportion may be honest, so it is throttled and not refused.
+pub(crate) struct Expansion<'a> {
+    pub reader: BatchReader,
+    broker: &'a Broker,
+    guest: &'a Guest,
+    charged_work: usize,
+    paid_work: usize,
+}
+
+impl<'a> Expansion<'a> {
+    pub fn new(broker: &'a Broker, guest: &'a Guest, batch: &Batch) -> Expansion<'a> {
+        let reader = broker.spare_reader.take();
+        let reader = reader.unwrap_or_else(|| BatchReader::with_limit(broker.settings.max_batch_bytes));
+        Expansion { reader, broker, guest, charged_work: 0, paid_work: WORK_PER_BYTE * batch.bytes().len() }
+    }
+
+    /// Takes `step` until it finishes or fails.
+    pub async fn run(
+        &mut self,
+        mut step: impl FnMut(&mut BatchReader) -> Result<Progress, BatchError>,
+    ) -> Result<(), BatchError> {
+        let Guest { allowance, memory, .. } = self.guest;
+        loop {
+            let progress = step(&mut self.reader);
+            let work = self.reader.work();
+            allowance.charge(work - std::mem::replace(&mut self.charged_work, work));
+            let _held = memory.hold(CODEC_BYTES + self.reader.buffer_bytes() + self.reader.expanded_bytes());
+            if work > self.paid_work {
+                allowance.throttle(work - std::mem::replace(&mut self.paid_work, work)).await;
+            }
+            allowance.take_turn().await;
+            if progress? == Progress::Finished {
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl Drop for Expansion<'_> {
+    fn drop(&mut self) {
+        self.reader.close();
+        self.broker.spare_reader.set(Some(std::mem::take(&mut self.reader)));
+    }
+}

@@ -1,0 +1,99 @@
+//! Counts the memory that a user's connections hold, and closes the greediest when they hold too much.
+//!
+//! Waiting for room would not do. A client decides how long it holds memory, by not finishing a request or not reading an
+//! answer, and on an open cluster everybody would wait for it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use tokio::sync::Notify;
+use weir_runtime::faults::reached;
+
+/// The memory of one user.
+pub(crate) struct MemoryPool {
+    most_bytes: usize,
+    bytes: Cell<usize>,
+    /// Those that have not been evicted, oldest first.
+    connections: RefCell<BTreeMap<u64, Rc<Usage>>>,
+    next_number: Cell<u64>,
+}
+
+#[derive(Default)]
+struct Usage {
+    bytes: Cell<usize>,
+    is_evicted: Cell<bool>,
+    eviction: Notify,
+}
+
+/// One connection's part of a pool.
+pub(crate) struct Memory {
+    pool: Rc<MemoryPool>,
+    number: u64,
+    usage: Rc<Usage>,
+}
+
+/// Bytes that count until this is dropped.
+#[must_use]
+pub(crate) struct Held<'a> {
+    memory: &'a Memory,
+    bytes: usize,
+}
+
+impl MemoryPool {
+    pub fn new(most_bytes: usize) -> Rc<MemoryPool> {
+        let (bytes, connections, next_number) = Default::default();
+        Rc::new(MemoryPool { most_bytes, bytes, connections, next_number })
+    }
+
+    pub fn join(self: &Rc<Self>) -> Memory {
+        let (number, usage) = (self.next_number.replace(self.next_number.get() + 1), Rc::<Usage>::default());
+        self.connections.borrow_mut().insert(number, usage.clone());
+        Memory { pool: self.clone(), number, usage }
+    }
+
+    fn evict_greediest(&self) {
+        reached("log-evicts-connection");
+        let mut connections = self.connections.borrow_mut();
+        let greediest = connections.iter().rev().max_by_key(|(_, usage)| usage.bytes.get()).map(|(&number, _)| number);
+        let usage = greediest.and_then(|number| connections.remove(&number)).expect("some connection holds the bytes");
+        self.bytes.set(self.bytes.get() - usage.bytes.get());
+        usage.is_evicted.set(true);
+        usage.eviction.notify_one();
+    }
+}
+
+impl Memory {
+    /// Counts `bytes`, which may get this connection or another evicted.
+    pub fn hold(&self, bytes: usize) -> Held<'_> {
+        self.change(|held| held + bytes);
+        while self.pool.bytes.get() > self.pool.most_bytes {
+            self.pool.evict_greediest();
+        }
+        Held { memory: self, bytes }
+    }
+
+    /// Waits until the connection must be closed.
+    pub async fn eviction(&self) {
+        self.usage.eviction.notified().await;
+    }
+
+    fn change(&self, change: impl Fn(usize) -> usize) {
+        if !self.usage.is_evicted.get() {
+            self.usage.bytes.update(&change);
+            self.pool.bytes.update(&change);
+        }
+    }
+}
+
+impl Drop for Memory {
+    fn drop(&mut self) {
+        self.pool.connections.borrow_mut().remove(&self.number);
+    }
+}
+
+impl Drop for Held<'_> {
+    fn drop(&mut self) {
+        self.memory.change(|held| held - self.bytes);
+    }
+}
