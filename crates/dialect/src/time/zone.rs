@@ -1,0 +1,108 @@
+//! Time zones. The rules are built into the program, so that all nodes of a cluster give the same answer.
+
+use std::sync::LazyLock;
+
+use jiff::tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase};
+use jiff::{SignedDuration, civil};
+use regex::Regex;
+
+use super::unit::Unit;
+use super::{DAY, SECOND, form, number};
+use crate::error::{Result, SqlState, unsupported};
+use crate::types::{Interval, Timestamp, TimestampTz};
+
+/// Abbreviations, with their hours east of UTC. They never change for the summer, not even `CET`.
+#[rustfmt::skip]
+const ABBREVIATIONS: [(&str, i64); 19] = [
+    ("UTC", 0), ("GMT", 0), ("Z", 0), ("ZULU", 0), ("WET", 0), ("BST", 1), ("CET", 1), ("CEST", 2), ("EET", 2),
+    ("EEST", 3), ("JST", 9), ("EST", -5), ("EDT", -4), ("CST", -6), ("CDT", -5), ("MST", -7), ("MDT", -6),
+    ("PST", -8), ("PDT", -7),
+];
+
+#[derive(Clone, Debug)]
+pub(super) enum Zone {
+    /// So many seconds east of UTC.
+    Fixed(i64),
+    Named(TimeZone),
+}
+
+impl Zone {
+    /// The zone that `AT TIME ZONE` means by `name`.
+    pub fn parse(name: &str) -> Result<Zone> {
+        static POSIX: LazyLock<Regex> = LazyLock::new(|| form(r"(?:utc|gmt)?([+-])(0?\d|1[0-5])(?::([0-5]\d))?"));
+        if let Some(zone) = Zone::find(name) {
+            return Ok(zone);
+        }
+        let Some(parts) = POSIX.captures(name) else {
+            let message = format!("time zone \"{name:.40}\" is not known; use a full name such as 'Europe/Berlin'");
+            return Err(SqlState::NOT_SUPPORTED.error(message));
+        };
+        // POSIX counts westwards: 'UTC+2' is two hours behind UTC.
+        let seconds = number(&parts, 2) * 3600 + number(&parts, 3) * 60;
+        Ok(Zone::Fixed(if &parts[1] == "+" { -seconds } else { seconds }))
+    }
+
+    /// By its abbreviation, or its name in the IANA database.
+    pub fn find(name: &str) -> Option<Zone> {
+        static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
+        if name.contains('/') {
+            return DATABASE.get(name).ok().filter(|zone| !zone.is_unknown()).map(Zone::Named);
+        }
+        let (_, hours) = ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name))?;
+        Some(Zone::Fixed(hours * 3600))
+    }
+
+    pub fn from_interval(east: Interval) -> Result<Zone> {
+        match i32::try_from(east.micros / SECOND) {
+            Ok(seconds) if east.months == 0 && east.days == 0 => Ok(Zone::Fixed(seconds.into())),
+            _ => Err(SqlState::NOT_SUPPORTED.error("a time zone's interval must be in hours, minutes and seconds")),
+        }
+    }
+
+    /// What this zone's clocks show at `moment`.
+    pub fn clock_at(&self, moment: TimestampTz) -> Result<Timestamp> {
+        let utc = moment.clock();
+        let seconds = match self {
+            Zone::Fixed(seconds) => *seconds,
+            Zone::Named(zone) => {
+                // Only the last hours of the year 9999 are beyond the library, and no clock changes in them.
+                let moment = Offset::UTC.to_timestamp(whole_seconds(utc)?).unwrap_or(jiff::Timestamp::MAX);
+                zone.to_offset(moment).seconds().into()
+            }
+        };
+        utc.add_micros(seconds * SECOND)
+    }
+
+    /// When this zone's clocks show `clock`. If they skip or repeat it, the later of the two candidates is taken.
+    pub fn moment_of(&self, clock: Timestamp) -> Result<TimestampTz> {
+        let seconds = match self {
+            Zone::Fixed(seconds) => *seconds,
+            Zone::Named(zone) => match zone.to_ambiguous_timestamp(whole_seconds(clock)?).offset() {
+                AmbiguousOffset::Unambiguous { offset }
+                | AmbiguousOffset::Gap { before: offset, .. }
+                | AmbiguousOffset::Fold { after: offset, .. } => offset.seconds().into(),
+            },
+        };
+        clock.add_micros(-seconds * SECOND).map(Timestamp::in_utc)
+    }
+
+    /// Truncates on this zone's clocks. Below a day the offset stays, so that a repeated hour remains two hours.
+    pub fn truncate(&self, unit: Unit, moment: TimestampTz) -> Result<TimestampTz> {
+        let clock = self.clock_at(moment)?;
+        let truncated = unit.truncate(clock)?;
+        match unit < Unit::Day {
+            true => moment.clock().add_micros(truncated.0 - clock.0).map(Timestamp::in_utc),
+            false => self.moment_of(truncated),
+        }
+    }
+}
+
+/// For looking up a named zone's offset.
+fn whole_seconds(timestamp: Timestamp) -> Result<civil::DateTime> {
+    // Builds of the IANA database disagree on earlier times, by whether they merge zones that have agreed since.
+    if timestamp.0 < -DAY {
+        return Err(unsupported("a named time zone before 1970"));
+    }
+    let midnight = timestamp.date()?.civil()?.at(0, 0, 0, 0);
+    Ok(midnight.saturating_add(SignedDuration::from_secs(timestamp.time()?.0 / SECOND)))
+}
