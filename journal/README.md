@@ -42,6 +42,7 @@ ones to quote.
 | **Running it** | |
 | [upgrades](upgrades.md) | why state that decodes may still be wrong, and switching programs in one command |
 | [sources-and-sinks](sources-and-sinks.md) | holds, added and dropped sinks, and hand-made packing across upgrades |
+| [settings](settings.md) | one home for all that processes must agree on, and what a file may still say |
 | [changing-shape](changing-shape.md) | rescaling, draining and restarting, with no step to resume |
 | [monitoring](monitoring.md) | logins at the console, what a scrape costs, and what trying the runbook showed |
 | [console](console.md) | telling a slow worker from its victims, and lag that includes the log |

@@ -15,6 +15,7 @@ mod operations;
 pub mod plan;
 pub mod references;
 pub mod sessions;
+pub mod settings;
 mod token;
 
 use serde::{Deserialize, Serialize};
@@ -38,7 +39,7 @@ pub struct Catalog {
     pub ledger: ledger::Ledger,
     /// The job's generation and its latest checkpoint.
     pub job: job::Job,
-    /// The shape that operators want.
+    /// The machines and the settings that operators want.
     pub plan: plan::Plan,
     /// How many times it has been incremented.
     counter: u64,

@@ -2,7 +2,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::sessions::SessionId;
-use crate::{Catalog, changes, counter, extents, job, ledger, log, plan, references, sessions};
+use crate::{Catalog, changes, counter, extents, job, ledger, log, plan, references, sessions, settings};
 
 /// A change to the catalog.
 pub trait Command: Into<AnyCommand> {
@@ -114,7 +114,6 @@ commands! {
     log::CommitOffsets,
     log::CreateTopic,
     log::DeleteGroup,
-    log::LogPolicy,
     log::NarrowJobHold,
     log::NewProducer,
     log::SetFar,
@@ -130,7 +129,6 @@ commands! {
     ledger::SkipEpochs,
     ledger::Pin,
     ledger::Unpin,
-    ledger::SetRetention,
     ledger::Claim,
     ledger::Abandon,
     ledger::InstallMerge,
@@ -157,6 +155,8 @@ commands! {
     plan::ChangePlan,
     plan::Enact,
     plan::Restarted,
+    settings::Found,
+    settings::ChangeSettings,
 
     // Tests.
     counter::Increment,
@@ -212,6 +212,7 @@ queries! {
     plan::PlanRevision,
     plan::AssignmentOf,
     plan::PlanNews,
+    settings::ReadSettings,
     extents::LoadOf,
 
     // Tests.

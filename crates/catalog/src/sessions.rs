@@ -113,6 +113,11 @@ impl ClusterId {
         Realm(SipHasher13::new_with_key(&self.0.to_le_bytes()).hash(b"realm"))
     }
 
+    /// What its log is called as a Kafka cluster.
+    pub fn log_id(self) -> String {
+        format!("weir-{:016x}", self.fingerprint())
+    }
+
     /// Tells this cluster from others in a place that outsiders can see, and gives nothing away.
     pub fn fingerprint(self) -> u64 {
         SipHasher13::new_with_key(&self.0.to_le_bytes()).hash(b"fingerprint")

@@ -29,14 +29,6 @@ pub enum Command {
         #[command(flatten)]
         watch: Watch,
     },
-    /// Change the time between checkpoints.
-    Interval {
-        /// Such as 5s
-        #[arg(value_parser = humantime::parse_duration)]
-        interval: Duration,
-        #[command(flatten)]
-        watch: Watch,
-    },
     /// Take a new machine into the running cluster.
     Add(Add),
     /// Move a machine's workers, its leading roles and all its copies to the others.
@@ -106,11 +98,6 @@ impl Command {
                     Ok(progress.job.clone())
                 })?;
                 Ok(say!("The job runs on {workers} workers, and has committed there.")?)
-            }
-            Command::Interval { interval, watch } => {
-                let waiting = || "the coordinator has yet to take it up".to_owned();
-                watch.change(&Request::Interval(interval), |progress| Ok((!progress.is_enacted).then(waiting)))?;
-                Ok(say!("Checkpoints come every {}.", humantime::format_duration(interval))?)
             }
             Command::Add(add) => add.run(),
             Command::Drain { machine, undo: false, watch } => drain(&machine, &watch),

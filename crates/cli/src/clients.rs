@@ -50,7 +50,8 @@ impl Place {
         let patience = self.patience;
         let config = match (&self.dir, &self.config) {
             (Some(dir), _) => LocalCluster::open(std::env::current_exe()?, dir)?.config().clone(),
-            (_, Some(path)) => Config::load(path)?,
+            // A user without the operator's certificate cannot ask the voters.
+            (_, Some(path)) => Config::load(path).map(|file| file.as_the_cluster_has_it().unwrap_or(file))?,
             _ => {
                 let access = self.login(self.authority_file.clone())?.unwrap_or_default();
                 return Ok(Target { kafka: self.kafka, ledger: self.ledger, patience, access });

@@ -73,7 +73,7 @@ impl Import {
     pub fn run(self) -> Result<()> {
         let config = match self.dir {
             Some(dir) => LocalCluster::open(current_exe()?, &dir)?.config().clone(),
-            None => Config::load(&self.config.context("give --dir or --config")?)?,
+            None => Config::load(&self.config.context("give --dir or --config")?)?.as_the_cluster_has_it()?,
         };
         config.operator_credentials()?;
         if self.discard_parts {
@@ -152,7 +152,7 @@ impl Input {
                 check_build(job)?;
                 let mut command = Command::new(job);
                 let mut launch = config.import_launch(options.part);
-                launch.settings.program.digest = Some(weir_cluster::machine::digest_of(job)?);
+                launch.program.digest = Some(weir_cluster::machine::digest_of(job)?);
                 command.arg("import").env(weir::Launch::VARIABLE, launch.to_variable());
                 command.args(["--options", &serde_json::to_string(&options)?, "--"]).args(files);
                 let status = command.status().with_context(|| format!("cannot run {}", job.display()))?;

@@ -96,7 +96,7 @@ impl Savepoint {
                 let release: Release = target.client()?.get("/api/release")?;
                 let job = job.or(release.program.map(|program| program.path.into()));
                 let question = Question::Export { savepoint: name, folder: absolute(&folder)? };
-                let origin = ask_here(&target.config()?, job.as_deref(), &question)?;
+                let origin = ask_here(&target.config()?.as_the_cluster_has_it()?, job.as_deref(), &question)?;
                 say!("Exported {} to {}.", origin.epoch, folder.display())?;
                 Ok(say!("Its offsets, and so the records that it has counted, are in savepoint.json.")?)
             }
@@ -116,7 +116,7 @@ pub fn ask_here(config: &Config, job: Option<&Path>, question: &Question) -> Res
     check_build(&program)?;
     config.operator_credentials()?;
     let mut launch = config.import_launch(None);
-    launch.settings.program.digest = Some(digest_of(&program)?);
+    launch.program.digest = Some(digest_of(&program)?);
     Question::answer_in(&question.command(&program, &launch)?.output()?.stdout)
 }
 

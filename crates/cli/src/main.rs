@@ -11,6 +11,7 @@ mod new;
 mod output;
 mod program;
 mod roles;
+mod settings;
 mod users;
 
 use std::env::current_exe;
@@ -41,6 +42,8 @@ enum Command {
     Status(cluster::Status),
     #[command(flatten)]
     Change(change::Command),
+    #[command(flatten)]
+    Settings(settings::Command),
     /// Change the job's program and keep its state, or refuse if the new one cannot read it. See docs/changing.md.
     Upgrade(job::Upgrade),
     /// Keep checkpoints under a name, to look into or to export.
@@ -101,6 +104,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Meters(meters) => meters.run(),
         Command::Status(status) => status.run(),
         Command::Change(change) => change.run(),
+        Command::Settings(settings) => settings.run(),
         Command::Upgrade(upgrade) => upgrade.run(),
         Command::Savepoint(savepoint) => savepoint.run(),
         Command::Lookup(lookup) => lookup.run(),

@@ -1,7 +1,6 @@
 //! The hidden commands with which a machine starts its processes. Each runs in its own folder.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
@@ -45,11 +44,7 @@ fn billing() -> Result<()> {
 #[derive(Args)]
 pub struct Place {
     #[arg(long)]
-    config: PathBuf,
-    #[arg(long)]
     name: String,
-    #[arg(long)]
-    insecure: bool,
 }
 
 impl Command {
@@ -88,23 +83,18 @@ async fn store(host: Host, meta: Meta, config: &Config) -> Result<()> {
     Err(weir_store::serve(host, meta, settings).await.into())
 }
 
-async fn log(host: Host, meta: Meta, config: &Config) -> Result<()> {
+async fn log(host: Host, meta: Meta, _: &Config) -> Result<()> {
     let address = own_address(&meta);
-    let mut settings = weir_log::Settings::new(address.clone());
-    settings.policy.retention.age_ms = config.settings.retention.as_millis().try_into()?;
-    settings.policy.retention.bytes = config.settings.retention_mib.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
-    settings.busy_bytes = u64::from(config.settings.busy_broker_mib) << 20;
-    settings.max_record_bytes = config.settings.max_record_kib as usize * 1024;
+    let settings = weir_log::Settings::new(address.clone());
     let store = Store::new(host.clone(), meta.clone());
     let Err(error) = weir_log::serve(host, meta, store, settings).await;
     Err(error).with_context(|| format!("cannot listen on {address}: stop what uses that port, or change `ports.kafka`"))
 }
 
-async fn ledger(host: Host, meta: Meta, config: &Config) -> Result<()> {
+async fn ledger(host: Host, meta: Meta, _: &Config) -> Result<()> {
     let address = own_address(&meta);
     let resolved = tokio::net::lookup_host(address.to_string()).await.ok().and_then(|mut found| found.next());
-    let mut settings = weir_sql::Settings::new(resolved.with_context(|| format!("cannot resolve {address}"))?);
-    settings.retention.duration = config.settings.kept_changes;
+    let settings = weir_sql::Settings::new(resolved.with_context(|| format!("cannot resolve {address}"))?);
     let store = Store::new(host.clone(), meta.clone());
     let Err(error) = weir_sql::serve(host, meta, store, settings).await;
     Err(error)
@@ -117,23 +107,19 @@ fn own_address(meta: &Meta) -> Address {
 
 impl Place {
     fn vote(&self) -> Result<()> {
-        let config = Config::load(&self.config)?.as_known_in("..".as_ref());
+        let config = Config::from_environment()?;
         let voter = config.voter(config.machine(&self.name)?).context("this machine is not a voter")?;
         self.on_host(&config, async |host| Err(weir_meta::serve(&host, voter).await.into()))
     }
 
     fn on_host(&self, config: &Config, main: impl AsyncFnOnce(Host) -> Result<()>) -> Result<()> {
         let machine = config.machine(&self.name)?;
-        // The file may have lost its `[security]` since the machine read it.
-        if !self.insecure {
-            config.check_exposure(machine)?;
-        }
         real::run_as(&std::env::current_dir()?, config.credentials(machine)?, main)
     }
 
     /// Joins the cluster, and runs `role_main` until it fails or the session ends.
     fn serve(&self, role: Role, role_main: impl AsyncFnOnce(Host, Meta, &Config) -> Result<()>) -> Result<()> {
-        let config = Config::load(&self.config)?.as_known_in("..".as_ref());
+        let config = Config::from_environment()?;
         let identity = config.identity(config.machine(&self.name)?, role.into()).context("this role does not join")?;
         self.on_host(&config, async |host| {
             let meta = Meta::join(&host, identity).await;

@@ -10,12 +10,13 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use weir::ProgramId;
 use weir::ask::{Changes, Question};
 pub use weir::ask::{Found, Lookup};
-use weir_catalog::job::{DeleteSavepoint, Epoch, JobRelease, LatestCheckpoint, ListSavepoints, ReleaseId};
+use weir::{Launch, ProgramId};
+use weir_catalog::job::{DeleteSavepoint, Epoch, Generation, JobRelease, LatestCheckpoint, ListSavepoints, ReleaseId};
 pub use weir_catalog::job::{Program, Release, Savepoint};
 use weir_catalog::sessions::ListSessions;
+use weir_catalog::settings::Settings;
 use weir_engine::stored;
 use weir_meta::{Identity, Meta};
 
@@ -85,14 +86,14 @@ async fn prepare_and_ask(site: &Site, program: &Program, is_rehearsal: bool) -> 
     let copy = site.programs.keep(program).await?;
     let id = ProgramId { digest: Some(program.digest.clone()), ..ProgramId::default() };
     let question = Question::Check { build: weir::BUILD.to_owned(), drops: program.drops.clone() };
-    let check = async || ask::<stored::Fit>(site, &copy, &id, &question).await;
+    let check = async || ask::<stored::Fit>(site, &copy, &launch(site, &id), &question).await;
     let changes = check().await?.changes;
     let absent = distribute(site, program).await?;
     let upgraded = Upgraded { digest: program.digest.clone(), changes, absent, first_epoch: None };
     if is_rehearsal {
         return Ok((None, upgraded));
     }
-    let (release, changes) = in_session(site, async |meta| stored::upgrade(meta, program, check).await).await?;
+    let (release, changes) = site.in_session(async |meta| stored::upgrade(meta, program, check).await).await?;
     Ok((Some(release), Upgraded { changes, ..upgraded }))
 }
 
@@ -135,10 +136,14 @@ async fn tidy(site: &Site, candidate: Option<&Program>) {
 
 async fn first_checkpoint(site: &Site, id: ReleaseId, program: &Program) -> Result<Epoch> {
     let mut release = site.voters.query(JobRelease).await?;
-    while release.id < id {
+    while release.id < id || release.next.as_ref() == Some(program) {
         release = site.voters.watch(JobRelease, &release).await?;
     }
     ensure!(release.program.as_ref() == Some(program), "another upgrade has taken this one's place");
+    next_checkpoint(site).await
+}
+
+pub(crate) async fn next_checkpoint(site: &Site) -> Result<Epoch> {
     let before = site.voters.query(LatestCheckpoint).await?;
     let (checkpoint, _) = site.voters.watch(LatestCheckpoint, &before).await?.context("checkpoints only follow")?;
     Ok(checkpoint.epoch)
@@ -153,7 +158,7 @@ pub async fn release(site: &Site) -> Result<Release> {
 pub async fn look_up(site: &Site, lookup: Lookup) -> Result<Found> {
     ensure!(lookup.most <= MOST_ENTRIES, "a look-up gives at most {MOST_ENTRIES} entries of each state");
     let (path, id) = site.programs.find(&release(site).await?).await?;
-    ask(site, &path, &id, &Question::LookUp(lookup)).await
+    ask(site, &path, &launch(site, &id), &Question::LookUp(lookup)).await
 }
 
 /// The savepoints by name. `None` waits for the next checkpoint.
@@ -167,35 +172,52 @@ pub async fn take_savepoint(site: &Site, name: &str) -> Result<Savepoint> {
         Ok(outcome) => outcome,
         Err(_) => bail!("the job completes no checkpoint: see `weir status`. Its next will be kept as `{name}`"),
     };
-    in_session(site, take).await
+    site.in_session(take).await
 }
 
 /// Lets go of a savepoint.
 pub async fn delete_savepoint(site: &Site, name: &str) -> Result<()> {
-    in_session(site, async |meta| Ok(meta.execute(DeleteSavepoint(name.to_owned())).await?)).await
+    site.in_session(async |meta| Ok(meta.execute(DeleteSavepoint(name.to_owned())).await?)).await
 }
 
-async fn ask<T: DeserializeOwned>(site: &Site, program: &Path, id: &ProgramId, question: &Question) -> Result<T> {
-    let _turn = site.asking.acquire().await?;
+/// Has the job's program check that it could use `systems` under `settings`, on so many `workers`.
+pub(crate) async fn check_systems(
+    site: &Site,
+    settings: &Settings,
+    systems: stored::Systems,
+    workers: u32,
+) -> Result<Option<Generation>> {
+    let (path, id) = site.programs.find(&release(site).await?).await?;
+    let launch = Launch { workers: workers as usize, ..launch(site, &id) };
+    ask(site, &path, &launch, &Question::CheckSystems { settings: Box::new(settings.clone()), systems }).await
+}
+
+fn launch(site: &Site, program: &ProgramId) -> Launch {
     let config = site.config();
-    let mut launch = config.launch(tool(site), config.credentials_folder(&site.machine()));
-    launch.settings.program = id.clone();
-    let mut command = tokio::process::Command::from(question.command(program, &launch)?);
+    Launch { program: program.clone(), ..config.launch(tool(site), config.credentials_folder(&site.machine())) }
+}
+
+async fn ask<T: DeserializeOwned>(site: &Site, program: &Path, launch: &Launch, question: &Question) -> Result<T> {
+    let _turn = site.asking.acquire().await?;
+    let mut command = tokio::process::Command::from(question.command(program, launch)?);
     command.current_dir(&site.dir).env_remove(NODE_VARIABLE).kill_on_drop(true);
     let child = command.spawn().context("cannot run the job's program")?;
     let output = site.host.timeout(PATIENCE, child.wait_with_output()).await;
     Question::answer_in(&output.context("the job's program does not answer")??.stdout)
 }
 
-async fn query<Q: weir_catalog::Query>(site: &Site, query: Q) -> Result<Q::Reply> {
+pub(crate) async fn query<Q: weir_catalog::Query>(site: &Site, query: Q) -> Result<Q::Reply> {
     Ok(site.host.timeout(QUORUM_PATIENCE, site.voters.query(query)).await.context(NO_QUORUM)??)
 }
 
-async fn in_session<T>(site: &Site, work: impl AsyncFnOnce(&Meta) -> Result<T>) -> Result<T> {
-    let meta = site.host.timeout(QUORUM_PATIENCE, Meta::join(&site.host, tool(site))).await.context(NO_QUORUM)?;
-    let outcome = site.host.timeout(PATIENCE + QUORUM_PATIENCE, work(&meta)).await;
-    site.host.spawn(meta.leave()).detach();
-    outcome.ok().context("the voters do not answer, so this may or may not be done: it is safe to ask again")?
+impl Site {
+    /// Does `work` as a tool that has joined the cluster. It must be safe to do twice.
+    pub(crate) async fn in_session<T>(&self, work: impl AsyncFnOnce(&Meta) -> Result<T>) -> Result<T> {
+        let meta = self.host.timeout(QUORUM_PATIENCE, Meta::join(&self.host, tool(self))).await.context(NO_QUORUM)?;
+        let outcome = self.host.timeout(PATIENCE + QUORUM_PATIENCE, work(&meta)).await;
+        self.host.spawn(meta.leave()).detach();
+        outcome.ok().context("the voters do not answer, so this may or may not be done: it is safe to ask again")?
+    }
 }
 
 const NO_QUORUM: &str = "the voters do not answer, and nothing was changed: see `weir status`";

@@ -25,6 +25,7 @@ pub mod machine;
 mod monitor;
 mod overview;
 mod process;
+pub mod settings;
 mod status;
 mod usage;
 

@@ -9,6 +9,7 @@ use weir_catalog::extents::ExtentId;
 use weir_catalog::job::{Epoch, Generation};
 use weir_runtime::Format;
 
+use crate::Sink;
 use crate::layout::{Layout, sink_part};
 use crate::report::Counts;
 use crate::time::Position;
@@ -17,6 +18,7 @@ use crate::time::Position;
 pub type Offsets = BTreeMap<String, BTreeMap<u32, i64>>;
 
 /// For each source that has one, the [identity](crate::Partitions::identity) of the input that its offsets point into.
+/// Also, under `sink NAME`, [that](crate::Sink::identity) of each store that holds its transactions.
 pub(crate) type Identities = BTreeMap<String, String>;
 
 /// For each source that an upgrade has dropped, its identity and how far it had been read.
@@ -110,6 +112,29 @@ impl Manifest {
         }
         let sinks = self.transactions.extract_if(.., |sink, _| names.contains(&sink_part(sink)));
         self.former_sinks.extend(sinks.map(|(sink, _)| (sink, self.epoch)));
+    }
+
+    /// Refuses an input of another `identity` than the offsets of the source `name` point into.
+    pub fn check_source(&self, name: &str, identity: Option<&String>) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            !self.offsets.contains_key(name) || self.identities.get(name) == identity,
+            "the source `{name}` is not the one that the job has read: it was deleted and made again, or it \
+             lies in another system. Nothing was read from it. Lead the job back to the old one, or start \
+             over in a new cluster"
+        );
+        Ok(())
+    }
+
+    /// Notes which store the sink `name` is, and refuses another than the one that has the job's output.
+    pub fn admit_sink(&mut self, name: &str, sink: &dyn Sink) -> anyhow::Result<()> {
+        let Some(identity) = sink.identity() else { return Ok(()) };
+        let known = self.identities.entry(sink_part(name)).or_insert_with(|| identity.clone());
+        anyhow::ensure!(
+            *known == identity,
+            "the sink `{name}` is {known}, and cannot become {identity}, which lacks the job's output so far. Nothing \
+             was written to it. To write there, start over in a new cluster"
+        );
+        Ok(())
     }
 
     pub fn encode(&self) -> Bytes {

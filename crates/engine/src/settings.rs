@@ -3,6 +3,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_catalog::job::{Checkpoint, ReleaseId};
+use weir_catalog::ledger::Retention;
+use weir_catalog::settings;
 use weir_meta::Meta;
 use weir_runtime::{Address, Host};
 use weir_state::{Bucket, Depot, Objects};
@@ -11,12 +13,16 @@ use weir_store::Store;
 use crate::{Connections, QueueBound};
 
 /// How a job is run. None of it changes the job's results.
+///
+/// A process takes these from the catalog when it starts. Its machine tells it only `workers` and `program`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// How many workers the cluster has when none is down. The job runs on as many as are alive.
+    #[serde(skip)]
     pub workers: usize,
     /// The time from one barrier to the next.
+    #[serde(skip)]
     pub interval: Duration,
     /// How many partitions a topic gets if the job has to create it.
     pub partitions: u32,
@@ -36,6 +42,7 @@ pub struct Settings {
     /// Whether the job waits for an [import](crate::import), rather than starting with no state.
     pub awaits_import: bool,
     /// Which program this process is.
+    #[serde(skip)]
     pub program: ProgramId,
 }
 
@@ -63,6 +70,24 @@ impl Default for Settings {
             awaits_import: false,
             program: ProgramId::default(),
         }
+    }
+}
+
+impl Settings {
+    /// The settings of a cluster whose job runs so, on these `connections`, and whose log has the usual ones.
+    pub fn to_catalog(&self, connections: &Connections) -> settings::Settings {
+        settings::Settings {
+            job: serde_json::to_string(&(self, connections)).expect("settings can always be written as JSON"),
+            interval: self.interval,
+            ledger: Retention { duration: self.kept_changes, ..Retention::default() },
+            ..settings::Settings::default()
+        }
+    }
+
+    /// The job's part of a cluster's settings.
+    pub fn from_catalog(shared: &settings::Settings) -> (Settings, Connections) {
+        let (own, connections) = serde_json::from_str(&shared.job).expect("`to_catalog` wrote the job's settings");
+        (Settings { interval: shared.interval, ..own }, connections)
     }
 }
 

@@ -22,6 +22,8 @@ pub struct Client {
     /// Every broker heard of, with those that failed last at the back.
     brokers: Rc<RefCell<Vec<Address>>>,
     directory: Option<Rc<Directory>>,
+    /// The id of the only Kafka cluster that it may talk to.
+    cluster_id: Option<Rc<str>>,
     /// How many questions in a row have had no answer, since the directory was last asked.
     unanswered: Rc<Cell<usize>>,
     security: Rc<Security>,
@@ -58,6 +60,7 @@ impl Client {
             host: host.clone(),
             brokers: Rc::new(RefCell::new(bootstrap)),
             directory: None,
+            cluster_id: None,
             unanswered: Rc::default(),
             security: Rc::default(),
             setback: Rc::default(),
@@ -73,6 +76,16 @@ impl Client {
     /// Has the client ask `directory` for brokers whenever all that it knows have failed. They may have been replaced.
     pub fn with_directory(self, directory: impl Fn() -> LocalBoxFuture<'static, Vec<Address>> + 'static) -> Client {
         Client { directory: Some(Rc::new(directory)), ..self }
+    }
+
+    /// Has the client take a broker of any cluster but `id` for one that is down. Another may have been given its port.
+    pub fn only_of_cluster(self, id: &str) -> Client {
+        Client { cluster_id: Some(id.into()), ..self }
+    }
+
+    /// The cluster that it [insists on](Client::only_of_cluster), if any.
+    pub fn cluster_id(&self) -> Option<&str> {
+        self.cluster_id.as_deref()
     }
 
     /// Gives up on `question`, a call of this client, after `limit`, and then says why it kept failing.
@@ -191,7 +204,14 @@ impl Client {
     }
 
     pub(crate) async fn connect(&self, broker: &Address) -> Result<Connection, Error> {
-        self.security.connect(&self.host, broker).await
+        let mut connection = self.security.connect(&self.host, broker).await?;
+        if let Some(wanted) = &self.cluster_id
+            && connection.call(&about_no_topic()).await?.cluster_id.as_deref() != Some(wanted)
+        {
+            tracing::warn!("the broker at {broker} is of another cluster, so nothing is read from it");
+            return Err(Error::unanswered("the broker is of another cluster"));
+        }
+        Ok(connection)
     }
 
     pub(crate) async fn within<T>(
@@ -209,7 +229,7 @@ impl Client {
 
     /// Waits until `broker` answers a trivial question, or refuses to for good.
     pub(crate) async fn reach(&self, broker: &Address) {
-        let request = MetadataRequest::default().with_topics(Some(Vec::new())).with_allow_auto_topic_creation(false);
+        let request = about_no_topic();
         while self.ask(broker, &request, Duration::from_secs(4)).await.is_err_and(|error| error.is_retriable()) {
             self.host.sleep(RETRY_PAUSE).await;
         }
@@ -219,6 +239,10 @@ impl Client {
     pub(crate) fn suspect(&self, broker: &Address) {
         self.brokers.borrow_mut().sort_by_key(|known| known == broker);
     }
+}
+
+fn about_no_topic() -> MetadataRequest {
+    MetadataRequest::default().with_topics(Some(Vec::new())).with_allow_auto_topic_creation(false)
 }
 
 impl Metadata {

@@ -3,7 +3,7 @@ use weir_runtime::{Address, TlsFiles};
 
 use crate::Sasl;
 
-/// How to reach a Kafka cluster that is not Weir's own log: the section `[kafka]` of `cluster.toml`.
+/// How to reach a Kafka cluster that is not Weir's own log: the setting `kafka`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct OutsideKafka {

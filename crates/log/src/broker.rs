@@ -5,7 +5,7 @@ use std::{cell::Cell, cell::RefCell, rc::Rc, time::Duration};
 
 use tokio::sync::{Mutex, Notify};
 use weir_catalog::Command;
-use weir_catalog::log::{Glance, LayoutVersion, Survey};
+use weir_catalog::log::{Glance, LayoutVersion, LogLimits, Survey};
 use weir_kafka::BatchReader;
 use weir_meta::Meta;
 use weir_runtime::faults::reached;
@@ -60,6 +60,11 @@ impl Broker {
             store,
             settings,
         }
+    }
+
+    /// The cluster's limits, as last heard.
+    pub fn limits(&self) -> LogLimits {
+        self.view.borrow().layout.limits
     }
 
     /// Makes the view at least as new as the catalog was when this was called.

@@ -32,7 +32,7 @@ mod view;
 use std::convert::Infallible;
 use std::{io, rc::Rc, time::Duration};
 
-pub use weir_catalog::log::{LogPolicy, Retention};
+pub use weir_catalog::log::{LogLimits, LogPolicy, Retention};
 use weir_meta::Meta;
 use weir_runtime::{Address, Host};
 use weir_store::{AppenderOptions, Store};
@@ -41,23 +41,17 @@ use broker::Broker;
 #[cfg(feature = "simulator")]
 pub use simulated::SimulatedBrokers;
 
-/// How a broker runs.
+/// How a broker runs. What all brokers must agree on is in the catalog: see [`LogPolicy`] and [`LogLimits`].
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// Where to listen. Clients are told the address of the broker's session.
     pub listen: Address,
-    /// Retention and the index's shape. These hold for the whole cluster: the broker that started last decides.
-    pub policy: LogPolicy,
-    /// The largest key and value, together, of one record.
-    pub max_record_bytes: usize,
     /// The largest batch, as sent and also once decompressed.
     pub max_batch_bytes: usize,
     /// The time from one flush to the next, unless a client is held up or `flush_bytes` have gathered.
     pub flush_interval: Duration,
     /// The size at which a flush starts at once.
     pub flush_bytes: usize,
-    /// The bytes of records a second, in and out of the whole log, above which all brokers lead. Below it two do.
-    pub busy_bytes: u64,
     /// How much of the newest data the leading brokers keep in memory for consumers, between them.
     pub tail_bytes: usize,
     /// When to move on to a new extent, which is the unit of deletion.
@@ -78,12 +72,9 @@ impl Settings {
     pub fn new(listen: Address) -> Settings {
         Settings {
             listen,
-            policy: LogPolicy::default(),
-            max_record_bytes: 1 << 20,
             max_batch_bytes: 32 << 20,
             flush_interval: Duration::from_millis(125),
             flush_bytes: 4 << 20,
-            busy_bytes: 96 << 20,
             tail_bytes: 64 << 20,
             extents: AppenderOptions { roll_bytes: 256 << 20, roll_age: Duration::from_secs(3600) },
             isolation_limit: Duration::from_secs(2),
@@ -99,7 +90,6 @@ impl Settings {
 /// Returns only if the port cannot be opened. The caller stops it when the session [ends](Meta::ended).
 pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> io::Result<Infallible> {
     let listener = host.listen_publicly(&settings.listen, settings.max_batch_bytes).await?;
-    meta.execute(settings.policy).await;
     let broker = Rc::new(Broker::new(host.clone(), meta, store, settings));
     broker.survey().await;
 

@@ -17,13 +17,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
 use tokio_postgres::error::SqlState;
 use weir_engine::connections::Postgres;
 use weir_engine::{Commit, Settings, Sink, Skip, Transaction};
-use weir_ledger::{Generation, RowBuffer, TableSchema};
+use weir_ledger::{Epoch, Generation, RowBuffer, TableSchema};
 use weir_runtime::rpc::Realm;
 use weir_runtime::{Host, faults};
 
@@ -120,6 +120,22 @@ impl Sink for PostgresSink {
         let check = async |session: &Session| {
             setup::check_server(session, self.settings.workers).await?;
             setup::check_schema(session, schema, &self.owner, &schemas).await
+        };
+        self.server.call("weir:check", check).await
+    }
+
+    fn identity(&self) -> Option<String> {
+        Some("PostgreSQL".to_owned())
+    }
+
+    async fn check_holds(&self, latest: Epoch) -> Result<()> {
+        let schema = &self.server.connection.schema;
+        let check = async |session: &Session| {
+            let Some(visible) = setup::visible_epoch(session, schema).await? else {
+                bail!("the schema `{schema}` has none of the job's output, so this is not the job's database");
+            };
+            ensure!(visible.next() >= latest, "the job is at {latest}, and this database only at {visible}");
+            Ok(())
         };
         self.server.call("weir:check", check).await
     }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, anyhow, ensure};
-use weir_ledger::TableSchema;
+use anyhow::{Context, Result, anyhow, ensure};
+use weir_ledger::{Epoch, TableSchema};
 
 use crate::names::{Owner, private_schema, quote};
 use crate::session::Session;
@@ -11,8 +11,11 @@ use crate::tables;
 
 /// Refuses a server on which the promises could not be kept.
 pub(crate) async fn check_server(session: &Session, workers: usize) -> Result<()> {
-    let rows = session.run("SHOW max_prepared_transactions; SHOW fsync; SHOW server_encoding").await?;
-    let [prepared, fsync, encoding] = [0, 1, 2].map(|row| rows[row][0].as_str());
+    let rows = session
+        .run("SHOW max_prepared_transactions; SHOW fsync; SHOW server_encoding; SHOW transaction_read_only")
+        .await?;
+    let [prepared, fsync, encoding, read_only] = [0, 1, 2, 3].map(|row| rows[row][0].as_str());
+    ensure!(read_only == "off", "the server takes no writes: name the primary, and not a standby");
     ensure!(
         prepared.parse::<usize>()? >= workers.max(1),
         "max_prepared_transactions is {prepared}, and the job needs one for each worker: set it to {workers} or more \
@@ -53,6 +56,16 @@ pub(crate) async fn check_schema(
         known = session.run(KNOWN_TABLES).await?;
     }
     tables.iter().try_for_each(|table| is_new(table, &known).map(drop))
+}
+
+/// The newest epoch that readers see, if the schema has been claimed.
+pub(crate) async fn visible_epoch(session: &Session, schema: &str) -> Result<Option<Epoch>> {
+    let found = session.run(&format!("SELECT to_regclass('{}.job')", private_schema(schema))).await?;
+    if found[0][0].is_empty() {
+        return Ok(None);
+    }
+    let job = session.run("SELECT head FROM job").await?.pop().context("the sink's table `job` is empty")?;
+    Ok(Some(Epoch(job[0].parse()?)))
 }
 
 /// Creates the tables that are new. It touches no other, since that would wait for readers and prepared transactions.

@@ -31,7 +31,7 @@ impl S3Server {
         server
     }
 
-    /// The section of `cluster.toml` that puts snapshots here.
+    /// The section of connections that puts snapshots here.
     pub fn section(&self) -> String {
         let (address, credentials) = (self.address, self.folder.path().join("credentials"));
         format!(

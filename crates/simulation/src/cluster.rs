@@ -7,10 +7,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_catalog::Query;
-use weir_catalog::extents::{Census, ListCopies};
+use weir_catalog::extents::{Census, Layout, ListCopies};
+use weir_catalog::job::{JobRelease, ReleaseId};
+use weir_catalog::plan::PlannedMachine;
 use weir_catalog::sessions::{ClusterId, Role};
-use weir_engine::{Environment, Job};
+use weir_catalog::settings::{Found, Settings};
+use weir_engine::{Environment, Job, ProgramId, stored};
 use weir_meta::{Ended, Identity, Meta, Voters};
+use weir_runtime::faults::reached;
 use weir_runtime::{Address, Host};
 use weir_simulator::{Machine, Process, Simulation};
 use weir_store::Store;
@@ -22,6 +26,7 @@ const COORDINATOR_PORT: u16 = 7200;
 const FIRST_WORKER_PORT: u16 = 7300;
 /// How many machines run a broker, a ledger node and a coordinator.
 const MOST_SERVERS: usize = 5;
+const LONGEST_RESTART_DELAY_MS: u64 = 1000;
 const STATUS_LIMIT: Duration = Duration::from_millis(200);
 
 /// The machines `m1`, `m2` and so on. Their processes are named after their roles.
@@ -66,7 +71,8 @@ impl Cluster {
             observer,
             joined: Rc::default(),
         };
-        cluster.found().await;
+        cluster.start_voters().await;
+        Meta::join(&host, cluster.tool()).await.execute(cluster.founding(cluster.shape.settings())).await;
         cluster.machines.iter().for_each(|machine| cluster.run_store(machine));
         for machine in cluster.servers() {
             cluster.run_broker(machine);
@@ -91,8 +97,26 @@ impl Cluster {
             as u16
     }
 
+    /// The command that founds this cluster with `settings`.
+    pub(crate) fn founding(&self, settings: Settings) -> Found {
+        let planned = |(place, machine): (usize, &Machine)| {
+            let served = [Role::Log, Role::Ledger, Role::Coordinator].into_iter().filter(|_| place < MOST_SERVERS);
+            let workers = self.founding_workers(machine);
+            PlannedMachine {
+                name: machine.name().to_owned(),
+                zone: format!("z{}", self.zone_of(machine)),
+                roles: served.chain([Role::Store]).collect(),
+                is_voter: place < self.shape.voters(),
+                workers,
+                most_workers: Operator::MOST_WORKERS.max(workers),
+                ..PlannedMachine::default()
+            }
+        };
+        Found { machines: self.machines.iter().enumerate().map(planned).collect(), settings }
+    }
+
     /// Starts the voters, and waits until each has its first journal.
-    async fn found(&self) {
+    async fn start_voters(&self) {
         let founded = Rc::new(Cell::new(0));
         for (slot, machine) in self.machines[..self.shape.voters()].iter().enumerate() {
             let mut settings = weir_meta::Settings::new(self.id, self.tool().voters, slot);
@@ -111,8 +135,12 @@ impl Cluster {
     }
 
     fn run_store(&self, machine: &Machine) {
-        let settings = self.shape.store;
+        let (settings, has_stale_files) = (self.shape.store, self.shape.has_stale_files);
         self.run(machine, Role::Store, 0, Some(Self::STORE_PORT), async move |host, meta| {
+            // As from a file of the time when the cluster had one machine.
+            let is_stale = has_stale_files && host.random().is_multiple_of(3);
+            let layout = if is_stale { Layout { machines: 1, zones: 1 } } else { settings.layout };
+            let settings = weir_store::Settings { layout, ..settings };
             let error = weir_store::serve(host, meta, settings).await;
             assert!(!matches!(error, weir_store::ServeError::MetadataWentBackwards { .. }), "{error}");
             error
@@ -128,25 +156,45 @@ impl Cluster {
 
     /// The SQL server needs threads, so the readers call the ledger's own reader, from inside its process.
     fn run_ledger(&self, machine: &Machine, output: &Rc<Output>) {
-        let (retention, period) = (self.shape.ledger_retention, self.shape.ledger_upkeep_period);
+        let period = self.shape.ledger_upkeep_period;
         let (simulation, output) = (self.simulation.clone(), output.clone());
         let curiosity = self.shape.curiosity;
         self.run(machine, Role::Ledger, 0, None, async move |host, meta| {
             let store = Store::new(host.clone(), meta.clone());
             let reader = weir_ledger::Reader::new(host.clone(), meta.clone(), store.clone());
-            let settings = weir_ledger::Settings { retention, period, ..weir_ledger::Settings::default() };
+            let settings = weir_ledger::Settings { period, ..weir_ledger::Settings::default() };
             let maintenance = weir_ledger::maintain(host, meta.clone(), store, settings);
             futures::join!(maintenance, output.keep_reading(&simulation, &meta, reader, curiosity))
         });
     }
 
     fn run_job(&self, machine: &Machine, role: Role, index: u32, port: u16) {
-        let environment = self.environments();
+        let (environment, has_stale_files) = (self.environments(), self.shape.has_stale_files);
+        let release = Cell::new(ReleaseId::default());
         self.run(machine, role, index, Some(port), async move |host, meta| {
-            let environment = environment(&host, meta);
-            match role {
-                Role::Coordinator => weir_engine::coordinate(environment, Job::new(weir_billing::billing)).await,
-                _ => weir_engine::work(environment, Job::new(weir_billing::billing)).await,
+            let mut environment = environment(&host, meta.clone());
+            let mut workers = environment.settings.workers;
+            if has_stale_files && host.random().is_multiple_of(3) {
+                reached("job-starts-from-stale-file");
+                workers = 1 + host.random() as usize % 9;
+                release.set(ReleaseId::default());
+            }
+            let (settings, _) = weir_engine::Settings::from_catalog(&stored::settings(&meta).await);
+            let program = ProgramId { release: release.get(), digest: None };
+            environment.settings = weir_engine::Settings { workers, program, ..settings };
+            let job = async {
+                match role {
+                    Role::Coordinator => weir_engine::coordinate(environment, Job::new(weir_billing::billing)).await,
+                    _ => weir_engine::work(environment, Job::new(weir_billing::billing)).await,
+                }
+            };
+            tokio::select! {
+                biased;
+                newer = next_release(&host, &meta, release.get()) => {
+                    release.set(newer);
+                    Ok(())
+                }
+                Err(error) = job => Err(error),
             }
         });
     }
@@ -270,4 +318,14 @@ impl Cluster {
 
 fn addresses(machines: &[Machine], port: u16) -> Vec<Address> {
     machines.iter().map(|machine| machine.address(port)).collect()
+}
+
+/// A machine's part in a new release: it hears of it after a while, and restarts the job's processes.
+async fn next_release(host: &Host, meta: &Meta, running: ReleaseId) -> ReleaseId {
+    let mut release = meta.query(JobRelease).await;
+    while release.id == running {
+        release = meta.watch(JobRelease, &release).await;
+    }
+    host.sleep(Duration::from_millis(host.random() % LONGEST_RESTART_DELAY_MS)).await;
+    release.id
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use weir_catalog::Command;
 use weir_catalog::extents::LoadOf;
 use weir_catalog::job::CurrentCoordinator;
-use weir_catalog::plan::{Change, ChangePlan, Duty, Plan, PlanRevision, PlannedMachine, ReadPlan, Refusal, Restarted};
+use weir_catalog::plan::{Change, ChangePlan, Duty, Plan, PlanRevision, ReadPlan, Refusal, Restarted};
 use weir_catalog::sessions::{NodeId, Role};
 use weir_engine::report::{JobReport, inspect};
 use weir_meta::{Identity, Meta, Voters};
@@ -46,8 +46,7 @@ impl Operator {
     /// Asks for a change, and does not wait for it to be carried out.
     pub async fn ask(&self, change: Change) -> Result<Plan, Refusal> {
         tracing::info!("the operator asks for {change}");
-        let roster = self.cluster.machines.iter().map(|machine| self.as_founded(machine)).collect();
-        self.execute(ChangePlan { roster, change }).await
+        self.execute(ChangePlan(change)).await
     }
 
     /// Asks for random changes, without waiting for any, and often gives up before it is answered.
@@ -65,14 +64,13 @@ impl Operator {
     fn draw_change(&self) -> Change {
         let (simulation, shape) = (&self.simulation, &self.cluster.shape);
         let name = simulation.pick(&self.cluster.machines).name().to_owned();
-        match simulation.number(0..=12) {
+        match simulation.number(0..=11) {
             // A cluster that must work with any one zone away needs a worker in a second.
             0..=3 => Change::Rescale(simulation.number(if shape.zones >= 5 { 2 } else { 1 }..=9) as u32),
             4..=6 => Change::Drain(name),
             7..=8 => Change::Undrain(name),
             9 => Change::Remove(self.cluster.machines.last().expect("a cluster has a machine").name().to_owned()),
-            10 => Change::Interval(Duration::from_millis(simulation.pick(&[300, 1000, 3000, 10_000]))),
-            11 => Change::Restart,
+            10 => Change::Restart,
             _ => Change::CancelRestart,
         }
     }
@@ -131,21 +129,6 @@ impl Operator {
 
     async fn execute<C: Command>(&self, command: C) -> C::Reply {
         Meta::join(&self.simulation.host(), self.cluster.tool()).await.execute(command).await
-    }
-
-    fn as_founded(&self, machine: &Machine) -> PlannedMachine {
-        let runs = |name: &str| machine.processes().iter().any(|process| process.name() == name);
-        let roles = [Role::Store, Role::Log, Role::Ledger, Role::Coordinator].into_iter();
-        let workers = self.cluster.founding_workers(machine);
-        PlannedMachine {
-            name: machine.name().to_owned(),
-            zone: format!("z{}", self.cluster.zone_of(machine)),
-            roles: roles.filter(|role| runs(&role.to_string())).collect(),
-            is_voter: runs("meta"),
-            workers,
-            most_workers: Operator::MOST_WORKERS.max(workers),
-            ..PlannedMachine::default()
-        }
     }
 }
 

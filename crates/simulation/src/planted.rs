@@ -33,6 +33,7 @@ pub const PLANTED_BUGS: &[&str] = &[
     "ledger-shows-partial-epoch",
     "ledger-serves-cached-head",
     "ledger-ignores-pins",
+    "stale-file-founds-again",
 ];
 
 /// The first of `seeds` seeds that fails with `bug` planted.

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
-use weir_catalog::log::LogPolicy;
+use weir_catalog::log::{LogLimits, LogPolicy};
+use weir_catalog::settings::Settings;
 use weir_engine::QueueBound;
 use weir_ledger::Retention;
 use weir_runtime::Address;
@@ -40,6 +41,12 @@ pub struct Shape {
     pub store: weir_store::Settings,
     /// The brokers' settings, but for their addresses.
     pub log: weir_log::Settings,
+    /// How much the log keeps.
+    pub log_policy: LogPolicy,
+    /// What brokers take.
+    pub log_limits: LogLimits,
+    /// Whether machines start their processes from old files now and then.
+    pub has_stale_files: bool,
 }
 
 impl Shape {
@@ -60,6 +67,9 @@ impl Shape {
             socket_buffer_bytes: 256 << 10,
             store: weir_store::Settings::new(5, 5),
             log: weir_log::Settings::new(Address::new("", 0)),
+            log_policy: LogPolicy::default(),
+            log_limits: LogLimits::default(),
+            has_stale_files: false,
         }
     }
 
@@ -68,7 +78,7 @@ impl Shape {
         let mut shape = Shape::usual(5);
         (shape.job.interval, shape.job.partitions, shape.job.memory_budget) = (SECOND / 4, 3, 4 << 10);
         (shape.ledger_retention.epochs, shape.voter_log_bytes) = (Some(4), 16 << 10);
-        (shape.job.batch_transactions, shape.log.policy.page_entries) = (2, 2);
+        (shape.job.batch_transactions, shape.log_policy.page_entries) = (2, 2);
         shape
     }
 
@@ -106,7 +116,19 @@ impl Shape {
                 ..weir_store::Settings::new(machines, zones)
             },
             log: draw_log(simulation),
+            log_policy: draw_log_policy(simulation),
+            log_limits: LogLimits {
+                max_record_bytes: simulation.pick(&[8000, LogLimits::default().max_record_bytes]),
+                busy_bytes: simulation.pick(&[0, 0, 3000, LogLimits::default().busy_bytes]),
+            },
+            has_stale_files: simulation.chance(0.5),
         }
+    }
+
+    /// The part of it that the catalog keeps.
+    pub fn settings(&self) -> Settings {
+        let job = self.job.to_catalog(&Default::default());
+        Settings { log: self.log_policy, log_limits: self.log_limits, ledger: self.ledger_retention, ..job }
     }
 
     /// How many machines run a voter.
@@ -133,18 +155,19 @@ fn draw_job(simulation: &Simulation, zones: usize) -> weir_engine::Settings {
     }
 }
 
-fn draw_log(simulation: &Simulation) -> weir_log::Settings {
-    let usual = weir_log::Settings::new(Address::new("", 0));
-    let mut policy = LogPolicy { page_entries: simulation.pick(&[2, 8, 128]), ..usual.policy };
+fn draw_log_policy(simulation: &Simulation) -> LogPolicy {
+    let mut policy = LogPolicy { page_entries: simulation.pick(&[2, 8, 128]), ..LogPolicy::default() };
     policy.calm_ms = simulation.pick(&[100, policy.calm_ms]);
     if simulation.chance(0.3) {
         policy.retention.age_ms = 10_000;
     }
+    policy
+}
+
+fn draw_log(simulation: &Simulation) -> weir_log::Settings {
+    let usual = weir_log::Settings::new(Address::new("", 0));
     weir_log::Settings {
-        policy,
-        max_record_bytes: simulation.pick(&[8000, usual.max_record_bytes]),
         flush_bytes: simulation.pick(&[500, usual.flush_bytes]),
-        busy_bytes: simulation.pick(&[0, 0, 3000, usual.busy_bytes]),
         tail_bytes: simulation.pick(&[0, 5000, usual.tail_bytes]),
         extents: AppenderOptions {
             roll_bytes: simulation.pick(&[1, 20_000, usual.extents.roll_bytes]),

@@ -10,7 +10,7 @@ use weir_simulator::Simulation;
 use weir_store::Store;
 
 use crate::storm::Storm;
-use crate::{Cluster, Input, Operator, Output, Shape};
+use crate::{Administrator, Cluster, Input, Operator, Output, Shape};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Within this, commits must resume once enough is alive.
@@ -60,13 +60,13 @@ async fn story_of(simulation: Simulation, shape: Shape) {
     }
     let duration = SECOND * simulation.pick(&[5, 10, 10, 15, 15, 20, 30, 100]);
     let operator = trial.cluster.shape.is_changeable.then(|| Operator::new(&simulation, &trial.cluster));
-    match &operator {
-        None => storm.rage(duration).await,
-        Some(operator) => tokio::select! {
-            biased;
-            () = storm.rage(duration) => {}
-            never = operator.meddle(duration / simulation.pick(&[2, 5, 15])) => match never {},
-        },
+    let administrator = Administrator::new(&simulation, &trial.cluster);
+    let [shape_gap, settings_gap] = [[2, 5, 15], [1, 2, 8]].map(|changes| duration / simulation.pick(&changes));
+    tokio::select! {
+        biased;
+        () = storm.rage(duration) => {}
+        Some(never) = async { Some(operator.as_ref()?.meddle(shape_gap).await) } => match never {},
+        never = administrator.meddle(settings_gap), if operator.is_some() || simulation.chance(0.4) => match never {},
     }
     trial.cluster.bucket.set_mishaps(0.0);
     if trial.cluster.shape.zones >= 5 {
@@ -78,6 +78,7 @@ async fn story_of(simulation: Simulation, shape: Shape) {
         operator.expect_done().await;
     }
     trial.finish().await;
+    simulation.within(EVENTUALLY, "the settings to be read", administrator.check()).await;
 }
 
 /// A cluster under load, with all that its clients have sent and seen.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use weir_catalog::log::Survey;
 use weir_catalog::plan::Change;
-use weir_simulation::{Operator, Shape, Trial, story_with_changes};
+use weir_simulation::{Administrator, Operator, Shape, Trial, story_with_changes};
 use weir_simulator::{Machine, Process, check_seeds};
 
 #[global_allocator]
@@ -69,7 +69,7 @@ fn in_a_calm_a_change_waits_for_no_barrier_and_is_no_recovery() {
         );
         assert!(trial.cluster.machines.iter().all(|machine| machine.process("store").starts() == 2));
 
-        operator.ask(Change::Interval(SECOND)).await.unwrap();
+        Administrator::new(&simulation, &trial.cluster).set(|settings| settings.interval = SECOND).await.unwrap();
         simulation.sleep(SECOND * 6).await;
         assert!(operator.expect_done().await.committed.0 >= report.committed.0 + 5);
         trial.finish().await;

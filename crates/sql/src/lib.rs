@@ -31,7 +31,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_ledger::{Offload, Reader, Retention};
+use weir_ledger::{Offload, Reader};
 use weir_meta::Meta;
 use weir_runtime::Host;
 use weir_store::Store;
@@ -48,8 +48,7 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     let source = Source::new(host.clone(), Reader::new(host.clone(), meta.clone(), store.clone()));
     let threads = tokio::runtime::Handle::current();
     let offload: Offload = Arc::new(move |work| drop(threads.spawn_blocking(work)));
-    let maintenance =
-        weir_ledger::Settings { retention: settings.retention, offload: Some(offload), ..Default::default() };
+    let maintenance = weir_ledger::Settings { offload: Some(offload), ..Default::default() };
     let _maintenance = host.spawn(weir_ledger::maintain(host.clone(), meta, store, maintenance));
     Ok(protocol::accept(listener, Rc::new(Node::new(host, source, settings))).await)
 }
@@ -59,8 +58,6 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
 pub struct Settings {
     /// The address for PostgreSQL clients.
     pub listen: SocketAddr,
-    /// How long changes are kept.
-    pub retention: Retention,
     /// Further clients are refused, unless the cluster is secured and their user has only a few.
     pub max_connections: usize,
     /// A program that calls [`run_backend`] when it is started with `backend --threads N`.
@@ -82,7 +79,6 @@ impl Settings {
     pub fn new(listen: SocketAddr) -> Self {
         Self {
             listen,
-            retention: Retention::default(),
             max_connections: 200,
             // This stays the running program, even if its file is replaced.
             backend_program: "/proc/self/exe".into(),

@@ -93,7 +93,7 @@ pub enum StateError {
     /// The bytes are in a bucket, and the job has none.
     #[error(
         "saved state lies in a bucket, and cannot move back to the stores. Nothing was changed. \
-         Put `[s3]` back into cluster.toml"
+         Keep the setting `s3`"
     )]
     NoBucket,
     /// The bytes are intact, but were written for other types.

@@ -3,6 +3,7 @@ use std::time::Duration;
 use weir_catalog::Query;
 use weir_catalog::extents::{Census, Health, ListCopies};
 use weir_catalog::sessions::Role;
+use weir_catalog::settings::{self, Found};
 use weir_meta::{Meta, SimulatedVoters};
 use weir_simulator::{Machine, Simulation};
 
@@ -51,6 +52,11 @@ impl SimulatedCluster {
         let cluster = SimulatedCluster { machines, voters, meta, store, simulation: simulation.clone() };
         cluster.whole().await;
         cluster
+    }
+
+    /// Gives the cluster `settings` in place of the usual ones. Only the first call does anything.
+    pub async fn found(&self, settings: settings::Settings) {
+        self.meta.execute(Found { machines: Vec::new(), settings }).await;
     }
 
     /// Asks the catalog. This needs no session, so it works however long the story was cut off.

@@ -33,8 +33,8 @@ impl Programs {
     }
 
     pub async fn run(&self, mut launch: Launch, host: Host) -> Result<Infallible> {
-        launch.settings.program = self.known.borrow().get(&launch.identity.machine).cloned().unwrap_or_default();
-        let job = self.jobs.borrow()[&launch.settings.program.digest].clone();
+        launch.program = self.known.borrow().get(&launch.identity.machine).cloned().unwrap_or_default();
+        let job = self.jobs.borrow()[&launch.program.digest].clone();
         launch.run(host, job).await
     }
 }

@@ -120,8 +120,10 @@ impl TestCluster {
 
     async fn start(simulation: Simulation, settings: Settings, retention: Retention, job: Job) -> TestCluster {
         let base = SimulatedCluster::start(&simulation, MACHINES).await;
-        let brokers =
-            SimulatedBrokers::start(&simulation, &base.voters, &base.machines, |log| log.policy.retention = retention);
+        let mut shared = settings.to_catalog(&Default::default());
+        shared.log.retention = retention;
+        base.found(shared).await;
+        let brokers = SimulatedBrokers::start(&simulation, &base.voters, &base.machines, |_| {});
         let cluster = TestCluster {
             client: Client::new(&simulation.host(), brokers.addresses()),
             reader: Reader::new(simulation.host(), base.meta.clone(), base.store.clone()),
@@ -229,13 +231,13 @@ impl TestCluster {
     }
 
     fn launch(&self, machine: &Machine, role: Role, index: u32, port: u16) {
-        let (programs, settings) = (self.programs.clone(), self.settings.clone());
+        let programs = self.programs.clone();
         let identity = self.base.voters.identity(machine, role, index, Some(port));
         let launch = Launch {
             identity,
             kafka: self.brokers.addresses(),
-            settings,
-            connections: Default::default(),
+            workers: self.settings.workers,
+            program: Default::default(),
             credentials: None,
         };
         machine.run(&format!("{role}-{index}"), async move |host| programs.run(launch.clone(), host).await);

@@ -10,8 +10,9 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use weir_catalog::settings::Settings;
 pub use weir_engine::stored::{Changes, Fit, Found, Lookup, Origin};
-use weir_engine::stored::{check_fit, look_up};
+use weir_engine::stored::{Systems, check_fit, check_systems, look_up};
 use weir_engine::{Job, Pipeline};
 
 use crate::import::{self, Import, in_session};
@@ -26,6 +27,13 @@ pub enum Question {
         build: String,
         /// What it may do without.
         drops: BTreeSet<String>,
+    },
+    /// Whether it could use these `systems` under other `settings`. The answer is that of [`check_systems`].
+    CheckSystems {
+        /// What the cluster's settings would be.
+        settings: Box<Settings>,
+        /// Which to ask.
+        systems: Systems,
     },
     /// The answer is a [`Found`].
     LookUp(Lookup),
@@ -74,6 +82,9 @@ impl Question {
                  Build it again from the same source"
             ))),
             Question::Check { drops, .. } => print(in_session(launch, async |it| check_fit(it, &job, &drops).await)),
+            Question::CheckSystems { settings, systems } => print(in_session(launch, async |it| {
+                check_systems(&launch.environment_under(&settings, &it.host, it.meta.clone()), &job, systems).await
+            })),
             Question::LookUp(lookup) => print(in_session(launch, async |it| look_up(it, &job, &lookup).await)),
             Question::Export { savepoint, folder } => {
                 print(in_session(launch, async |it| export::write(it, &job, &savepoint, &folder).await));

@@ -8,7 +8,8 @@ use anyhow::Context;
 use clap::Parser;
 use serde::{Deserialize, Serialize};
 use weir_catalog::sessions::Role;
-use weir_engine::{Connections, Environment, Job, Pipeline, Settings};
+use weir_catalog::settings;
+use weir_engine::{Environment, Job, Pipeline, ProgramId, Settings, stored};
 use weir_meta::{Crowd, Identity, Meta};
 use weir_runtime::{Address, Credentials, Host};
 
@@ -19,18 +20,17 @@ use crate::s3::S3Objects;
 /// Tells this source of Weir from all others. A job's program prints it for `--version`, and `weir up` compares it.
 pub const BUILD: &str = env!("WEIR_BUILD");
 
-/// What a machine tells a job's program when it starts it.
+/// What a machine tells a job's program when it starts it. The settings are not among it: they come from the catalog.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Launch {
     /// Who the process is to be: a worker or a coordinator, and where it listens.
     pub identity: Identity,
     /// Brokers of the input log.
     pub kafka: Vec<Address>,
-    /// How the job is run.
-    pub settings: Settings,
-    /// The outside systems that stand in for built-in ones.
-    #[serde(default)]
-    pub connections: Connections,
+    /// How many workers the cluster has, as far as the machine knows.
+    pub workers: usize,
+    /// Which program this is.
+    pub program: ProgramId,
     /// The folder with the process's certificate, if the cluster is secured.
     #[serde(default)]
     pub credentials: Option<PathBuf>,
@@ -66,9 +66,9 @@ impl Launch {
     /// Joins the cluster and plays the part. Returns only if the process has to start again.
     pub async fn run(self, host: Host, job: Job) -> anyhow::Result<Infallible> {
         let role = self.identity.role;
-        let crowd = if role == Role::Worker { Crowd(self.settings.workers) } else { Crowd::NONE };
+        let crowd = if role == Role::Worker { Crowd(self.workers) } else { Crowd::NONE };
         let meta = Meta::join_among(&host, self.identity.clone(), crowd).await;
-        let environment = self.environment(&host, meta);
+        let environment = self.environment(&host, meta).await;
         match role {
             Role::Worker => weir_engine::work(environment, job).await,
             Role::Coordinator => weir_engine::coordinate(environment, job).await,
@@ -81,10 +81,20 @@ impl Launch {
         self.on_host(async |host| self.clone().run(host, job).await)
     }
 
-    pub(crate) fn environment(&self, host: &Host, meta: Meta) -> Environment {
-        let built_in = Environment::new(host, meta, self.kafka.clone(), self.settings.clone());
-        let environment = Environment { connections: self.connections.clone(), ..built_in };
-        match &self.connections.s3 {
+    /// The settings may be newer than this process's release, but then the catalog has fenced it.
+    pub(crate) async fn environment(&self, host: &Host, meta: Meta) -> Environment {
+        let settings = stored::settings(&meta).await;
+        self.environment_under(&settings, host, meta)
+    }
+
+    pub(crate) fn environment_under(&self, settings: &settings::Settings, host: &Host, meta: Meta) -> Environment {
+        let (settings, connections) = Settings::from_catalog(settings);
+        let settings = Settings { workers: self.workers, program: self.program.clone(), ..settings };
+        let environment = Environment {
+            connections: connections.clone(),
+            ..Environment::new(host, meta, self.kafka.clone(), settings)
+        };
+        match &connections.s3 {
             Some(settings) => environment.with_bucket(S3Objects::new(settings)),
             None => environment,
         }

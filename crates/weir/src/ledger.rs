@@ -55,7 +55,7 @@ pub trait Row: 'static {
     }
 }
 
-/// The cluster's ledger, or the PostgreSQL server that stands in for it if the cluster has a section `[postgres]`.
+/// The cluster's ledger, or the PostgreSQL server that stands in for it if the cluster has the setting `postgres`.
 ///
 /// All of a job's tables change together, when an epoch commits.
 ///
@@ -200,6 +200,10 @@ impl Sink for Tables {
             self.ledger.check_table(&schema).await?;
         }
         Ok(())
+    }
+
+    fn identity(&self) -> Option<String> {
+        Some("the cluster's own ledger".to_owned())
     }
 
     async fn fence(&self, generation: Generation) -> anyhow::Result<()> {

@@ -35,7 +35,7 @@ pub struct Record<'a> {
 
 /// The records of `topic`, each as `decode` reads it. Partitions that are added later are read too.
 ///
-/// The topic is in Apache Kafka if the cluster has a section `[kafka]`. Otherwise it is in Weir's own log, where it is
+/// The topic is in Apache Kafka if the cluster has the setting `kafka`. Otherwise it is in Weir's own log, where it is
 /// created if it does not exist.
 ///
 /// A record that cannot be decoded must not stop the job: return a `Result`, and see [`Stream::divert_errors`].
@@ -65,7 +65,7 @@ pub fn read<T: 'static>(pipeline: &Pipeline, topic: &str, decode: impl Fn(Record
 /// A process is told of the brokers that there were when its machine first started it. The catalog knows the rest.
 fn built_in_client(Environment { host, meta, kafka, .. }: &Environment) -> Client {
     let meta = meta.clone();
-    Client::new(host, kafka.clone()).with_directory(move || {
+    Client::new(host, kafka.clone()).only_of_cluster(&meta.cluster().log_id()).with_directory(move || {
         let meta = meta.clone();
         Box::pin(async move {
             let brokers = meta.query(ListSessions { role: Some(Role::Log) }).await;
@@ -110,7 +110,7 @@ impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode>
     type Reader = TopicReader<Decode>;
 
     fn insist_on(&self, identity: &str) {
-        self.id.set(Some(identity.parse().expect("a topic's identity is its id")));
+        self.insist_on_identity(identity);
     }
 
     fn open(&self, offsets: BTreeMap<u32, i64>) -> TopicReader<Decode> {

@@ -54,7 +54,7 @@ impl Extents {
 
     /// An added store counts once it has joined. A cluster of one would stop writing if its second counted sooner.
     pub(crate) fn counts(&self, machine: &PlannedMachine) -> bool {
-        machine.description.is_none() || self.stores.iter().any(|store| store.machine == machine.name)
+        !machine.is_added || self.stores.iter().any(|store| store.machine == machine.name)
     }
 
     pub(super) fn stays(&self, store: StoreId) -> bool {

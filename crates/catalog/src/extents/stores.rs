@@ -107,7 +107,7 @@ impl Extents {
 /// Makes the sender its machine's store. Its copies count as missing until it sends [`StoreReady`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JoinAsStore {
-    /// The size of the cluster, by its configuration. Once there is a plan, that says it instead.
+    /// The size of the cluster, for one whose plan lists no machines, as in a test of the stores alone.
     pub layout: Layout,
 }
 
@@ -143,6 +143,9 @@ impl Command for JoinAsStore {
             extents.set_layout(self.layout);
         }
         extents.follow_plan(&catalog.plan.wanted);
+        if planted("stale-file-sets-copies") {
+            extents.set_layout(self.layout);
+        }
         extents.distrust(id);
         Some(id)
     }

@@ -10,10 +10,10 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
-use super::{Generation, Refusal};
+use super::{Generation, Job, Refusal};
 use crate::{Catalog, Command, Context, Query};
 
-/// Counts a job's upgrades. Release 0 is the program that `cluster.toml` names.
+/// Counts a job's upgrades, and the changes of its settings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReleaseId(pub u64);
 
@@ -39,7 +39,7 @@ impl Program {
 pub struct Release {
     /// Only a coordinator of this release may claim the job.
     pub id: ReleaseId,
-    /// `None` for release 0.
+    /// `None` for the program that the job began with.
     pub program: Option<Program>,
     /// Takes over at the next checkpoint.
     pub next: Option<Program>,
@@ -62,8 +62,7 @@ impl Command for Upgrade {
 
     fn apply(self, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
         let Catalog { job, sessions, .. } = catalog;
-        // All checkpoints of one generation hold the same kinds of state. Another generation's may not.
-        if self.fits != job.completed_by {
+        if !job.was_completed_by(self.fits) {
             reached("upgrade-was-checked-too-early");
             return Err(Refusal::CheckedAnother);
         }
@@ -84,6 +83,14 @@ impl Command for Upgrade {
     }
 }
 
+impl Job {
+    /// Whether what fitted a checkpoint of `generation` fits the latest. All checkpoints of one generation hold the
+    /// same kinds of state, and point into the same systems. Another generation's may not.
+    pub(crate) fn was_completed_by(&self, generation: Option<Generation>) -> bool {
+        self.completed_by == generation
+    }
+}
+
 impl Catalog {
     /// Lets a program that is waiting take over, and fences the old one.
     pub(super) fn switch_program(&mut self) {
@@ -92,6 +99,12 @@ impl Catalog {
         let Some(program) = job.release.next.take_if(|_| is_free) else { return };
         let reason = program.as_reason();
         job.release = Release { id: ReleaseId(job.release.id.0 + 1), program: Some(program), next: None };
+        self.depose_coordinator(reason);
+    }
+
+    /// Fences the job's processes, so that their machines start them again.
+    pub(crate) fn restart_job(&mut self, reason: String) {
+        self.job.release.id.0 += 1;
         self.depose_coordinator(reason);
     }
 

@@ -30,18 +30,6 @@ impl Default for Retention {
     }
 }
 
-/// Sets the retention, from the next epoch on. What has expired does not return.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SetRetention(pub Retention);
-
-impl Command for SetRetention {
-    type Reply = ();
-
-    fn apply(self, catalog: &mut Catalog, _context: &Context) {
-        catalog.ledger.retention = self.0;
-    }
-}
-
 /// Tells other nodes to leave some epochs of a table alone while the sender is up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use commit::{Commit, CommitMore, EpochDescription, EpochRecord, Head, Offset, Progress, SkipEpochs};
-pub use maintenance::{Abandon, Claim, Claims, InstallArchive, InstallMerge, Retention, SetRetention};
+pub use maintenance::{Abandon, Claim, Claims, InstallArchive, InstallMerge, Retention};
 pub use prepare::{
     Abort, CanDeclare, Declare, Fence, ListPrepared, Prepare, SurveyWaiting, TableFiles, TransactionId, Waiting,
 };
@@ -58,7 +58,8 @@ pub struct Ledger {
     unarchived: VecDeque<Arc<EpochRecord>>,
     /// The latest epoch whose changes are gone.
     expired: Epoch,
-    retention: Retention,
+    /// A new one holds from the next epoch on. What has expired does not return.
+    pub(crate) retention: Retention,
 
     claims: Vec<(SessionId, Claim)>,
     pins: BTreeMap<(SessionId, u64), Version>,

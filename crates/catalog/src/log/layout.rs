@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
 
 use super::index::Partition;
-use super::{Bounds, Log};
+use super::{Bounds, Log, LogLimits};
 use crate::plan::Blueprint;
 use crate::sessions::{Session, SessionId, Sessions};
 use crate::{Catalog, Command, Context, Event, Query};
@@ -26,6 +26,8 @@ pub struct Layout {
     pub topics: BTreeMap<String, Topic>,
     /// Whether the load is such that all brokers lead.
     pub is_spread: bool,
+    /// What the brokers take.
+    pub limits: LogLimits,
 }
 
 /// One run of a broker.

@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::sessions::{NodeId, Role};
-use crate::{Catalog, Command, Context, Event};
+use crate::{Catalog, Context, Event};
 pub use append::{Append, Appended, Fate, StagedBatch, StagedPage};
 pub use groups::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, HOLD_PREFIX, TooManyGroups};
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
@@ -51,7 +51,7 @@ pub struct Log {
     clock_ms: u64,
 }
 
-/// The settings that all brokers share. As a command, it replaces them.
+/// The settings by which the catalog keeps the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogPolicy {
     /// How much is kept.
@@ -70,11 +70,27 @@ impl Default for LogPolicy {
     }
 }
 
-impl Command for LogPolicy {
-    type Reply = ();
+/// The settings that brokers act on. They get them with the [`Layout`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogLimits {
+    /// The largest key and value, together, of one record.
+    pub max_record_bytes: usize,
+    /// The bytes of records a second, in and out of the whole log, above which all brokers lead. Below it two do.
+    pub busy_bytes: u64,
+}
 
-    fn apply(self, catalog: &mut Catalog, _: &Context) {
-        catalog.log.policy = LogPolicy { page_entries: self.page_entries.max(2), ..self };
+impl Default for LogLimits {
+    fn default() -> LogLimits {
+        LogLimits { max_record_bytes: 1 << 20, busy_bytes: 96 << 20 }
+    }
+}
+
+impl Log {
+    pub(crate) fn follow_settings(&mut self, policy: LogPolicy, limits: LogLimits) {
+        self.policy = LogPolicy { page_entries: policy.page_entries.max(2), ..policy };
+        if std::mem::replace(&mut self.layout.limits, limits) != limits {
+            self.layout_changed();
+        }
     }
 }
 

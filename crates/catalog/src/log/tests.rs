@@ -3,11 +3,13 @@ mod users;
 use weir_runtime::Address;
 
 use super::*;
+use crate::Command;
 use crate::Query;
 use crate::changes::LONGEST_STEP_MS;
 use crate::changes::{Change, Outcome, Registration};
 use crate::extents::{self, AllocateExtent, DropHold, ExtentId, JoinAsStore, Span, StoreReady};
 use crate::sessions::SessionId;
+use crate::settings::{Found, Settings};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -208,7 +210,8 @@ fn two_brokers_lead_while_the_load_is_light() {
 #[test]
 fn retention_by_size_keeps_the_newest_bytes() {
     let mut log = Fixture::new(1);
-    log.apply(LogPolicy { retention: Retention { bytes: 1_000, ..Retention::default() }, ..LogPolicy::default() });
+    let policy = LogPolicy { retention: Retention { bytes: 1_000, ..Retention::default() }, ..LogPolicy::default() };
+    log.apply(Found { machines: Vec::new(), settings: Settings { log: policy, ..Settings::default() } });
     for _ in 0..50 {
         log.append(vec![batch(0)]);
         log.pass(LONGEST_STEP_MS);

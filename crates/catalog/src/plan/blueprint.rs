@@ -1,7 +1,6 @@
 //! One shape of a cluster, and how workers are dealt to its machines.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,8 +11,6 @@ use crate::sessions::{Role, Sessions};
 /// One shape of a cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blueprint {
-    /// The time between checkpoints, if it has been changed.
-    pub interval: Option<Duration>,
     /// Every machine that there has been, so that an old `cluster.toml` cannot bring one back.
     pub machines: Vec<PlannedMachine>,
     /// The zone that the job and the log keep away from, because it is its turn to restart.
@@ -37,8 +34,10 @@ pub struct PlannedMachine {
     pub most_workers: u16,
     /// Whether it stays.
     pub duty: Duty,
-    /// If it was added to the running cluster, its section of `cluster.toml`, for those whose copy lacks it.
-    pub description: Option<String>,
+    /// Whether it was added to the running cluster.
+    pub is_added: bool,
+    /// Its section of `cluster.toml`, as it was founded or added.
+    pub description: String,
 }
 
 /// Whether a machine stays in the cluster.
@@ -60,7 +59,7 @@ impl Blueprint {
         self.machines.iter().find(|machine| machine.name == name)
     }
 
-    /// The duty of the machine called `name`. One that only `cluster.toml` knows serves.
+    /// The duty of the machine called `name`. Until there is a plan, all serve.
     pub fn duty_of(&self, name: &str) -> Duty {
         self.machine(name).map_or(Duty::Serving, |machine| machine.duty)
     }

@@ -1,7 +1,6 @@
 //! What operators ask for, and why they may be refused.
 
 use std::fmt;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -9,9 +8,6 @@ use super::{Blueprint, Duty, Plan, PlannedMachine};
 use crate::sessions::Role;
 use crate::{Catalog, Command, Context};
 
-/// The least time between checkpoints.
-pub const SHORTEST_INTERVAL: Duration = Duration::from_millis(10);
-const LONGEST_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// Ten times what has been run. Every voter deals them out one by one.
 const MOST_WORKERS: u32 = 10_000;
 
@@ -20,8 +16,6 @@ const MOST_WORKERS: u32 = 10_000;
 pub enum Change {
     /// Run this many workers in all.
     Rescale(u32),
-    /// Take a checkpoint this often.
-    Interval(Duration),
     /// Take in a machine, with its workers.
     Add(PlannedMachine),
     /// Move the work and the copies of the machine of this name to the others.
@@ -38,12 +32,7 @@ pub enum Change {
 
 /// Makes a [`Change`] to what is wanted, or nothing at all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ChangePlan {
-    /// The machines of the sender's `cluster.toml`. Only those that the plan does not know yet are taken from it.
-    pub roster: Vec<PlannedMachine>,
-    /// The change.
-    pub change: Change,
-}
+pub struct ChangePlan(pub Change);
 
 /// Why nothing was changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -61,8 +50,6 @@ pub enum Refusal {
     BadWorkerCount,
     #[error("the serving machines have room for {most} workers, not {wanted}: add a machine, or use fewer workers")]
     NoRoom { wanted: u32, most: u32 },
-    #[error("the interval must be from {SHORTEST_INTERVAL:?} to a day")]
-    BadInterval,
     #[error("that would leave {left} stores, and each file has {needed} copies: add and start a machine first")]
     TooFewStores { left: usize, needed: usize },
     #[error("that would leave stores in {left} zones, and each file lies in {needed}: add a machine to its zone first")]
@@ -87,18 +74,9 @@ impl Command for ChangePlan {
 
     fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
         let mut plan = catalog.plan.clone();
-        for machine in self.roster {
-            if plan.wanted.machine(&machine.name).is_none() {
-                plan.in_force.machines.push(machine.clone());
-                plan.wanted.machines.push(machine);
-            }
-        }
-        let before = plan.clone();
-        plan.make(&self.change, catalog)?;
-        if plan != before {
-            plan.reason = self.change.to_string();
-        }
+        plan.make(&self.0, catalog)?;
         if plan != catalog.plan {
+            plan.reason = self.0.to_string();
             catalog.plan = plan;
             catalog.revise_plan();
             catalog.enact_if_no_job_runs();
@@ -111,10 +89,6 @@ impl Plan {
     fn make(&mut self, change: &Change, catalog: &Catalog) -> Result<(), Refusal> {
         match change {
             Change::Rescale(workers) => return self.wanted.rescale(*workers, catalog),
-            Change::Interval(interval) if (SHORTEST_INTERVAL..=LONGEST_INTERVAL).contains(interval) => {
-                self.wanted.interval = Some(*interval);
-            }
-            Change::Interval(_) => return Err(Refusal::BadInterval),
             Change::Add(machine) => return self.wanted.add(machine),
             Change::Drain(name) => return self.wanted.drain(name, catalog),
             Change::Undrain(name) => return self.wanted.undrain(name, catalog),
@@ -162,7 +136,7 @@ impl Blueprint {
 
     fn add(&mut self, new: &PlannedMachine) -> Result<(), Refusal> {
         if let Some(old) = self.machine(&new.name) {
-            let is_repeat = old.duty != Duty::Removed && old.description == new.description;
+            let is_repeat = old.is_added && old.duty != Duty::Removed && old.description == new.description;
             return if is_repeat { Ok(()) } else { Err(Refusal::NameTaken(new.name.clone())) };
         } else if new.is_voter {
             return Err(Refusal::NewVoter);
@@ -171,7 +145,7 @@ impl Blueprint {
         } else if self.workers() + u32::from(new.workers) > MOST_WORKERS {
             return Err(Refusal::BadWorkerCount);
         }
-        self.machines.push(PlannedMachine { duty: Duty::Serving, ..new.clone() });
+        self.machines.push(PlannedMachine { duty: Duty::Serving, is_added: true, ..new.clone() });
         Ok(())
     }
 
@@ -215,7 +189,6 @@ impl fmt::Display for Change {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Change::Rescale(workers) => write!(out, "rescaling to {workers} workers"),
-            Change::Interval(interval) => write!(out, "changing the interval to {interval:?}"),
             Change::Add(machine) => write!(out, "adding {}", machine.name),
             Change::Drain(name) => write!(out, "draining {name}"),
             Change::Undrain(name) => write!(out, "taking {name} back into service"),

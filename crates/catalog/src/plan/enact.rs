@@ -20,9 +20,9 @@ pub struct Assignment {
     pub is_pending: bool,
     /// Whether it should resign after the next checkpoint.
     pub should_hand_over: bool,
-    /// The time between checkpoints, if it has been changed.
+    /// The time between checkpoints, once the cluster has settings.
     pub interval: Option<Duration>,
-    /// How many workers of each machine to run on. Empty until the first change.
+    /// How many workers of each machine to run on. Empty if the plan lists no machines.
     pub places: BTreeMap<String, u16>,
     /// The latest change, in words.
     pub reason: String,
@@ -43,7 +43,7 @@ impl Query for AssignmentOf {
             revision: plan.revision,
             is_pending: !plan.is_enacted(),
             should_hand_over: catalog.should_hand_over(self.0),
-            interval: plan.wanted.interval,
+            interval: plan.settings.as_ref().map(|settings| settings.interval),
             places: plan.wanted.places(),
             reason: plan.reason.clone(),
             handed_over_at: plan.handed_over_at,

@@ -1,4 +1,4 @@
-//! The shape that operators want the cluster to have, where that differs from `cluster.toml`.
+//! The shape that operators want the cluster to have.
 //!
 //! A [`Change`] is one command, and only edits what is *wanted*. The coordinator puts that *in force* between two
 //! generations ([`Enact`]), and only then do machines stop or restart processes. Everybody acts on the plan as it is,
@@ -12,18 +12,21 @@ mod restart;
 use serde::{Deserialize, Serialize};
 
 pub use blueprint::{Blueprint, Duty, PlannedMachine};
-pub use change::{Change, ChangePlan, Refusal, SHORTEST_INTERVAL};
+pub use change::{Change, ChangePlan, Refusal};
 pub use enact::{Assignment, AssignmentOf, Enact, PlanNews};
 pub use restart::{Restart, Restarted};
 
 use crate::job::Generation;
+use crate::settings::Settings;
 use crate::{Catalog, Context, Event, Query};
 
-/// What has been changed since the cluster was founded. It is empty until the first change.
+/// The cluster's machines and settings. It is empty until the cluster has been [founded](crate::settings::Found).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     /// Grows whenever anything here changes.
     pub revision: Revision,
+    /// The settings.
+    pub settings: Option<Settings>,
     /// The shape after all changes.
     pub wanted: Blueprint,
     /// The shape that the job may still be running in.
@@ -46,6 +49,11 @@ impl Plan {
         (self.handed_over_at, self.reason) = (Some(last), reason);
     }
 
+    /// Whether the cluster has its machines and settings.
+    pub fn is_founded(&self) -> bool {
+        self.settings.is_some()
+    }
+
     /// Whether all that is wanted is in force.
     pub fn is_enacted(&self) -> bool {
         self.wanted == self.in_force
@@ -59,7 +67,7 @@ impl Plan {
 
 impl Catalog {
     /// Tells the stores and the brokers of a change to the plan.
-    fn revise_plan(&mut self) {
+    pub(crate) fn revise_plan(&mut self) {
         self.plan.revision.0 += 1;
         self.extents.follow_plan(&self.plan.wanted);
         self.log.follow_plan(&self.plan.wanted, &self.sessions);

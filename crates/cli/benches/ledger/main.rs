@@ -17,7 +17,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use queries::Prober;
 use weir_catalog::extents::Census;
-use weir_catalog::ledger::SetRetention;
+use weir_catalog::settings::{ChangeSettings, ReadSettings, Settings};
 use weir_cluster::{Layout, LocalCluster, Role, Usage, UsageMeter};
 use weir_ledger::{Epoch, EpochDescription, Ledger, Retention};
 use weir_meta::{Identity, Meta};
@@ -126,9 +126,9 @@ impl<'a> Run<'a> {
     }
 
     async fn write_until(&mut self, last: u64, interval: Duration) -> Result<Totals> {
-        // A ledger process sets its own retention when it starts, and the first may still be starting.
-        let retention = Retention { epochs: Some(self.options.keep), ..Retention::default() };
-        self.meta.execute(SetRetention(retention)).await;
+        let from = self.meta.query(ReadSettings).await.expect("a cluster that is up has been founded");
+        let ledger = Retention { epochs: Some(self.options.keep), ..Retention::default() };
+        self.meta.execute(ChangeSettings { to: Settings { ledger, ..from.clone() }, from, fits: None }).await?;
         let mut totals = Totals::default();
         while self.epoch < last {
             self.host.sleep_until(self.next_due).await;

@@ -42,6 +42,7 @@ impl Configure {
         say!("Then copy it to each machine, with that machine's credentials, and there:")?;
         say!("  weir format  --config {path} --name mN --dir DATA    # once, to found the cluster")?;
         say!("  weir machine --config {path} --name mN --dir DATA    # at every boot")?;
+        say!("Once it runs, change its settings with `weir set`, and not in this file.")?;
         Ok(())
     }
 }

@@ -83,14 +83,14 @@ impl Up {
     fn reopen(&self) -> Result<LocalCluster> {
         let cluster = LocalCluster::open(current_exe()?, &self.dir)?;
         let config = cluster.config();
-        let founding = Config::load(&LocalCluster::config_path(&self.dir))?;
+        let founding = cluster.founding_config();
         if let (None, Some(job)) = (&self.options.job, &config.settings.job) {
             check_build(job)?;
         }
         ensure!(
-            self.agrees_with(config)? || self.agrees_with(&founding)?,
+            self.agrees_with(config)? || self.agrees_with(founding.as_ref().unwrap_or(config))?,
             "the cluster in {} was made with other options. Nothing was changed. Leave the options out. To change \
-             the running cluster, see `weir rescale`, `weir interval` and `weir add`, or `weir upgrade` for --job",
+             the running cluster, see `weir set`, `weir rescale` and `weir add`, or `weir upgrade` for --job",
             self.dir.display()
         );
         Ok(cluster)

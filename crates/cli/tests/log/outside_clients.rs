@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::process::{Command, Output, Stdio};
 
+use weir_catalog::settings::{ChangeSettings, ReadSettings, Settings};
 use weir_cluster::{LocalCluster, Role};
 use weir_log::LogPolicy;
 use weir_meta::{Identity, Meta};
@@ -26,7 +27,9 @@ fn java_carries_on_when_the_log_has_forgotten_it() {
     let config = cluster.config();
     weir_clients::block_on(async |host| {
         let meta = Meta::join(&host, Identity::tool(config.id, config.addresses(Role::Meta))).await;
-        meta.execute(LogPolicy { producer_idle_ms: 500, ..LogPolicy::default() }).await;
+        let from = meta.query(ReadSettings).await.unwrap();
+        let to = Settings { log: LogPolicy { producer_idle_ms: 500, ..from.log }, ..from.clone() };
+        meta.execute(ChangeSettings { from, to, fits: None }).await.unwrap();
     });
     run_java(&cluster, "IdleProducer");
 }

@@ -9,6 +9,8 @@ mod doors;
 mod http;
 #[path = "../jars/mod.rs"]
 mod jars;
+mod settings;
+mod stale_files;
 mod transport;
 mod upgrade;
 

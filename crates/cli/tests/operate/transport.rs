@@ -140,9 +140,8 @@ fn a_machine_listens_beyond_loopback_only_with_its_own_credentials_or_when_told(
     start("m2", "", "would listen beyond loopback");
     assert!(config.check_exposure(&config.machines[2]).is_ok());
     start("m1", "--insecure", "cannot listen on 192.0.2.1");
-    // Each of a machine's processes reads the file again when it starts.
-    fail(&dir, "meta --config cluster.toml --name m1", "would listen beyond loopback");
-    fail(&dir, "meta --config cluster.toml --name m1 --insecure", "cannot listen on 192.0.2.1");
+    // No other process reads the file, so none can be started from one.
+    fail(&dir, "meta --name m1", "only `weir machine` can start this process");
 
     succeed(&dir, "credentials create");
     fail(&dir, "credentials create", "Nothing was changed");

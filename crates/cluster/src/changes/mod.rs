@@ -12,8 +12,10 @@ use weir_catalog::log::Survey;
 use weir_catalog::plan::{Change, ChangePlan, Duty, Plan, PlannedMachine, ReadPlan};
 use weir_catalog::sessions::{self, ListSessions, NodeId};
 use weir_engine::report::JobReport;
+use weir_engine::stored::Systems;
 use weir_meta::{Identity, Meta};
 
+use crate::job::check_systems;
 use crate::machine::Site;
 use crate::status::{QUORUM_PATIENCE, ask_coordinators};
 use crate::{Config, Machine, Role};
@@ -27,8 +29,6 @@ const SUBMIT_PATIENCE: Duration = Duration::from_secs(8);
 pub enum Request {
     /// Run this many workers in all.
     Rescale(u32),
-    /// Take a checkpoint this often.
-    Interval(#[serde(with = "humantime_serde")] Duration),
     /// Take in this machine.
     Add(Machine),
     /// Move all work and copies off the machine of this name.
@@ -75,19 +75,32 @@ pub struct MachineProgress {
 impl MachineProgress {
     /// How it was described, if it was added to the running cluster.
     pub fn description(&self) -> Option<Machine> {
-        toml::from_str(self.planned.description.as_ref()?).ok()
+        self.planned.is_added.then(|| Machine::described_in(&self.planned))
     }
 }
 
 /// Puts a change in the plan. The cluster then carries it out, whatever becomes of the caller.
 pub async fn submit(site: &Site, request: Request) -> Result<()> {
+    let plan = site.host.timeout(SUBMIT_PATIENCE, site.voters.query(ReadPlan)).await;
+    let plan = plan.ok().context("the voters do not answer, and nothing was changed: see `weir status`")??;
+    let settings = plan.settings.as_ref().context("the cluster is only just being founded: try again")?;
+    let config = site.config().following(&plan);
+    let change = change_of(request, config.clone())?;
+    let workers = match &change {
+        Change::Rescale(workers) => *workers,
+        Change::Add(machine) if plan.wanted.machine(&machine.name).is_none() => {
+            plan.wanted.workers() + u32::from(machine.workers)
+        }
+        _ => 0,
+    };
+    // PostgreSQL has room for only so many prepared transactions, and each worker needs one.
+    if config.connections.postgres.is_some() && workers > plan.wanted.workers() {
+        let sinks = Systems { sinks: true, ..Systems::default() };
+        check_systems(site, settings, sinks, workers).await.context("nothing was changed")?;
+    }
     let submit = async {
-        let plan = site.voters.query(ReadPlan).await?;
-        let config = site.config().following(&plan);
-        let roster = config.machines.iter().map(|machine| config.planned(machine)).collect();
-        let change = change_of(request, config)?;
         let meta = Meta::join(&site.host, Identity::tool(site.config().id, site.config().addresses(Role::Meta))).await;
-        let outcome = meta.execute(ChangePlan { roster, change }).await;
+        let outcome = meta.execute(ChangePlan(change)).await;
         site.host.spawn(meta.leave()).detach();
         outcome.map(drop).context("nothing was changed")
     };
@@ -98,7 +111,6 @@ pub async fn submit(site: &Site, request: Request) -> Result<()> {
 fn change_of(request: Request, mut config: Config) -> Result<Change> {
     Ok(match request {
         Request::Rescale(workers) => Change::Rescale(workers),
-        Request::Interval(interval) => Change::Interval(interval),
         Request::Add(machine) => {
             let is_voter = machine.roles.contains(&Role::Meta);
             ensure!(!is_voter, weir_catalog::plan::Refusal::NewVoter);
@@ -108,7 +120,7 @@ fn change_of(request: Request, mut config: Config) -> Result<Change> {
                 config.machines.push(machine.clone());
                 config.check().context("nothing was changed")?;
             }
-            Change::Add(PlannedMachine { description: Some(toml::to_string(&machine)?), ..config.planned(&machine) })
+            Change::Add(config.planned(&machine)?)
         }
         Request::Drain(name) => Change::Drain(name),
         Request::Undrain(name) => Change::Undrain(name),
@@ -128,8 +140,7 @@ async fn look(site: &Site) -> Result<Progress> {
     let voters = &site.voters;
     let plan = voters.query(ReadPlan).await?;
     let config = site.config().following(&plan);
-    let planned = |it: &Machine| plan.wanted.machine(&it.name).cloned().unwrap_or_else(|| config.planned(it));
-    let machines: Vec<_> = config.machines.iter().map(planned).collect();
+    let machines: Vec<_> = plan.wanted.machines.iter().filter(|it| it.duty != Duty::Removed).cloned().collect();
     let (sessions, (log, _), coordinator, loads) = tokio::try_join!(
         voters.query(ListSessions::default()),
         voters.query(Survey),

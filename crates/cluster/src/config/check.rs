@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use weir_catalog::plan::SHORTEST_INTERVAL;
 
 use super::{Config, Machine, Ports, Role, Settings};
 
+const SHORTEST_INTERVAL: Duration = Duration::from_millis(10);
+const LONGEST_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+const LONGEST_QUEUE_TIME: Duration = Duration::from_secs(60);
+const MOST_QUEUE_BYTES: u64 = 1 << 30;
 const MOST_PARTITIONS: u32 = 4096;
 const LEAST_WORKER_MEMORY_MIB: u64 = 16;
 const MOST_WORKER_MEMORY_MIB: u64 = 1 << 24;
@@ -16,8 +19,7 @@ impl Config {
     /// Refuses a cluster that could not work.
     pub fn check(&self) -> Result<()> {
         ensure!(!self.machines.is_empty(), "there is no `machine`: add at least one");
-        self.settings.check()?;
-        self.connections.postgres.iter().try_for_each(|postgres| postgres.check())?;
+        self.check_settings()?;
         let mut names = BTreeSet::new();
         for machine in &self.machines {
             let name = &machine.name;
@@ -26,6 +28,11 @@ impl Config {
         }
         self.check_roles()?;
         self.check_ports()
+    }
+
+    pub(super) fn check_settings(&self) -> Result<()> {
+        self.settings.check()?;
+        self.connections.postgres.iter().try_for_each(|postgres| postgres.check())
     }
 
     fn check_roles(&self) -> Result<()> {
@@ -59,8 +66,9 @@ impl Config {
 impl Settings {
     fn check(&self) -> Result<()> {
         ensure!(self.interval >= SHORTEST_INTERVAL, "`interval` is too short: make it {SHORTEST_INTERVAL:?} or more");
+        ensure!(self.interval <= LONGEST_INTERVAL, "`interval` is too long: make it a day or less");
         ensure!((1..=MOST_PARTITIONS).contains(&self.partitions), "`partitions` must be from 1 to {MOST_PARTITIONS}");
-        ensure!(!self.retention.is_zero(), "`retention` would keep no record: give a time, like \"7days\"");
+        ensure!(self.retention.as_millis() > 0, "`retention` would keep no record: give a time, like \"7days\"");
         ensure!(self.retention_mib != Some(0), "`retention_mib` would keep no record: give a size, or leave it out");
         ensure!((1..=16_384).contains(&self.max_record_kib), "`max_record_kib` must be from 1 to 16384");
         ensure!(
@@ -70,6 +78,13 @@ impl Settings {
         ensure!(self.queue_time.is_none() || self.queue_bytes.is_none(), "set `queue_time` or `queue_bytes`, not both");
         ensure!(self.queue_time != Some(Duration::ZERO), "`queue_time` lets nothing through: try \"400ms\"");
         ensure!(self.queue_bytes != Some(0), "`queue_bytes` lets nothing through: try 65536");
+        ensure!(
+            self.queue_time <= Some(LONGEST_QUEUE_TIME),
+            "`queue_time` holds up every barrier: make it a minute or less"
+        );
+        ensure!(self.queue_bytes <= Some(MOST_QUEUE_BYTES), "`queue_bytes` must be {MOST_QUEUE_BYTES} or less");
+        ensure!(self.most_direct_workers != Some(0), "`most_direct_workers` must be 1 or more");
+        ensure!(self.job.as_ref().is_none_or(|path| path.to_str().is_some()), "`job` must be a path in UTF-8");
         ensure!(self.job.as_ref().is_none_or(|path| path.is_absolute()), "`job` must be a path that starts with /");
         Ok(())
     }

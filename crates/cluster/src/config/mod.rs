@@ -1,12 +1,16 @@
-//! `cluster.toml`: the machines of a cluster, and its settings. Every machine has the same copy.
+//! `cluster.toml`: who a cluster is, and where its machines are.
+//!
+//! All else in it is read once, to found the cluster. From then on the catalog has it: see [`Config::following`].
 
 mod check;
 mod machine;
+mod names;
 mod plan;
 mod role;
 mod security;
 mod settings;
 mod spread;
+mod stale;
 #[cfg(test)]
 mod tests;
 
@@ -18,12 +22,13 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use weir_catalog::job::ImportPart;
 use weir_catalog::sessions::ClusterId;
-use weir_engine::{Connections, QueueBound};
+use weir_engine::Connections;
 use weir_meta::Identity;
 use weir_runtime::{Address, Format};
 
 pub use machine::{Machine, Ports};
-pub(crate) use plan::{remember_plan, remembered_plan};
+pub use names::show_setting;
+pub(crate) use plan::{founding_in, remember_founding, remember_plan, remembered_plan};
 pub use role::{Node, Role};
 pub use security::Security;
 pub use settings::Settings;
@@ -58,7 +63,10 @@ pub struct Config {
 }
 
 impl Config {
-    /// Reads and checks a file.
+    /// The environment variable in which a machine gives this to its processes, so that they never read the file.
+    pub const VARIABLE: &str = "WEIR_CLUSTER";
+
+    /// Reads and checks a file. It may be out of date: see [`Config::as_the_cluster_has_it`].
     pub fn load(path: &Path) -> Result<Config> {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         let mut config: Config =
@@ -67,6 +75,11 @@ impl Config {
             security.credentials = path.canonicalize()?.with_file_name("").join(&security.credentials);
         }
         Ok(config)
+    }
+
+    /// What the machine that started this process knew of its cluster.
+    pub fn from_environment() -> Result<Config> {
+        parse(&std::env::var(Config::VARIABLE).context("only `weir machine` can start this process")?)
     }
 
     /// Reads a file that has only the sections for outside systems.
@@ -78,7 +91,7 @@ impl Config {
     /// Checks this, and writes it durably to a file that must not exist yet.
     pub fn save(&self, path: &Path) -> Result<()> {
         self.check()?;
-        let text = format!("{}\n{}", include_str!("header.toml"), toml::to_string(self)?);
+        let text = format!("{}\n{}", include_str!("header.toml"), self.without_defaults()?);
         let write = || {
             let mut file = std::fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
             file.write_all(text.as_bytes())?;
@@ -86,6 +99,14 @@ impl Config {
             crate::sync_parent(path)
         };
         write().with_context(|| format!("cannot create {}", path.display()))
+    }
+
+    /// The file's text. A default is left out, or the file would be out of date as soon as anybody changed that.
+    fn without_defaults(&self) -> Result<String> {
+        let (text, defaults) = (toml::to_string(self)?, toml::to_string(&Settings::default())?);
+        let is_empty_section = |line| line == "[settings]" && self.settings == Settings::default();
+        let lines = text.lines().filter(|&line| !is_empty_section(line) && !defaults.lines().any(|it| it == line));
+        Ok(lines.map(|line| format!("{line}\n")).collect::<String>().replace("\n\n\n", "\n\n"))
     }
 
     /// The machine called `name`.
@@ -136,8 +157,8 @@ impl Config {
 
     /// What the job's program is told when it is started as `identity`, with a folder of `credentials`.
     pub(crate) fn launch(&self, identity: Identity, credentials: Option<PathBuf>) -> weir::Launch {
-        let (kafka, connections) = (self.addresses(Role::Log), self.connections.clone());
-        weir::Launch { identity, kafka, settings: self.job_settings(), connections, credentials }
+        let (kafka, workers) = (self.addresses(Role::Log), self.workers() as usize);
+        weir::Launch { identity, kafka, workers, program: Default::default(), credentials }
     }
 
     /// The machine that this computer is, whose store can take the first copy of `part` without the network.
@@ -149,22 +170,6 @@ impl Config {
         let is_here = |machine: &&Machine| std::net::UdpSocket::bind((machine.host.as_str(), 0)).is_ok();
         let here: Vec<_> = self.machines_with(Role::Store).filter(is_here).collect();
         here.get(part.index as usize % here.len().max(1)).copied()
-    }
-
-    /// What the job's processes are told.
-    pub(crate) fn job_settings(&self) -> weir_engine::Settings {
-        let Settings { interval, partitions, worker_memory_mib, queue_time, queue_bytes, .. } = self.settings;
-        weir_engine::Settings {
-            workers: self.workers() as usize,
-            interval,
-            partitions,
-            memory_budget: worker_memory_mib << 20,
-            queue_bound: queue_time.map(QueueBound::Time).or(queue_bytes.map(QueueBound::Bytes)),
-            most_direct_workers: self.settings.most_direct_workers,
-            kept_changes: self.settings.kept_changes,
-            awaits_import: self.settings.awaits_import,
-            ..weir_engine::Settings::default()
-        }
     }
 
     /// How many workers there are in all. With none, the cluster runs no job.

@@ -1,39 +1,69 @@
-//! `cluster.toml` says how a cluster was founded, and the catalog's plan what has been changed since.
+//! `cluster.toml` founds a cluster. From then on the catalog's plan says what it is, and the file only where it is.
 
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
+use std::time::Duration;
 
-use anyhow::Result;
-use weir_catalog::plan::{Duty, Plan, PlannedMachine};
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use weir_catalog::plan::{Duty, Plan, PlannedMachine, ReadPlan};
+use weir_catalog::settings::Found;
+use weir_meta::Voters;
+use weir_runtime::real;
 
-use super::{Config, Machine, Node, Role};
+use super::{Config, Machine, Node, Role, Settings};
 
 /// In a machine's folder, the last plan that it heard of. It lets the machine start without a quorum.
-const PLAN_FILE: &str = "plan.json";
+const PLAN_FILE: &str = "plan";
+/// What `weir format` has left there, for the machine to propose if the catalog has no plan yet.
+const FOUNDING_FILE: &str = "founding";
+const ASKING_PATIENCE: Duration = Duration::from_secs(15);
 
 impl Config {
-    /// The cluster as `plan` has it. Addresses and roles still come from this file, for the machines that are in it.
+    /// The cluster as `plan` has it. Only addresses still come from this file, for the machines that are in it.
     pub fn following(&self, plan: &Plan) -> Config {
-        let mut config = self.clone();
-        let added = plan.wanted.machines.iter().filter(|planned| self.machine(&planned.name).is_err());
-        config.machines.extend(added.filter_map(|planned| toml::from_str(planned.description.as_ref()?).ok()));
-        config.machines.retain(|machine| plan.wanted.duty_of(&machine.name) != Duty::Removed);
-        for machine in &mut config.machines {
+        let Some(shared) = &plan.settings else { return self.clone() };
+        let (settings, connections) = Settings::from_catalog(shared);
+        let describe = |planned: &PlannedMachine| {
+            let mut machine = Machine::described_in(planned);
+            if let Ok(own) = self.machine(&machine.name) {
+                (machine.host, machine.ports) = (own.host.clone(), own.ports);
+            }
             machine.workers = plan.workers_of(&machine.name).unwrap_or(machine.workers);
-        }
-        config.settings.interval = plan.wanted.interval.unwrap_or(self.settings.interval);
-        config
+            machine
+        };
+        let machines = plan.wanted.machines.iter().filter(|it| it.duty != Duty::Removed).map(describe).collect();
+        Config { settings, connections, machines, ..self.clone() }
     }
 
-    /// The cluster as the machine in `dir` last knew it.
-    pub fn as_known_in(&self, dir: &Path) -> Config {
-        self.following(&remembered_plan(dir))
+    /// Asks the voters what the cluster is now. This blocks, and needs the operator's credentials if it is secured.
+    pub fn as_the_cluster_has_it(&self) -> Result<Config> {
+        real::run_as(".".as_ref(), self.operator_credentials()?, async |host| {
+            let voters = Voters::new(&host, self.id, &self.addresses(Role::Meta));
+            let founded = async {
+                let mut plan = voters.query(ReadPlan).await?;
+                while !plan.is_founded() {
+                    plan = voters.watch(ReadPlan, &plan).await?;
+                }
+                anyhow::Ok(plan)
+            };
+            let plan =
+                host.timeout(ASKING_PATIENCE, founded).await.context("cannot reach the cluster: see `weir status`")?;
+            Ok(self.following(&plan?))
+        })
+    }
+
+    /// The command that founds this cluster.
+    pub(crate) fn founding(&self) -> Result<Found> {
+        let machines = self.machines.iter().map(|machine| self.planned(machine)).collect::<Result<_>>()?;
+        Ok(Found { machines, settings: self.settings.to_catalog(&self.connections) })
     }
 
     /// What the plan has to know of `machine`, which is one of this cluster's.
-    pub(crate) fn planned(&self, machine: &Machine) -> PlannedMachine {
-        PlannedMachine {
+    pub(crate) fn planned(&self, machine: &Machine) -> Result<PlannedMachine> {
+        Ok(PlannedMachine {
             name: machine.name.clone(),
             zone: machine.zone().to_owned(),
             roles: machine.roles.iter().filter_map(|role| role.in_sessions()).collect(),
@@ -41,8 +71,9 @@ impl Config {
             workers: machine.workers,
             most_workers: machine.most_workers.unwrap_or(u16::MAX).min(self.free_worker_ports(machine)),
             duty: Duty::Serving,
-            description: None,
-        }
+            is_added: false,
+            description: toml::to_string(machine)?,
+        })
     }
 
     /// How many workers `machine` can have before one would take a port that is in use on its host.
@@ -57,17 +88,51 @@ impl Config {
     }
 }
 
+impl Machine {
+    /// The machine as it was founded or added.
+    pub fn described_in(planned: &PlannedMachine) -> Machine {
+        toml::from_str(&planned.description).expect("a planned machine was described by `Config::planned`")
+    }
+}
+
 /// The plan that the machine in `dir` last heard of. A file that is lost or damaged is as good as an old one.
 pub(crate) fn remembered_plan(dir: &Path) -> Plan {
-    fs::read(dir.join(PLAN_FILE)).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
+    read(&dir.join(PLAN_FILE)).unwrap_or_default()
 }
 
 pub(crate) fn remember_plan(dir: &Path, plan: &Plan) -> Result<()> {
-    let path = dir.join(PLAN_FILE);
-    let draft = path.with_extension("new");
+    write(&dir.join(PLAN_FILE), plan)
+}
+
+/// How the machine in `dir` was formatted to found its cluster, if it was.
+pub(crate) fn founding_in(dir: &Path) -> Option<Found> {
+    read(&dir.join(FOUNDING_FILE))
+}
+
+pub(crate) fn remember_founding(dir: &Path, founding: &Found) -> Result<()> {
+    write(&dir.join(FOUNDING_FILE), founding)
+}
+
+fn read<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    unseal(&fs::read(path).ok()?).ok()
+}
+
+/// The first line is a checksum of the rest. A damaged digit would otherwise pass for another plan.
+fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let (checksum, text) = str::from_utf8(bytes)?.split_once('\n').context("it has no checksum")?;
+    ensure!(checksum == checksum_of(text), "it is damaged");
+    Ok(serde_json::from_str(text)?)
+}
+
+fn checksum_of(text: &str) -> String {
+    format!("{:016x}", siphasher::sip::SipHasher13::new().hash(text.as_bytes()))
+}
+
+fn write(path: &Path, value: &impl Serialize) -> Result<()> {
+    let (draft, text) = (path.with_extension("new"), serde_json::to_string_pretty(value)?);
     let mut file = File::create(&draft)?;
-    file.write_all(&serde_json::to_vec_pretty(plan)?)?;
+    write!(file, "{}\n{text}", checksum_of(&text))?;
     file.sync_all()?;
-    fs::rename(draft, &path)?;
-    Ok(crate::sync_parent(&path)?)
+    fs::rename(draft, path)?;
+    Ok(crate::sync_parent(path)?)
 }

@@ -1,9 +1,14 @@
-//! The section `settings` of `cluster.toml`.
+//! A cluster's settings, in the units that people use.
+//!
+//! Their home is the catalog. Those in a `cluster.toml` are read once, by `weir format`, to found the cluster.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_catalog::log::LogLimits;
+use weir_catalog::settings;
+use weir_engine::{Connections, QueueBound};
 
 /// What applies to all machines.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,5 +64,56 @@ impl Default for Settings {
             most_direct_workers: None,
             awaits_import: false,
         }
+    }
+}
+
+impl Settings {
+    /// These and the `connections`, as the catalog keeps them.
+    pub(crate) fn to_catalog(&self, connections: &Connections) -> settings::Settings {
+        let job = weir_engine::Settings {
+            interval: self.interval,
+            partitions: self.partitions,
+            memory_budget: self.worker_memory_mib << 20,
+            queue_bound: self.queue_time.map(QueueBound::Time).or(self.queue_bytes.map(QueueBound::Bytes)),
+            most_direct_workers: self.most_direct_workers,
+            kept_changes: self.kept_changes,
+            awaits_import: self.awaits_import,
+            ..weir_engine::Settings::default()
+        };
+        let mut shared = job.to_catalog(connections);
+        shared.first_program = self.job.as_ref().map(|path| path.to_string_lossy().into_owned());
+        shared.log.retention.age_ms = self.retention.as_millis().try_into().unwrap_or(u64::MAX);
+        shared.log.retention.bytes = self.retention_mib.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20));
+        shared.log_limits = LogLimits {
+            max_record_bytes: (self.max_record_kib as usize) << 10,
+            busy_bytes: u64::from(self.busy_broker_mib) << 20,
+        };
+        shared
+    }
+
+    /// The reverse of [`Settings::to_catalog`].
+    pub(crate) fn from_catalog(shared: &settings::Settings) -> (Settings, Connections) {
+        let (job, connections) = weir_engine::Settings::from_catalog(shared);
+        let (queue_time, queue_bytes) = match job.queue_bound {
+            Some(QueueBound::Time(time)) => (Some(time), None),
+            Some(QueueBound::Bytes(bytes)) => (None, Some(bytes)),
+            None => (None, None),
+        };
+        let settings = Settings {
+            job: shared.first_program.as_ref().map(PathBuf::from),
+            interval: shared.interval,
+            partitions: job.partitions,
+            retention: Duration::from_millis(shared.log.retention.age_ms),
+            retention_mib: Some(shared.log.retention.bytes).filter(|&bytes| bytes < u64::MAX).map(|bytes| bytes >> 20),
+            max_record_kib: (shared.log_limits.max_record_bytes >> 10) as u32,
+            busy_broker_mib: (shared.log_limits.busy_bytes >> 20) as u32,
+            kept_changes: shared.ledger.duration,
+            worker_memory_mib: job.memory_budget >> 20,
+            queue_time,
+            queue_bytes,
+            most_direct_workers: job.most_direct_workers,
+            awaits_import: job.awaits_import,
+        };
+        (settings, connections)
     }
 }

@@ -146,3 +146,80 @@ fn a_mistake_is_told_without_the_secret_on_its_line() {
         assert!(error.contains("line ") && !error.contains(&id), "{error}");
     }
 }
+
+#[test]
+fn a_setting_is_changed_by_its_name_and_survives_the_catalog() {
+    let mut config = five_machines();
+    for (name, value) in [
+        ("retention", "3days"),
+        ("retention-mib", "500"),
+        ("worker_memory_mib", "64"),
+        ("queue_time", "1s"),
+        ("kafka.brokers", "a:9092,b:9092"),
+        ("postgres", "{ host = 'db', database = 'bills', user = 'weir' }"),
+        ("postgres.database", "2027"),
+        ("s3.bucket", "snapshots"),
+    ] {
+        config = config.with_setting(name, value).unwrap();
+        let shown = config.named_settings().get(&name.replace('-', "_")).map(show_setting);
+        assert!(shown.as_deref() == Some(value) || name == "postgres", "{name} is {shown:?}");
+        assert_eq!(
+            five_machines().following(&config.founding().unwrap().into_plan()).named_settings(),
+            config.named_settings()
+        );
+    }
+    for name in ["retention", "retention_mib", "worker_memory_mib", "queue_time", "kafka", "postgres", "s3"] {
+        config = config.with_setting(name, "default").unwrap();
+    }
+    assert_eq!(config.named_settings(), five_machines().named_settings());
+}
+
+#[test]
+fn a_setting_that_could_not_work_is_refused_with_the_reason() {
+    for (name, value, message) in [
+        ("retension", "1day", "there is no setting `retension`"),
+        ("retention", "7", "`retention` cannot have that value"),
+        ("retention", "0s", "would keep no record"),
+        ("retention.days", "7", "`retention` has no parts"),
+        ("interval", "2days", "`interval` is too long"),
+        ("partitions", "-1", "`partitions` cannot have that value"),
+        ("postgres.host", "db", "missing field `database`"),
+        ("kafka", "{ broker = 'a:9092' }", "unknown field `broker`"),
+        ("job", "/other", "`weir upgrade`"),
+        ("awaits_import", "true", "only a new cluster"),
+    ] {
+        let error = format!("{:#}", five_machines().with_setting(name, value).unwrap_err());
+        assert!(error.contains(message), "{name}: {error}");
+    }
+}
+
+#[test]
+fn an_edited_file_changes_only_addresses_and_the_rest_is_reported() {
+    let folder = tempfile::tempdir().unwrap();
+    let (founded, path) = (five_machines(), folder.path().join("cluster.toml"));
+    let plan = founded.with_setting("retention", "15m").unwrap().founding().unwrap().into_plan();
+    founded.save(&path).unwrap();
+    let text = std::fs::read_to_string(&path).unwrap();
+    let sixth = "[[machine]]\nname = 'm6'\nhost = '10.0.0.6'\nroles = ['store']";
+    for (edited, report) in [
+        (text.clone(), None),
+        (format!("{text}[settings]\nretention = '900s'"), None),
+        (format!("{text}[settings]\nretention = '20s'"), Some("has `retention` at 20s, and the cluster at 15m")),
+        (
+            format!("{text}[kafka]\nbrokers = ['k:9092']"),
+            Some("has `kafka.brokers` at k:9092, and the cluster at default"),
+        ),
+        (
+            text.replace("name = \"m2\"", "name = \"m2\"\nzone = 'm1'"),
+            Some("gives m2 other `zone` than it joined with"),
+        ),
+        (text.replacen("workers = 2", "workers = 9", 1), Some("gives m1 other `workers` than it joined with")),
+        (format!("{text}{sixth}"), Some("has a machine m6, which `weir add` has not added")),
+    ] {
+        std::fs::write(&path, edited).unwrap();
+        assert_eq!(Config::load(&path).unwrap().following(&plan), founded.following(&plan));
+        assert_eq!(Config::stale_parts(&path, &plan), Vec::from_iter(report));
+    }
+    let moved: Config = text.replace("10.0.0.2", "10.0.0.9").parse().unwrap();
+    assert!(moved.following(&plan).machines.iter().any(|machine| machine.host == "10.0.0.9"));
+}

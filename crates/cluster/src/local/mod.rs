@@ -18,7 +18,7 @@ use weir_runtime::Address;
 
 pub use levers::Backup;
 
-use crate::config::remembered_plan;
+use crate::config::{founding_in, remembered_plan};
 use crate::process::ProcessTable;
 use crate::{Config, Machine, Process, Role, Security, Settings, Spread, Status, machine};
 
@@ -31,7 +31,7 @@ pub struct LocalCluster {
     weir: PathBuf,
     dir: PathBuf,
     /// As in the file.
-    founding: Config,
+    file: Config,
     config: Config,
     /// The machines that this process started, and so must reap.
     children: Mutex<Vec<(String, Child)>>,
@@ -127,19 +127,20 @@ impl LocalCluster {
             config.create_credentials(&dir.join(&security.credentials))?;
         }
         // Written last: from here on, a folder that is missing is one that was wiped.
-        config.save(&dir.join(CONFIG_FILE))?;
+        Config { settings: Settings::default(), connections: Connections::default(), ..config }
+            .save(&dir.join(CONFIG_FILE))?;
         LocalCluster::open(weir, &dir)
     }
 
     /// The cluster in `dir`, whether it runs or not. What it starts outlives this process.
     pub fn open(weir: impl AsRef<Path>, dir: &Path) -> Result<LocalCluster> {
         ensure!(LocalCluster::exists(dir), "there is no cluster in {0}: `weir up --dir {0}` makes one", dir.display());
-        let founding = Config::load(&dir.join(CONFIG_FILE))?;
+        let file = Config::load(&dir.join(CONFIG_FILE))?;
         Ok(LocalCluster {
             weir: std::path::absolute(weir)?,
             dir: dir.canonicalize()?,
-            config: as_last_known(&founding, dir),
-            founding,
+            config: as_last_known(&file, dir),
+            file,
             children: Mutex::default(),
             lifeline: None,
             temporary: None,
@@ -164,7 +165,13 @@ impl LocalCluster {
 
     /// Its description, with the newest changes that any of its machines has heard of.
     pub fn current_config(&self) -> Config {
-        as_last_known(&self.founding, &self.dir)
+        as_last_known(&self.file, &self.dir)
+    }
+
+    /// Its description as it was founded, if a machine still knows that.
+    pub fn founding_config(&self) -> Option<Config> {
+        let founding = self.file.machines.iter().find_map(|machine| founding_in(&self.dir.join(&machine.name)))?;
+        Some(self.file.following(&founding.into_plan()))
     }
 
     /// Gives a machine that is to be added its ports and, in a secured cluster, its certificate.
@@ -233,9 +240,12 @@ impl LocalCluster {
     }
 }
 
-fn as_last_known(founding: &Config, dir: &Path) -> Config {
-    let plans = founding.machines_with(Role::Meta).map(|voter| remembered_plan(&dir.join(&voter.name)));
-    founding.following(&plans.max_by_key(|plan| plan.revision).unwrap_or_default())
+/// The cluster in `dir` with the newest plan that any of its machines has heard of, or else as it was formatted.
+fn as_last_known(file: &Config, dir: &Path) -> Config {
+    let folders = || file.machines_with(Role::Meta).map(|voter| dir.join(&voter.name));
+    let plans = folders().map(|folder| remembered_plan(&folder)).filter(|plan| plan.is_founded());
+    let as_formatted = || folders().find_map(|folder| founding_in(&folder)).map(|founding| founding.into_plan());
+    file.following(&plans.max_by_key(|plan| plan.revision).or_else(as_formatted).unwrap_or_default())
 }
 
 impl Drop for LocalCluster {

@@ -2,11 +2,13 @@
 //!
 //! A machine starts with the last plan that it heard of, since there may be no quorum until it has. If that is old, it
 //! runs the wrong workers for a moment. That undoes nothing: the coordinator goes by the catalog, and leaves them out.
+//! A machine that has heard of none runs only its voter, since all else would rest on what its `cluster.toml` says.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use weir_catalog::plan::{Duty, Plan, PlanRevision, ReadPlan, Revision};
 use weir_meta::Voters;
 use weir_runtime::{Host, Task};
@@ -15,7 +17,9 @@ use super::folder::Folder;
 use super::restart::take_turn;
 use super::supervisor::Program;
 use super::{Launcher, Site};
-use crate::config::remember_plan;
+use crate::Role;
+use crate::config::{founding_in, remember_plan};
+use crate::status::QUORUM_PATIENCE;
 
 /// A catalog that has stopped stays so until it is restarted.
 const HALTED_PAUSE: Duration = Duration::from_secs(5);
@@ -24,6 +28,8 @@ const HALTED_PAUSE: Duration = Duration::from_secs(5);
 pub(super) enum Ending {
     /// The plan has no place for it any more.
     Removed,
+    /// The plan never had one.
+    Unknown,
     /// It is its turn in this rolling restart.
     Restart(Revision),
 }
@@ -34,23 +40,39 @@ pub(super) async fn supervise(site: &Site, folder: &Rc<Folder>, launcher: &Launc
     let mut running = BTreeMap::new();
     // Only the catalog's own word is a reason to restart.
     let mut is_fresh = false;
+    let founding = founding_in(&folder.path).filter(|_| !plan.is_founded());
+    // A machine that has lost its disk first tries to learn from the cluster whether it has a voter.
+    let mut may_start = plan.is_founded() || founding.is_some();
     let ending = loop {
-        converge(site, folder, launcher, &mut running);
+        if may_start {
+            converge(site, folder, launcher, &mut running);
+        }
+        if let Some(founding) = founding.as_ref().filter(|_| is_fresh && !plan.is_founded()) {
+            _ = site.in_session(async |meta| meta.execute(founding.clone()).map(Ok).await).await;
+            is_fresh = false;
+        }
         let restart = plan.restart_due(&name).filter(|_| is_fresh);
         let newer = tokio::select! {
             newer = next_plan(&site.host, &site.voters, is_fresh.then_some(plan.revision)) => newer,
-            restart = take_turn(site, launcher, restart) => break Ending::Restart(restart),
+            restart = take_turn(site, restart) => break Ending::Restart(restart),
+            () = site.host.sleep(QUORUM_PATIENCE), if !may_start => {
+                may_start = true;
+                continue;
+            }
         };
         if newer != plan
+            && newer.wanted.machine(&name).is_some()
             && let Err(error) = remember_plan(&folder.path, &newer)
         {
             tracing::warn!("cannot keep the plan for the next start: {error:#}");
         }
-        (plan, is_fresh) = (newer, true);
+        (plan, is_fresh, may_start) = (newer, true, true);
         if plan.wanted.duty_of(&name) == Duty::Removed {
             break Ending::Removed;
+        } else if plan.is_founded() && plan.wanted.machine(&name).is_none() {
+            break Ending::Unknown;
         }
-        site.set_config(launcher.founding.following(&plan));
+        site.follow(launcher, &plan);
     };
     drop(running);
     loop {
@@ -64,7 +86,7 @@ pub(super) async fn supervise(site: &Site, folder: &Rc<Folder>, launcher: &Launc
 /// Starts the processes that are lacking, and stops those that are not wanted. The others are left alone.
 fn converge(site: &Site, folder: &Rc<Folder>, launcher: &Launcher, running: &mut BTreeMap<String, Task>) {
     let mut before = std::mem::take(running);
-    for node in site.machine().nodes() {
+    for node in site.machine().nodes().filter(|node| node.role == Role::Meta || site.has_plan()) {
         let start = || {
             let (program, folder): (Program, _) = (launcher.program(site, node), folder.clone());
             site.host.spawn(async move { program.keep_running(&folder).await })

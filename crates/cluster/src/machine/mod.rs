@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use weir_catalog::plan::{Duty, Plan};
 use weir_meta::Voters;
@@ -29,10 +29,10 @@ pub(crate) use folder::{log_path, open_log};
 pub use gauge::Reading;
 use programs::Programs;
 pub use programs::digest_of;
-pub use site::{DISK_PATH, PROCESSES_PATH, Site, USAGE_PATH};
+pub use site::{DISK_PATH, FILE_PATH, PROCESSES_PATH, Site, USAGE_PATH};
 use supervisor::{Code, Program};
 
-use crate::config::{remember_plan, remembered_plan};
+use crate::config::{founding_in, remember_founding, remember_plan, remembered_plan};
 use crate::{Config, Machine, Node, Role};
 
 const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(60);
@@ -53,9 +53,9 @@ pub fn run(
     is_insecure: bool,
     console: impl AsyncFnOnce(Rc<Site>, TcpListener) -> Result<()>,
 ) -> Result<()> {
-    let founding = Config::load(config_path)?;
-    let plan = first_plan(&founding, name, dir)?;
-    let config = founding.following(&plan);
+    let file = Config::load(config_path)?;
+    let plan = first_plan(&file, name, dir)?;
+    let config = file.following(&plan);
     let machine = config.machine(name)?;
     if !is_insecure {
         config.check_exposure(machine)?;
@@ -65,8 +65,8 @@ pub fn run(
     if plan != remembered_plan(dir) {
         remember_plan(dir, &plan)?;
     }
-    let launcher =
-        Launcher { weir: std::env::current_exe()?, config_path: config_path.canonicalize()?, founding, is_insecure };
+    let launcher = Launcher { weir: std::env::current_exe()?, file };
+    let config_path = config_path.canonicalize()?;
 
     // A store opens a file for each extent in use, and a worker a socket for each other worker.
     let most_files = getrlimit(Resource::Nofile).maximum;
@@ -78,7 +78,7 @@ pub fn run(
             format!("cannot listen on {address}: stop what uses that port, or change `host` or `ports.console`")
         })?;
         tracing::info!("machine {name} is starting {} processes; its console is on {address}", machine.nodes().count());
-        let site = Rc::new(Site::new(&host, &config, machine, &folder.path, &launcher.weir));
+        let site = Rc::new(Site::new(&host, &launcher, &plan, name, &folder.path, config_path));
         tokio::select! {
             outcome = console(site.clone(), listener) => outcome.map(|()| None),
             ending = converge::supervise(&site, &folder, &launcher, plan) => Ok(Some(ending)),
@@ -89,21 +89,24 @@ pub fn run(
     match ending? {
         Some(Ending::Restart(restart)) => Err(restart::start_again(&launcher, restart)).context("cannot restart"),
         Some(Ending::Removed) => Err(removed(name)),
+        Some(Ending::Unknown) => {
+            bail!("the cluster has no machine {name}, whatever cluster.toml says: run `weir add {name}`")
+        }
         None => Ok(()),
     }
 }
 
 /// The plan to start with. Only a machine that was added, and has not yet heard of itself, needs a quorum for that.
-fn first_plan(founding: &Config, name: &str, dir: &Path) -> Result<Plan> {
+fn first_plan(file: &Config, name: &str, dir: &Path) -> Result<Plan> {
     let mut plan = remembered_plan(dir);
     if plan.wanted.machine(name).is_none()
-        && let Err(unknown) = founding.machine(name)
+        && let Err(unknown) = file.machine(name)
     {
         tracing::info!("asking the voters whether `{name}` was added");
-        let folder = founding.security.as_ref().map(|security| security.credentials.join(name));
+        let folder = file.security.as_ref().map(|security| security.credentials.join(name));
         let credentials = folder.as_deref().map(Credentials::load).transpose().with_context(|| unknown.to_string())?;
         let answer = real::run_as(".".as_ref(), credentials, async |host| {
-            let voters = Voters::new(&host, founding.id, &founding.addresses(Role::Meta));
+            let voters = Voters::new(&host, file.id, &file.addresses(Role::Meta));
             host.timeout(ADDED_PATIENCE, converge::next_plan(&host, &voters, None)).await
         });
         let Ok(answer) = answer else { bail!("{unknown}. If it was added, try again once the cluster has a quorum") };
@@ -123,7 +126,15 @@ fn removed(name: &str) -> anyhow::Error {
 pub fn format(config: &Config, name: &str, dir: &Path) -> Result<()> {
     let machine = config.machine(name)?;
     let folder = Folder::take(dir, config, machine)?;
+    ensure!(
+        !remembered_plan(dir).is_founded(),
+        "cannot format {}: its machine has run in a cluster. Just start it with `weir machine`",
+        dir.display()
+    );
     let Some(voter) = config.voter(machine) else { return Ok(()) };
+    if founding_in(dir).is_none() {
+        remember_founding(dir, &config.founding()?)?;
+    }
     real::run(&folder.path.join(Role::Meta.name()), async |host| weir_meta::format(&host, &voter).await)
         .with_context(|| format!("cannot format {}", dir.display()))
 }
@@ -131,23 +142,29 @@ pub fn format(config: &Config, name: &str, dir: &Path) -> Result<()> {
 /// What this machine's processes are started from.
 struct Launcher {
     weir: PathBuf,
-    config_path: PathBuf,
-    /// What that file held when this machine started.
-    founding: Config,
-    is_insecure: bool,
+    /// What `cluster.toml` held when this machine started.
+    file: Config,
 }
 
 impl Launcher {
+    /// The program that the job of `config` began with.
+    fn first_program(&self, config: &Config) -> PathBuf {
+        config.settings.job.clone().unwrap_or_else(|| self.weir.clone())
+    }
+
     fn program(&self, site: &Site, node: Node) -> Program {
-        let (Launcher { weir, config_path, .. }, config, machine) = (self, site.config(), site.machine());
+        let (Launcher { weir, .. }, config, machine) = (self, site.config(), site.machine());
         let role = node.role.name().into();
         if matches!(node.role, Role::Coordinator | Role::Worker) {
             let code = Code::Job(site.programs.clone(), Box::new(launch(&config, &machine, node)));
             return Program { node, code, arguments: vec![role] };
         }
-        let mut arguments = vec![role, "--config".into(), config_path.into(), "--name".into(), (&machine.name).into()];
-        arguments.extend(self.is_insecure.then(|| "--insecure".into()));
-        Program { node, code: Code::Weir(weir.into()), arguments }
+        let cluster = toml::to_string(&*config).expect("a description can always be written");
+        Program {
+            node,
+            code: Code::Weir(weir.into(), cluster),
+            arguments: vec![role, "--name".into(), (&machine.name).into()],
+        }
     }
 }
 

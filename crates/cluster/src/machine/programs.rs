@@ -3,6 +3,7 @@
 //! An upgrade names a program by its digest. Each machine keeps a copy of its own in `programs/DIGEST/`, so whatever
 //! later happens to the original changes nothing. A machine that has neither runs no part of the job, and says so.
 
+use std::cell::RefCell;
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -26,8 +27,8 @@ const ASKINGS: usize = 90;
 /// One machine's programs.
 pub(crate) struct Programs {
     folder: PathBuf,
-    /// Release 0. It is run where it lies.
-    first: PathBuf,
+    /// The one that the job began with. It is run where it lies.
+    pub(super) first: RefCell<PathBuf>,
     /// As last heard. Until then it is release 0, which the catalog fences if it is out of date.
     release: watch::Sender<Release>,
     expected: Notify,
@@ -41,7 +42,7 @@ type Stamp = (u64, u64, i64, i64, u64);
 impl Programs {
     pub fn new(dir: &Path, first: PathBuf) -> Programs {
         let (release, expected, hashed) = Default::default();
-        Programs { folder: dir.join("programs"), first, release, expected, hashed }
+        Programs { folder: dir.join("programs"), first: first.into(), release, expected, hashed }
     }
 
     /// Follows the catalog, and removes the copies that it no longer names.
@@ -94,7 +95,10 @@ impl Programs {
     /// The file to run for `release`, and what to tell it that it is.
     pub async fn find(&self, release: &Release) -> Result<(PathBuf, ProgramId)> {
         let (path, digest) = match &release.program {
-            None => (self.first.clone(), self.digest_of(&self.first).await?),
+            None => {
+                let first = self.first.borrow().clone();
+                (first.clone(), self.digest_of(&first).await?)
+            }
             Some(program) => {
                 let advice = || format!("put the program with the SHA-256 {} at {}", program.digest, program.path);
                 (self.keep(program).await.with_context(advice)?, program.digest.clone())

@@ -1,6 +1,6 @@
 //! A machine's turn in a rolling restart.
 //!
-//! The supervisor replaces itself with a new run of its program, and so takes up a new `cluster.toml` or a new file.
+//! The supervisor replaces itself with a new run of its program, and so takes up new addresses or a new build of Weir.
 
 use std::future::pending;
 use std::os::unix::process::CommandExt;
@@ -21,7 +21,7 @@ const CHECK_PAUSE: Duration = Duration::from_millis(300);
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 
 /// Returns when the machine should carry out `restart`. If it has done so, it passes the turn on instead.
-pub(super) async fn take_turn(site: &Site, launcher: &Launcher, restart: Option<Revision>) -> Revision {
+pub(super) async fn take_turn(site: &Site, restart: Option<Revision>) -> Revision {
     let Some(restart) = restart else { return pending().await };
     if std::env::var(RESTART_VARIABLE).is_ok_and(|done| done == restart.0.to_string()) {
         site.host.sleep(SETTLING).await;
@@ -32,7 +32,7 @@ pub(super) async fn take_turn(site: &Site, launcher: &Launcher, restart: Option<
         site.host.spawn(meta.leave()).detach();
         return pending().await;
     }
-    while let Err(error) = Config::load(&launcher.config_path) {
+    while let Err(error) = Config::load(&site.config_path) {
         tracing::error!("this machine holds up a rolling restart, since it would not start again: {error:#}");
         site.host.sleep(COMPLAINT_PAUSE).await;
     }

@@ -7,12 +7,13 @@ use std::rc::Rc;
 use futures::future::join_all;
 use tokio::sync::Semaphore;
 use weir_catalog::ledger::{Head, SurveyWaiting, Waiting};
+use weir_catalog::plan::Plan;
 use weir_meta::Voters;
 use weir_runtime::Host;
 
-use super::Programs;
 use super::disk::{DiskGauge, DiskReading};
 use super::gauge::{Gauge, Reading};
+use super::{Launcher, Programs};
 use crate::process::ProcessTable;
 use crate::status::{PROBE_PATIENCE, QUORUM_PATIENCE};
 use crate::{Config, Machine, Overview, Peers, Process, Role, Status};
@@ -23,6 +24,8 @@ pub const PROCESSES_PATH: &str = "/processes.json";
 pub const USAGE_PATH: &str = "/usage.json";
 /// Where it tells how full and how slow its disk is.
 pub const DISK_PATH: &str = "/disk.json";
+/// Where it tells what its `cluster.toml` says in vain.
+pub const FILE_PATH: &str = "/file.json";
 const MOST_QUESTIONS: usize = 2;
 
 /// The machine that this process supervises. It lives on the supervisor's thread, and works only when asked.
@@ -38,6 +41,9 @@ pub struct Site {
     pub(crate) programs: Rc<Programs>,
     /// Bounds the processes that answer questions about the job's state.
     pub(crate) asking: Semaphore,
+    pub(super) config_path: PathBuf,
+    /// The last that it has heard of.
+    plan: RefCell<Plan>,
     config: RefCell<Rc<Config>>,
     name: String,
     /// Those of its processes when they were last listed. While all still run, there is no need to search for more.
@@ -49,16 +55,26 @@ pub struct Site {
 }
 
 impl Site {
-    pub(super) fn new(host: &Host, config: &Config, machine: &Machine, dir: &Path, weir: &Path) -> Site {
+    pub(super) fn new(
+        host: &Host,
+        launcher: &Launcher,
+        plan: &Plan,
+        name: &str,
+        dir: &Path,
+        config_path: PathBuf,
+    ) -> Site {
+        let config = launcher.file.following(plan);
         Site {
             host: host.clone(),
             dir: dir.to_owned(),
             voters: Voters::new(host, config.id, &config.addresses(Role::Meta)),
             peers: Peers::new(host),
-            programs: Rc::new(Programs::new(dir, config.settings.job.as_deref().unwrap_or(weir).to_owned())),
+            programs: Rc::new(Programs::new(dir, launcher.first_program(&config))),
             asking: Semaphore::new(MOST_QUESTIONS),
-            config: RefCell::new(Rc::new(config.clone())),
-            name: machine.name.clone(),
+            config_path,
+            plan: RefCell::new(plan.clone()),
+            config: RefCell::new(Rc::new(config)),
+            name: name.to_owned(),
             pids: RefCell::default(),
             gauge: RefCell::new(Gauge::new()),
             disk: Rc::default(),
@@ -71,8 +87,20 @@ impl Site {
         self.config.borrow().clone()
     }
 
-    pub(super) fn set_config(&self, config: Config) {
+    pub(super) fn follow(&self, launcher: &Launcher, plan: &Plan) {
+        let config = launcher.file.following(plan);
+        self.programs.first.replace(launcher.first_program(&config));
         self.config.replace(Rc::new(config));
+        self.plan.replace(plan.clone());
+    }
+
+    pub(super) fn has_plan(&self) -> bool {
+        self.plan.borrow().is_founded()
+    }
+
+    /// What its `cluster.toml` says in vain just now, in words.
+    pub fn stale_parts(&self) -> Vec<String> {
+        Config::stale_parts(&self.config_path, &self.plan.borrow())
     }
 
     /// This machine's part of it.

@@ -15,7 +15,7 @@ use weir_allocator::HEAP_TUNING;
 
 use super::Programs;
 use super::folder::{Folder, open_log};
-use crate::config::Node;
+use crate::config::{Config, Node};
 use crate::process::NODE_VARIABLE;
 
 const FIRST_DELAY: Duration = Duration::from_millis(100);
@@ -32,7 +32,8 @@ pub(super) struct Program {
 
 /// What it runs.
 pub(super) enum Code {
-    Weir(PathBuf),
+    /// With the cluster's description.
+    Weir(PathBuf, String),
     /// Whichever program is the job's at the time.
     Job(Rc<Programs>, Box<Launch>),
 }
@@ -41,17 +42,19 @@ impl Program {
     /// Runs the program again whenever it ends. Cancelling kills it.
     pub async fn keep_running(&self, folder: &Folder) {
         match &self.code {
-            Code::Weir(path) => self.repeat(async || self.run_once(folder, path, None).await).await,
+            Code::Weir(path, cluster) => {
+                self.repeat(async || self.run_once(folder, path, (Config::VARIABLE, cluster)).await).await
+            }
             Code::Job(programs, launch) => loop {
                 let release = programs.release();
                 let run = async || {
                     let ((path, program), mut launch) = (programs.find(&release).await?, Launch::clone(launch));
-                    launch.settings.program = program;
-                    self.run_once(folder, &path, Some(launch)).await
+                    launch.program = program;
+                    self.run_once(folder, &path, (Launch::VARIABLE, &launch.to_variable())).await
                 };
                 tokio::select! {
                     biased;
-                    () = programs.superseded(release.id) => tracing::info!("upgrading {}", self.node.name()),
+                    () = programs.superseded(release.id) => tracing::info!("restarting {} for a new release", self.node.name()),
                     () = self.repeat(run) => {}
                 }
             },
@@ -76,7 +79,7 @@ impl Program {
         }
     }
 
-    async fn run_once(&self, folder: &Folder, path: &Path, launch: Option<Launch>) -> Result<ExitStatus> {
+    async fn run_once(&self, folder: &Folder, path: &Path, (variable, told): (&str, &str)) -> Result<ExitStatus> {
         let name = self.node.name();
         let home = folder.path.join(&name);
         std::fs::create_dir_all(&home)?;
@@ -84,7 +87,7 @@ impl Program {
 
         let mut command = Command::new(path);
         command.args(&self.arguments).current_dir(home).env(NODE_VARIABLE, &name).kill_on_drop(true);
-        command.envs(launch.map(|launch| (Launch::VARIABLE, launch.to_variable())));
+        command.env(variable, told);
         if std::env::var_os(HEAP_TUNING.0).is_none() {
             command.env(HEAP_TUNING.0, HEAP_TUNING.1);
         }

@@ -1,6 +1,7 @@
 //! How a cluster is doing. A report needs no quorum: it then says what it cannot know.
 
 mod catalog;
+mod files;
 mod problems;
 mod show;
 
@@ -16,6 +17,7 @@ use weir_meta::{VoterStatus, Voters};
 use weir_runtime::{Address, Host};
 
 use self::catalog::read_catalog;
+use self::files::stale_files;
 use self::problems::{explain_no_quorum, explain_waiting};
 use crate::machine::PROCESSES_PATH;
 use crate::{Config, Diagnosis, Machine, Overview, Peers, Process, Role};
@@ -118,6 +120,7 @@ impl Status {
             None => processes_of(host, &peers, machine, &known).await,
         }))
         .await;
+        let stale_files = stale_files(host, &peers, config.machines.iter().zip(&lists)).await;
         let job = job.and_then(|(machine, report)| Some((config.machine(&machine.name).ok()?, report)));
         let job = if job.is_none() && has_new_coordinator(config, &asked) {
             ask_coordinators(host, config).await
@@ -161,6 +164,7 @@ impl Status {
             }
             status.examine_stores(&catalog.stores);
         }
+        status.problems.extend(stale_files);
         if status.awaits_import {
             status.problems.extend(catalog.as_ref().map(|catalog| explain_waiting(&catalog.import)));
         } else if config.workers() > 0 {

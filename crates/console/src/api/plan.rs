@@ -1,13 +1,20 @@
-//! Changes of the cluster's shape.
+//! Changes of the cluster's shape and of its settings.
+
+use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::extract::State;
 use weir_cluster::changes::{self, Progress, Request};
+use weir_cluster::settings::{self, Changed, Set};
 
 use crate::{Body, Bridge, Reply, Routes};
 
 pub(super) fn routes(routes: Routes) -> Routes {
-    routes.read("/api/plan", progress).change("/api/changes", submit)
+    routes
+        .read("/api/plan", progress)
+        .change("/api/changes", submit)
+        .read("/api/settings", list)
+        .change("/api/settings/set", set)
 }
 
 async fn progress(State(bridge): State<Bridge>) -> Reply<Progress> {
@@ -16,4 +23,12 @@ async fn progress(State(bridge): State<Bridge>) -> Reply<Progress> {
 
 async fn submit(State(bridge): State<Bridge>, Body(request): Body<Request>) -> Reply<()> {
     Ok(Json(bridge.ask(async move |site| changes::submit(&site, request).await).await??))
+}
+
+async fn list(State(bridge): State<Bridge>) -> Reply<BTreeMap<String, serde_json::Value>> {
+    Ok(Json(bridge.ask(async |site| settings::list(&site).await).await??))
+}
+
+async fn set(State(bridge): State<Bridge>, Body(request): Body<Set>) -> Reply<Changed> {
+    Ok(Json(bridge.ask(async move |site| settings::set(&site, request).await).await??))
 }

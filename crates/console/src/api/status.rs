@@ -2,13 +2,13 @@
 
 use axum::Json;
 use axum::extract::State;
-use weir_cluster::machine::{PROCESSES_PATH, Reading, USAGE_PATH};
+use weir_cluster::machine::{FILE_PATH, PROCESSES_PATH, Reading, USAGE_PATH};
 use weir_cluster::{Process, Status};
 
 use crate::{Bridge, Reply, Routes};
 
 pub(super) fn routes(routes: Routes) -> Routes {
-    routes.read("/status.json", status).read(PROCESSES_PATH, processes).read(USAGE_PATH, usage)
+    routes.read("/status.json", status).read(PROCESSES_PATH, processes).read(USAGE_PATH, usage).read(FILE_PATH, file)
 }
 
 async fn status(State(bridge): State<Bridge>) -> Reply<Status> {
@@ -21,4 +21,8 @@ async fn processes(State(bridge): State<Bridge>) -> Reply<Vec<Process>> {
 
 async fn usage(State(bridge): State<Bridge>) -> Reply<Reading> {
     bridge.ask(async |site| site.usage()).await.map(Json)
+}
+
+async fn file(State(bridge): State<Bridge>) -> Reply<Vec<String>> {
+    bridge.ask(async |site| site.stale_parts()).await.map(Json)
 }

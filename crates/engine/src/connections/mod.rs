@@ -13,7 +13,7 @@ pub use self::s3::S3;
 
 /// The outside systems that a job uses. For each that is left out, it uses the built-in part.
 ///
-/// These appear on command lines, so they hold no secrets: only the paths of files that do.
+/// `weir settings` shows these, so they hold no secrets: only the paths of files that do.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Connections {

@@ -61,6 +61,7 @@ impl Committer {
         }
 
         for (name, sink) in &self.job.sinks {
+            manifest.admit_sink(name, &**sink)?;
             sink.fence(generation).await.with_context(|| format!("cannot open the sink `{name}`"))?;
         }
         faults::crash_point("coordinator-after-fence");

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use weir_runtime::Host;
 
 use super::machine::Event;
@@ -33,13 +33,8 @@ impl Inputs {
         for (name, source) in &self.sources {
             let failure = || format!("cannot open the source `{name}`");
             let identity = source.identity().await.with_context(failure)?;
+            checkpoint.check_source(name, identity.as_ref())?;
             if let Some(offsets) = checkpoint.offsets.get_mut(name) {
-                ensure!(
-                    checkpoint.identities.get(name) == identity.as_ref(),
-                    "the source `{name}` is not the one that the job has read: it was deleted and made again, or it \
-                     lies in another system. Nothing was read from it. Lead the job back to the old one, or start \
-                     over in a new cluster"
-                );
                 for (&partition, &beginning) in self.added.borrow().get(name).into_iter().flatten() {
                     offsets.entry(partition).or_insert(beginning);
                 }

@@ -101,6 +101,18 @@ pub trait Sink: 'static {
         Ok(())
     }
 
+    /// Tells this kind of store from any that could take its place under the same name. Checkpoints keep it, and the
+    /// job stops if it changes.
+    fn identity(&self) -> Option<String> {
+        None
+    }
+
+    /// Before the job is led to this store by another address: fails unless it is the one that has the job's output up
+    /// to `latest`, of which the last epoch may still be pre-committed. It must change nothing.
+    async fn check_holds(&self, _latest: Epoch) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// On the coordinator: refuses every later pre-commit of a generation before `generation`.
     async fn fence(&self, generation: Generation) -> anyhow::Result<()>;
 

@@ -5,6 +5,7 @@
 mod export;
 mod lookup;
 mod requests;
+mod systems;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,7 +16,8 @@ use weir_catalog::job::{Checkpoint, Epoch, Generation, LatestCheckpoint, ListSav
 
 pub use self::export::{Export, Origin};
 pub use self::lookup::{Found, FoundEntry, FoundState, Lookup, look_up};
-pub use self::requests::{take_savepoint, upgrade};
+pub use self::requests::{change_settings, settings, take_savepoint, upgrade};
+pub use self::systems::{Systems, check_systems};
 use crate::checkpoint::Manifest;
 pub use crate::dataflow::Entry;
 use crate::dataflow::{Context, Dataflow};
@@ -43,16 +45,21 @@ pub struct Fit {
 pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<String>) -> Result<Fit> {
     let program = Program::new(environment, job)?;
     let fit = with_latest(environment, async |latest| {
-        let Some((checkpoint, generation)) = latest else { return Ok(Fit::default()) };
-        let changes = read(environment, checkpoint).await?.layout.admit(&program.layout, drops);
-        let changes = changes.with_context(|| misfit(checkpoint.epoch))?;
-        Ok(Fit { generation: Some(generation), changes, ..Fit::default() })
+        let Some((checkpoint, generation)) = latest else { return Ok(Default::default()) };
+        let manifest = read(environment, checkpoint).await?;
+        let changes = manifest.layout.admit(&program.layout, drops).with_context(|| misfit(checkpoint.epoch))?;
+        Ok((Fit { generation: Some(generation), changes, ..Fit::default() }, manifest))
     });
-    let fit = fit.await?;
+    let (fit, mut manifest) = fit.await?;
+    let outline = &program.dataflow.outline;
+    for (name, source) in outline.sources.iter().filter(|(name, _)| fit.changes.added.contains(*name)) {
+        let unfit = || format!("Nothing was changed, since this program could not read the source `{name}`");
+        source.identity().await.with_context(unfit)?;
+    }
     // A sink also remembers tables that no checkpoint names any more.
-    for (name, sink) in &program.dataflow.outline.sinks {
+    for (name, sink) in &outline.sinks {
         let unfit = || format!("Nothing was changed, since this program could not write to the sink `{name}`");
-        sink.check().await.with_context(unfit)?;
+        systems::check_sink(&mut manifest, name, &**sink).await.with_context(unfit)?;
     }
     Ok(Fit { sinks: program.layout.sinks, ..fit })
 }

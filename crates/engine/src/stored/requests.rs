@@ -1,10 +1,13 @@
-//! Asking for an upgrade or a savepoint. Each is one command, so the asker may die at any moment.
+//! Asking for an upgrade, new settings or a savepoint. Each is one command, so the asker may die at any moment.
 
 use anyhow::{Context, Result};
-use weir_catalog::job::{ListSavepoints, Program, Refusal, ReleaseId, Savepoint, TakeSavepoint, Upgrade};
+use weir_catalog::job::{
+    Generation, LatestCheckpoint, ListSavepoints, Program, Refusal, ReleaseId, Savepoint, TakeSavepoint, Upgrade,
+};
+use weir_catalog::settings::{ChangeSettings, Overtaken, ReadSettings, Settings};
 use weir_meta::Meta;
 
-use super::{ATTEMPTS, Changes, Fit};
+use super::{ATTEMPTS, Changes, Fit, Systems};
 
 /// Makes `program` the job's next, if `check` finds that it [fits](super::check_fit). Otherwise nothing changes.
 pub async fn upgrade(
@@ -20,6 +23,42 @@ pub async fn upgrade(
         }
     }
     Err(Refusal::CheckedAnother.into())
+}
+
+/// The cluster's settings. This waits until it has been founded.
+pub async fn settings(meta: &Meta) -> Settings {
+    let mut settings = meta.query(ReadSettings).await;
+    loop {
+        match settings {
+            Some(settings) => return settings,
+            None => settings = meta.watch(ReadSettings, &None).await,
+        }
+    }
+}
+
+/// Replaces the settings with what `edit` makes of them, and gives the old ones and the new.
+///
+/// If they name other outside systems, [`check`](super::check_systems) has to pass first. Otherwise nothing changes.
+pub async fn change_settings(
+    meta: &Meta,
+    edit: impl Fn(&Settings) -> Result<Settings>,
+    check: impl AsyncFn(&Settings, Systems) -> Result<Option<Generation>>,
+) -> Result<(Settings, Settings)> {
+    for _ in 0..ATTEMPTS {
+        let from = settings(meta).await;
+        let to = edit(&from).context("nothing was changed")?;
+        let [old, new] = [&from, &to].map(|settings| crate::Settings::from_catalog(settings).1);
+        let systems =
+            Systems { sources: old.kafka != new.kafka, sinks: old.postgres != new.postgres, bucket: old.s3 != new.s3 };
+        let fits = match systems == Systems::default() {
+            true => meta.query(LatestCheckpoint).await.map(|(_, generation)| generation),
+            false => check(&to, systems).await.context("nothing was changed")?,
+        };
+        if meta.execute(ChangeSettings { from: from.clone(), to: to.clone(), fits }).await.is_ok() {
+            return Ok((from, to));
+        }
+    }
+    Err(Overtaken.into())
 }
 
 /// Asks for a savepoint, and waits for its checkpoint.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use weir_catalog::ledger::{Abandon, Claims, Refusal, Retention, SetRetention};
+use weir_catalog::ledger::{Abandon, Claims, Refusal};
 use weir_meta::Meta;
 use weir_runtime::Host;
 use weir_runtime::faults::reached;
@@ -36,8 +36,6 @@ pub type Offload = Arc<dyn Fn(Box<dyn FnOnce() + Send>) + Send + Sync>;
 /// How the ledger is maintained.
 #[derive(Clone)]
 pub struct Settings {
-    /// How long changes are kept. The process that started last decides.
-    pub retention: Retention,
     /// The mean time between two looks for work.
     pub period: Duration,
     /// Where to decode and encode. Without it that is done on the host's thread, some milliseconds at a time.
@@ -46,13 +44,12 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { retention: Retention::default(), period: Duration::from_secs(3), offload: None }
+        Self { period: Duration::from_secs(3), offload: None }
     }
 }
 
 /// Does this process's share of the ledger's maintenance, for as long as the process lives.
 pub async fn maintain(host: Host, meta: Meta, store: Store, settings: Settings) {
-    meta.execute(SetRetention(settings.retention)).await;
     let reader = Reader::new(host.clone(), meta.clone(), store.clone());
     let maintainer = Rc::new(Maintainer { host, meta, store, settings, appenders: RefCell::default() });
     let slots = Arc::new(Semaphore::new(MOST_AT_ONCE));

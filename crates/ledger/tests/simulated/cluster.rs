@@ -34,13 +34,11 @@ impl Cluster {
     pub async fn start(simulation: &Simulation, machines: usize, kept_epochs: Option<u32>) -> Cluster {
         let base = Rc::new(SimulatedCluster::start(simulation, machines).await);
         let cluster = Cluster { machines: base.machines.clone(), base };
+        let ledger = Retention { epochs: kept_epochs, ..Retention::default() };
+        cluster.base.found(weir_catalog::settings::Settings { ledger, ..Default::default() }).await;
         for machine in &cluster.machines {
-            let settings = Settings {
-                retention: Retention { epochs: kept_epochs, ..Retention::default() },
-                ..Settings::default()
-            };
             cluster.run_role(machine, "ledger", Role::Ledger, async move |host, meta| {
-                weir_ledger::maintain(host.clone(), meta.clone(), Store::new(host, meta), settings.clone()).await;
+                weir_ledger::maintain(host.clone(), meta.clone(), Store::new(host, meta), Settings::default()).await;
             });
         }
         simulation.sleep(SECOND).await;

@@ -118,7 +118,7 @@ async fn validate(
     }
     guest.allowance.charge(batch.bytes().len());
     let mut expansion = Expansion::new(broker, guest, &batch);
-    let mut validation = Validation::begin(&mut expansion.reader, &batch, broker.settings.max_record_bytes)?;
+    let mut validation = Validation::begin(&mut expansion.reader, &batch, broker.limits().max_record_bytes)?;
     expansion.run(|reader| validation.step(reader)).await?;
     let max_timestamp = validation.max_timestamp();
     let sequence = batch.sequence().map(|sent| Sequence {

@@ -38,7 +38,7 @@ pub(super) async fn describe(
         described.with_host(text(&up.address.host)).with_port(up.address.port.into())
     });
     Ok(MetadataResponse::default()
-        .with_cluster_id(Some(text(format_args!("weir-{:016x}", broker.meta.realm().0))))
+        .with_cluster_id(Some(text(broker.meta.cluster().log_id())))
         .with_controller_id(BrokerId(view.brokers_up().next().map_or(-1, |first| first.id.0)))
         .with_brokers(brokers.collect())
         .with_topics(names.into_iter().map(|name| describe_topic(&view, name)).collect()))
@@ -141,7 +141,7 @@ fn check_options(topic: &CreatableTopic) -> Result<(), Failure> {
         | ("min.insync.replicas", Some("1" | "2")) => Ok(()),
         (name, _) => {
             let message =
-                format!("`{name:.100}` cannot be set so for one topic; leave it out. Limits are in cluster.toml");
+                format!("`{name:.100}` cannot be set so for one topic; leave it out. `weir settings` shows the limits");
             Err(Failure::new(ErrorCode::InvalidConfig, message))
         }
     })

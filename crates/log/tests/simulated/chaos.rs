@@ -7,7 +7,7 @@ use std::{rc::Rc, time::Duration};
 use weir_kafka::{
     BatchReader, Client, Compression, Consumer, ConsumerSettings, Position, Producer, ProducerSettings, Receipt,
 };
-use weir_log::{Retention, Settings};
+use weir_log::{LogLimits, LogPolicy, Retention, Settings};
 use weir_simulator::{Campaign, DiskFaults, NetworkFaults, Simulation, check_seeds};
 
 use crate::world::*;
@@ -52,8 +52,8 @@ fn planted_bugs_are_caught() {
 }
 
 async fn story(simulation: Simulation) {
-    let adjust = random_settings(&simulation);
-    let world = Rc::new(World::start(&simulation, simulation.pick(&[1, 4, 11]), adjust).await);
+    let (policy, limits, adjust) = random_settings(&simulation);
+    let world = Rc::new(World::start_with(&simulation, simulation.pick(&[1, 4, 11]), policy, limits, adjust).await);
     let starts: Vec<_> = world.partitions.iter().map(|partition| (partition.clone(), 0)).collect();
     world.client.commit_offsets("hold:story", &starts).await.unwrap();
 
@@ -71,7 +71,7 @@ async fn story(simulation: Simulation) {
     check(&world, &record).await;
 }
 
-fn random_settings(simulation: &Simulation) -> impl Fn(&mut Settings) + use<> {
+fn random_settings(simulation: &Simulation) -> (LogPolicy, LogLimits, impl Fn(&mut Settings) + use<>) {
     let retention = [
         Retention::default(),
         Retention { age_ms: 5_000, bytes: u64::MAX },
@@ -81,12 +81,15 @@ fn random_settings(simulation: &Simulation) -> impl Fn(&mut Settings) + use<> {
     let (tail_bytes, flush_bytes) = (simulation.pick(&[0, 2_000, 1 << 20]), simulation.pick(&[500, 1 << 20]));
     let roll_bytes = simulation.pick(&[20_000, 1 << 28]);
     let (busy_bytes, calm_ms) = (simulation.pick(&[0, 0, 2_000, 1 << 30]), simulation.pick(&[100, 6_000]));
-    move |settings| {
-        (settings.busy_bytes, settings.policy.calm_ms) = (busy_bytes, calm_ms);
-        (settings.policy.retention, settings.policy.page_entries) = (retention, page_entries);
+    let adjust = move |settings: &mut Settings| {
         (settings.tail_bytes, settings.flush_bytes, settings.extents.roll_bytes) =
             (tail_bytes, flush_bytes, roll_bytes);
-    }
+    };
+    (
+        LogPolicy { retention, page_entries, calm_ms, ..LogPolicy::default() },
+        LogLimits { busy_bytes, ..LogLimits::default() },
+        adjust,
+    )
 }
 
 fn new_client(world: &World) -> Client {

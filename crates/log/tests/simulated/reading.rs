@@ -1,14 +1,19 @@
 use std::time::Duration;
 
 use weir_kafka::{Consumer, ConsumerSettings, Error, Position};
-use weir_log::{Retention, Settings};
+use weir_log::{LogLimits, LogPolicy, Retention, Settings};
 use weir_simulator::{Simulation, check_seeds, try_simulate};
 
 use crate::world::*;
 
 /// Makes a short log look like a long one: a deep index, many extents, and nothing in memory.
-fn shrink(settings: &mut Settings) {
-    (settings.policy.page_entries, settings.tail_bytes, settings.extents.roll_bytes) = (3, 0, 20_000);
+async fn shrunken(simulation: &Simulation, retention: Retention, adjust: impl Fn(&mut Settings)) -> World {
+    let policy = LogPolicy { retention, page_entries: 3, ..LogPolicy::default() };
+    let shrink = |settings: &mut Settings| {
+        (settings.tail_bytes, settings.extents.roll_bytes) = (0, 20_000);
+        adjust(settings);
+    };
+    World::start_with(simulation, 1, policy, LogLimits::default(), shrink).await
 }
 
 /// Writes each number as a record with ten times that as its timestamp, in a flush of its own.
@@ -26,7 +31,7 @@ fn texts(numbers: std::ops::Range<i64>) -> Vec<String> {
 #[test]
 fn every_offset_and_timestamp_is_found_through_the_index() {
     check_seeds(0..4, async |simulation| {
-        let world = World::start(&simulation, 1, shrink).await;
+        let world = shrunken(&simulation, Retention::default(), |_| {}).await;
         write_numbers(&world, 0..100).await;
         for number in 0..100 {
             let settings = ConsumerSettings { max_bytes: simulation.pick(&[1, 300, 1 << 20]), ..Default::default() };
@@ -74,12 +79,8 @@ fn a_consumer_without_partitions_waits() {
 }
 
 async fn hold_retention_back(simulation: Simulation) {
-    let world = World::start(&simulation, 1, |settings| {
-        shrink(settings);
-        settings.policy.retention = Retention { age_ms: 60_000, ..Retention::default() };
-        settings.extents.roll_age = seconds(30);
-    })
-    .await;
+    let retention = Retention { age_ms: 60_000, ..Retention::default() };
+    let world = shrunken(&simulation, retention, |settings| settings.extents.roll_age = seconds(30)).await;
     let commit =
         async |group, offset| world.client.commit_offsets(group, &[(world.partitions[0].clone(), offset)]).await;
     commit("hold:job", 0).await.unwrap();
@@ -116,4 +117,17 @@ fn retention_deletes_old_records_but_never_passes_a_hold() {
         hold_retention_back(simulation).await
     });
     assert!(planted.is_err());
+}
+
+#[test]
+fn a_client_takes_nothing_from_the_brokers_of_another_cluster() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let count = async |id: &str| {
+            let client = world.client.clone().only_of_cluster(id);
+            client.at_most(seconds(10), client.partition_count(TOPIC)).await.map_err(|error| error.to_string())
+        };
+        assert_eq!(count(&world.cluster.meta.cluster().log_id()).await, Ok(1));
+        assert!(count("another").await.unwrap_err().contains("of another cluster"));
+    });
 }

@@ -10,7 +10,7 @@ use weir_kafka::{
     BatchBuilder, BatchReader, Client, Compression, Connection, Consumer, ConsumerSettings, Error, ErrorCode, Position,
     Sequence, TopicPartition,
 };
-use weir_log::{Settings, SimulatedBrokers};
+use weir_log::{LogLimits, LogPolicy, Settings, SimulatedBrokers};
 use weir_simulator::{Machine, Simulation};
 use weir_store::SimulatedCluster;
 
@@ -26,7 +26,18 @@ pub struct World {
 
 impl World {
     pub async fn start(simulation: &Simulation, partitions: i32, adjust: impl Fn(&mut Settings)) -> World {
+        World::start_with(simulation, partitions, LogPolicy::default(), LogLimits::default(), adjust).await
+    }
+
+    pub async fn start_with(
+        simulation: &Simulation,
+        partitions: i32,
+        log: LogPolicy,
+        log_limits: LogLimits,
+        adjust: impl Fn(&mut Settings),
+    ) -> World {
         let cluster = SimulatedCluster::start(simulation, 5).await;
+        cluster.found(weir_catalog::settings::Settings { log, log_limits, ..Default::default() }).await;
         let brokers = SimulatedBrokers::start(simulation, &cluster.voters, &cluster.machines, adjust);
         let client = Client::new(&simulation.host(), brokers.addresses());
         client.create_topic(TOPIC, partitions).await.unwrap();

@@ -50,7 +50,11 @@ impl Bucket {
             match self.insist("read from", range.end - range.start, || self.objects.get(&name, range.clone())).await {
                 Some(stored) if request.is_met_by(&stored) || planted("bucket-skips-checksum") => return Ok(stored),
                 Some(_) => reached("bucket-gave-damaged-bytes"),
-                None => return Err(self.loss(request.object, "is missing. Put it back, or correct `[s3]`").await),
+                None => {
+                    return Err(self
+                        .loss(request.object, "is missing. Put it back, or correct the setting `s3`")
+                        .await);
+                }
             }
         }
         Err(self.loss(request.object, "is damaged. Put a sound copy back").await)

@@ -39,6 +39,7 @@ impl Cluster {
     ) -> Cluster {
         let machines = VOTERS + workers.div_ceil(WORKERS_PER_MACHINE);
         let base = SimulatedCluster::start_with(simulation, weir_store::Settings::new(machines, ZONES)).await;
+        base.found(settings.to_catalog(&Default::default())).await;
         let cluster = Cluster { simulation: simulation.clone(), base, coordinator: simulation.machine("coordinator") };
         let job = Job::new(move |pipeline| crate::job::lay_out(pipeline, records_a_second));
         let launch = |machine: &Machine, role, index: usize, port| {
@@ -46,8 +47,8 @@ impl Cluster {
             let launch = Launch {
                 identity,
                 kafka: Vec::new(),
-                settings: settings.clone(),
-                connections: Default::default(),
+                workers: settings.workers,
+                program: Default::default(),
                 credentials: None,
             };
             let job = job.clone();

@@ -165,9 +165,10 @@ async fn gather(built: &mut mpsc::Receiver<Result<BuiltShare>>, shares: usize) -
 /// Runs `work` on this thread, in a session of its own. Leaving it frees whatever was written and not published.
 pub(crate) fn in_session<T>(launch: &Launch, work: impl AsyncFnOnce(&Environment) -> Result<T>) -> Result<T> {
     launch.on_host(async |host: Host| {
-        let joining = host.timeout(JOINING_PATIENCE, Meta::join(&host, launch.identity.clone()));
-        let meta = joining.await.context("cannot reach the cluster: see `weir status`")?;
-        let environment = launch.environment(&host, meta.clone());
+        let joining = async { launch.environment(&host, Meta::join(&host, launch.identity.clone()).await).await };
+        let joining = host.timeout(JOINING_PATIENCE, joining);
+        let environment = joining.await.context("cannot reach the cluster: see `weir status`")?;
+        let meta = environment.meta.clone();
         let outcome = tokio::select! {
             biased;
             outcome = AssertUnwindSafe(work(&environment)).catch_unwind() => {

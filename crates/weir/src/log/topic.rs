@@ -53,6 +53,21 @@ impl<Decode> Topic<Decode> {
         offsets.iter().map(|(&number, &offset)| (TopicPartition::new(&self.name, number as i32), offset)).collect()
     }
 
+    /// The id of Weir's own log, which never deletes a topic. A client that insists on none is a test's.
+    fn built_in_identity(&self) -> Option<String> {
+        self.client.cluster_id().map(str::to_owned)
+    }
+
+    /// All processes of a generation have the same settings, so the coordinator's source is of this one's kind.
+    pub(super) fn insist_on_identity(&self, identity: &str) {
+        match self.home {
+            Home::BuiltIn { .. } => {
+                assert_eq!(self.built_in_identity().as_deref(), Some(identity), "another log's offsets")
+            }
+            Home::Outside { .. } => self.id.set(Some(identity.parse().expect("the offsets are a Kafka topic's"))),
+        }
+    }
+
     /// Weir's own log is waited for in silence, since `weir status` knows how it is.
     async fn ask<T>(&self, question: impl Future<Output = Result<T, Error>>) -> anyhow::Result<T> {
         if let Home::BuiltIn { .. } = self.home {
@@ -118,7 +133,7 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
 
     async fn identity(&self) -> anyhow::Result<Option<String>> {
         if let Home::BuiltIn { .. } = self.home {
-            return Ok(None);
+            return Ok(self.built_in_identity());
         }
         let metadata = self.ask(self.client.metadata(&[&self.name])).await?;
         if !metadata.leaders.contains_key(&self.name) {

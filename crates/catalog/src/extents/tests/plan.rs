@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use super::*;
 use crate::job::{BeginGeneration, ClaimJob};
 use crate::plan::{self, ChangePlan, Duty, Enact, Plan, PlannedMachine, Refusal, Restarted};
+use crate::settings::Found;
 
 impl Fixture {
-    /// Asks as a machine would whose `cluster.toml` is as it was founded: one worker on each, and three voters.
+    /// Asks of a cluster that was founded with one worker on each machine, and three voters. Founding again does nothing.
     fn ask(&mut self, change: plan::Change) -> Result<Plan, Refusal> {
         let founded = |(_, store): (StoreId, &Store)| PlannedMachine {
             name: store.machine.clone(),
@@ -18,15 +19,16 @@ impl Fixture {
             most_workers: 10,
             ..PlannedMachine::default()
         };
-        let roster = self.catalog.extents.each_store().map(founded).collect();
-        self.execute(self.stores[0], ChangePlan { roster, change })
+        let machines = self.catalog.extents.each_store().map(founded).collect();
+        self.execute(self.stores[0], Found { machines, settings: Default::default() });
+        self.execute(self.stores[0], ChangePlan(change))
     }
 
     /// Adds a machine in a zone of its own, which has not started yet.
     fn add(&mut self, machine: usize) -> PlannedMachine {
-        let (name, zone, description) = (machine.to_string(), machine.to_string(), Some(String::new()));
+        let (name, zone) = (machine.to_string(), machine.to_string());
         let roles = [Role::Store, Role::Coordinator].into();
-        let new = PlannedMachine { name, zone, roles, description, ..PlannedMachine::default() };
+        let new = PlannedMachine { name, zone, roles, ..PlannedMachine::default() };
         self.ask(plan::Change::Add(new.clone())).unwrap();
         new
     }
@@ -173,7 +175,7 @@ fn an_added_machine_counts_for_copies_only_once_its_store_has_joined() {
     let new = fixture.add(1);
     let plan = fixture.ask(plan::Change::Add(new.clone())).unwrap();
     assert_eq!((plan.wanted.duty_of("1"), fixture.catalog.extents.layout.copies()), (Duty::Serving, 1));
-    let twin = PlannedMachine { description: Some("other".into()), ..new };
+    let twin = PlannedMachine { description: "other".into(), ..new };
     assert_eq!(fixture.ask(plan::Change::Add(twin)), Err(Refusal::NameTaken("1".into())));
 
     let store = fixture.register(1, 1, Role::Store, 0);

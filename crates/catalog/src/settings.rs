@@ -1,0 +1,122 @@
+//! All that the cluster's processes must agree on.
+//!
+//! This is the settings' only home. They are written by [`Found`], once, and then only by [`ChangeSettings`]. No process
+//! brings any of its own when it starts, so a machine that comes back with an old file changes nothing.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_runtime::faults::{planted, reached};
+
+use crate::job::Generation;
+use crate::log::{LogLimits, LogPolicy};
+use crate::plan::{Plan, PlannedMachine};
+use crate::{Catalog, Command, Context, Query, ledger};
+
+/// The settings of a cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// How much the log keeps, and the shape of its index.
+    pub log: LogPolicy,
+    /// What brokers take.
+    pub log_limits: LogLimits,
+    /// How long the ledger keeps changes.
+    pub ledger: ledger::Retention,
+    /// The time between checkpoints. A running job takes up a new one at once.
+    pub interval: Duration,
+    /// The path of the program that the job began with, unless that is the billing job.
+    pub first_program: Option<String>,
+    /// What the job's processes read when they start, in the engine's own form. It names the outside systems.
+    ///
+    /// A change is a new [release](crate::job::Release), so no generation ever mixes two.
+    pub job: String,
+}
+
+/// Gives a new cluster its machines and its settings. Only the first of these does anything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Found {
+    /// The machines, with the voters in the order of their slots.
+    pub machines: Vec<PlannedMachine>,
+    /// The first settings.
+    pub settings: Settings,
+}
+
+impl Found {
+    /// The plan that a cluster has once it has been founded so.
+    pub fn into_plan(self) -> Plan {
+        let mut plan = Plan { settings: Some(self.settings), ..Plan::default() };
+        plan.wanted.machines = self.machines;
+        plan.in_force = plan.wanted.clone();
+        plan
+    }
+}
+
+impl Command for Found {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, _: &Context) {
+        if catalog.plan.settings.is_some() && !planted("stale-file-founds-again") {
+            return reached("founding-comes-too-late");
+        }
+        catalog.plan = Plan { revision: catalog.plan.revision, ..self.into_plan() };
+        catalog.follow_settings();
+    }
+}
+
+/// Replaces the settings, or changes nothing. The sender has checked the new ones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeSettings {
+    /// The settings that the sender edited.
+    pub from: Settings,
+    /// What it made of them.
+    pub to: Settings,
+    /// The generation that had completed the latest checkpoint when they were checked, if there was a checkpoint.
+    pub fits: Option<Generation>,
+}
+
+/// What the new settings were made from, or checked against, has changed since. The sender starts over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("the cluster changed while the new settings were being checked. Nothing was changed. Try again")]
+pub struct Overtaken;
+
+impl Command for ChangeSettings {
+    type Reply = Result<(), Overtaken>;
+
+    fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
+        let ChangeSettings { from, to, fits } = self;
+        let changes_job = from.job != to.job;
+        if catalog.plan.settings != Some(from) || changes_job && !catalog.job.was_completed_by(fits) {
+            reached("settings-were-checked-too-early");
+            return Err(Overtaken);
+        }
+        catalog.plan.settings = Some(to);
+        if changes_job {
+            reached("settings-restart-the-job");
+            catalog.restart_job("the job's settings were changed".to_owned());
+        }
+        catalog.follow_settings();
+        Ok(())
+    }
+}
+
+impl Catalog {
+    fn follow_settings(&mut self) {
+        if let Some(settings) = &self.plan.settings {
+            self.log.follow_settings(settings.log, settings.log_limits);
+            self.ledger.retention = settings.ledger;
+        }
+        self.revise_plan();
+    }
+}
+
+/// Asks for the [`Settings`]. There are none until the cluster has been [founded](Found).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadSettings;
+
+impl Query for ReadSettings {
+    type Reply = Option<Settings>;
+
+    fn answer(&self, catalog: &Catalog) -> Option<Settings> {
+        catalog.plan.settings.clone()
+    }
+}

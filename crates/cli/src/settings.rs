@@ -1,0 +1,87 @@
+//! The commands that show and change a running cluster's settings.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use clap::{Args, Subcommand};
+use serde_json::Value;
+use weir_cluster::settings::{Changed, JobOutcome, Set, show_setting};
+use weir_console::Target;
+
+use crate::output::say;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Show the cluster's settings. See docs/settings.md.
+    Settings {
+        #[command(flatten)]
+        target: Target,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Change one of the cluster's settings, or refuse if the cluster could not work so.
+    Set {
+        /// As `weir settings` shows it, such as retention or postgres.host
+        name: String,
+        /// Such as 3days, or `default`. A whole outside system is a TOML table: '{ brokers = ["host:9092"] }'
+        #[arg(allow_negative_numbers = true)]
+        value: String,
+        #[command(flatten)]
+        watch: Watch,
+    },
+    /// Change the time between checkpoints. Short for `weir set interval`.
+    Interval {
+        /// Such as 5s
+        interval: String,
+        #[command(flatten)]
+        watch: Watch,
+    },
+}
+
+#[derive(Args)]
+pub struct Watch {
+    #[command(flatten)]
+    target: Target,
+    /// If the job is restarted, fail unless it has completed a checkpoint by then. The change stands all the same
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Command::Settings { target, json } => show(&target, json),
+            Command::Set { name, value, watch } => set(&watch, &name, value),
+            Command::Interval { interval, watch } => set(&watch, "interval", interval),
+        }
+    }
+}
+
+fn show(target: &Target, is_json: bool) -> Result<()> {
+    let settings: BTreeMap<String, Value> = target.client()?.get("/api/settings")?;
+    if is_json {
+        return Ok(say!("{}", serde_json::to_string(&settings)?)?);
+    }
+    let width = settings.keys().map(String::len).max().unwrap_or(0);
+    Ok(settings.iter().try_for_each(|(name, value)| say!("{name:<width$}  {}", show_setting(value)))?)
+}
+
+fn set(Watch { target, timeout }: &Watch, name: &str, value: String) -> Result<()> {
+    let request = Set { name: name.to_owned(), value, patience: Some(*timeout) };
+    let Changed { settings, job } = target.client()?.post_idempotent("/api/settings/set", &request)?;
+    if settings.is_empty() {
+        say!("`{name}` has that value already.")?;
+    }
+    for (name, (old, new)) in settings {
+        say!("`{name}` is {}. It was {}.", show_setting(&new), show_setting(&old))?;
+    }
+    match job {
+        JobOutcome::Undisturbed => Ok(()),
+        JobOutcome::Restarted(epoch) => Ok(say!("The job was restarted, and has completed {epoch}.")?),
+        JobOutcome::Stalled => {
+            bail!("the change is made, but the job has completed no checkpoint since: see `weir status`")
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! `weir set` and `weir settings`.
+
+use std::process::Command;
+use std::time::Duration;
+
+use weir_cluster::LocalCluster;
+use weir_servers::postgres::Server;
+use weir_servers::s3::S3Server;
+
+use crate::command::{WEIR, fail, succeed};
+use crate::stale_files::{await_commits, log_start, postgres_section, three_machines};
+
+fn setting(cluster: &LocalCluster, name: &str) -> String {
+    let settings = succeed(cluster.dir(), "settings --dir .");
+    let line = settings.lines().find(|line| line.split(' ').next() == Some(name));
+    line.unwrap_or_else(|| panic!("{settings}"))[name.len()..].trim().to_owned()
+}
+
+/// A section of TOML, as one word.
+fn inline(section: &str) -> String {
+    format!("{{{}}}", section.lines().skip(1).collect::<Vec<_>>().join(",").replace(' ', ""))
+}
+
+#[test]
+fn settings_change_under_load_and_outlast_an_old_disk_and_a_restart() {
+    let cluster = three_machines("");
+    let dir = cluster.dir();
+    let mut load =
+        Command::new(WEIR).current_dir(dir).args("load --dir . --meters 900 --seconds 8".split(' ')).spawn().unwrap();
+    let before = cluster.back_up("m1").unwrap();
+    cluster.up().unwrap();
+    assert!(
+        succeed(dir, "set worker_memory_mib 64 --dir .").contains("The job was restarted, and has completed epoch")
+    );
+    assert_eq!(succeed(dir, "set retention 3days --dir ."), "`retention` is 3days. It was 7days.\n");
+    assert!(succeed(dir, "set retention 72h --dir .").contains("has that value already"));
+    fail(dir, "set retention never --dir .", "nothing was changed");
+    let other_log = format!("set kafka.brokers {} --dir .", cluster.kafka()[0]);
+    fail(dir, &other_log, "nothing was changed: cannot open the source");
+    fail(dir, "set postgres {host='127.0.0.1',database='d',user='u'} --dir .", "cannot become PostgreSQL");
+    assert!(load.wait().unwrap().success());
+
+    cluster.wait_until_whole(Duration::from_secs(60)).unwrap();
+    cluster.restore(&before).unwrap();
+    cluster.down().unwrap();
+    cluster.up().unwrap();
+    assert_eq!(
+        ["retention", "worker_memory_mib", "kafka"].map(|name| setting(&cluster, name)),
+        ["3days", "64", "default"]
+    );
+    assert!(succeed(dir, "verify --dir .").starts_with("Every bill is right"));
+
+    succeed(dir, "set retention 1s --dir .");
+    cluster.wait_until("trimmed", Duration::from_secs(60), |_| log_start(&cluster) > 0).unwrap();
+}
+
+#[test]
+fn the_job_follows_its_database_to_a_new_address_but_not_to_another_database() {
+    let [server, other] = [(); 2].map(|()| Server::start("max_prepared_transactions = 3"));
+    let cluster = three_machines(&postgres_section(&server));
+    let dir = cluster.dir();
+    fail(dir, "set postgres default --dir .", "cannot become the cluster's own ledger");
+    fail(dir, &format!("set postgres.port {} --dir .", other.port), "this is not the job's database");
+    fail(dir, "set postgres.schema other --dir .", "this is not the job's database");
+    fail(dir, "set postgres.user nobody --dir .", "cannot log in");
+    fail(dir, "rescale --workers 4 --dir .", "max_prepared_transactions is 3");
+    assert_eq!(other.query("SELECT count(*) FROM pg_namespace WHERE nspname LIKE '%weir%'"), "0");
+
+    assert!(succeed(dir, "set postgres.host localhost --dir .").contains("has completed epoch"));
+    assert_eq!(await_commits(&cluster).ledger[0].host, "localhost");
+}
+
+#[test]
+fn snapshots_move_to_a_bucket_but_never_away_from_it() {
+    let (server, cluster) = (S3Server::start(), three_machines(""));
+    let (dir, bucket) = (cluster.dir(), inline(&server.section()));
+    succeed(dir, "load --dir . --meters 300 --seconds 30 --speed 30");
+    fail(dir, &format!("set s3 {} --dir .", bucket.replace("'snapshots'", "'other'")), "nothing was changed");
+    succeed(dir, &format!("set s3 {bucket} --dir ."));
+    await_commits(&cluster);
+    assert!(!server.objects().is_empty());
+    fail(dir, "set s3 default --dir .", "cannot move back to the stores");
+    fail(dir, "set s3.prefix elsewhere --dir .", "is missing");
+    assert!(succeed(dir, "verify --dir .").starts_with("Every bill is right"));
+}

@@ -1,0 +1,92 @@
+//! Showing and changing the cluster's settings, as any machine does it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use weir_catalog::job::{Epoch, ImportProgress, ImportState};
+use weir_catalog::plan::ReadPlan;
+use weir_catalog::settings;
+use weir_engine::stored;
+
+pub use crate::config::show_setting;
+use crate::job::{check_systems, next_checkpoint, query};
+use crate::machine::Site;
+use crate::{Config, Settings};
+
+const LONGEST_WAIT: Duration = Duration::from_secs(300);
+
+/// What `weir set` asks for. Asking twice is the same as asking once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Set {
+    /// As `weir settings` shows it, or the name of a whole outside system.
+    pub name: String,
+    /// As a person would write it, or in TOML, or `default`.
+    pub value: String,
+    /// How long to wait for a checkpoint if the job is restarted, five minutes at most. Without it, not at all.
+    #[serde(default, with = "humantime_serde")]
+    pub patience: Option<Duration>,
+}
+
+/// A change of settings that was not refused.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Changed {
+    /// Each setting that is now another, with its old value and its new.
+    pub settings: BTreeMap<String, (Value, Value)>,
+    /// What it meant for the job.
+    pub job: JobOutcome,
+}
+
+/// What a change of settings meant for the job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobOutcome {
+    /// It went on as it was, or has not begun.
+    Undisturbed,
+    /// It was restarted, and has completed this checkpoint since.
+    Restarted(Epoch),
+    /// It was restarted, and has completed no checkpoint yet.
+    Stalled,
+}
+
+/// Every setting by name, as the catalog has it now.
+pub async fn list(site: &Site) -> Result<BTreeMap<String, Value>> {
+    Ok(current(site).await?.named_settings())
+}
+
+/// Checks a change, makes it, and waits until the job has completed a checkpoint if it had to be restarted.
+pub async fn set(site: &Site, Set { name, value, patience }: Set) -> Result<Changed> {
+    let config = current(site).await?;
+    let under = |shared: &settings::Settings| {
+        let (settings, connections) = Settings::from_catalog(shared);
+        Config { settings, connections, ..config.clone() }
+    };
+    let edit = |shared: &settings::Settings| {
+        let edited = under(shared).with_setting(&name, &value)?;
+        Ok(edited.settings.to_catalog(&edited.connections))
+    };
+    let check =
+        async |shared: &settings::Settings, systems| check_systems(site, shared, systems, config.workers()).await;
+    let (from, to) = site.in_session(async |meta| stored::change_settings(meta, edit, check).await).await?;
+
+    let (old, new) = (under(&from), under(&to));
+    let is_waiting = new.settings.awaits_import && query(site, ImportState).await? != ImportProgress::Over;
+    let job = match from.job != to.job && config.workers() > 0 && !is_waiting {
+        true => match site.host.timeout(patience.unwrap_or_default().min(LONGEST_WAIT), next_checkpoint(site)).await {
+            Ok(epoch) => JobOutcome::Restarted(epoch?),
+            Err(_) => JobOutcome::Stalled,
+        },
+        false => JobOutcome::Undisturbed,
+    };
+    let (old, new) = (old.named_settings(), new.named_settings());
+    let values = |name: &String| [&old, &new].map(|settings| settings.get(name).cloned().unwrap_or_default());
+    let both = old.keys().chain(new.keys()).map(|name| (name.clone(), values(name).into()));
+    Ok(Changed { settings: both.filter(|(_, (old, new))| old != new).collect(), job })
+}
+
+async fn current(site: &Site) -> Result<Config> {
+    let plan = Some(query(site, ReadPlan).await?).filter(|plan| plan.is_founded());
+    Ok(site.config().following(&plan.context("the cluster is only just being founded: try again")?))
+}

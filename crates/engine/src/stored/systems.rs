@@ -1,0 +1,75 @@
+//! Whether a job can be led to outside systems by new settings.
+//!
+//! Offsets mean something only in the log that gave them, and transactions only in the store that holds them. So an
+//! address or a password may change, but never the system behind it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_catalog::extents::Span;
+use weir_catalog::job::Generation;
+use weir_state::Files;
+
+use super::{Program, read, with_latest};
+use crate::checkpoint::Manifest;
+use crate::{Environment, Job, Sink};
+
+const WRITING_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Which of a job's systems to ask. Only those whose settings change are, so that any other may be down.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Systems {
+    /// The inputs.
+    pub sources: bool,
+    /// The output stores.
+    pub sinks: bool,
+    /// The bucket.
+    pub bucket: bool,
+}
+
+/// Fails unless the `systems` of `environment` are those of the latest checkpoint, and would do their work.
+///
+/// Gives the generation that completed that checkpoint, if there is one.
+pub async fn check_systems(environment: &Environment, job: &Job, systems: Systems) -> Result<Option<Generation>> {
+    let outline = Program::new(environment, job)?.dataflow.outline;
+    if systems.bucket {
+        environment.check_bucket(None).await?;
+    }
+    let latest = with_latest(environment, async |latest| {
+        let Some((checkpoint, generation)) = latest else { return Ok((Manifest::default(), None)) };
+        let manifest = read(environment, checkpoint).await?;
+        if systems.bucket {
+            // A copy of the bucket may lack some objects.
+            let objects = manifest.extents().into_iter().filter(|extent| extent.is_object());
+            let beginnings: Vec<_> = objects.map(|extent| Span { extent, offset: 0, length: 1 }).collect();
+            environment.depot().read_many(&beginnings).await?;
+        }
+        Ok((manifest, Some(generation)))
+    });
+    let (mut manifest, generation) = latest.await?;
+
+    for (name, source) in outline.sources.iter().filter(|_| systems.sources) {
+        let identity = source.identity().await.with_context(|| format!("cannot open the source `{name}`"))?;
+        manifest.check_source(name, identity.as_ref())?;
+    }
+    for (name, sink) in outline.sinks.iter().filter(|_| systems.sinks) {
+        check_sink(&mut manifest, name, &**sink).await.with_context(|| format!("cannot write to the sink `{name}`"))?;
+    }
+    if let Some(bucket) = environment.bucket.as_ref().filter(|_| systems.bucket) {
+        let trial = [Bytes::from_static(b"a trial")];
+        let written = environment.host.timeout(WRITING_PATIENCE, bucket.write_parts(&trial)).await.ok();
+        written.with_context(|| bucket.problem().unwrap_or_else(|| "the bucket takes no object".to_owned()))?;
+    }
+    Ok(generation)
+}
+
+/// Fails unless `sink` would take the job's output, and has all that was ever committed under its `name`.
+pub(super) async fn check_sink(manifest: &mut Manifest, name: &str, sink: &dyn Sink) -> Result<()> {
+    manifest.admit_sink(name, sink)?;
+    sink.check().await?;
+    let in_use = manifest.transactions.contains_key(name).then_some(manifest.epoch);
+    let Some(latest) = in_use.or(manifest.former_sinks.get(name).copied()) else { return Ok(()) };
+    sink.check_holds(latest).await
+}

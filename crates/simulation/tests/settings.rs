@@ -1,0 +1,78 @@
+//! Changes of settings, with the load running.
+
+use std::time::Duration;
+
+use weir_catalog::job::JobRelease;
+use weir_catalog::log::Survey;
+use weir_catalog::settings::{ChangeSettings, Overtaken, ReadSettings, Settings};
+use weir_engine::Connections;
+use weir_engine::connections::{Kafka, Postgres};
+use weir_meta::Meta;
+use weir_simulation::{Administrator, Shape, Trial};
+use weir_simulator::{Simulation, check_seeds};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn running(simulation: &Simulation) -> (Trial, Administrator) {
+    let mut shape = Shape::usual(5);
+    (shape.job.interval, shape.job.partitions) = (SECOND, 3);
+    let trial = Trial::start(simulation, shape).await;
+    trial.expect_progress().await;
+    let administrator = Administrator::new(simulation, &trial.cluster);
+    (trial, administrator)
+}
+
+#[test]
+fn no_other_system_can_be_put_behind_the_offsets_or_the_transactions() {
+    check_seeds(0..2, async |simulation| {
+        let (trial, administrator) = running(&simulation).await;
+        let before = trial.cluster.query(ReadSettings).await;
+        let kafka = Some(Kafka::at(trial.cluster.brokers().remove(0)));
+        let refusal = administrator.connect(Connections { kafka, ..Connections::default() }).await.unwrap_err();
+        assert!(format!("{refusal:#}").contains("cannot open the source"), "{refusal:#}");
+
+        let [host, database, schema, user] = ["db", "bills", "public", "weir"].map(str::to_owned);
+        let postgres = Some(Postgres { host, port: 5432, database, schema, user, password_file: None, tls: None });
+        let refusal = administrator.connect(Connections { postgres, ..Connections::default() }).await.unwrap_err();
+        assert!(format!("{refusal:#}").contains("own ledger, and cannot become PostgreSQL"), "{refusal:#}");
+
+        assert_eq!(trial.cluster.query(ReadSettings).await, before);
+        trial.finish().await;
+    });
+}
+
+#[test]
+fn only_the_settings_of_the_job_restart_it() {
+    check_seeds(0..2, async |simulation| {
+        let (trial, administrator) = running(&simulation).await;
+        let first = trial.cluster.query(JobRelease).await.id;
+        administrator.set(|it| (it.log.retention.age_ms, it.log_limits.busy_bytes) = (2000, 0)).await.unwrap();
+        simulation.sleep(SECOND * 30).await;
+        let (layout, bounds) = trial.cluster.query(Survey).await;
+        assert!(layout.is_spread && bounds.iter().any(|it| it.start > 0), "the brokers and the catalog follow at once");
+        assert_eq!(trial.cluster.query(JobRelease).await.id, first);
+
+        let job = weir_engine::Settings { memory_budget: 4 << 10, ..trial.cluster.shape.job.clone() };
+        administrator.set(|it| it.job = job.to_catalog(&Connections::default()).job).await.unwrap();
+        assert!(trial.cluster.query(JobRelease).await.id > first);
+        trial.expect_progress().await;
+        trial.finish().await;
+    });
+}
+
+#[test]
+fn a_change_that_was_made_from_older_settings_or_checked_too_early_does_nothing() {
+    check_seeds(0..1, async |simulation| {
+        let (trial, administrator) = running(&simulation).await;
+        let meta = Meta::join(&simulation.host(), trial.cluster.tool()).await;
+        let old = trial.cluster.shape.settings();
+        administrator.set(|settings| settings.interval = SECOND * 2).await.unwrap();
+        let new = trial.cluster.query(ReadSettings).await.unwrap();
+
+        let to = Settings { interval: SECOND * 3, ..old.clone() };
+        assert_eq!(meta.execute(ChangeSettings { from: old, to, fits: None }).await, Err(Overtaken));
+        let to = Settings { job: "checked when there was no checkpoint".into(), ..new.clone() };
+        assert_eq!(meta.execute(ChangeSettings { from: new.clone(), to, fits: None }).await, Err(Overtaken));
+        assert_eq!(trial.cluster.query(ReadSettings).await, Some(new));
+    });
+}
