@@ -51,6 +51,7 @@ ones to quote.
 | [attacks](attacks.md) | what a hostile reader, a stranger and a slip in `cluster.toml` could do |
 | **Other systems** | |
 | [outside-kafka](outside-kafka.md) | a log that deletes, grows and is replaced under the job |
+| [true-leaders](true-leaders.md) | a broker that does not know that it was replaced, and a log that is rewritten under the job |
 | [postgres](postgres.md) | whole epochs and a fence on prepared transactions, and the suite for sinks |
 | **What does it cost?** | |
 | [baseline](baseline.md) | the first version, beside Flink |

@@ -70,5 +70,5 @@ stand-in brokers that behave so showed three faults:
 Fetches now name the newest epoch heard of, and only the leader's word makes a partition idle. The filter for aborted
 transactions was tried from every offset of a made-up log, with answers cut at every byte. It had no fault.
 
-Not covered: a change of leader among real Apache Kafka brokers, as the tests start only one; and a log that is cut back and
-grows past the job's offset between two fetches, which would need leader epochs in the checkpoint.
+That left two cases, which [a later entry](true-leaders.md) closes: a broker that does not know that it was replaced, and a log
+that is cut back and grows past the job's offset between two fetches.

@@ -17,6 +17,9 @@ use crate::time::Position;
 /// For each source by name, and each of its partitions, the first offset that has not been read.
 pub type Offsets = BTreeMap<String, BTreeMap<u32, i64>>;
 
+/// For each source by name, the [leader epochs](crate::Reader::leader_epoch) that go with its offsets.
+pub(crate) type LeaderEpochs = BTreeMap<String, BTreeMap<u32, i32>>;
+
 /// For each source that has one, the [identity](crate::Partitions::identity) of the input that its offsets point into.
 /// Also, under `sink NAME`, [that](crate::Sink::identity) of each store that holds its transactions.
 pub(crate) type Identities = BTreeMap<String, String>;
@@ -40,6 +43,7 @@ pub struct Transaction {
 pub(crate) struct Manifest {
     pub epoch: Epoch,
     pub offsets: Offsets,
+    pub leader_epochs: LeaderEpochs,
     pub identities: Identities,
     /// The state still holds the effect of their records, so these must not be read again if a source comes back.
     pub former_sources: FormerSources,
@@ -70,6 +74,7 @@ pub(crate) struct StatePart {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct WorkerSnapshot {
     pub offsets: Offsets,
+    pub leader_epochs: LeaderEpochs,
     pub transactions: Vec<(String, Transaction)>,
     pub state: Vec<StatePart>,
     pub clock: Position,
@@ -87,6 +92,9 @@ impl Manifest {
         for snapshot in snapshots {
             for (source, offsets) in snapshot.offsets {
                 manifest.offsets.entry(source).or_default().extend(offsets);
+            }
+            for (source, epochs) in snapshot.leader_epochs {
+                manifest.leader_epochs.entry(source).or_default().extend(epochs);
             }
             for (sink, transaction) in snapshot.transactions {
                 manifest.transactions.entry(sink).or_default().push(transaction);
@@ -106,6 +114,7 @@ impl Manifest {
     /// Leaves out the states of these `names`, and sets such sources and sinks aside.
     pub fn let_go(&mut self, names: &BTreeSet<String>) {
         self.state.retain(|part| !names.contains(&part.name));
+        self.leader_epochs.retain(|source, _| !names.contains(source));
         for (source, offsets) in names.iter().filter_map(|name| self.offsets.remove_entry(name)) {
             let identity = self.identities.remove(&source);
             self.former_sources.insert(source, (identity, offsets));

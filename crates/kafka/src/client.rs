@@ -10,8 +10,9 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::StrBytes;
 use weir_runtime::{Address, Host};
 
+use crate::leaders::Leaders;
 use crate::security::Security;
-use crate::{Connection, Error, ErrorCode, OutsideKafka, TopicPartition, Versioned};
+use crate::{Connection, Error, ErrorCode, LeaderEpoch, OutsideKafka, TopicPartition, Versioned};
 
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -29,6 +30,7 @@ pub struct Client {
     security: Rc<Security>,
     /// Why the latest question is being asked again.
     setback: Rc<RefCell<Option<Error>>>,
+    pub(crate) leaders: Rc<Leaders>,
 }
 
 /// Lists the brokers without asking any of them.
@@ -44,7 +46,9 @@ pub struct Metadata {
     /// The ids of those that have one. Weir's log gives none, as it never deletes a topic.
     pub ids: BTreeMap<String, TopicId>,
     /// For each partition of the topics that have an id, its leader's epoch, which grows with every election.
-    pub epochs: BTreeMap<String, Vec<i32>>,
+    pub epochs: BTreeMap<String, Vec<LeaderEpoch>>,
+    /// For each partition of the same topics, the brokers that are up and have a replica.
+    pub replicas: BTreeMap<String, Vec<Vec<Address>>>,
 }
 
 /// Tells a topic from every other that has had its name.
@@ -64,6 +68,7 @@ impl Client {
             unanswered: Rc::default(),
             security: Rc::default(),
             setback: Rc::default(),
+            leaders: Rc::default(),
         }
     }
 
@@ -100,10 +105,9 @@ impl Client {
 
     /// Asks who leads the partitions of `topics`.
     pub async fn metadata(&self, topics: &[&str]) -> Result<Metadata, Error> {
-        let topics = topics.iter().map(|name| MetadataRequestTopic::default().with_name(Some(topic_name(name))));
-        let request =
-            MetadataRequest::default().with_topics(Some(topics.collect())).with_allow_auto_topic_creation(false);
-        let metadata = self.retry(async |limit| Metadata::read(self.ask_any(&request, limit).await?)).await?;
+        let request = describing(topics);
+        let mut metadata = self.retry(async |limit| Metadata::read(self.ask_any(&request, limit).await?)).await?;
+        self.leaders.reconcile(&mut metadata);
 
         let mut known = self.brokers.borrow_mut();
         let new: Vec<_> = metadata.brokers.iter().filter(|broker| !known.contains(broker)).cloned().collect();
@@ -174,8 +178,7 @@ impl Client {
             self.unanswered.set(0);
             self.consult_directory(limit).await;
         }
-        let broker = self.brokers.borrow()[0].clone();
-        let outcome = self.ask(&broker, request, limit).await;
+        let outcome = self.ask(&self.first_choice(), request, limit).await;
         self.unanswered.update(|count| if outcome.is_ok() { 0 } else { count + 1 });
         outcome
     }
@@ -206,7 +209,7 @@ impl Client {
     pub(crate) async fn connect(&self, broker: &Address) -> Result<Connection, Error> {
         let mut connection = self.security.connect(&self.host, broker).await?;
         if let Some(wanted) = &self.cluster_id
-            && connection.call(&about_no_topic()).await?.cluster_id.as_deref() != Some(wanted)
+            && connection.call(&describing(&[])).await?.cluster_id.as_deref() != Some(wanted)
         {
             tracing::warn!("the broker at {broker} is of another cluster, so nothing is read from it");
             return Err(Error::unanswered("the broker is of another cluster"));
@@ -222,6 +225,11 @@ impl Client {
         self.host.timeout(limit, work).await.unwrap_or_else(|_| Err(Error::unanswered("the broker is silent")))
     }
 
+    /// The broker to ask what any broker can answer.
+    pub(crate) fn first_choice(&self) -> Address {
+        self.brokers.borrow()[0].clone()
+    }
+
     /// The first choice among the brokers other than `avoided`.
     pub(crate) fn other_than(&self, avoided: &Address) -> Option<Address> {
         self.brokers.borrow().iter().find(|broker| *broker != avoided).cloned()
@@ -229,7 +237,7 @@ impl Client {
 
     /// Waits until `broker` answers a trivial question, or refuses to for good.
     pub(crate) async fn reach(&self, broker: &Address) {
-        let request = about_no_topic();
+        let request = describing(&[]);
         while self.ask(broker, &request, Duration::from_secs(4)).await.is_err_and(|error| error.is_retriable()) {
             self.host.sleep(RETRY_PAUSE).await;
         }
@@ -241,22 +249,27 @@ impl Client {
     }
 }
 
-fn about_no_topic() -> MetadataRequest {
-    MetadataRequest::default().with_topics(Some(Vec::new())).with_allow_auto_topic_creation(false)
-}
-
 impl Metadata {
     /// The broker that leads `partition`, if it exists and has a leader.
     pub fn leader(&self, partition: &TopicPartition) -> Option<&Address> {
         self.leaders.get(&partition.topic)?.get(partition.partition as usize)?.as_ref()
     }
 
-    fn read(response: MetadataResponse) -> Result<Metadata, Error> {
+    /// The epoch of that leader, if the broker gives one.
+    pub(crate) fn epoch(&self, partition: &TopicPartition) -> Option<LeaderEpoch> {
+        self.epochs.get(&partition.topic)?.get(partition.partition as usize).copied().filter(|&epoch| epoch >= 0)
+    }
+
+    pub(crate) fn replicas(&self, partition: &TopicPartition) -> &[Address] {
+        self.replicas.get(&partition.topic).and_then(|all| all.get(partition.partition as usize)).map_or(&[], |it| it)
+    }
+
+    pub(crate) fn read(response: MetadataResponse) -> Result<Metadata, Error> {
         let mut brokers = BTreeMap::new();
         for broker in &response.brokers {
             brokers.insert(broker.node_id, broker_address(&broker.host, broker.port)?);
         }
-        let (mut leaders, mut ids, mut epochs) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        let Metadata { mut leaders, mut ids, mut epochs, mut replicas, .. } = Metadata::default();
         for mut topic in response.topics {
             let name = topic.name.unwrap_or_default().to_string();
             if topic.error_code != ErrorCode::UnknownTopicOrPartition.code() {
@@ -266,12 +279,19 @@ impl Metadata {
                 if !topic.topic_id.is_nil() {
                     ids.insert(name.clone(), topic.topic_id);
                     epochs.insert(name.clone(), topic.partitions.iter().map(|it| it.leader_epoch).collect());
+                    let up = |ids: &[_]| ids.iter().filter_map(|id| brokers.get(id)).cloned().collect();
+                    replicas.insert(name.clone(), topic.partitions.iter().map(|it| up(&it.replica_nodes)).collect());
                 }
                 leaders.insert(name, addresses.collect());
             }
         }
-        Ok(Metadata { brokers: brokers.into_values().collect(), leaders, ids, epochs })
+        Ok(Metadata { brokers: brokers.into_values().collect(), leaders, ids, epochs, replicas })
     }
+}
+
+pub(crate) fn describing(topics: &[&str]) -> MetadataRequest {
+    let topics = topics.iter().map(|name| MetadataRequestTopic::default().with_name(Some(topic_name(name))));
+    MetadataRequest::default().with_topics(Some(topics.collect())).with_allow_auto_topic_creation(false)
 }
 
 pub(crate) fn broker_address(host: &str, port: i32) -> Result<Address, Error> {

@@ -19,6 +19,19 @@ pub enum Error {
         /// The next offset that the consumer needed.
         offset: i64,
     },
+    /// Records that were read are no longer in the log, and others may have their offsets.
+    #[error(
+        "Kafka has lost records of {partition} before offset {offset} that were already read, and may have given \
+         their offsets to others. An unclean leader election does that, and so does a restore from a backup. Nothing \
+         was read from the rewritten log. Bring back the replica that has the records, or start over in a new \
+         cluster. To prevent it, set unclean.leader.election.enable=false"
+    )]
+    Diverged {
+        /// The partition being read.
+        partition: TopicPartition,
+        /// The next offset that the consumer needed.
+        offset: i64,
+    },
     /// A broker served bytes that are not a valid batch.
     #[error("cannot read {partition} at offset {offset}: {cause}")]
     Unreadable {

@@ -14,15 +14,19 @@ use weir_runtime::Address;
 
 use crate::client::{broker_address, by_topic};
 use crate::consumer::READ_COMMITTED;
-use crate::{Client, Error, TopicPartition, Versioned};
+use crate::{Client, Error, Metadata, TopicPartition, Versioned};
+
+const READ_UNCOMMITTED: i8 = 0;
 
 /// A place in a partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Position {
     /// The first offset that the log still holds.
     Earliest,
-    /// The offset that the next record will get.
+    /// The offset that a reader can get to: that of the next record, or of the first in an open transaction.
     Latest,
+    /// The offset that the next record will get, by the word of a broker that is known to lead.
+    End,
     /// The first record whose timestamp is this or later. The offset is -1 if there is none.
     Timestamp(i64),
 }
@@ -30,9 +34,14 @@ pub enum Position {
 impl Client {
     /// The offset at `position` in each of `partitions`, in their order.
     pub async fn list_offsets(&self, partitions: &[TopicPartition], position: Position) -> Result<Vec<i64>, Error> {
+        let topics = Vec::from_iter(partitions.iter().map(|it| it.topic.as_str()).collect::<BTreeSet<_>>());
         self.retry(async |limit| {
+            let mut metadata = self.metadata(&topics).await?;
+            if position == Position::End {
+                self.insist_on_leaders(partitions, &mut metadata).await?;
+            }
             let mut offsets = BTreeMap::new();
-            for (leader, led) in self.by_leader(partitions).await? {
+            for (leader, led) in by_leader(partitions, &metadata)? {
                 let request = list_request(led, position);
                 let response = match self.ask(&leader, &request, limit).await {
                     // The leader may be out of this client's reach alone, and any of Weir's brokers can answer.
@@ -91,20 +100,18 @@ impl Client {
         .await
     }
 
-    async fn by_leader<'a>(
-        &self,
-        partitions: &'a [TopicPartition],
-    ) -> Result<BTreeMap<Address, BTreeSet<&'a TopicPartition>>, Error> {
-        let topics: BTreeSet<_> = partitions.iter().map(|partition| partition.topic.as_str()).collect();
-        let metadata = self.metadata(&Vec::from_iter(topics)).await?;
-        let mut led: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
-        for partition in partitions {
-            let leader = metadata.leaders.get(&partition.topic).and_then(|all| all.get(partition.partition as usize));
-            let leader = leader.ok_or_else(|| Error::UnknownTopic(partition.to_string()))?;
-            let leader = leader.clone().ok_or_else(|| Error::unanswered(format_args!("{partition} has no leader")))?;
-            led.entry(leader).or_default().insert(partition);
+    /// Fails unless each of `partitions` whose leaders have epochs has a confirmed one, which `metadata` then names.
+    async fn insist_on_leaders(&self, partitions: &[TopicPartition], metadata: &mut Metadata) -> Result<(), Error> {
+        let doubtful = Vec::from_iter(partitions.iter().filter(|partition| metadata.epoch(partition).is_some()));
+        if doubtful.is_empty() {
+            return Ok(());
         }
-        Ok(led)
+        let confirmed = self.confirm_leaders(&doubtful).await;
+        self.leaders.reconcile(metadata);
+        match doubtful.iter().zip(confirmed).find(|(_, epoch)| epoch.is_none()) {
+            Some((partition, _)) => Err(Error::unanswered(format_args!("not all replicas of {partition} answer"))),
+            None => Ok(()),
+        }
     }
 
     async fn ask_coordinator<R: Versioned>(
@@ -119,10 +126,24 @@ impl Client {
     }
 }
 
+fn by_leader<'a>(
+    partitions: &'a [TopicPartition],
+    metadata: &Metadata,
+) -> Result<BTreeMap<Address, BTreeSet<&'a TopicPartition>>, Error> {
+    let mut led: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    for partition in partitions {
+        let leader = metadata.leaders.get(&partition.topic).and_then(|all| all.get(partition.partition as usize));
+        let leader = leader.ok_or_else(|| Error::UnknownTopic(partition.to_string()))?;
+        let leader = leader.clone().ok_or_else(|| Error::unanswered(format_args!("{partition} has no leader")))?;
+        led.entry(leader).or_default().insert(partition);
+    }
+    Ok(led)
+}
+
 fn list_request(partitions: BTreeSet<&TopicPartition>, position: Position) -> ListOffsetsRequest {
     let timestamp = match position {
         Position::Earliest => -2,
-        Position::Latest => -1,
+        Position::Latest | Position::End => -1,
         Position::Timestamp(timestamp) => timestamp.max(0),
     };
     let entry = ListOffsetsPartition::default().with_timestamp(timestamp);
@@ -130,7 +151,7 @@ fn list_request(partitions: BTreeSet<&TopicPartition>, position: Position) -> Li
     let topics = by_topic(entries).map(|(name, all)| ListOffsetsTopic::default().with_name(name).with_partitions(all));
     ListOffsetsRequest::default()
         .with_replica_id(BrokerId(-1))
-        .with_isolation_level(READ_COMMITTED)
+        .with_isolation_level(if position == Position::End { READ_UNCOMMITTED } else { READ_COMMITTED })
         .with_topics(topics.collect())
 }
 

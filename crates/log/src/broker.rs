@@ -1,7 +1,8 @@
 //! What a broker's tasks share, and how it keeps in touch with the catalog.
 
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cell::Cell, cell::RefCell, rc::Rc, time::Duration};
+use std::{rc::Rc, time::Duration};
 
 use tokio::sync::{Mutex, Notify};
 use weir_catalog::Command;
@@ -9,12 +10,15 @@ use weir_catalog::log::{Glance, LayoutVersion, LogLimits, Survey};
 use weir_kafka::BatchReader;
 use weir_meta::Meta;
 use weir_runtime::faults::reached;
-use weir_runtime::{Host, TimedOut};
+use weir_runtime::{Host, Moment, TimedOut};
 use weir_store::Store;
 
 use crate::door::Guest;
 use crate::remedy::Strain;
 use crate::{Settings, group::Group, load::Load, staging::Staging, surplus::Surplus, tail::Tail, view::View};
+
+/// For how long the layout counts as current. The voters take longer to give a silent broker's partitions to others.
+const LAYOUT_LIFE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Broker {
     pub host: Host,
@@ -36,6 +40,7 @@ pub(crate) struct Broker {
     /// Kept for the sake of its buffer.
     pub spare_reader: Cell<Option<BatchReader>>,
     surveying: Mutex<()>,
+    layout_current_until: Cell<Moment>,
 }
 
 /// Closes the broker's connections when it is dropped.
@@ -54,6 +59,7 @@ impl Broker {
             groups: RefCell::default(),
             dismissal: Notify::new(),
             surveying: Mutex::new(()),
+            layout_current_until: Cell::default(),
             spare_reader: Cell::new(None),
             host,
             meta,
@@ -77,6 +83,11 @@ impl Broker {
         self.news.notify_waiters();
     }
 
+    /// Refreshes the layout unless that was done just now. Only then does the broker know that it still leads.
+    pub async fn confirm_layout(&self) -> Result<(), TimedOut> {
+        if self.host.now() < self.layout_current_until.get() { Ok(()) } else { self.refresh_layout().await }
+    }
+
     /// Makes the layout at least as new as the catalog's was when this was called, for a client that is waiting.
     pub async fn refresh_layout(&self) -> Result<(), TimedOut> {
         self.refresh(&[]).await
@@ -91,9 +102,10 @@ impl Broker {
         };
         self.patiently(async {
             loop {
-                let asked = known();
+                let (asked, asked_at) = (known(), self.host.now());
                 let (version, bounds) = self.meta.query(Glance(asked.clone())).await;
                 self.catch_up(version).await;
+                self.layout_current_until.update(|until| until.max(asked_at + LAYOUT_LIFE));
                 for (partition, bounds) in bounds {
                     self.view.borrow_mut().advance(partition, bounds);
                     self.news.notify_waiters();

@@ -113,12 +113,17 @@ impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode>
         self.insist_on_identity(identity);
     }
 
+    fn resume_after(&self, leader_epochs: BTreeMap<u32, i32>) {
+        self.leader_epochs.set(self.locate(&leader_epochs).into_iter().collect());
+    }
+
     fn open(&self, offsets: BTreeMap<u32, i64>) -> TopicReader<Decode> {
         let settings = ConsumerSettings {
             max_wait: Duration::from_secs(1),
             max_bytes: FETCH_BYTES,
             max_partition_bytes: FETCH_BYTES,
             topic_ids: self.id.get().map(|id| (self.name.clone(), id)).into_iter().collect(),
+            leader_epochs: self.leader_epochs.take(),
             ..Default::default()
         };
         TopicReader {
@@ -218,13 +223,22 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
         self.offsets.iter().copied().chain(first_unused).collect()
     }
 
+    fn leader_epoch(&self, partition: u32, offset: i64) -> Option<i32> {
+        self.consumer.leader_epoch(self.index_of(partition)?, offset)
+    }
+
     fn backlog(&self) -> Option<u64> {
         let in_hand = self.stretch.as_ref().map_or(0, |stretch| stretch.end - self.offsets[stretch.index].1);
         Some(self.consumer.backlog()? + in_hand.max(0) as u64)
     }
 
     fn is_at_end(&self, partition: u32, offset: i64) -> bool {
-        let index = self.offsets.binary_search_by_key(&partition, |&(number, _)| number);
-        index.is_ok_and(|index| self.consumer.is_at_end(index, offset))
+        self.index_of(partition).is_some_and(|index| self.consumer.is_at_end(index, offset))
+    }
+}
+
+impl<Decode> TopicReader<Decode> {
+    fn index_of(&self, partition: u32) -> Option<usize> {
+        self.offsets.binary_search_by_key(&partition, |&(number, _)| number).ok()
     }
 }

@@ -9,13 +9,16 @@ use crate::pipeline::{Reader, Source};
 
 /// A source of any type, as a worker reads it.
 pub(crate) trait Input {
-    fn open(&mut self, offsets: BTreeMap<u32, i64>, identity: Option<&String>);
+    fn open(&mut self, offsets: BTreeMap<u32, i64>, leader_epochs: BTreeMap<u32, i32>, identity: Option<&String>);
 
     /// Hands on at most `helping` records, and says how many.
     fn poll_feed(&mut self, task: &mut Context<'_>, helping: usize) -> Poll<anyhow::Result<usize>>;
 
     /// The offsets that cover just what has been handed on.
     fn offsets(&self) -> BTreeMap<u32, i64>;
+
+    /// Those that go with the offsets.
+    fn leader_epochs(&self) -> BTreeMap<u32, i32>;
 
     fn backlog(&self) -> Option<u64>;
 
@@ -37,7 +40,8 @@ impl<S: Source> SourceInput<S> {
 }
 
 impl<S: Source> Input for SourceInput<S> {
-    fn open(&mut self, offsets: BTreeMap<u32, i64>, identity: Option<&String>) {
+    fn open(&mut self, offsets: BTreeMap<u32, i64>, leader_epochs: BTreeMap<u32, i32>, identity: Option<&String>) {
+        self.source.resume_after(leader_epochs);
         identity.inspect(|identity| self.source.insist_on(identity));
         self.reader = (!offsets.is_empty()).then(|| self.source.open(offsets));
     }
@@ -60,6 +64,12 @@ impl<S: Source> Input for SourceInput<S> {
             faults::reached("barrier-falls-inside-a-read");
         }
         self.reader.as_ref().map(|reader| reader.offsets(self.unfed.len())).unwrap_or_default()
+    }
+
+    fn leader_epochs(&self) -> BTreeMap<u32, i32> {
+        let Some(reader) = &self.reader else { return BTreeMap::new() };
+        let offsets = reader.offsets(self.unfed.len()).into_iter();
+        offsets.filter_map(|(partition, offset)| Some((partition, reader.leader_epoch(partition, offset)?))).collect()
     }
 
     fn backlog(&self) -> Option<u64> {

@@ -22,6 +22,10 @@ pub trait Source: Partitions {
     /// Gives the [identity](Partitions::identity) that the offsets belong to, if there is one, before [`Source::open`].
     /// A reader must then fail rather than yield a record of any other input.
     fn insist_on(&self, _identity: &str) {}
+
+    /// Gives the [leader epochs](Reader::leader_epoch) that were kept with the offsets, before [`Source::open`].
+    /// A reader must then fail if the records before an offset are no longer those that were read.
+    fn resume_after(&self, _leader_epochs: BTreeMap<u32, i32>) {}
 }
 
 /// The coordinator's side of a [`Source`].
@@ -69,7 +73,13 @@ pub trait Reader<T>: 'static {
     /// the latest read. Those fall after the barrier, so that it need not wait for them.
     fn offsets(&self, unused: usize) -> BTreeMap<u32, i64>;
 
-    /// How many records are known to be waiting. `None` until it has heard.
+    /// For an input that can lose its newest records and give their offsets to others: what tells the records before
+    /// `offset`, which is one of [`Reader::offsets`], from any such others. Checkpoints keep it.
+    fn leader_epoch(&self, _partition: u32, _offset: i64) -> Option<i32> {
+        None
+    }
+
+    /// How many records are known to be waiting. `None` while it cannot tell.
     fn backlog(&self) -> Option<u64>;
 
     /// Whether `partition` is known to have no record at `offset` or later. Only then can it count as idle.

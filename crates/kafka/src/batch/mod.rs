@@ -134,6 +134,11 @@ impl Batch {
         self.base_offset().wrapping_add(i64::from(self.last_offset_delta()) + 1)
     }
 
+    /// The epoch of the leader that appended it. Weir's log gives none.
+    pub fn leader_epoch(&self) -> Option<crate::LeaderEpoch> {
+        Some(i32::from_be_bytes(field(&self.0, LEADER_EPOCH))).filter(|&epoch| epoch >= 0)
+    }
+
     /// How many records the header claims.
     pub fn record_count(&self) -> i32 {
         i32::from_be_bytes(field(&self.0, RECORD_COUNT))

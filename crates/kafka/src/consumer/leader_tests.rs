@@ -6,18 +6,22 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
+use kafka_protocol::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
 use kafka_protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
-use kafka_protocol::messages::{BrokerId, FetchRequest, FetchResponse, MetadataResponse, ResponseHeader};
+use kafka_protocol::messages::{
+    BrokerId, FetchRequest, FetchResponse, ListOffsetsRequest, ListOffsetsResponse, MetadataResponse, ResponseHeader,
+};
 use kafka_protocol::protocol::{Decodable, Encodable, Request, StrBytes, decode_request_header_from_buffer};
 use weir_runtime::{Address, Connection, Host};
 
 use super::tests::batch;
 use crate::client::topic_name;
-use crate::{Client, Consumer, ConsumerSettings, ErrorCode, TopicId, TopicPartition};
+use crate::{Client, Consumer, ConsumerSettings, Error, ErrorCode, Position, TopicId, TopicPartition};
 
 const ID: TopicId = TopicId::from_u128(1);
+const ENDS: [i64; 2] = [3, 6];
 
 #[test]
 fn a_reader_leaves_a_leader_that_has_become_a_lagging_replica() {
@@ -48,12 +52,66 @@ fn a_replica_cannot_say_that_a_partition_is_at_its_end() {
     });
 }
 
+#[test]
+fn a_reader_leaves_a_broker_that_has_not_heard_of_its_successor() {
+    with_brokers(2, async |host, cluster| {
+        let mut consumer = cluster.consumer(host, 0);
+        assert_eq!(consumer.next().await.unwrap().next_offset, 3);
+        cluster.depose_unnoticed();
+        assert_eq!(consumer.next().await.unwrap().next_offset, 6);
+    });
+}
+
+#[test]
+fn a_leader_is_not_believed_while_a_replica_that_may_have_replaced_it_is_out_of_reach() {
+    with_brokers(1, async |host, cluster| {
+        cluster.depose_unnoticed();
+        let mut consumer = cluster.consumer(host, 0);
+        assert_eq!(consumer.next().await.unwrap().next_offset, 3);
+        while cluster.descriptions.get() < 4 {
+            assert!(!consumer.is_at_end(0, 3), "the true leader has more");
+            host.sleep(Duration::from_millis(10)).await;
+        }
+    });
+}
+
+#[test]
+fn a_leader_is_believed_once_its_replicas_agree() {
+    with_brokers(2, async |host, cluster| {
+        let consumer = cluster.consumer(host, 3);
+        while !consumer.is_at_end(0, 3) {
+            host.sleep(Duration::from_millis(10)).await;
+        }
+    });
+}
+
+#[test]
+fn a_partition_ends_where_its_true_leader_says() {
+    with_brokers(2, async |host, cluster| {
+        cluster.depose_unnoticed();
+        let client = Client::new(host, vec![cluster.addresses[0].clone()]);
+        assert_eq!(client.list_offsets(&[TopicPartition::new("topic", 0)], Position::End).await.unwrap(), [6]);
+    });
+}
+
+#[test]
+fn a_reader_stops_if_the_cluster_is_back_before_the_leader_whose_records_it_has_read() {
+    with_brokers(2, async |host, cluster| {
+        let partition = TopicPartition::new("topic", 0);
+        let (topic_ids, leader_epochs) = ([("topic".into(), ID)].into(), [(partition.clone(), 1)].into());
+        let settings = ConsumerSettings { topic_ids, leader_epochs, ..Default::default() };
+        let client = Client::new(host, vec![cluster.addresses[0].clone()]);
+        let mut consumer = Consumer::new(&client, settings, vec![(partition.clone(), 2)]);
+        assert_eq!(consumer.next().await.unwrap_err(), Error::Diverged { partition, offset: 2 });
+    });
+}
+
 /// Runs `test` while the first `reachable` brokers listen.
 fn with_brokers(reachable: usize, test: impl AsyncFnOnce(&Host, &Cluster)) {
     weir_runtime::real::run(".".as_ref(), async |host| {
         let sockets = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
         let addresses = sockets.map(|socket| Address::new("127.0.0.1", socket.local_addr().unwrap().port()));
-        let cluster = Rc::new(Cluster { addresses, epoch: Cell::new(0), stale_answers: Cell::new(0) });
+        let cluster = Rc::new(Cluster::at(&host, addresses));
         let mut serving = Vec::new();
         for broker in 0..reachable {
             let mut listener = host.listen(&cluster.addresses[broker], 1 << 20).await.unwrap();
@@ -76,9 +134,27 @@ struct Cluster {
     epoch: Cell<i32>,
     /// How many more descriptions will be those of epoch 0.
     stale_answers: Cell<u32>,
+    /// Whether broker 0 has lost its controller, and so stays in epoch 0.
+    is_first_cut_off: Cell<bool>,
+    descriptions: Cell<u32>,
+    host: Host,
 }
 
 impl Cluster {
+    fn at(host: &Host, addresses: [Address; 2]) -> Cluster {
+        let (epoch, stale_answers, is_first_cut_off, descriptions) = Default::default();
+        Cluster { addresses, epoch, stale_answers, is_first_cut_off, descriptions, host: host.clone() }
+    }
+
+    fn depose_unnoticed(&self) {
+        self.is_first_cut_off.set(true);
+        self.epoch.set(1);
+    }
+
+    fn epoch_known_to(&self, broker: usize) -> i32 {
+        if broker == 0 && self.is_first_cut_off.get() { 0 } else { self.epoch.get() }
+    }
+
     fn consumer(&self, host: &Host, offset: i64) -> Consumer {
         let settings = ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), ..Default::default() };
         let client = Client::new(host, vec![self.addresses[0].clone()]);
@@ -89,25 +165,35 @@ impl Cluster {
         while let Ok(mut frame) = link.receiver.receive().await {
             let header = decode_request_header_from_buffer(&mut frame).unwrap();
             let (version, mut answer) = (header.request_api_version, BytesMut::new());
-            ResponseHeader::default().with_correlation_id(header.correlation_id).encode(&mut answer, 1).unwrap();
+            let is_listing = header.request_api_key == ListOffsetsRequest::KEY;
+            let response = ResponseHeader::default().with_correlation_id(header.correlation_id);
+            response.encode(&mut answer, if is_listing { 0 } else { 1 }).unwrap();
             if header.request_api_key == FetchRequest::KEY {
                 let request = FetchRequest::decode(&mut frame, version).unwrap();
+                self.host.sleep(Duration::from_millis(10)).await;
                 self.fetch(broker, &request).encode(&mut answer, version).unwrap();
+            } else if is_listing {
+                let end = ListOffsetsPartitionResponse::default().with_offset(ENDS[broker]);
+                let topic = ListOffsetsTopicResponse::default().with_name(topic_name("topic"));
+                let response = ListOffsetsResponse::default().with_topics(vec![topic.with_partitions(vec![end])]);
+                response.encode(&mut answer, version).unwrap();
             } else {
-                self.describe().encode(&mut answer, version).unwrap();
+                self.describe(broker).encode(&mut answer, version).unwrap();
             }
             let _ = link.sender.send(vec![vec![answer.freeze()]]).await;
         }
     }
 
-    fn describe(&self) -> MetadataResponse {
+    fn describe(&self, broker: usize) -> MetadataResponse {
+        self.descriptions.update(|count| count + 1);
         let is_stale = self.stale_answers.replace(self.stale_answers.get().saturating_sub(1)) > 0;
-        let epoch = if is_stale { 0 } else { self.epoch.get() };
+        let epoch = if is_stale { 0 } else { self.epoch_known_to(broker) };
         let brokers = (0..).zip(&self.addresses).map(|(id, address)| {
             let broker = MetadataResponseBroker::default().with_node_id(BrokerId(id)).with_port(address.port.into());
             broker.with_host(StrBytes::from_string(address.host.clone()))
         });
         let partition = MetadataResponsePartition::default().with_leader_id(BrokerId(epoch)).with_leader_epoch(epoch);
+        let partition = partition.with_replica_nodes(vec![BrokerId(0), BrokerId(1)]);
         let topic = MetadataResponseTopic::default().with_name(Some(topic_name("topic"))).with_topic_id(ID);
         MetadataResponse::default()
             .with_brokers(brokers.collect())
@@ -115,8 +201,8 @@ impl Cluster {
     }
 
     fn fetch(&self, broker: usize, request: &FetchRequest) -> FetchResponse {
-        let (wanted, end) = (&request.topics[0].partitions[0], [3, 6][broker]);
-        let data = if (0..self.epoch.get()).contains(&wanted.current_leader_epoch) {
+        let (wanted, end) = (&request.topics[0].partitions[0], ENDS[broker]);
+        let data = if (0..self.epoch_known_to(broker)).contains(&wanted.current_leader_epoch) {
             PartitionData::default().with_error_code(ErrorCode::FencedLeaderEpoch.code())
         } else if wanted.fetch_offset > end {
             PartitionData::default().with_error_code(ErrorCode::OffsetOutOfRange.code())

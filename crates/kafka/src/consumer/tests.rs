@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kafka_protocol::messages::ProducerId;
 use kafka_protocol::messages::fetch_response::{AbortedTransaction, PartitionData};
 
-use super::committed_batches;
+use super::fetcher::committed_batches;
 use crate::{BatchBuilder, BatchReader, Compression, HEADER_BYTES, Sequence};
 
 const PLAIN: u8 = 0;

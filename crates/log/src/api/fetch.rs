@@ -37,6 +37,9 @@ pub(super) async fn fetch(
         // Nothing tells a broker of records in partitions that it does not lead.
         reached("log-serves-detour");
         broker.refresh(&named_in(&request)).await?;
+    } else if !planted("log-trusts-stale-view") {
+        // A job takes "nothing new" to mean that event time may pass the partition by.
+        broker.confirm_layout().await?;
     }
 
     allowance.take_turn().await;

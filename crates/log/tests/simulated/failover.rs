@@ -70,6 +70,20 @@ fn a_broker_that_is_cut_off_sends_its_clients_away() {
     });
 }
 
+#[test]
+fn a_former_leader_never_says_that_nothing_is_new_once_its_successor_has_more() {
+    check_seeds(0..20, async |simulation| {
+        let world = World::start(&simulation, 1, |settings| settings.isolation_limit = seconds(20)).await;
+        let (former, mut stale) = (world.leader().await, world.connect().await);
+        simulation.partition(&[former]);
+        simulation.sleep(seconds(6)).await;
+        assert_eq!(write(&mut world.connect().await, produce(batch("later", 0, None))).await, Ok(0));
+        if let Ok(response) = stale.call(&fetch(0)).await {
+            assert_ne!(response.responses[0].partitions[0].high_watermark, 0);
+        }
+    });
+}
+
 /// A former leader that knows nothing of later records is asked for one.
 async fn ask_a_former_leader(simulation: Simulation) {
     let world = World::start(&simulation, 1, |settings| settings.isolation_limit = seconds(20)).await;

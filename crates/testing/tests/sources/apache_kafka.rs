@@ -21,7 +21,7 @@ const PAUSE: Duration = Duration::from_millis(100);
 /// One test, since a broker takes long to start.
 #[test]
 fn apache_kafka_is_a_source() {
-    let broker = Broker::start();
+    let mut broker = Broker::start();
     let (java, kafka) = (broker.java_client(), Kafka::at(broker.address.clone()));
     on_real_host(async |host| {
         let checks = async {
@@ -29,6 +29,7 @@ fn apache_kafka_is_a_source() {
             an_open_transaction_holds_back_what_follows_it(&host, &kafka, &java).await;
             compacted_gaps_are_passed(&host, &kafka, &java).await;
             security::check(&host, &broker, &java).await;
+            a_log_that_was_cut_back_and_has_grown_again_is_refused(&host, &kafka, &mut broker, &java).await;
 
             java.run("create suite 2");
             let kafka = Kafka { group: Some("progress".into()), ..security::logging_in(&broker) };
@@ -65,6 +66,8 @@ async fn an_open_transaction_holds_back_what_follows_it(host: &Host, kafka: &Kaf
     assert_eq!(read_all(host, &kafka, "open").await.unwrap(), [1]);
     let (client, partition) = (Client::outside(host, &kafka), [TopicPartition::new("open", 0)]);
     assert_eq!(client.fetch_offsets("watchers", &partition).await.unwrap(), [Some(1)]);
+    let ends = Topic::outside(host, &kafka, "open", decode).ends(&[(0, 1)].into()).await.unwrap();
+    assert!(ends[&0] >= 4, "the records that wait count as lag, but the end is {ends:?}");
 
     java.run("commit slow; begin doomed; send doomed open 0 4; commit doomed");
     // A transaction's marker is written a moment after its commit returns.
@@ -84,6 +87,44 @@ async fn compacted_gaps_are_passed(host: &Host, kafka: &Kafka, java: &JavaClient
         host.sleep(PAUSE).await;
     }
     assert_eq!(read_all(host, kafka, "compact").await.unwrap(), [1, 3, 2, 4, 5, 6]);
+}
+
+/// The broker returns without its newest records, as the winner of an unclean election would.
+async fn a_log_that_was_cut_back_and_has_grown_again_is_refused(
+    host: &Host,
+    kafka: &Kafka,
+    broker: &mut Broker,
+    java: &JavaClient,
+) {
+    java.run("create unclean 1; send - unclean 0 1 2");
+    let segment = std::fs::File::options().write(true).open(broker.file("data/unclean-0/00000000000000000000.log"));
+    let segment = segment.unwrap();
+    let (length, early) = (segment.metadata().unwrap().len(), resume(host, kafka, (0, None)).await.unwrap().1);
+    java.run("send - unclean 0 3 4");
+    let (_, late) = resume(host, kafka, early).await.unwrap();
+
+    broker.kill();
+    segment.set_len(length).unwrap();
+    broker.resume();
+    java.run("send - unclean 0 13 14 15");
+    assert_eq!(resume(host, kafka, early).await.unwrap().0, [13, 14, 15]);
+    let error = resume(host, kafka, late).await.unwrap_err().to_string();
+    assert!(error.contains("Kafka has lost records of unclean-0 before offset 4"), "{error}");
+}
+
+/// What a checkpoint keeps of a partition: its offset and its leader epoch.
+type Kept = (i64, Option<i32>);
+
+async fn resume(host: &Host, kafka: &Kafka, (offset, epoch): Kept) -> anyhow::Result<(Vec<u64>, Kept)> {
+    let topic = Topic::outside(host, kafka, "unclean", decode);
+    topic.insist_on(&topic.identity().await?.unwrap());
+    topic.resume_after(epoch.map(|epoch| (0, epoch)).into_iter().collect());
+    let (mut reader, mut records) = (topic.open([(0, offset)].into()), Vec::new());
+    while records.is_empty() || reader.backlog().is_some_and(|backlog| backlog > 0) {
+        poll_fn(|task| reader.poll_read(task, &mut records)).await?;
+    }
+    let offset = reader.offsets(0)[&0];
+    Ok((records, (offset, reader.leader_epoch(0, offset))))
 }
 
 struct Outside {

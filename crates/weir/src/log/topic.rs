@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use async_trait::async_trait;
 use weir_catalog::log::JOB_HOLD;
 use weir_engine::Partitions;
-use weir_kafka::{Client, Error, OutsideKafka, Position, TopicId, TopicPartition};
+use weir_kafka::{Client, Error, LeaderEpoch, OutsideKafka, Position, TopicId, TopicPartition};
 use weir_runtime::Host;
 
 use super::Record;
@@ -24,6 +24,8 @@ pub struct Topic<Decode> {
     home: Home,
     /// The one that readers insist on.
     pub(super) id: Cell<Option<TopicId>>,
+    /// Those that the next reader goes on from.
+    pub(super) leader_epochs: Cell<BTreeMap<TopicPartition, LeaderEpoch>>,
     pub(super) decode: Rc<Decode>,
 }
 
@@ -37,20 +39,23 @@ enum Home {
 impl<T, Decode: Fn(Record<'_>) -> T> Topic<Decode> {
     /// A topic of Weir's own log. If it does not exist, it is created with `partitions`.
     pub fn built_in(client: Client, name: &str, partitions: u32, decode: Decode) -> Self {
-        let home = Home::BuiltIn { partitions };
-        Topic { client, name: name.to_owned(), home, id: Cell::default(), decode: Rc::new(decode) }
+        Topic::new(client, name, Home::BuiltIn { partitions }, decode)
     }
 
     /// A topic of Apache Kafka. It is never created: how durable it must be is for its owner to say.
     pub fn outside(host: &Host, kafka: &OutsideKafka, name: &str, decode: Decode) -> Self {
-        let (client, home) = (Client::outside(host, kafka), Home::Outside { group: kafka.group.clone() });
-        Topic { client, name: name.to_owned(), home, id: Cell::default(), decode: Rc::new(decode) }
+        Topic::new(Client::outside(host, kafka), name, Home::Outside { group: kafka.group.clone() }, decode)
+    }
+
+    fn new(client: Client, name: &str, home: Home, decode: Decode) -> Self {
+        let (id, leader_epochs) = Default::default();
+        Topic { client, name: name.to_owned(), home, id, leader_epochs, decode: Rc::new(decode) }
     }
 }
 
 impl<Decode> Topic<Decode> {
-    pub(super) fn locate(&self, offsets: &BTreeMap<u32, i64>) -> Vec<(TopicPartition, i64)> {
-        offsets.iter().map(|(&number, &offset)| (TopicPartition::new(&self.name, number as i32), offset)).collect()
+    pub(super) fn locate<T: Copy>(&self, by_number: &BTreeMap<u32, T>) -> Vec<(TopicPartition, T)> {
+        by_number.iter().map(|(&number, &value)| (TopicPartition::new(&self.name, number as i32), value)).collect()
     }
 
     /// The id of Weir's own log, which never deletes a topic. A client that insists on none is a test's.
@@ -120,11 +125,7 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
 
     async fn ends(&self, known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {
         let partitions: Vec<_> = self.locate(known).into_iter().map(|(partition, _)| partition).collect();
-        Ok(known
-            .keys()
-            .copied()
-            .zip(self.ask(self.client.list_offsets(&partitions, Position::Latest)).await?)
-            .collect())
+        Ok(known.keys().copied().zip(self.ask(self.client.list_offsets(&partitions, Position::End)).await?).collect())
     }
 
     fn held_topic(&self) -> Option<String> {

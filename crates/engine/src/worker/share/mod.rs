@@ -97,8 +97,9 @@ impl Share {
     pub async fn run(&self, deployment: Deployment, switchboard: &Switchboard) -> Result<Infallible, Failure> {
         // The sources can fetch while the state loads.
         for (name, input) in &mut self.dataflow.borrow_mut().inputs {
-            input
-                .open(deployment.offsets.get(&**name).cloned().unwrap_or_default(), deployment.identities.get(&**name));
+            let offsets = deployment.offsets.get(&**name).cloned().unwrap_or_default();
+            let leader_epochs = deployment.leader_epochs.get(&**name).cloned().unwrap_or_default();
+            input.open(offsets, leader_epochs, deployment.identities.get(&**name));
         }
         let states = self.dataflow.borrow().states.clone();
         let connecting = Peers::connect(&self.context, &deployment, switchboard, &self.exchange);

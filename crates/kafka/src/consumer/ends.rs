@@ -1,0 +1,81 @@
+//! Where the partitions end, and for how long that is believed.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use weir_runtime::{Host, Moment};
+
+use crate::LeaderEpoch;
+use crate::leaders::WITNESS_PATIENCE;
+
+/// How often the leader of a quiet partition is confirmed.
+pub(super) const CONFIRMATION_PERIOD: Duration = Duration::from_secs(2);
+
+/// A silent broker may have more by now, and so may the successor of one that still answers.
+pub(super) struct Ends {
+    host: Host,
+    trusted_for: Duration,
+    partitions: Vec<Known>,
+}
+
+/// What a leader said of one partition.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct End {
+    /// Not the stable offset: records that an open transaction holds back are on their way.
+    pub offset: i64,
+    /// The leader's. One without an epoch has confirmed its lead by itself.
+    pub epoch: Option<LeaderEpoch>,
+}
+
+/// Each moment is when the question was asked, since its answer may have waited for a busy reader.
+#[derive(Clone, Default)]
+struct Known {
+    heard: Cell<Option<(End, Moment)>>,
+    /// Whether that answer had more than the one before it. Only a leader has news.
+    has_grown: Cell<bool>,
+    confirmed: Cell<Option<(End, Moment)>>,
+    /// The end whose leader could not be confirmed at the last attempt.
+    doubted: Cell<Option<End>>,
+}
+
+impl Ends {
+    pub fn new(host: &Host, partitions: usize, trusted_for: Duration) -> Ends {
+        Ends { host: host.clone(), trusted_for, partitions: vec![Known::default(); partitions] }
+    }
+
+    pub fn hear(&self, index: usize, end: End, asked_at: Moment) {
+        let known = &self.partitions[index];
+        let before = known.heard.replace(Some((end, asked_at)));
+        known.has_grown.set(before.is_some_and(|(before, _)| before.epoch == end.epoch && before.offset < end.offset));
+    }
+
+    /// What was last heard of each partition, however long ago.
+    pub fn last_heard(&self) -> Vec<Option<End>> {
+        self.partitions.iter().map(|known| Some(known.heard.get()?.0)).collect()
+    }
+
+    /// Notes which leader was confirmed, if any, after `end` had been heard.
+    pub fn confirm(&self, index: usize, end: End, leader: Option<LeaderEpoch>, asked_at: Moment) {
+        let (known, is_confirmed) = (&self.partitions[index], leader == end.epoch);
+        known.confirmed.set(is_confirmed.then_some((end, asked_at)));
+        known.doubted.set((!is_confirmed).then_some(end));
+    }
+
+    /// Where a partition ends, if a broker that is known to lead has just now said so.
+    pub fn certain(&self, index: usize) -> Option<i64> {
+        let (known, now) = (&self.partitions[index], self.host.now());
+        let end = self.recent(known)?;
+        let is_confirmed = |(it, at)| it == end && now - at <= CONFIRMATION_PERIOD + 2 * WITNESS_PATIENCE;
+        let leads = end.epoch.is_none() || known.has_grown.get() || known.confirmed.get().is_some_and(is_confirmed);
+        leads.then_some(end.offset)
+    }
+
+    /// Whether some partition's broker is silent, or may have been replaced.
+    pub fn are_in_doubt(&self) -> bool {
+        self.partitions.iter().any(|known| self.recent(known).is_none_or(|end| known.doubted.get() == Some(end)))
+    }
+
+    fn recent(&self, known: &Known) -> Option<End> {
+        known.heard.get().filter(|&(_, at)| self.host.now() - at <= self.trusted_for).map(|(end, _)| end)
+    }
+}

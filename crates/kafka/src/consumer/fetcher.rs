@@ -1,0 +1,313 @@
+//! The task that fetches for a [`Consumer`](super::Consumer).
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use kafka_protocol::messages::{
+    FetchRequest, FetchResponse,
+    fetch_request::{FetchPartition, FetchTopic},
+    fetch_response::PartitionData,
+};
+use kafka_protocol::protocol::StrBytes;
+use tokio::sync::{Notify, mpsc};
+use weir_runtime::{Address, Moment};
+
+use super::ends::{CONFIRMATION_PERIOD, End, Ends};
+use super::epochs::Epochs;
+use super::{ConsumerSettings, DETOUR_RACK, Fetched, READ_COMMITTED};
+use crate::client::{RETRY_PAUSE, by_topic};
+use crate::routing::{Lanes, route};
+use crate::{Batch, BatchError, Client, Error, ErrorCode, LeaderEpoch, Metadata, TopicPartition, Versioned};
+
+/// The first version of a fetch that names topics by their ids.
+const FETCH_BY_ID: i16 = 13;
+/// As a leader's epoch, this asks the broker to check nothing.
+const ANY_EPOCH: LeaderEpoch = -1;
+/// How often a consumer on a detour looks whether its partitions have a new leader.
+const DETOUR_TIME: Duration = Duration::from_secs(5);
+
+type Output = mpsc::Sender<Result<Vec<Fetched>, Error>>;
+
+pub(super) struct Fetcher {
+    client: Client,
+    settings: ConsumerSettings,
+    partitions: Vec<TopicPartition>,
+    /// For each partition, the offset after what was sent to `output`, and the high watermark that came with it.
+    cursors: Vec<Cell<(i64, Option<i64>)>>,
+    /// The epoch of the last batch before each cursor.
+    read_epochs: Vec<Cell<Option<LeaderEpoch>>>,
+    /// The epoch of the leader that was last looked up, for each partition of a topic that is read by its id. Without it
+    /// in the fetch, a broker of Apache Kafka that no longer leads goes on answering from its replica.
+    epochs: Vec<Cell<Option<LeaderEpoch>>>,
+    ends: Rc<Ends>,
+    /// Longer limits, for brokers whose last fetch got no answer in time.
+    patience: RefCell<BTreeMap<Address, Duration>>,
+    /// The leaders that have not answered since they last failed to.
+    unreached: RefCell<BTreeSet<Address>>,
+    output: Output,
+}
+
+/// When and how a fetch was sent.
+#[derive(Clone, Copy)]
+struct Asked {
+    at: Moment,
+    is_detour: bool,
+}
+
+impl Lanes for Fetcher {
+    async fn serve(&self, broker: &Address, partitions: Vec<usize>, stop: &Notify) -> Result<(), Error> {
+        tokio::select! {
+            biased;
+            () = stop.notified() => Ok(()),
+            outcome = self.fetch_somehow(broker, partitions) => outcome,
+        }
+    }
+
+    fn observe(&self, metadata: &Metadata) -> Result<(), Error> {
+        let gone = self.settings.topic_ids.iter().find(|(name, id)| metadata.ids.get(*name) != Some(id));
+        if let Some((name, _)) = gone {
+            return Err(Error::TopicDeleted(name.clone()));
+        }
+        for (partition, epoch) in self.partitions.iter().zip(&self.epochs) {
+            epoch.set(metadata.epoch(partition).filter(|_| self.settings.topic_ids.contains_key(&partition.topic)));
+        }
+        Ok(())
+    }
+}
+
+impl Fetcher {
+    pub fn new(
+        client: &Client,
+        settings: ConsumerSettings,
+        assignment: Vec<(TopicPartition, i64)>,
+        ends: Rc<Ends>,
+        output: Output,
+    ) -> Fetcher {
+        Fetcher {
+            client: client.clone(),
+            cursors: assignment.iter().map(|(_, offset)| Cell::new((*offset, None))).collect(),
+            read_epochs: assignment.iter().map(|(key, _)| settings.leader_epochs.get(key).copied().into()).collect(),
+            epochs: vec![Cell::new(None); assignment.len()],
+            partitions: assignment.into_iter().map(|(partition, _)| partition).collect(),
+            patience: Default::default(),
+            unreached: Default::default(),
+            settings,
+            ends,
+            output,
+        }
+    }
+
+    /// Ends only after it has sent an error.
+    pub async fn run(self) {
+        let error = tokio::select! {
+            biased;
+            error = route(&self.client, &self.partitions, &self) => error,
+            error = self.keep_confirming_leaders(), if !self.settings.topic_ids.is_empty() => error,
+        };
+        let _ = self.output.send(Err(error)).await;
+    }
+
+    /// A partition that grows has a leader. One that does not may have a new one, which its old leader does not know.
+    async fn keep_confirming_leaders(&self) -> Error {
+        loop {
+            let before = self.ends.last_heard();
+            self.client.host.sleep(CONFIRMATION_PERIOD).await;
+            let heard = self.ends.last_heard();
+            let is_quiet = |&index: &usize| self.epochs[index].get().is_some() && heard[index] == before[index];
+            let quiet = Vec::from_iter((0..heard.len()).filter(is_quiet));
+            if quiet.is_empty() {
+                continue;
+            }
+            let (asked_at, read_epochs) = (self.client.host.now(), self.read_epochs.clone());
+            let partitions = Vec::from_iter(quiet.iter().map(|&index| &self.partitions[index]));
+            for (index, leader) in quiet.into_iter().zip(self.client.confirm_leaders(&partitions).await) {
+                if leader.is_some() && leader < read_epochs[index].get() {
+                    return self.diverged(index);
+                }
+                heard[index].inspect(|&end| self.ends.confirm(index, end, leader, asked_at));
+            }
+        }
+    }
+
+    /// Fails, so that the leaders are looked up again, if an election is known of that the last lookup did not show.
+    fn check_leader(&self, index: usize) -> Result<(), Error> {
+        let (partition, epoch) = (&self.partitions[index], self.epochs[index].get());
+        let Some(&id) = self.settings.topic_ids.get(&partition.topic) else { return Ok(()) };
+        if epoch == self.client.leaders.epoch(id, partition.partition) && epoch >= self.read_epochs[index].get() {
+            return Ok(());
+        }
+        Error::check(ErrorCode::NotLeaderOrFollower.code(), format_args!("to read {partition}"))
+    }
+
+    fn diverged(&self, index: usize) -> Error {
+        Error::Diverged { partition: self.partitions[index].clone(), offset: self.cursors[index].get().0 }
+    }
+
+    /// A leader that only this consumer cannot reach stays the leader, so waiting for another would be for ever.
+    async fn fetch_somehow(&self, leader: &Address, partitions: Vec<usize>) -> Result<(), Error> {
+        if self.unreached.borrow().contains(leader) {
+            tokio::select! {
+                biased;
+                () = self.client.reach(leader) => self.unreached.borrow_mut().remove(leader),
+                _ = self.client.host.timeout(DETOUR_TIME, self.detour(leader, &partitions)) => return Ok(()),
+            };
+        }
+        let outcome = self.fetch_from(leader, partitions, "").await;
+        if let Err(Error::Unanswered(_)) = outcome {
+            self.unreached.borrow_mut().insert(leader.clone());
+        }
+        outcome
+    }
+
+    /// Errors count for nothing here: only the leader's word on an offset is final.
+    async fn detour(&self, leader: &Address, partitions: &[usize]) {
+        loop {
+            self.client.host.sleep(RETRY_PAUSE).await;
+            if let Some(other) = self.client.other_than(leader) {
+                let _ = self.fetch_from(&other, partitions.to_vec(), DETOUR_RACK).await;
+                self.client.suspect(&other);
+            }
+        }
+    }
+
+    async fn fetch_from(&self, broker: &Address, mut order: Vec<usize>, rack: &'static str) -> Result<(), Error> {
+        let indexes: BTreeMap<_, _> =
+            order.iter().map(|&i| ((self.partitions[i].topic.as_str(), self.partitions[i].partition), i)).collect();
+        let mut connection = self.patiently(broker, self.client.connect(broker)).await?;
+        let version = if self.settings.topic_ids.is_empty() { FetchRequest::VERSION } else { FETCH_BY_ID };
+        loop {
+            order.iter().try_for_each(|&index| self.check_leader(index))?;
+            let request = self.request(&order).with_rack_id(StrBytes::from_static_str(rack));
+            let asked = Asked { at: self.client.host.now(), is_detour: rack == DETOUR_RACK };
+            let response = self.patiently(broker, connection.call_in(version, &request)).await?;
+            self.patience.borrow_mut().remove(broker);
+            let (stretches, outcome) = self.read(response, &indexes, asked);
+            // Partitions that were served go last, so that a size limit starves none.
+            let served: BTreeSet<_> = stretches.iter().filter(|s| !s.batches.is_empty()).map(|s| s.index).collect();
+            order.sort_by_key(|index| served.contains(index));
+            self.deliver(stretches).await;
+            outcome?;
+        }
+    }
+
+    /// Limits the time for `work`, but so that a broker that is only slow gets enough in the end.
+    async fn patiently<T>(&self, broker: &Address, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let patience = self.patience.borrow().get(broker).copied().unwrap_or(self.settings.patience);
+        self.client.host.timeout(self.settings.max_wait + patience, work).await.unwrap_or_else(|_| {
+            self.patience.borrow_mut().insert(broker.clone(), (patience * 2).min(self.settings.patience * 8));
+            Err(Error::unanswered("the broker is silent"))
+        })
+    }
+
+    fn request(&self, order: &[usize]) -> FetchRequest {
+        let narrow = |bytes: usize| i32::try_from(bytes).unwrap_or(i32::MAX);
+        let entries = order.iter().map(|&index| {
+            let entry = FetchPartition::default()
+                .with_partition(self.partitions[index].partition)
+                .with_current_leader_epoch(self.epochs[index].get().unwrap_or(ANY_EPOCH))
+                .with_last_fetched_epoch(self.read_epochs[index].get().unwrap_or(ANY_EPOCH))
+                .with_fetch_offset(self.cursors[index].get().0)
+                .with_partition_max_bytes(narrow(self.settings.max_partition_bytes));
+            (&self.partitions[index], entry)
+        });
+        let topics = by_topic(entries).map(|(name, all)| match self.settings.topic_ids.get(name.as_str()) {
+            Some(&id) => FetchTopic::default().with_topic_id(id).with_partitions(all),
+            None => FetchTopic::default().with_topic(name).with_partitions(all),
+        });
+        // The first answer comes at once, so that the caller soon knows how far behind it is.
+        let is_first = order.iter().any(|&index| self.cursors[index].get().1.is_none());
+        FetchRequest::default()
+            .with_max_wait_ms(if is_first { 0 } else { self.settings.max_wait.as_millis() as i32 })
+            .with_min_bytes(narrow(self.settings.min_bytes))
+            .with_max_bytes(narrow(self.settings.max_bytes))
+            .with_isolation_level(READ_COMMITTED)
+            .with_topics(topics.collect())
+    }
+
+    /// Gives the news in `response`, and the last error in it.
+    fn read(
+        &self,
+        response: FetchResponse,
+        indexes: &BTreeMap<(&str, i32), usize>,
+        asked: Asked,
+    ) -> (Vec<Fetched>, Result<(), Error>) {
+        let mut outcome = Error::check(response.error_code, "a fetch");
+        let mut stretches = Vec::new();
+        for topic in response.responses {
+            let by_id = self.settings.topic_ids.iter().find(|(_, id)| **id == topic.topic_id);
+            let name = by_id.map_or(topic.topic.as_str(), |(name, _)| name);
+            for data in topic.partitions {
+                let Some(&index) = indexes.get(&(name, data.partition_index)) else { continue };
+                match self.read_partition(index, data, asked) {
+                    Ok(new) if (new.next_offset, Some(new.high_watermark)) == self.cursors[index].get() => {}
+                    Ok(new) => stretches.push(new),
+                    Err(error) => outcome = Err(error),
+                }
+            }
+        }
+        (stretches, outcome)
+    }
+
+    fn read_partition(&self, index: usize, data: PartitionData, asked: Asked) -> Result<Fetched, Error> {
+        let (partition, offset) = (&self.partitions[index], self.cursors[index].get().0);
+        if data.error_code == ErrorCode::OffsetOutOfRange.code() {
+            return Err(Error::OffsetOutOfRange { partition: partition.clone(), offset });
+        }
+        Error::check(data.error_code, format_args!("to read {partition}"))?;
+        if data.diverging_epoch.end_offset >= 0 {
+            return Err(self.diverged(index));
+        }
+        let high_watermark = if data.last_stable_offset >= 0 { data.last_stable_offset } else { data.high_watermark };
+        // Any of Weir's brokers knows the end. A replica of Apache Kafka may be cut off from its leader too.
+        let epoch = self.epochs[index].get();
+        if !asked.is_detour || epoch.is_none() {
+            self.ends.hear(index, End { offset: data.high_watermark, epoch }, asked.at);
+        }
+        let epochs = data.records.clone().filter(|_| epoch.is_some()).map(Epochs::of).unwrap_or_default();
+        let (batches, next_offset) = committed_batches(data, offset).map_err(|cause| Error::Unreadable {
+            partition: partition.clone(),
+            offset,
+            cause,
+        })?;
+        Ok(Fetched { index, from_offset: offset, next_offset, high_watermark, batches, epochs })
+    }
+
+    /// Cursors move in the same step as the handing over, so a lane can be stopped at any moment.
+    async fn deliver(&self, stretches: Vec<Fetched>) {
+        if !stretches.is_empty()
+            && let Ok(room) = self.output.reserve().await
+        {
+            for stretch in &stretches {
+                self.cursors[stretch.index].set((stretch.next_offset, Some(stretch.high_watermark)));
+                if stretch.next_offset > stretch.from_offset {
+                    self.read_epochs[stretch.index].set(stretch.epochs.at(stretch.next_offset));
+                }
+            }
+            room.send(Ok(stretches));
+        }
+    }
+}
+
+/// The batches that hold committed data at `next_offset` or later, and the offset that follows all whole batches.
+pub(super) fn committed_batches(data: PartitionData, mut next_offset: i64) -> Result<(Vec<Batch>, i64), BatchError> {
+    let mut aborted = data.aborted_transactions.unwrap_or_default();
+    let mut bytes = data.records.unwrap_or_default();
+    let mut aborting = BTreeSet::new();
+    let mut batches = Vec::new();
+    while let Some(batch) = Batch::split_from(&mut bytes)? {
+        batch.verify_checksum()?;
+        let begun = aborted.extract_if(.., |transaction| transaction.first_offset < batch.next_offset());
+        aborting.extend(begun.map(|transaction| transaction.producer_id.0));
+        let producer = batch.sequence().map_or(-1, |sequence| sequence.producer);
+        let is_new = batch.next_offset() > next_offset;
+        next_offset = next_offset.max(batch.next_offset());
+        if batch.is_control() {
+            aborting.remove(&producer);
+        } else if is_new && !(batch.is_transactional() && aborting.contains(&producer)) {
+            batches.push(batch);
+        }
+    }
+    Ok((batches, next_offset))
+}

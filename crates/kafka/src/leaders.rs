@@ -1,0 +1,131 @@
+//! Who really leads a partition of Apache Kafka.
+//!
+//! A broker that is cut off from its controller never hears that it was replaced. It goes on naming itself as the
+//! leader, and tells readers that nothing is new. But its successor is one of the partition's replicas, and knows. So a
+//! leader is *confirmed* when every replica that it believes to be up has been asked, and none knows of a later one.
+//!
+//! Weir's own brokers give no leader epochs. They confirm their lead themselves, with the catalog.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use weir_runtime::Address;
+
+use crate::client::describing;
+use crate::{Client, Connection, Error, Metadata, TopicId, TopicPartition};
+
+/// Numbers a partition's leaders. It grows with every election.
+pub type LeaderEpoch = i32;
+
+/// How long a replica may take to say who leads.
+pub(crate) const WITNESS_PATIENCE: Duration = Duration::from_secs(3);
+
+/// What a client has learned about leaders, from all the brokers that it has asked.
+#[derive(Default)]
+pub(crate) struct Leaders {
+    newest: RefCell<BTreeMap<(TopicId, i32), Election>>,
+    /// The question is asked every few seconds, which is too often to log in each time.
+    connections: RefCell<BTreeMap<Address, Connection>>,
+}
+
+#[derive(Clone)]
+struct Election {
+    epoch: LeaderEpoch,
+    leader: Option<Address>,
+}
+
+/// What each broker that was asked has said, if it answered.
+type Answers = BTreeMap<Address, Option<Metadata>>;
+
+impl Leaders {
+    /// The newest epoch heard of.
+    pub fn epoch(&self, topic: TopicId, partition: i32) -> Option<LeaderEpoch> {
+        Some(self.newest.borrow().get(&(topic, partition))?.epoch)
+    }
+
+    /// Learns from `metadata`, and puts right whatever is known to be out of date in it.
+    pub fn reconcile(&self, metadata: &mut Metadata) {
+        let mut newest = self.newest.borrow_mut();
+        for (topic, leaders) in &mut metadata.leaders {
+            let (Some(&id), Some(epochs)) = (metadata.ids.get(topic), metadata.epochs.get_mut(topic)) else { continue };
+            for (number, (leader, epoch)) in (0..).zip(leaders.iter_mut().zip(epochs)).filter(|(_, it)| *it.1 >= 0) {
+                match newest.get(&(id, number)).filter(|known| known.epoch > *epoch) {
+                    Some(known) => (*epoch, *leader) = (known.epoch, known.leader.clone()),
+                    None => _ = newest.insert((id, number), Election { epoch: *epoch, leader: leader.clone() }),
+                }
+            }
+        }
+    }
+}
+
+impl Client {
+    /// For each of `partitions`, the epoch of its leader, if that is confirmed as of the moment of this call.
+    pub(crate) async fn confirm_leaders(&self, partitions: &[&TopicPartition]) -> Vec<Option<LeaderEpoch>> {
+        let answers = self.ask_replicas(partitions).await;
+        for (broker, answer) in &answers {
+            answer.iter().for_each(|answer| self.leaders.reconcile(&mut answer.clone()));
+            // Other questions, such as how many partitions there are, must not go to a broker that hears no news.
+            if answer.as_ref().is_none_or(|own| answers.values().flatten().any(|other| is_ahead(other, own))) {
+                self.suspect(broker);
+            }
+        }
+        let confirm = |partition: &&TopicPartition| {
+            let (id, election) = confirmed(&answers, partition)?;
+            // This overrules a higher epoch, which a cluster that was restored from a backup will never show again.
+            self.leaders.newest.borrow_mut().insert((id, partition.partition), election.clone());
+            Some(election.epoch)
+        };
+        partitions.iter().map(confirm).collect()
+    }
+
+    /// Asks one broker, and then each replica of `partitions` that any answer names.
+    async fn ask_replicas(&self, partitions: &[&TopicPartition]) -> Answers {
+        let topics = Vec::from_iter(partitions.iter().map(|it| it.topic.as_str()).collect::<BTreeSet<_>>());
+        let (mut answers, mut unasked) = (Answers::new(), BTreeSet::from([self.first_choice()]));
+        while !unasked.is_empty() {
+            let ask = async |broker: Address| {
+                let answer = self.within(WITNESS_PATIENCE, self.describe_through(&broker, &topics)).await;
+                (broker, answer.ok())
+            };
+            answers.extend(join_all(unasked.into_iter().map(ask)).await);
+            let named = answers.values().flatten().flat_map(|it| partitions.iter().flat_map(|key| it.replicas(key)));
+            unasked = named.filter(|broker| !answers.contains_key(broker)).cloned().collect();
+        }
+        answers
+    }
+
+    async fn describe_through(&self, broker: &Address, topics: &[&str]) -> Result<Metadata, Error> {
+        let kept = self.leaders.connections.borrow_mut().remove(broker);
+        let call = async |mut connection: Connection| {
+            let response = connection.call(&describing(topics)).await?;
+            self.leaders.connections.borrow_mut().insert(broker.clone(), connection);
+            Metadata::read(response)
+        };
+        // A broker closes connections that are idle.
+        if let Some(kept) = kept
+            && let Ok(metadata) = call(kept).await
+        {
+            return Ok(metadata);
+        }
+        call(self.connect(broker).await?).await
+    }
+}
+
+fn confirmed(answers: &Answers, partition: &TopicPartition) -> Option<(TopicId, Election)> {
+    let answer_of = |broker| answers.get(broker)?.as_ref();
+    let newest = answers.values().flatten().max_by_key(|answer| answer.epoch(partition))?;
+    let (epoch, leader) = (newest.epoch(partition)?, newest.leader(partition)?);
+    let own = answer_of(leader).filter(|own| own.epoch(partition) == Some(epoch))?;
+    own.replicas(partition).iter().all(|replica| answer_of(replica).is_some()).then_some(())?;
+    Some((*own.ids.get(&partition.topic)?, Election { epoch, leader: Some(leader.clone()) }))
+}
+
+/// Whether `one` knows of a partition or an election that `other` does not.
+fn is_ahead(one: &Metadata, other: &Metadata) -> bool {
+    one.epochs.iter().any(|(topic, epochs)| {
+        let others = other.epochs.get(topic).map_or(&[][..], Vec::as_slice);
+        epochs.iter().enumerate().any(|(number, epoch)| Some(epoch) > others.get(number))
+    })
+}
