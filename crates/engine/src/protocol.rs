@@ -31,8 +31,8 @@ pub(crate) struct EdgeId(pub usize);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Hello {
     /// Names the session that it means, since a new process may have taken over the port. A worker that is
-    /// another program hangs up, so no generation mixes two.
-    Coordinator(SessionId, ProgramId),
+    /// another program hangs up, so no generation mixes two. The address is the coordinator's own.
+    Coordinator(SessionId, ProgramId, Address),
     Peer {
         generation: Generation,
         from: WorkerIndex,
@@ -113,6 +113,8 @@ pub(crate) enum Progress {
     Flooded(Epoch),
     /// The snapshot and the transactions of this epoch are durable.
     Prepared(Epoch, Box<WorkerSnapshot>, SnapshotCost),
+    /// This peer is waited for, and has not answered for some seconds. The worker goes on waiting.
+    PeerSilent(WorkerIndex),
     Failed(Failure),
 }
 
@@ -132,8 +134,6 @@ pub(crate) struct SnapshotCost {
 pub(crate) enum Failure {
     #[error("lost touch with {0}: {1}")]
     PeerLost(WorkerIndex, String),
-    #[error("{0} does not answer")]
-    PeerSilent(WorkerIndex),
     #[error("operator `{operator}` failed: {cause}")]
     Operator { operator: String, cause: String },
     #[error("cannot restore `{state}` from {epoch}, and will not fall back to an older one: {cause}")]

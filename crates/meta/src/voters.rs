@@ -103,6 +103,13 @@ impl Voters {
         }
     }
 
+    /// Gives a sign of life for `session`, from a second thread of its process while the first is busy.
+    ///
+    /// Keep this handle afterwards: the leader takes the closing of the connection for the process's end.
+    pub async fn beat_for(&self, session: SessionId) {
+        self.ask(Some(session), Ask::Beat, Bytes::new()).await;
+    }
+
     /// Asks until a leader answers.
     pub(crate) async fn ask(&self, session: Option<SessionId>, ask: Ask, payload: Bytes) -> Outcome {
         tokio::select! {

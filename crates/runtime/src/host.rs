@@ -71,6 +71,16 @@ impl Host {
         Task { abort: Some(abort), result }
     }
 
+    /// Runs `main` on a second thread, which goes on while this one computes, and stops and dies with the process.
+    ///
+    /// It is for watching this thread. Whatever decides anything stays here.
+    pub fn spawn_thread<F>(&self, name: &str, main: impl FnOnce(Host) -> F + Send + 'static)
+    where
+        F: Future<Output = ()> + 'static,
+    {
+        self.0.spawn_thread(name, Box::new(|host| Box::pin(main(host))));
+    }
+
     /// Listens on `address`. A connection that brings a frame of over `largest_frame` bytes fails.
     ///
     /// A host with [credentials](Host::credentials) takes only callers that hold one of the cluster's certificates.
@@ -111,6 +121,9 @@ impl Host {
     }
 }
 
+/// What a [second thread](Host::spawn_thread) runs, with a host of its own.
+pub type ThreadMain = Box<dyn FnOnce(Host) -> LocalBoxFuture<'static, ()> + Send>;
+
 /// What a [`Host`] stands on: the operating system, or the simulator.
 #[async_trait(?Send)]
 pub trait Platform {
@@ -126,6 +139,8 @@ pub trait Platform {
     fn yield_now(&self) -> LocalBoxFuture<'static, ()>;
     /// Runs `future` until it ends or the process does.
     fn spawn(&self, future: LocalBoxFuture<'static, ()>);
+    /// See [`Host::spawn_thread`].
+    fn spawn_thread(&self, name: &str, main: ThreadMain);
     /// See [`Host::listen`].
     async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>>;
     /// See [`Host::listen_publicly`].

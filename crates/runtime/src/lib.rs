@@ -18,7 +18,7 @@ mod tls;
 pub use credentials::Credentials;
 pub use disk::{Disk, Durability, File};
 pub use format::{Format, UnknownFormat};
-pub use host::{Host, Platform, Task};
+pub use host::{Host, Platform, Task, ThreadMain};
 pub use network::{Address, Connection, Frame, FrameReceiver, FrameSender, Listener, Standing};
 pub use time::{Backoff, Moment, TimedOut};
 pub use tls::{Tls, TlsFiles};

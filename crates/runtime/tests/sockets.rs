@@ -1,4 +1,4 @@
-//! What only the kernel's sockets can show. The rest is in the simulator's `tests/contract.rs`.
+//! What only the kernel's sockets and threads can show. The rest is in the simulator's `tests/contract.rs`.
 
 use std::time::Duration;
 
@@ -26,5 +26,17 @@ fn thousands_of_callers_can_wait_for_a_busy_listener() {
         for _ in &calls {
             host.timeout(STALLED, listener.accept()).await.expect("a caller was dropped");
         }
+    });
+}
+
+#[test]
+fn a_second_thread_has_its_own_timers_while_the_first_is_blocked() {
+    real::run(&std::env::temp_dir(), async |host| {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        host.spawn_thread("second", async move |host| {
+            host.sleep(Duration::from_millis(1)).await;
+            sender.send(()).unwrap();
+        });
+        receiver.recv_timeout(STALLED).unwrap();
     });
 }

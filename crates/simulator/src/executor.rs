@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Wake, Waker};
+use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use slab::Slab;
@@ -27,16 +28,26 @@ pub(crate) struct Executor {
 
 struct Task {
     life: Rc<Life>,
+    thread: Thread,
     ticket: Arc<Ticket>,
     /// Absent while it is being polled.
     future: Option<LocalBoxFuture<'static, ()>>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Thread {
+    Main,
+    Other,
+}
+
+/// What unwinds a busy process's stack when something else has panicked. That process must not take it for its own.
+struct FailedElsewhere;
+
 /// What unwinds the stack of a process that dies at a crash point.
 pub(crate) struct Died;
 
 impl Executor {
-    pub(crate) fn spawn(&self, life: &Rc<Life>, future: LocalBoxFuture<'static, ()>) {
+    pub(crate) fn spawn(&self, life: &Rc<Life>, thread: Thread, future: LocalBoxFuture<'static, ()>) {
         if !life.is_alive() {
             return;
         }
@@ -44,7 +55,7 @@ impl Executor {
         let ticket = Ticket { slot: tasks.vacant_key(), is_queued: false.into(), ready: Arc::downgrade(&self.ready) };
         let ticket = Arc::new(ticket);
         ticket.wake_by_ref();
-        tasks.insert(Task { life: life.clone(), ticket, future: Some(future) });
+        tasks.insert(Task { life: life.clone(), thread, ticket, future: Some(future) });
     }
 
     /// The process whose task is being polled.
@@ -84,6 +95,29 @@ impl Executor {
         panic!("{} is spinning: its tasks wake each other without ever waiting", busy.unwrap_or_default());
     }
 
+    /// Lets `duration` pass inside the task that is being polled, while all threads but its own go on.
+    pub(crate) fn keep_busy(&self, world: &World, duration: Duration) {
+        let life = self.current.take().expect("only a process can be busy");
+        life.busy.replace(Some(Vec::new()));
+        let until = world.now() + duration;
+        world.after(duration, || {});
+        let is_over = || !life.is_alive() || world.has_story_ended.get();
+        let outcome = catch_unwind(AssertUnwindSafe(|| {
+            self.settle(world);
+            while !is_over() && (world.now() < until || life.paused.borrow().is_some()) {
+                world.advance();
+                self.settle(world);
+            }
+        }));
+        self.current.replace(Some(life.clone()));
+        life.busy.take().into_iter().flatten().for_each(Waker::wake);
+        match outcome {
+            Err(_) => resume_unwind(Box::new(FailedElsewhere)),
+            Ok(()) if is_over() => resume_unwind(Box::new(Died)),
+            Ok(()) => {}
+        }
+    }
+
     fn poll(&self, world: &World, ticket: Arc<Ticket>) {
         let slot = ticket.slot;
         let Some((life, mut future)) = self.take_out(&ticket) else { return };
@@ -107,7 +141,8 @@ impl Executor {
     fn take_out(&self, ticket: &Arc<Ticket>) -> Option<(Rc<Life>, LocalBoxFuture<'static, ()>)> {
         let mut tasks = self.tasks.borrow_mut();
         let task = tasks.get_mut(ticket.slot).filter(|task| Arc::ptr_eq(&task.ticket, ticket))?;
-        if let Some(sleepers) = &mut *task.life.paused.borrow_mut() {
+        let (mut paused, mut busy) = (task.life.paused.borrow_mut(), task.life.busy.borrow_mut());
+        if let Some(sleepers) = paused.as_mut().or(busy.as_mut().filter(|_| task.thread == Thread::Main)) {
             sleepers.push(ticket.clone().into());
             return None;
         }

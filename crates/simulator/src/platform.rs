@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
-use weir_runtime::{Address, Connection, Disk, Listener, Moment, Platform};
+use weir_runtime::{Address, Connection, Disk, Host, Listener, Moment, Platform, ThreadMain};
 
+use crate::executor::Thread;
 use crate::process::Life;
 use crate::{disk, network};
 
@@ -15,8 +16,8 @@ pub(crate) const START_MS: i64 = 1_798_761_600_000;
 /// Real timers fire up to a millisecond late, and that is one source of different orders of events.
 const TIMER_LATENESS: std::ops::Range<Duration> = Duration::from_micros(1)..Duration::from_millis(1);
 
-/// The world as one run of one process sees it.
-pub(crate) struct SimulatedPlatform(pub(crate) Rc<Life>);
+/// The world as one thread of one run of a process sees it.
+pub(crate) struct SimulatedPlatform(pub(crate) Rc<Life>, pub(crate) Thread);
 
 #[async_trait(?Send)]
 impl Platform for SimulatedPlatform {
@@ -42,7 +43,12 @@ impl Platform for SimulatedPlatform {
     }
 
     fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
-        self.0.world.executor.spawn(&self.0, future);
+        self.0.world.executor.spawn(&self.0, self.1, future);
+    }
+
+    fn spawn_thread(&self, _name: &str, main: ThreadMain) {
+        let platform = Rc::new(SimulatedPlatform(self.0.clone(), Thread::Other));
+        platform.spawn(main(Host::new(platform.clone())));
     }
 
     async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {

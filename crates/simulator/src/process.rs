@@ -7,6 +7,7 @@ use futures::future::LocalBoxFuture;
 use weir_runtime::Host;
 
 use crate::disk::DiskState;
+use crate::executor::Thread;
 use crate::machine::MachineState;
 use crate::network::Sockets;
 use crate::platform::SimulatedPlatform;
@@ -44,6 +45,8 @@ pub(crate) struct Life {
     pub(crate) sockets: Sockets,
     /// While the process is paused, the tasks that would have run.
     pub(crate) paused: RefCell<Option<Vec<Waker>>>,
+    /// The same for its main thread, while that is busy.
+    pub(crate) busy: RefCell<Option<Vec<Waker>>>,
     is_alive: Cell<bool>,
 }
 
@@ -90,7 +93,7 @@ impl Process {
     /// The host of its present run, through which the story can act as the process. Panics if it is down.
     pub fn host(&self) -> Host {
         let life = self.life().unwrap_or_else(|| panic!("{self} is not running"));
-        Host::new(Rc::new(SimulatedPlatform(life)))
+        Host::new(Rc::new(SimulatedPlatform(life, Thread::Main)))
     }
 
     /// Whether it is alive, paused or not.
@@ -143,6 +146,7 @@ impl Process {
             started: self.world.now(),
             sockets: Sockets::default(),
             paused: RefCell::default(),
+            busy: RefCell::default(),
             is_alive: Cell::new(true),
         });
         self.state.life.replace(Some(life.clone()));
@@ -152,7 +156,7 @@ impl Process {
             main(host).await;
             process.crash();
         };
-        self.world.executor.spawn(&life, Box::pin(supervised));
+        self.world.executor.spawn(&life, Thread::Main, Box::pin(supervised));
     }
 
     /// Freezes it, as SIGSTOP does. Its clock runs on, and its sockets stay open and fill.

@@ -55,8 +55,12 @@ pub fn try_simulate<T: 'static>(
 fn tell<T: 'static>(world: &Rc<World>, story: impl AsyncFnOnce(Simulation) -> T + 'static) -> Report<T> {
     let simulation = Simulation::new(world);
     let ending = Rc::new(Cell::new(None));
-    let (host, told) = (simulation.host(), ending.clone());
-    host.spawn(async move { told.set(Some(story(simulation).await)) }).detach();
+    let (host, told, own_world) = (simulation.host(), ending.clone(), world.clone());
+    let telling = async move {
+        told.set(Some(story(simulation).await));
+        own_world.has_story_ended.set(true);
+    };
+    host.spawn(telling).detach();
     loop {
         world.executor.settle(world);
         if let Some(value) = ending.take() {
@@ -69,8 +73,7 @@ fn tell<T: 'static>(world: &Rc<World>, story: impl AsyncFnOnce(Simulation) -> T 
                 crash_points: world.probes.crash_points.take(),
             };
         }
-        assert!(world.advance(), "the story is waiting for something that can never happen");
-        assert!(world.now() <= world.time_limit.get(), "the story did not end within its time limit");
+        world.advance();
     }
 }
 

@@ -58,6 +58,18 @@ impl Simulation {
         self.world.sleep(duration).await;
     }
 
+    /// Called by code of a process, such as an operator: computes for `duration`. No other task of its main thread runs.
+    ///
+    /// Calls nest, so one returns only after any that another process began meanwhile.
+    pub fn keep_busy(&self, duration: Duration) {
+        self.world.executor.keep_busy(&self.world, duration);
+    }
+
+    /// The process whose code calls this.
+    pub fn current_process(&self) -> Process {
+        self.world.executor.current().expect("only processes run code").handle()
+    }
+
     /// Awaits `future`, and fails the seed if `what` takes longer than `limit`.
     pub async fn within<T>(&self, limit: Duration, what: &str, future: impl Future<Output = T>) -> T {
         self.host().timeout(limit, future).await.unwrap_or_else(|_| panic!("waited {limit:?} in vain for {what}"))

@@ -20,6 +20,7 @@ pub(crate) struct World {
     pub(crate) probes: Probes,
     pub(crate) machines: RefCell<Vec<Rc<MachineState>>>,
     pub(crate) time_limit: Cell<Duration>,
+    pub(crate) has_story_ended: Cell<bool>,
     pub(crate) random: RefCell<fastrand::Rng>,
     /// Each error that a wall clock has had and lost, in milliseconds, with the time at which it lost it.
     pub(crate) past_clock_errors: RefCell<Vec<(Duration, i64)>>,
@@ -37,6 +38,7 @@ impl World {
             probes: Probes::default(),
             machines: RefCell::default(),
             time_limit: Cell::new(Duration::from_secs(3600)),
+            has_story_ended: Cell::new(false),
             random: RefCell::new(fastrand::Rng::with_seed(seed).fork()),
             past_clock_errors: RefCell::default(),
             now: Cell::default(),
@@ -78,15 +80,16 @@ impl World {
         Sleep { world: self.clone(), due: self.now().saturating_add(duration), alarm: None }
     }
 
-    /// Moves the clock to the next event and lets it happen. False if nothing will ever happen again.
-    pub(crate) fn advance(&self) -> bool {
-        let Some((due, action)) = self.events.borrow_mut().pop() else { return false };
+    /// Moves the clock to the next event and lets it happen.
+    pub(crate) fn advance(&self) {
+        let (due, action) =
+            self.events.borrow_mut().pop().expect("the story is waiting for something that can never happen");
         self.now.set(due);
         match action {
             Action::Run(action) => action(),
             Action::Wake(waker) => waker.wake(),
         }
-        true
+        assert!(due <= self.time_limit.get(), "the story did not end within its time limit");
     }
 
     /// Folds `value` into the hash of everything that has happened.

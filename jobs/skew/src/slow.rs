@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
 use tokio::sync::mpsc;
 use weir::{Commit, Generation, Sink, Transaction};
-use weir_runtime::{Address, Connection, Disk, Frame, FrameSender, Host, Listener, Moment, Platform, Task};
+use weir_runtime::{Address, Connection, Disk, Frame, FrameSender, Host, Listener, Moment, Platform, Task, ThreadMain};
 
 /// What the slow link and the slow pre-commit add.
 const DELAY: Duration = Duration::from_secs(1);
@@ -119,6 +119,10 @@ impl Platform for SlowLink {
 
     fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
         self.host.spawn(future).detach();
+    }
+
+    fn spawn_thread(&self, name: &str, main: ThreadMain) {
+        self.host.spawn_thread(name, main);
     }
 
     async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {

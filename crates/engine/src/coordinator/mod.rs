@@ -3,6 +3,7 @@
 //! [`machine`] decides, [`commit`] takes the durable steps, and this file joins them to the world. Several
 //! processes stand ready to coordinate. They hold nothing of the job, and the catalog says which one leads.
 
+mod busy;
 mod commit;
 mod cuts;
 mod diary;
@@ -32,7 +33,7 @@ use self::commit::Committer;
 use self::machine::{Coordinator, Effect, Event};
 use self::workers::Workers;
 use crate::checkpoint::Offsets;
-use crate::report::{Inspection, JobReport};
+use crate::report::{Inquiry, Inspection, JobReport};
 use crate::{Environment, Job};
 
 const EVENT_QUEUE: usize = 1024;
@@ -55,8 +56,15 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
     let leading = Leading::default();
     let inspections = rpc::serve::<Inspection, _, _>(host, meta.realm(), address, || {
         let (environment, leading, committer) = (environment.clone(), leading.clone(), committer.clone());
-        move |(), _| {
-            ready((leading.borrow().as_ref().map(|machine| report(&environment, machine, &committer)), Vec::new()))
+        move |inquiry, _| {
+            let report = leading.borrow_mut().as_mut().and_then(|machine| match inquiry {
+                Inquiry::Report => Some(report(&environment, machine, &committer)),
+                Inquiry::Busy(session, worker) => {
+                    machine.busy.note(environment.host.now(), session, worker);
+                    None
+                }
+            });
+            ready((report, Vec::new()))
         }
     });
     tokio::select! {
@@ -143,7 +151,7 @@ async fn lead(
     let (events, mut inbox) = mpsc::channel(EVENT_QUEUE);
     let _wishes = host.spawn(wishes::follow(environment.clone(), events.clone()));
     let _planning = host.spawn(follow_plan(environment.meta.clone(), news, events.clone()));
-    let workers = Workers::new(environment, events);
+    let workers = Workers::new(environment, leading.clone(), events);
     let _following = host.spawn(workers.clone().follow());
     let _noting = host.spawn(diary::keep(environment.clone(), committer.clone(), leading.clone()));
     let sweep_period = environment.settings.interval * CHECKPOINTS_BETWEEN_SWEEPS;

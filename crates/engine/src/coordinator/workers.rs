@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 use weir_catalog::sessions::{ListSessions, Role, Session, SessionId};
 use weir_runtime::{Backoff, Moment, Task};
 
+use super::Leading;
 use super::machine::Event;
 use super::roster::Member;
 use crate::protocol::{Hello, Notice, Order};
@@ -19,6 +20,8 @@ const SHORTEST_BEAT: Duration = Duration::from_millis(400);
 /// Keeps the coordinator to a few hundred heartbeats a second, however many workers there are.
 const BEAT_PER_WORKER: Duration = Duration::from_millis(2);
 const MISSED_BEATS: u32 = 4;
+/// A busy worker is sent no more than these, since it will answer them all at once.
+const MOST_UNANSWERED_BEATS: u32 = 32;
 /// This many heartbeats share a wake-up. More at once would hold up barriers, and the coordinator's own session.
 const WORKERS_PER_WAKE_UP: usize = 32;
 /// A new coordinator calls its workers one after another, for the same reason.
@@ -26,6 +29,7 @@ const TIME_PER_CALL: Duration = Duration::from_millis(3);
 
 pub(super) struct Workers {
     environment: Environment,
+    leading: Leading,
     events: mpsc::Sender<Event>,
     links: RefCell<BTreeMap<SessionId, Rc<link::Sender>>>,
     /// Multiplies the number of heartbeats that may be missed.
@@ -35,9 +39,16 @@ pub(super) struct Workers {
 }
 
 impl Workers {
-    pub fn new(environment: &Environment, events: mpsc::Sender<Event>) -> Rc<Workers> {
+    pub fn new(environment: &Environment, leading: Leading, events: mpsc::Sender<Event>) -> Rc<Workers> {
         let (patience, expected) = (Cell::new(1), Cell::new(environment.settings.workers));
-        Rc::new(Workers { environment: environment.clone(), events, links: RefCell::default(), patience, expected })
+        Rc::new(Workers {
+            environment: environment.clone(),
+            leading,
+            events,
+            links: RefCell::default(),
+            patience,
+            expected,
+        })
     }
 
     /// An order that cannot be sent is dropped, and the worker is then reported as having left.
@@ -92,7 +103,8 @@ impl Workers {
         let greet = async {
             let (sender, mut receiver) =
                 link::open(host, meta.realm(), host.connect(&member.address, link::LARGEST_MESSAGE).await?);
-            sender.send(&Hello::Coordinator(member.session, settings.program.clone()));
+            let own_address = meta.identity().address.clone().expect("a coordinator has an address");
+            sender.send(&Hello::Coordinator(member.session, settings.program.clone(), own_address));
             sender.send(&Order::Ping(host.now().since_start()));
             receiver.receive::<Notice>().await?;
             anyhow::Ok((Rc::new(sender), receiver))
@@ -103,23 +115,34 @@ impl Workers {
         self.events.send(Event::Joined(member.clone())).await?;
 
         // Silence is counted in beats, not by the clock, so that a coordinator that was paused blames nobody.
-        let mut missed = 0;
+        let (mut missed, mut unanswered, mut busy_at) = (0, 0, self.busy_at(member));
         let mut next_beat = self.next_beat(member);
         loop {
             tokio::select! {
                 biased;
                 received = receiver.receive() => {
-                    missed = 0;
+                    (missed, unanswered) = (0, 0);
                     self.events.send(Event::Heard(member.session, received?.0)).await?;
                 }
                 () = host.sleep_until(next_beat) => {
+                    if std::mem::replace(&mut busy_at, self.busy_at(member)) < busy_at {
+                        missed = 0;
+                    }
                     anyhow::ensure!(missed < MISSED_BEATS * self.patience.get(), "it has stopped answering");
                     missed += 1;
                     next_beat = self.next_beat(member);
-                    sender.send(&Order::Ping(host.now().since_start()));
+                    if unanswered < MOST_UNANSWERED_BEATS {
+                        unanswered += 1;
+                        sender.send(&Order::Ping(host.now().since_start()));
+                    }
                 }
             }
         }
+    }
+
+    /// When the worker's watchdog last spoke for it, which is as good as an answer.
+    fn busy_at(&self, member: &Member) -> Option<Moment> {
+        self.leading.borrow().as_ref()?.busy.heard_at(member.session)
     }
 
     fn beat(&self) -> Duration {

@@ -1,5 +1,6 @@
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use futures::task::AtomicWaker;
 use weir_catalog::{TokenRange, Tokenizer};
@@ -8,6 +9,7 @@ use weir_state::Storage;
 use crate::Environment;
 use crate::protocol::{Failure, WorkerIndex};
 use crate::time::Clock;
+use crate::worker::Watchdog;
 
 /// What all parts of one worker's dataflow share.
 pub(crate) struct Context {
@@ -20,7 +22,8 @@ pub(crate) struct Context {
     /// Wakes the worker when something outside its loop has made work for it.
     pub waker: AtomicWaker,
     /// The operator whose code is running. A panic leaves it set, and so names the culprit.
-    running: RefCell<Rc<str>>,
+    running: RefCell<Option<Rc<str>>>,
+    watchdog: OnceCell<Arc<Watchdog>>,
     /// Counts writes and emitted records, to show whether a call has had any effect.
     effects: Cell<u64>,
     failure: RefCell<Option<Failure>>,
@@ -37,7 +40,8 @@ impl Context {
             workers,
             clock: Clock::default(),
             waker: AtomicWaker::new(),
-            running: RefCell::new("the pipeline's builder".into()),
+            running: RefCell::new(None),
+            watchdog: OnceCell::new(),
             effects: Cell::new(0),
             failure: RefCell::new(None),
         })
@@ -59,14 +63,25 @@ impl Context {
 
     /// Like [`Context::run_as`], for code that can fail only by panicking.
     pub fn call_as<T>(&self, operator: &Rc<str>, code: impl FnOnce() -> T) -> T {
-        let caller = self.running.replace(operator.clone());
+        let caller = self.set_running(Some(operator.clone()));
         let value = code();
-        self.running.replace(caller);
+        self.set_running(caller);
         value
     }
 
+    /// Lets `watchdog` name the operator that keeps the thread.
+    pub fn show_operators_to(&self, watchdog: &Arc<Watchdog>) {
+        self.watchdog.get_or_init(|| watchdog.clone()).note_operator(None);
+    }
+
+    fn set_running(&self, operator: Option<Rc<str>>) -> Option<Rc<str>> {
+        self.watchdog.get().inspect(|watchdog| watchdog.note_operator(operator.as_deref()));
+        self.running.replace(operator)
+    }
+
     pub fn blame_running(&self, cause: String) {
-        self.fail(Failure::Operator { operator: self.running.borrow().to_string(), cause });
+        let operator = self.running.borrow().as_deref().unwrap_or("the pipeline's builder").to_owned();
+        self.fail(Failure::Operator { operator, cause });
     }
 
     /// Only the first failure is kept: the rest follow from it.

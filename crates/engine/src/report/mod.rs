@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 pub use weir_catalog::job::Recovery as RecoveryReport;
 use weir_catalog::job::{Epoch, Generation};
+use weir_catalog::sessions::SessionId;
 use weir_runtime::rpc::{self, Realm};
 use weir_runtime::{Address, Host};
 
@@ -26,6 +27,8 @@ pub struct JobReport {
     pub watermark_ms: Option<i64>,
     /// The generation's workers. Empty while the job is not running.
     pub workers: Vec<WorkerReport>,
+    /// The workers that are too busy to answer, the one that has been so for longest first.
+    pub busy: Vec<BusyWorker>,
     /// Why nothing is being committed, from a failure until the next commit.
     pub problem: Option<String>,
     /// Why requests to the bucket fail, if the job has one and they do.
@@ -63,6 +66,17 @@ pub struct WorkerReport {
     pub archives: ArchiveReport,
     /// How it has lately spent its time.
     pub load: Load,
+}
+
+/// A worker whose thread has been in one step for long. It is waited for, however long that takes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BusyWorker {
+    /// Its process, such as `worker 3 of m2`.
+    pub name: String,
+    /// The part of the job whose code it runs, if any.
+    pub operator: Option<String>,
+    /// For how long it has done nothing else.
+    pub duration: Duration,
 }
 
 /// The size of some archives, and how far their compaction has to go.
@@ -168,14 +182,22 @@ impl fmt::Display for Straggler {
 
 /// Asks the coordinator at `address` for its report. `None` if it does not lead, or does not answer in `limit`.
 pub async fn inspect(host: &Host, realm: Realm, address: Address, limit: Duration) -> Option<JobReport> {
-    rpc::Client::<Inspection>::new(host, realm, address).call(&(), Vec::new(), limit).await.ok()?.0
+    rpc::Client::<Inspection>::new(host, realm, address).call(&Inquiry::Report, Vec::new(), limit).await.ok()?.0
 }
 
+/// What a coordinator's port serves.
 pub(crate) struct Inspection;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Inquiry {
+    Report,
+    /// From the watchdog of the worker with this session, several times a second. It wants no answer.
+    Busy(SessionId, BusyWorker),
+}
 
 impl rpc::Service for Inspection {
     const TAG: [u8; 4] = *b"WJR2";
     const LARGEST_MESSAGE: usize = 16 << 20;
-    type Request = ();
+    type Request = Inquiry;
     type Reply = Option<JobReport>;
 }

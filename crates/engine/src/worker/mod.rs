@@ -8,10 +8,13 @@ mod peers;
 mod probe;
 mod share;
 mod snapshot;
+mod watchdog;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
+use std::pin::pin;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use weir_catalog::job::Generation;
@@ -20,6 +23,7 @@ use weir_runtime::{Connection, Task, faults};
 
 use self::peers::Switchboard;
 use self::share::Share;
+pub(crate) use self::watchdog::Watchdog;
 use crate::protocol::{Deployment, Failure, Hello, Notice, Order, PeerMessage, Probe, Progress};
 use crate::{Environment, Job, link};
 
@@ -34,11 +38,14 @@ pub async fn work(environment: Environment, job: Job) -> anyhow::Result<Infallib
     let address = meta.identity().address.as_ref().expect("a worker has an address");
     let mut listener = host.listen(address, link::LARGEST_MESSAGE).await?;
     let (newest, deployed, switchboard, probing) = Default::default();
-    let worker = Rc::new(Worker { environment, job, newest, deployed, switchboard, probing });
+    let watchdog = Watchdog::start(&host, &meta);
+    let worker = Rc::new(Worker { environment, job, newest, deployed, switchboard, probing, watchdog });
+    let mut feeding = pin!(worker.watchdog.keep_feeding(&host));
     loop {
         tokio::select! {
             biased;
             ended = meta.ended() => return Err(ended.into()),
+            never = &mut feeding => return Ok(never),
             connection = listener.accept() => host.spawn(worker.clone().answer(connection)).detach(),
         }
     }
@@ -51,6 +58,7 @@ struct Worker {
     deployed: RefCell<Option<Deployed>>,
     switchboard: Rc<Switchboard>,
     probing: Cell<Option<Task>>,
+    watchdog: Arc<Watchdog>,
 }
 
 struct Deployed {
@@ -80,11 +88,12 @@ impl Worker {
         let Environment { host, meta, .. } = &self.environment;
         let (sender, mut receiver) = link::open(host, meta.realm(), connection);
         match host.timeout(SILENCE, receiver.receive()).await {
-            Ok(Ok((Hello::Coordinator(_, program), _))) if program != self.environment.settings.program => {
+            Ok(Ok((Hello::Coordinator(_, program, _), _))) if program != self.environment.settings.program => {
                 faults::reached("worker-refuses-other-program");
                 tracing::warn!("the coordinator is another program, {program:?}, so this worker takes no part");
             }
-            Ok(Ok((Hello::Coordinator(session, _), _))) if session == meta.session() => {
+            Ok(Ok((Hello::Coordinator(session, _, address), _))) if session == meta.session() => {
+                self.watchdog.report_to(address);
                 let sender = Rc::new(sender);
                 // A worker that is far from the cluster would hold up every checkpoint, so it hangs up.
                 while let Ok(Ok((order, _))) = host.timeout(SILENCE, receiver.receive()).await
@@ -146,7 +155,7 @@ impl Worker {
         self.switchboard.hang_up_before(generation);
 
         let reporter = Reporter { coordinator: coordinator.clone(), generation };
-        let share = match Share::new(&self.environment, &self.job, &deployment, reporter.clone()) {
+        let share = match Share::new(&self.environment, &self.job, &deployment, reporter.clone(), &self.watchdog) {
             Ok(share) => share,
             Err(failure) => return reporter.report(Progress::Failed(failure)),
         };

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,11 +11,12 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::sync::Notify;
 use weir_catalog::job::Generation;
-use weir_runtime::{Address, Task, TimedOut};
+use weir_runtime::{Address, Task};
 
+use super::Reporter;
 use crate::dataflow::Context;
 use crate::exchange::{Exchange, Shipment};
-use crate::protocol::{Deployment, Failure, Hello, PeerMessage, WorkerIndex};
+use crate::protocol::{Deployment, Failure, Hello, PeerMessage, Progress, WorkerIndex};
 use crate::{Environment, link};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -76,12 +78,14 @@ impl Peers {
         deployment: &Deployment,
         switchboard: &Switchboard,
         exchange: &Rc<RefCell<Exchange>>,
+        reporter: &Reporter,
     ) -> Result<Peers, Failure> {
         let connect = async |(&index, address): (&WorkerIndex, &Address)| {
             // The one who dials keeps the time, so the one who waits need not.
             let (sender, receiver) = if deployment.index < index {
-                let dialled = dial(&context.environment, deployment, address).await;
-                let dialled = dialled.map_err(|TimedOut| Failure::PeerSilent(index))?;
+                let dialled =
+                    dial(&context.environment, deployment, address, || reporter.report(Progress::PeerSilent(index)))
+                        .await;
                 dialled.map_err(|error| Failure::PeerLost(index, error.to_string()))?
             } else {
                 let line = switchboard.take(deployment.generation, index).await;
@@ -102,8 +106,8 @@ impl Peers {
         self.peers[&peer].0.sender.send_with(&message, payload);
     }
 
-    /// Returns when a peer that is waited for cannot be reached. One that is merely slow answers its pings.
-    pub async fn watch(&self, awaited: impl Fn() -> BTreeSet<WorkerIndex>) -> Failure {
+    /// Reports each peer that is waited for and does not answer. Only the coordinator knows whether it is just busy.
+    pub async fn watch(&self, reporter: &Reporter, awaited: impl Fn() -> BTreeSet<WorkerIndex>) -> Infallible {
         loop {
             self.context.environment.host.sleep(WATCH_PERIOD).await;
             for index in awaited() {
@@ -111,27 +115,37 @@ impl Peers {
                 match peer.silent_periods.replace(peer.silent_periods.get() + 1) {
                     0 => {}
                     periods if periods <= MISSED_PINGS * self.patience => peer.sender.send(&PeerMessage::Ping),
-                    _ => return Failure::PeerSilent(index),
+                    _ => {
+                        peer.silent_periods.set(0);
+                        reporter.report(Progress::PeerSilent(index));
+                    }
                 }
             }
         }
     }
 }
 
+/// Calls `complain` again and again while the peer does not answer.
 async fn dial(
     environment: &Environment,
     deployment: &Deployment,
     address: &Address,
-) -> Result<anyhow::Result<Line>, TimedOut> {
+    complain: impl Fn(),
+) -> anyhow::Result<Line> {
     let Environment { host, meta, .. } = environment;
-    let greet = async {
+    let mut greet = pin!(async {
         let (sender, mut receiver) =
             link::open(host, meta.realm(), host.connect(address, link::LARGEST_MESSAGE).await?);
         sender.send(&Hello::Peer { generation: deployment.generation, from: deployment.index });
         receiver.receive::<PeerMessage>().await?;
         Ok((sender, receiver))
-    };
-    host.timeout(CONNECT_TIMEOUT * deployment.patience, greet).await
+    });
+    loop {
+        match host.timeout(CONNECT_TIMEOUT * deployment.patience, &mut greet).await {
+            Ok(outcome) => return outcome,
+            Err(_) => complain(),
+        }
+    }
 }
 
 impl Peer {

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use network::Guard;
 
-use crate::{Address, Connection, Credentials, Disk, Host, Listener, Moment, Platform, Tls, faults};
+use crate::{Address, Connection, Credentials, Disk, Host, Listener, Moment, Platform, ThreadMain, Tls, faults};
 
 /// The most threads that wait on the disk at once.
 const DISK_THREADS: usize = 16;
@@ -100,6 +100,13 @@ impl Platform for OperatingSystem {
                 std::process::exit(101);
             }
         }));
+    }
+
+    fn spawn_thread(&self, name: &str, main: ThreadMain) {
+        let (folder, credentials) = (self.folder.clone(), self.credentials.clone());
+        // As a task, its panic stops the process.
+        let run = move || run_as(&folder, credentials, async |host| host.spawn(main(host.clone())).await);
+        std::thread::Builder::new().name(name.to_owned()).spawn(run).expect("the system has no room for a thread");
     }
 
     async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {

@@ -7,6 +7,8 @@ mod notices;
 mod recovery;
 mod reporting;
 mod switch;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -17,6 +19,7 @@ use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
 
 use self::switch::Switch;
+use super::busy::Busy;
 use super::cuts::Probes;
 use super::freshness::Freshness;
 use super::roster::{Member, Roster};
@@ -47,6 +50,7 @@ pub(super) struct Coordinator {
     clock_start_ms: i64,
     report: JobReport,
     pub freshness: Freshness,
+    pub busy: Busy,
     effects: VecDeque<Effect>,
 }
 
@@ -129,6 +133,7 @@ impl Coordinator {
             clock_start_ms: wall_clock_ms - now.since_start().as_millis() as i64,
             report: JobReport::default(),
             freshness: Freshness::new(wall_clock_ms),
+            busy: Busy::default(),
             effects: VecDeque::new(),
         };
         if assignment.handed_over_at.is_some_and(|last| last.0 + 1 == claimed.0) {

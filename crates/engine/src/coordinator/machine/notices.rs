@@ -67,6 +67,11 @@ impl Coordinator {
                 self.freshness.completing = manifest.offsets.clone();
                 self.effects.push_back(Effect::Complete(run.generation, Box::new(manifest)));
             }
+            (Progress::PeerSilent(peer), _) => {
+                if !run.members.get(peer.0).is_some_and(|peer| self.busy.contains(now, peer.session)) {
+                    self.handle_lost_touch(now, [worker, peer], "it does not answer", true);
+                }
+            }
             (Progress::Failed(failure), _) => self.handle_failure(now, worker, failure),
             (Progress::Running | Progress::Flooded(_) | Progress::Prepared(..), _) => {}
         }
@@ -74,23 +79,25 @@ impl Coordinator {
 
     fn handle_failure(&mut self, now: Moment, worker: WorkerIndex, failure: Failure) {
         let Phase::Running(run) = &self.phase else { return };
-        let setback = match failure {
-            Failure::PeerLost(peer, _) | Failure::PeerSilent(peer) => {
-                // A connection that closes is nearly always a crash, so the first costs no survey.
-                let is_suspicious = self.failures >= 1 || matches!(failure, Failure::PeerSilent(_));
-                if let Some(accused) = run.members.get(peer.0).filter(|_| is_suspicious) {
-                    self.roster.suspect_link(&run.members[worker.0], accused);
-                }
-                if let Some(accused) = run.members.get(peer.0).filter(|_| self.failures >= 2) {
-                    faults::reached("coordinator-benches-worker");
-                    self.roster.bench(now, &run.members[worker.0], accused);
-                }
-                let why = if let Failure::PeerLost(_, why) = &failure { why } else { "it does not answer" };
-                let cause = format!("{} lost touch with {}: {why}", run.name(worker), run.name(peer));
-                Setback { cause, is_persistent: false }
+        match failure {
+            // A connection that closes is nearly always a crash, so the first costs no survey.
+            Failure::PeerLost(peer, why) => self.handle_lost_touch(now, [worker, peer], &why, self.failures >= 1),
+            failure => {
+                self.fail(now, Setback { cause: format!("on {}, {failure}", run.name(worker)), is_persistent: true })
             }
-            failure => Setback { cause: format!("on {}, {failure}", run.name(worker)), is_persistent: true },
-        };
-        self.fail(now, setback);
+        }
+    }
+
+    fn handle_lost_touch(&mut self, now: Moment, [worker, peer]: [WorkerIndex; 2], why: &str, is_suspicious: bool) {
+        let Phase::Running(run) = &self.phase else { return };
+        if let Some(accused) = run.members.get(peer.0).filter(|_| is_suspicious) {
+            self.roster.suspect_link(&run.members[worker.0], accused);
+        }
+        if let Some(accused) = run.members.get(peer.0).filter(|_| self.failures >= 2) {
+            faults::reached("coordinator-benches-worker");
+            self.roster.bench(now, &run.members[worker.0], accused);
+        }
+        let cause = format!("{} lost touch with {}: {why}", run.name(worker), run.name(peer));
+        self.fail(now, Setback { cause, is_persistent: false });
     }
 }

@@ -16,6 +16,9 @@ use crate::report::RecoveryReport;
 const GATHERING: Duration = Duration::from_secs(8);
 /// How long the last checkpoint is waited for. The change may be meant to cure what holds it up.
 const CLOSING: Duration = Duration::from_secs(30);
+/// That wait starts anew while workers restore or are busy, up to this long. Otherwise each step of a rolling restart
+/// would throw away the work that the step before it had caused, and nothing would commit until the last.
+const LONGEST_CLOSING: Duration = Duration::from_secs(600);
 
 /// What the plan asks, and has not got yet.
 #[derive(Debug)]
@@ -26,6 +29,7 @@ pub(super) struct Switch {
     is_gathering: bool,
     /// When that wait ends.
     until: Moment,
+    asked_at: Moment,
 }
 
 impl Coordinator {
@@ -42,7 +46,7 @@ impl Coordinator {
             }
         }
         let enact = Enact { revision, hands_over: should_hand_over };
-        let switch = Switch { enact, reason, is_gathering: true, until: now + GATHERING };
+        let switch = Switch { enact, reason, is_gathering: true, until: now + GATHERING, asked_at: now };
         self.switch = (is_pending || should_hand_over).then_some(switch);
     }
 
@@ -55,8 +59,11 @@ impl Coordinator {
     /// Takes the switch as far as it can go now.
     pub(super) fn pursue_switch(&mut self, now: Moment) {
         let Some(switch) = &mut self.switch else { return };
-        if !matches!(self.phase, Phase::Running(_)) {
-            return self.enact();
+        let Phase::Running(run) = &self.phase else { return self.enact() };
+        let is_at_work = matches!(run.step, Step::Restoring { .. })
+            || run.members.iter().any(|member| self.busy.contains(now, member.session));
+        if is_at_work && !switch.is_gathering {
+            switch.until = (now + CLOSING).min(switch.asked_at + LONGEST_CLOSING);
         }
         if switch.is_gathering {
             if now < switch.until && !self.roster.is_complete() {

@@ -7,6 +7,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{self, Poll};
 use std::time::Duration;
 
@@ -15,10 +16,10 @@ use weir_runtime::Moment;
 
 use self::closing::Closing;
 use self::gauges::Meter;
-use super::Reporter;
 use super::pace::Pace;
 use super::peers::{Peers, Switchboard};
 use super::snapshot::{Snapshots, restore};
+use super::{Reporter, Watchdog};
 use crate::dataflow::{Context, Dataflow};
 use crate::exchange::{Exchange, Parcel, QueueBound};
 use crate::pipeline::contain_panics;
@@ -57,9 +58,11 @@ impl Share {
         job: &Job,
         deployment: &Deployment,
         reporter: Reporter,
+        watchdog: &Arc<Watchdog>,
     ) -> Result<Rc<Share>, Failure> {
         let Deployment { index, routes, epoch, .. } = *deployment;
         let context = Context::new(environment, index, routes.workers());
+        context.show_operators_to(watchdog);
         let dataflow = job.instantiate(&context)?;
         if let Some(part) = dataflow.outline.parts().symmetric_difference(&deployment.parts).next() {
             return Err(Failure::OtherBuild(part.clone()));
@@ -102,14 +105,14 @@ impl Share {
             input.open(offsets, leader_epochs, deployment.identities.get(&**name));
         }
         let states = self.dataflow.borrow().states.clone();
-        let connecting = Peers::connect(&self.context, &deployment, switchboard, &self.exchange);
+        let connecting = Peers::connect(&self.context, &deployment, switchboard, &self.exchange, &self.reporter);
         let (peers, ()) = futures::try_join!(connecting, restore(&self.context, &states, &deployment))?;
         let peers = self.peers.get_or_init(|| peers);
         drop(deployment);
         self.reporter.report(Progress::Running);
         tokio::select! {
             biased;
-            failure = peers.watch(|| self.exchange.borrow().awaited_peers(self.aligning())) => Err(failure),
+            never = peers.watch(&self.reporter, || self.exchange.borrow().awaited_peers(self.aligning())) => Ok(never),
             never = self.keep_flushing() => Ok(never),
             outcome = self.pump(peers) => outcome,
         }

@@ -18,7 +18,7 @@ use futures::future::LocalBoxFuture;
 use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Connection, Credentials, Disk, Listener, Moment, Platform, Tls};
+use crate::{Address, Connection, Credentials, Disk, Listener, Moment, Platform, ThreadMain, Tls};
 
 /// The environment variable that names a process's file of [`Faults`].
 pub const VARIABLE: &str = "WEIR_FAULTS";
@@ -135,6 +135,11 @@ impl Platform for Afflicted {
 
     fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
         self.sound.spawn(future);
+    }
+
+    /// The new thread reads the faults for itself.
+    fn spawn_thread(&self, name: &str, main: ThreadMain) {
+        self.sound.spawn_thread(name, main);
     }
 
     async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {

@@ -1,0 +1,40 @@
+//! The workers whose watchdogs say that they are alive, but too busy to answer.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_catalog::sessions::SessionId;
+use weir_runtime::Moment;
+
+use crate::report::BusyWorker;
+
+/// For this long after its watchdog's last word a worker counts as busy. It has pings to catch up with.
+const LATELY: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub(super) struct Busy(BTreeMap<SessionId, (Moment, BusyWorker)>);
+
+impl Busy {
+    pub fn note(&mut self, now: Moment, session: SessionId, worker: BusyWorker) {
+        if self.0.insert(session, (now, worker)).is_none() {
+            self.0.retain(|_, (heard_at, _)| now - *heard_at <= LATELY);
+        }
+    }
+
+    /// When the watchdog of `session` last spoke.
+    pub fn heard_at(&self, session: SessionId) -> Option<Moment> {
+        Some(self.0.get(&session)?.0)
+    }
+
+    pub fn contains(&self, now: Moment, session: SessionId) -> bool {
+        self.heard_at(session).is_some_and(|heard_at| now - heard_at <= LATELY)
+    }
+
+    pub fn report(&self, now: Moment) -> Vec<BusyWorker> {
+        let lately = self.0.iter().filter(|(session, _)| self.contains(now, **session));
+        let mut workers = Vec::from_iter(lately.map(|(_, (_, worker))| worker.clone()));
+        workers.sort_by_key(|worker| Reverse(worker.duration));
+        workers
+    }
+}

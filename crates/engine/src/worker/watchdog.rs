@@ -1,0 +1,107 @@
+//! Being busy is not being dead.
+//!
+//! A worker decides on one thread, so an operator that computes for a minute silences all of its heartbeats. A second
+//! thread sees that the first has stopped coming round, and speaks for it: it keeps the session, and tells the
+//! coordinator what the worker is busy with. Whatever kills, pauses or cuts off the process silences both threads.
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::sync::Notify;
+use weir_catalog::sessions::SessionId;
+use weir_meta::{Identity, Meta, Voters};
+use weir_runtime::{Address, Host, faults, rpc};
+
+use crate::report::{BusyWorker, Inquiry, Inspection};
+
+/// How often the main thread shows that it comes round.
+const TURN_PERIOD: Duration = Duration::from_millis(400);
+const LOOK_PERIOD: Duration = Duration::from_millis(250);
+/// With no turn in so many looks, the main thread is busy. The coordinator waits twice as long as it takes to say so.
+const MISSED_LOOKS: u32 = 2;
+/// The voters allow a worker's session far longer than this, and a short pause should not trouble them.
+const BEAT_PERIOD: Duration = Duration::from_secs(2);
+
+/// What a worker's main thread shows its watchdog.
+#[derive(Default)]
+pub(crate) struct Watchdog {
+    turns: AtomicU64,
+    /// Empty outside the job's code. It keeps its buffer, since it is set for every batch.
+    operator: Mutex<String>,
+    coordinator: Mutex<Option<Address>>,
+}
+
+impl Watchdog {
+    /// Starts the thread, which ends when this is dropped.
+    pub(super) fn start(host: &Host, meta: &Meta) -> Arc<Watchdog> {
+        let watchdog = Arc::<Watchdog>::default();
+        let (watched, identity, session) = (Arc::downgrade(&watchdog), meta.identity().clone(), meta.session());
+        host.spawn_thread("watchdog", async move |host| {
+            let is_busy = Notify::new();
+            tokio::select! {
+                biased;
+                () = keep_looking(&host, &identity, session, watched, &is_busy) => {}
+                never = keep_session(&host, &identity, session, &is_busy) => match never {},
+            }
+        });
+        watchdog
+    }
+
+    /// Runs on the main thread, for as long as that is free to.
+    pub(super) async fn keep_feeding(&self, host: &Host) -> Infallible {
+        loop {
+            self.turns.fetch_add(1, Ordering::Relaxed);
+            host.sleep(TURN_PERIOD).await;
+        }
+    }
+
+    pub(super) fn report_to(&self, coordinator: Address) {
+        *lock(&self.coordinator) = Some(coordinator);
+    }
+
+    /// Notes whose code runs from now on.
+    pub fn note_operator(&self, operator: Option<&str>) {
+        let mut noted = lock(&self.operator);
+        noted.clear();
+        noted.push_str(operator.unwrap_or_default());
+    }
+}
+
+/// Time is counted in looks, so that a process which was paused does not claim to have been busy.
+async fn keep_looking(host: &Host, identity: &Identity, session: SessionId, watched: Weak<Watchdog>, is_busy: &Notify) {
+    let (mut turns, mut missed, mut coordinator) = (0, 0, None);
+    while let Some(watchdog) = host.sleep(LOOK_PERIOD).map(|()| watched.upgrade()).await {
+        let before = std::mem::replace(&mut turns, watchdog.turns.load(Ordering::Relaxed));
+        missed = if turns == before { missed + 1 } else { 0 };
+        if missed < MISSED_LOOKS {
+            continue;
+        }
+        if missed == MISSED_LOOKS {
+            faults::reached("watchdog-speaks-for-busy-worker");
+            let address = lock(&watchdog.coordinator).clone();
+            coordinator = address.map(|it| rpc::Client::<Inspection>::new(host, identity.cluster.realm(), it));
+        }
+        let operator = Some(lock(&watchdog.operator).clone()).filter(|name| !name.is_empty());
+        let busy = BusyWorker { name: identity.node().to_string(), operator, duration: LOOK_PERIOD * missed };
+        if busy.duration >= BEAT_PERIOD {
+            is_busy.notify_one();
+        }
+        coordinator.as_ref().inspect(|coordinator| coordinator.tell(&Inquiry::Busy(session, busy), Vec::new()));
+    }
+}
+
+async fn keep_session(host: &Host, identity: &Identity, session: SessionId, is_busy: &Notify) -> Infallible {
+    let voters = Voters::new(host, identity.cluster, &identity.voters);
+    loop {
+        is_busy.notified().await;
+        voters.beat_for(session).await;
+        host.sleep(BEAT_PERIOD).await;
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds the lock")
+}

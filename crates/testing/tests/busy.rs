@@ -1,0 +1,174 @@
+//! A worker that is busy is not taken for dead, and one that is paused or cut off still is.
+
+mod counted;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use counted::Counted;
+use weir::ledger::Ledger;
+use weir::{Current, Interrupt, Operator, Output, Pipeline, State};
+use weir_simulator::{Process, Simulation, check_seeds};
+use weir_testing::TestCluster;
+
+/// Longer than heartbeats, peers' pings, a worker's session and its connection to the coordinator may be silent.
+const LONG: Duration = Duration::from_secs(90);
+const SLOW_NUMBER: u64 = 13;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Decoding,
+    Record,
+    EndOfEpoch,
+    Restore,
+}
+
+/// Makes the job compute for long, the first time that it comes to some place.
+struct Work {
+    simulation: Simulation,
+    next: Cell<Option<(Place, Duration)>>,
+    worker: RefCell<Option<Process>>,
+}
+
+struct Count {
+    counts: State<u64, i64>,
+    work: Rc<Work>,
+}
+
+#[test]
+fn long_work_anywhere_in_a_job_costs_no_recovery() {
+    check_seeds(0..4, async |simulation| {
+        let (cluster, work) = start(&simulation).await;
+        for (round, place) in (1..).zip([Place::Decoding, Place::Record, Place::EndOfEpoch]) {
+            let generation = cluster.report().await.unwrap().generation;
+            work.begin(&cluster, place, LONG).await;
+            simulation.sleep(LONG).await;
+            expect_rounds(&cluster, round).await;
+            let report = cluster.report().await.unwrap();
+            assert_eq!(report.generation, generation, "{:?}", report.recoveries.back());
+        }
+    });
+}
+
+#[test]
+fn a_worker_that_is_slow_to_restore_is_waited_for() {
+    check_seeds(0..4, async |simulation| {
+        let (cluster, work) = start(&simulation).await;
+        work.next.set(Some((Place::Restore, LONG)));
+        cluster.log().grow_topic("numbers", 5).await.unwrap();
+        simulation.sleep(LONG).await;
+        send_round(&cluster).await;
+        expect_rounds(&cluster, 1).await;
+        assert!(work.next.get().is_none());
+        let recoveries = cluster.report().await.unwrap().recoveries;
+        assert!(recoveries.iter().all(|recovery| !recovery.is_failure), "{recoveries:?}");
+    });
+}
+
+#[test]
+fn a_busy_worker_that_is_paused_or_cut_off_is_dropped_at_once() {
+    check_seeds(0..8, async |simulation| {
+        let (cluster, work) = start(&simulation).await;
+        let worker = work.begin(&cluster, Place::Record, 10 * LONG).await;
+        simulation.sleep(Duration::from_secs(10)).await;
+        assert_eq!(cluster.report().await.unwrap().workers.len(), 5);
+        if simulation.seed() % 2 == 0 {
+            worker.pause()
+        } else {
+            simulation.partition(&[worker.machine()])
+        }
+        let recovery = async {
+            while cluster.report().await.is_none_or(|report| report.workers.len() != 4) {
+                simulation.sleep(Duration::from_millis(100)).await;
+            }
+        };
+        // A cut may also take the coordinator and the voters' leader.
+        let limit = Duration::from_secs(if simulation.seed() % 2 == 0 { 3 } else { 10 });
+        simulation.within(limit, "a generation without it", recovery).await;
+        expect_rounds(&cluster, 1).await;
+    });
+}
+
+#[test]
+fn an_operator_that_never_returns_is_named() {
+    check_seeds(0..1, async |simulation| {
+        let (cluster, work) = start(&simulation).await;
+        let worker = work.begin(&cluster, Place::Record, 100 * LONG).await;
+        simulation.sleep(LONG).await;
+        let [busy] = &cluster.report().await.unwrap().busy[..] else { panic!("just one worker is busy") };
+        assert!(busy.name.ends_with(worker.machine().name()) && busy.duration > LONG * 9 / 10, "{busy:?}");
+        assert_eq!(busy.operator.as_deref(), Some("count"));
+        worker.crash();
+        expect_rounds(&cluster, 1).await;
+    });
+}
+
+async fn start(simulation: &Simulation) -> (TestCluster, Rc<Work>) {
+    let work = Rc::new(Work { simulation: simulation.clone(), next: Cell::new(None), worker: RefCell::new(None) });
+    let shared = work.clone();
+    let cluster = TestCluster::on(simulation.clone(), move |pipeline| counting(pipeline, &shared)).await;
+    cluster.commit().await;
+    simulation.sleep(Duration::from_secs(5)).await;
+    (cluster, work)
+}
+
+fn counting(pipeline: &Pipeline, work: &Rc<Work>) {
+    let decoding = work.clone();
+    work.reach(Place::Restore);
+    weir::log::read(pipeline, "numbers", move |record| {
+        decoding.reach(Place::Decoding);
+        str::from_utf8(record.value.unwrap()).unwrap().parse().unwrap()
+    })
+    .key_by(|number: u64| (number, ()))
+    .process("count", |setup| Count { counts: setup.state("counts"), work: work.clone() })
+    .into_stream()
+    .map(|(number, count)| Counted(number, count))
+    .write_to(Ledger::new(pipeline).table());
+}
+
+async fn send_round(cluster: &TestCluster) {
+    cluster.send_all("numbers", (10..30).map(|number| (number.to_string(), number.to_string()))).await;
+}
+
+async fn expect_rounds(cluster: &TestCluster, rounds: usize) {
+    assert_eq!(cluster.rows("counts").await, Vec::from_iter((10..30).map(|number| format!("{number} {rounds}"))));
+}
+
+impl Work {
+    /// Sends a round of numbers, and gives the worker that has become busy.
+    async fn begin(&self, cluster: &TestCluster, place: Place, duration: Duration) -> Process {
+        self.next.set(Some((place, duration)));
+        send_round(cluster).await;
+        self.simulation.until(Duration::from_secs(10), "the work to begin", || self.next.get().is_none()).await;
+        self.worker.take().unwrap()
+    }
+
+    fn reach(&self, place: Place) {
+        if let Some((_, duration)) = self.next.get().filter(|(next, _)| *next == place) {
+            self.next.set(None);
+            self.worker.replace(Some(self.simulation.current_process()));
+            self.simulation.keep_busy(duration);
+        }
+    }
+}
+
+impl Operator for Count {
+    type Key = u64;
+    type Input = ();
+    type Output = i64;
+
+    fn process(&mut self, key: Current<u64>, (): &(), output: &mut Output<Self>) -> Result<(), Interrupt> {
+        if *key == SLOW_NUMBER {
+            self.work.reach(Place::Record);
+        }
+        *self.counts.get_mut(key) += 1;
+        output.emit(key, *self.counts.get_mut(key));
+        Ok(())
+    }
+
+    fn end_epoch(&mut self, _output: &mut Output<Self>) -> anyhow::Result<()> {
+        self.work.reach(Place::EndOfEpoch);
+        Ok(())
+    }
+}
