@@ -8,25 +8,24 @@ use std::time::Duration;
 
 use weir_catalog::Query;
 use weir_catalog::extents::{Census, Layout, ListCopies};
-use weir_catalog::job::{JobRelease, ReleaseId};
+use weir_catalog::log::Survey;
 use weir_catalog::plan::PlannedMachine;
 use weir_catalog::sessions::{ClusterId, Role};
-use weir_catalog::settings::{Found, Settings};
-use weir_engine::{Environment, Job, ProgramId, stored};
+use weir_catalog::settings::{Found, ReadSettings, Settings};
+use weir_engine::Environment;
 use weir_meta::{Ended, Identity, Meta, Voters};
-use weir_runtime::faults::reached;
 use weir_runtime::{Address, Host};
 use weir_simulator::{Machine, Process, Simulation};
 use weir_store::Store;
 
 use crate::operator::Place;
+use crate::supervisor::{Programs, Supervisor};
 use crate::{Operator, Output, Shape, SimulatedBucket};
 
 const COORDINATOR_PORT: u16 = 7200;
 const FIRST_WORKER_PORT: u16 = 7300;
 /// How many machines run a broker, a ledger node and a coordinator.
 const MOST_SERVERS: usize = 5;
-const LONGEST_RESTART_DELAY_MS: u64 = 1000;
 const STATUS_LIMIT: Duration = Duration::from_millis(200);
 
 /// The machines `m1`, `m2` and so on. Their processes are named after their roles.
@@ -39,6 +38,7 @@ pub struct Cluster {
     pub bucket: SimulatedBucket,
     /// Whether the job's processes are given the bucket when they start.
     pub uses_bucket: Rc<Cell<bool>>,
+    pub(crate) programs: Rc<Programs>,
     simulation: Simulation,
     id: ClusterId,
     observer: Voters,
@@ -66,6 +66,7 @@ impl Cluster {
             machines,
             bucket,
             uses_bucket,
+            programs: Rc::default(),
             simulation: simulation.clone(),
             id,
             observer,
@@ -169,33 +170,10 @@ impl Cluster {
     }
 
     fn run_job(&self, machine: &Machine, role: Role, index: u32, port: u16) {
-        let (environment, has_stale_files) = (self.environments(), self.shape.has_stale_files);
-        let release = Cell::new(ReleaseId::default());
+        let (environment, supervisor) =
+            (self.environments(), Supervisor::new(&self.programs, self.shape.has_stale_files));
         self.run(machine, role, index, Some(port), async move |host, meta| {
-            let mut environment = environment(&host, meta.clone());
-            let mut workers = environment.settings.workers;
-            if has_stale_files && host.random().is_multiple_of(3) {
-                reached("job-starts-from-stale-file");
-                workers = 1 + host.random() as usize % 9;
-                release.set(ReleaseId::default());
-            }
-            let (settings, _) = weir_engine::Settings::from_catalog(&stored::settings(&meta).await);
-            let program = ProgramId { release: release.get(), digest: None };
-            environment.settings = weir_engine::Settings { workers, program, ..settings };
-            let job = async {
-                match role {
-                    Role::Coordinator => weir_engine::coordinate(environment, Job::new(weir_billing::billing)).await,
-                    _ => weir_engine::work(environment, Job::new(weir_billing::billing)).await,
-                }
-            };
-            tokio::select! {
-                biased;
-                newer = next_release(&host, &meta, release.get()) => {
-                    release.set(newer);
-                    Ok(())
-                }
-                Err(error) = job => Err(error),
-            }
+            supervisor.run(role, environment(&host, meta)).await
         });
     }
 
@@ -301,6 +279,12 @@ impl Cluster {
             && self.runs() == runs
     }
 
+    /// Whether the log has any records, although it is set to keep them only for seconds.
+    pub(crate) async fn has_overdue_records(&self) -> bool {
+        let retention = self.query(ReadSettings).await.expect("the cluster was founded").log.retention;
+        retention.age_ms < 60_000 && self.query(Survey).await.1.iter().any(|bounds| bounds.start < bounds.end)
+    }
+
     /// Whether each store's folder holds no file but those that the catalog lists for it.
     pub(crate) async fn is_tidy(&self) -> bool {
         for machine in &self.machines {
@@ -318,14 +302,4 @@ impl Cluster {
 
 fn addresses(machines: &[Machine], port: u16) -> Vec<Address> {
     machines.iter().map(|machine| machine.address(port)).collect()
-}
-
-/// A machine's part in a new release: it hears of it after a while, and restarts the job's processes.
-async fn next_release(host: &Host, meta: &Meta, running: ReleaseId) -> ReleaseId {
-    let mut release = meta.query(JobRelease).await;
-    while release.id == running {
-        release = meta.watch(JobRelease, &release).await;
-    }
-    host.sleep(Duration::from_millis(host.random() % LONGEST_RESTART_DELAY_MS)).await;
-    release.id
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 use weir_kafka::{
-    BatchReader, Client, Compression, Consumer, ConsumerSettings, Producer, ProducerSettings, Receipt, TopicPartition,
+    BatchReader, Client, Compression, Consumer, ConsumerSettings, ErrorCode, Producer, ProducerSettings, Receipt,
+    TopicPartition,
 };
 use weir_ledger::Epoch;
 use weir_oracle::{Position, Topic};
@@ -41,6 +42,8 @@ pub(crate) struct History {
     /// The last record that the consumer saw from each producer in each partition.
     last_seen: BTreeMap<(usize, Topic, i32), usize>,
     unanswered: usize,
+    /// Whether the drawn producers are idle for now.
+    is_resting: bool,
 }
 
 /// The number of the producer that [`Input::quicken`] adds. At most three are drawn.
@@ -76,6 +79,18 @@ impl Input {
     /// Adds a producer whose records close intervals on every worker each second, however little the drawn ones do.
     pub fn quicken(&self) {
         self.quickening.notify_one();
+    }
+
+    /// Has the producers send nothing until they are [woken](Input::wake), and waits until all that they have sent is answered.
+    pub(crate) async fn rest(&self, simulation: &Simulation) {
+        self.history.borrow_mut().is_resting = true;
+        while self.history.borrow().unanswered > 0 {
+            simulation.sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    pub(crate) fn wake(&self) {
+        self.history.borrow_mut().is_resting = false;
     }
 
     /// Sends no new records. Those under way are still retried.
@@ -133,6 +148,9 @@ impl History {
                 Err(weir_kafka::Error::Unanswered { .. }) => reached("a-producer-is-left-in-doubt"),
                 Err(refusal) => {
                     reached("a-record-is-refused");
+                    let is_forgotten =
+                        matches!(refusal, weir_kafka::Error::Refused { code: ErrorCode::UnknownProducerId, .. });
+                    assert!(!is_forgotten, "a producer loses records for having been idle");
                     let sent = &mut self.sent[number];
                     assert_eq!(sent.position, None, "record {number} is in the log, but was refused: {refusal}");
                     sent.is_refused = true;
@@ -214,7 +232,7 @@ impl Clients {
         let (longest_gap, largest_burst) = (simulation.pick(&[400, 1500, 4000]), simulation.pick(&[2, 8, 30]));
         while self.is_sending.get() {
             let burst = self.workload.borrow().burst(largest_burst);
-            for _ in 0..burst {
+            for _ in (0..burst).take_while(|_| !self.history.borrow().is_resting) {
                 let message = self.workload.borrow_mut().next();
                 self.send(&producer, producer_number, message).await;
             }

@@ -2,6 +2,7 @@
 //!
 //! Every role runs its real code. A seed of [`story`] draws a cluster's [`Shape`], a workload and a storm of
 //! faults, and then demands progress with one zone away, a right answer in every epoch, and a tidy cluster.
+//! Some seeds also run a job in event time beside billing, whose sources and sinks come and go with upgrades.
 //! Scripted tests take the same [`Trial`] through faults of their own.
 //!
 //! ```text
@@ -21,8 +22,10 @@ mod planted;
 mod settings;
 mod shape;
 mod storm;
+mod supervisor;
 mod tables;
 mod trial;
+mod upgrades;
 mod workload;
 
 pub use bucket::SimulatedBucket;

@@ -34,6 +34,13 @@ pub const PLANTED_BUGS: &[&str] = &[
     "ledger-serves-cached-head",
     "ledger-ignores-pins",
     "stale-file-founds-again",
+    "upgrade-forgets-watermark",
+    "upgrade-abandons-dropped-sink",
+    "added-sink-hears-of-no-gap",
+    "dropped-source-keeps-its-hold",
+    "future-follows-workers-clock",
+    "rejects-keep-partition-active",
+    "log-shuts-out-forgotten-producer",
 ];
 
 /// The first of `seeds` seeds that fails with `bug` planted.

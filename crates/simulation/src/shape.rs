@@ -25,6 +25,8 @@ pub struct Shape {
     pub has_bucket: bool,
     /// Whether its workers come and go as the plan says, for an [`Operator`](crate::Operator).
     pub is_changeable: bool,
+    /// Whether a job in event time runs beside billing, and is upgraded all the while.
+    pub has_upgrades: bool,
     /// How many of the brokers the job's processes are told of. The others are as if added since they started.
     pub known_brokers: usize,
     /// How often a reader goes on from the list of epochs to the tables.
@@ -59,6 +61,7 @@ impl Shape {
             import_parts: None,
             has_bucket: false,
             is_changeable: false,
+            has_upgrades: false,
             known_brokers: usize::MAX,
             curiosity: 0.05,
             ledger_retention: Retention::default(),
@@ -99,6 +102,7 @@ impl Shape {
             import_parts: None,
             has_bucket: false,
             is_changeable: false,
+            has_upgrades: false,
             known_brokers: usize::MAX,
             curiosity: simulation.pick(&[0.02, 0.05, 0.2]),
             ledger_retention: Retention { epochs, ..Retention::default() },
@@ -159,7 +163,7 @@ fn draw_log_policy(simulation: &Simulation) -> LogPolicy {
     let mut policy = LogPolicy { page_entries: simulation.pick(&[2, 8, 128]), ..LogPolicy::default() };
     policy.calm_ms = simulation.pick(&[100, policy.calm_ms]);
     if simulation.chance(0.3) {
-        policy.retention.age_ms = 10_000;
+        policy.retention.age_ms = simulation.pick(&[10_000, 10_000, 1000]);
     }
     policy
 }

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use weir_ledger::{Epoch, EpochFilter, ReadError, Scan, Snapshot, Value};
 use weir_oracle::{BillRow, HeldRow, IntervalRow, Money, Position, RejectRow, Rows, Topic};
 
+use crate::upgrades::TOPICS;
+
 /// An epoch's rows in `epochs` and `epoch_offsets`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct EpochEntry {
@@ -31,8 +33,12 @@ pub(crate) async fn read_epochs(snapshot: &Snapshot, first: Epoch) -> Result<BTr
         let earlier = epochs.insert(epoch, EpochEntry { committed_at, offsets: BTreeMap::new() });
         assert_eq!(earlier, None, "epoch {epoch} is listed twice");
     }
-    let offset = |row: &Row| (row.epoch(), row.position("next_offset"));
-    for (epoch, Position { topic, partition, offset }) in scan(snapshot, "epoch_offsets", filter, offset).await? {
+    let offset = |row: &Row| {
+        let is_billing = !TOPICS.iter().any(|topic| *row.value("topic") == Value::String(topic.as_bytes().into()));
+        is_billing.then(|| (row.epoch(), row.position("next_offset")))
+    };
+    let offsets = scan(snapshot, "epoch_offsets", filter, offset).await?;
+    for (epoch, Position { topic, partition, offset }) in offsets.into_iter().flatten() {
         let entry = epochs.get_mut(&epoch).unwrap_or_else(|| panic!("epoch {epoch} has offsets, but is not listed"));
         assert_eq!(entry.offsets.insert((topic, partition), offset), None, "epoch {epoch} lists a partition twice");
     }

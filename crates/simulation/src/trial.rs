@@ -2,6 +2,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_catalog::ledger::{Head, ListPrepared};
+use weir_catalog::log::LogPolicy;
 use weir_catalog::references::Miscounted;
 use weir_ledger::{Epoch, Reader};
 use weir_meta::Meta;
@@ -10,6 +11,7 @@ use weir_simulator::Simulation;
 use weir_store::Store;
 
 use crate::storm::Storm;
+use crate::upgrades::Upgrades;
 use crate::{Administrator, Cluster, Input, Operator, Output, Shape};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -52,7 +54,8 @@ pub async fn story_with_changes(simulation: Simulation) {
     story_of(simulation, shape).await;
 }
 
-async fn story_of(simulation: Simulation, shape: Shape) {
+async fn story_of(simulation: Simulation, mut shape: Shape) {
+    shape.has_upgrades = simulation.chance(0.4);
     let trial = Trial::start(&simulation, shape).await;
     let storm = Storm::draw(&simulation, &trial.cluster);
     if trial.cluster.shape.has_bucket {
@@ -61,6 +64,9 @@ async fn story_of(simulation: Simulation, shape: Shape) {
     let duration = SECOND * simulation.pick(&[5, 10, 10, 15, 15, 20, 30, 100]);
     let operator = trial.cluster.shape.is_changeable.then(|| Operator::new(&simulation, &trial.cluster));
     let administrator = Administrator::new(&simulation, &trial.cluster);
+    if simulation.chance(0.2) {
+        simulation.within(EVENTUALLY, "idle producers to be forgotten", forget_producers(&trial, &administrator)).await;
+    }
     let [shape_gap, settings_gap] = [[2, 5, 15], [1, 2, 8]].map(|changes| duration / simulation.pick(&changes));
     tokio::select! {
         biased;
@@ -69,6 +75,7 @@ async fn story_of(simulation: Simulation, shape: Shape) {
         never = administrator.meddle(settings_gap), if operator.is_some() || simulation.chance(0.4) => match never {},
     }
     trial.cluster.bucket.set_mishaps(0.0);
+    trial.upgrades.iter().for_each(Upgrades::stop);
     if trial.cluster.shape.zones >= 5 {
         storm.take_zone_away();
     }
@@ -81,6 +88,19 @@ async fn story_of(simulation: Simulation, shape: Shape) {
     simulation.within(EVENTUALLY, "the settings to be read", administrator.check()).await;
 }
 
+/// The producers send a little, and are then idle until the log has forgotten them. They wake as the storm begins.
+///
+/// The log forgets so soon only while no batch is under way, since a retry that outlasts its memory is stored twice.
+async fn forget_producers(Trial { simulation, input, .. }: &Trial, administrator: &Administrator) {
+    let remember_for = async |idle_ms| administrator.set(|settings| settings.log.producer_idle_ms = idle_ms).await;
+    simulation.until(EVENTUALLY, "a first record", || input.logged_from(0).next().is_some()).await;
+    input.rest(simulation).await;
+    remember_for(1000).await.expect("the setting is valid");
+    simulation.sleep(SECOND * 5).await;
+    remember_for(LogPolicy::default().producer_idle_ms).await.expect("the setting is valid");
+    input.wake();
+}
+
 /// A cluster under load, with all that its clients have sent and seen.
 pub struct Trial {
     simulation: Simulation,
@@ -90,6 +110,7 @@ pub struct Trial {
     pub input: Input,
     /// Its readers.
     pub output: Rc<Output>,
+    upgrades: Option<Upgrades>,
     _watching: Task,
     _watching_bucket: Option<Task>,
 }
@@ -100,6 +121,7 @@ impl Trial {
         tracing::info!("{shape:?}");
         let output = Rc::new(Output::default());
         let cluster = Rc::new(Cluster::start(simulation, shape, &output).await);
+        let upgrades = cluster.shape.has_upgrades.then(|| Upgrades::start(simulation, &cluster));
         let input = Input::start(simulation, &cluster, &output);
         if cluster.shape.job.awaits_import {
             output.imported.get_or_init(|| crate::import::start(simulation, &cluster, &input.meters));
@@ -107,7 +129,15 @@ impl Trial {
         let watching = simulation.host().spawn(watch_transactions(simulation.clone(), cluster.clone()));
         let watch_bucket = || simulation.host().spawn(cluster.bucket.clone().watch(cluster.clone()));
         let _watching_bucket = cluster.shape.has_bucket.then(watch_bucket);
-        Trial { simulation: simulation.clone(), input, cluster, output, _watching: watching, _watching_bucket }
+        Trial {
+            simulation: simulation.clone(),
+            input,
+            cluster,
+            output,
+            upgrades,
+            _watching: watching,
+            _watching_bucket,
+        }
     }
 
     /// Demands that a record sent from now on is in an epoch that a reader sees within a minute.
@@ -150,6 +180,11 @@ impl Trial {
             output.check_times(simulation);
         };
         simulation.within(EVENTUALLY, "the ledger to be read", judge).await;
+
+        if let Some(upgrades) = &self.upgrades {
+            simulation.within(EVENTUALLY, "the last windows to close", upgrades.finish()).await;
+            self.eventually("the whole log to expire", async || !cluster.has_overdue_records().await).await;
+        }
 
         // The job goes on, so the epoch under way has transactions of its own now and then.
         let is_clear = async || cluster.query(ListPrepared).await.is_empty();

@@ -11,7 +11,9 @@ const SEEDS: u64 = 1000;
 #[test]
 fn a_thousand_seeds_pass() {
     let summary = check_seeds(0..SEEDS, story);
-    for case in ["copy-moved", "move-called-off", "reader-found-copy-gone"] {
+    let of_copies = ["copy-moved", "move-called-off", "reader-found-copy-gone"];
+    let of_upgrades = ["source-comes-back", "sink-comes-back", "upgrade-closes-sinks", "event-leaps"];
+    for case in [&of_copies[..], &of_upgrades, &["log-trims", "log-forgets-producer"]].concat() {
         assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
     }
 }

@@ -90,7 +90,7 @@ impl Producers {
         let has_lost_others = sibling.map_or(sequence.producer < self.forgotten_below, |it| it.has_lost_others);
         // A producer that was forgotten carries on under its old id, counting from 0 in a new epoch. Any other must
         // not be told to: its first batch is only late.
-        if sequence.first > 0 && has_lost_others {
+        if (sequence.first > 0 || planted("log-shuts-out-forgotten-producer")) && has_lost_others {
             return Err(Fate::UnknownProducer);
         }
         let mut stream = Stream { has_lost_others, ..Stream::default() };

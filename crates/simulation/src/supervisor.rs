@@ -1,0 +1,77 @@
+//! A supervisor's part for the job's processes: it runs the program that the catalog names.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::Result;
+use weir_catalog::job::JobRelease;
+use weir_catalog::sessions::Role;
+use weir_engine::{Environment, Job, ProgramId, Settings, stored};
+use weir_runtime::faults::reached;
+
+/// Machines hear of a release at different times, so that old and new processes meet.
+const LONGEST_DELAY_MS: u64 = 1000;
+
+/// The programs that every machine has, by digest. The first has none.
+pub(crate) struct Programs(RefCell<BTreeMap<Option<String>, Job>>);
+
+impl Default for Programs {
+    fn default() -> Programs {
+        Programs(RefCell::new([(None, Job::new(weir_billing::billing))].into()))
+    }
+}
+
+impl Programs {
+    pub fn install(&self, digest: Option<String>, job: Job) {
+        self.0.borrow_mut().insert(digest, job);
+    }
+}
+
+/// Starts one of the job's processes, again and again.
+pub(crate) struct Supervisor {
+    programs: Rc<Programs>,
+    has_stale_files: bool,
+    /// The release that it has last heard of.
+    known: RefCell<ProgramId>,
+}
+
+impl Supervisor {
+    pub fn new(programs: &Rc<Programs>, has_stale_files: bool) -> Supervisor {
+        Supervisor { programs: programs.clone(), has_stale_files, known: RefCell::default() }
+    }
+
+    /// Plays `role` in the release that it knows, and returns some time after there is another.
+    pub async fn run(&self, role: Role, mut environment: Environment) -> Result<()> {
+        let (Environment { host, meta, .. }, mut workers) = (environment.clone(), environment.settings.workers);
+        if self.has_stale_files && host.random().is_multiple_of(3) {
+            reached("job-starts-from-stale-file");
+            workers = 1 + host.random() as usize % 9;
+            self.known.take();
+        }
+        let (settings, _) = Settings::from_catalog(&stored::settings(&meta).await);
+        let program = self.known.borrow().clone();
+        let (running, job) = (program.release, self.programs.0.borrow()[&program.digest].clone());
+        environment.settings = Settings { workers, program, ..settings };
+        let play = async {
+            match role {
+                Role::Coordinator => weir_engine::coordinate(environment, job).await,
+                _ => weir_engine::work(environment, job).await,
+            }
+        };
+        let hear_of_another = async {
+            let mut release = meta.query(JobRelease).await;
+            while release.id == running {
+                release = meta.watch(JobRelease, &release).await;
+            }
+            host.sleep(Duration::from_millis(host.random() % LONGEST_DELAY_MS)).await;
+            self.known.replace(ProgramId { release: release.id, digest: release.program.map(|it| it.digest) });
+        };
+        tokio::select! {
+            biased;
+            () = hear_of_another => Ok(()),
+            Err(error) = play => Err(error),
+        }
+    }
+}
