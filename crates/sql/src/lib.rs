@@ -14,6 +14,8 @@ mod cache;
 mod cursor;
 mod engine;
 mod error;
+#[doc(hidden)]
+pub mod fuzzing;
 mod node;
 mod protocol;
 mod quota;

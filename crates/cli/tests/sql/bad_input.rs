@@ -49,6 +49,7 @@ fn bad_statements_get_their_states() {
         ("SELECT lpad('x', 2000000000)", "54000"),
         (&format!("SELECT epoch{} FROM epochs", "+1".repeat(990)), "54001"),
         (&format!("SELECT 1{}", "+1".repeat(100_000)), "54001"),
+        (&format!("SELECT {}1 FROM pg_class", "position(".repeat(22)), "54001"),
         (&format!("SELECT {}1{}", "(".repeat(2000), ")".repeat(2000)), "54001"),
     ] {
         client.fails(sql, state);

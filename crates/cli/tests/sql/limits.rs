@@ -11,14 +11,16 @@ use super::client::Client;
 use super::fixture::Fixture;
 
 /// Short statements on which the parser, the planner or the optimizer would work for days.
-fn dear_to_plan() -> [String; 3] {
+fn dear_to_plan() -> [String; 4] {
     let doubled =
         |level: usize| format!(", t{} AS (SELECT n FROM t{level} UNION ALL SELECT n FROM t{level})", level + 1);
     let pairs = |level: usize| format!(", t{} AS (SELECT a.n FROM t{level} a, t{level} b)", level + 1);
     [
+        // The planner wants this value before it plans the rest.
+        "SELECT 1 WHERE 0 = (SELECT max(value) FROM generate_series(1, 9000000000000))".into(),
         format!("SELECT {}1", "position(".repeat(40)),
         format!("WITH t0 AS (SELECT 1 AS n){} SELECT * FROM t40", (0..40).map(doubled).collect::<String>()),
-        format!("WITH t0 AS (SELECT 1 AS n){} SELECT * FROM t40", (0..40).map(pairs).collect::<String>()),
+        format!("WITH t0 AS (SELECT 1 AS n FROM pg_class){} SELECT * FROM t40", (0..40).map(pairs).collect::<String>()),
     ]
 }
 

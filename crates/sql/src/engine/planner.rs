@@ -87,7 +87,11 @@ impl Planner {
     }
 
     async fn parse(&self, text: &str, tables: Tables) -> Result<Parsed> {
-        let plain = syntax::parse(text);
+        let plain = match syntax::parse(text) {
+            // The catalog's parser would only take longer.
+            Err(error) if error.state == SqlState::TOO_COMPLEX => return Err(error),
+            plain => plain,
+        };
         let reads_ledger =
             plain.as_ref().is_ok_and(|plain| syntax::reads_table(plain, |name| tables.table_exist(name)));
         let (mut statement, mut state) = match !reads_ledger && catalog::is_mentioned(text) {

@@ -8,8 +8,6 @@ use datafusion::sql::sqlparser::ast::{
     ObjectName, Select, SelectItem, SetExpr, Statement, Value, Visit, Visitor, visit_expressions,
     visit_expressions_mut, visit_relations,
 };
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::Parser;
 
 use crate::error::{Result, SqlError, SqlState};
 use crate::values::exact_number;
@@ -28,7 +26,7 @@ const MAX_PADDED_LENGTH: u32 = 1000;
 
 /// Parses one statement, whatever it does.
 pub(super) fn parse(text: &str) -> Result<Statement> {
-    only(Parser::parse_sql(&PostgreSqlDialect {}, text)?)
+    only(weir_parser::parse(text)?)
 }
 
 pub(super) fn only(statements: Vec<Statement>) -> Result<Statement> {

@@ -37,7 +37,7 @@ async fn ask(wire: &mut Wire, question: Authentication) -> io::Result<Bytes> {
 }
 
 /// The first answer holds the mechanism, a zero, a length, and the greeting.
-fn read_greeting(answer: Bytes) -> Result<Greeting, Refusal> {
+pub(crate) fn read_greeting(answer: Bytes) -> Result<Greeting, Refusal> {
     let rest = answer.strip_prefix(MECHANISM.as_bytes()).and_then(|rest| rest.strip_prefix(b"\0"));
     let mut rest = rest.ok_or(Refusal::Malformed)?;
     match rest.try_get_u32() {

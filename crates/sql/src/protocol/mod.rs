@@ -18,7 +18,10 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use self::connection::Connection;
+pub(crate) use self::login::read_greeting;
+pub(crate) use self::message::{Incoming, Opening};
 use self::startup::Door;
+pub(crate) use self::startup::initial_variables;
 use self::wire::Wire;
 use crate::node::Node;
 

@@ -115,7 +115,7 @@ fn agree_on_version(wire: &mut Wire, startup: &Startup) -> Result<()> {
     Ok(())
 }
 
-fn initial_variables(parameters: &BTreeMap<String, String>) -> Result<Variables> {
+pub(crate) fn initial_variables(parameters: &BTreeMap<String, String>) -> Result<Variables> {
     let options = parameters.get("options").into_iter().flat_map(|options| options.split_whitespace());
     let options = options.filter(|option| *option != "-c").map(|option| {
         let option = option.trim_start_matches("-c").trim_start_matches("--");

@@ -1,0 +1,98 @@
+//! Parses PostgreSQL's SQL in a number of steps that the text's length bounds.
+//!
+//! `sqlparser` tries some constructs in several ways, so the time for nested ones doubles with each level. This is a
+//! crate apart so that it can be fuzzed without building DataFusion again.
+
+use std::any::TypeId;
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use sqlparser::ast::{Expr, Statement};
+use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Token, Tokenizer};
+
+const FREE_STEPS: usize = 2000;
+const STEPS_PER_TOKEN: usize = 100;
+
+/// The statements in `text`. One that takes too many steps fails as one that is nested too deeply does.
+///
+/// ```
+/// use sqlparser::parser::ParserError;
+///
+/// assert_eq!(weir_parser::parse("SELECT 1; SELECT 2").unwrap().len(), 2);
+/// let dear = format!("SELECT {}1", "position(".repeat(40));
+/// assert_eq!(weir_parser::parse(&dear), Err(ParserError::RecursionLimitExceeded));
+/// ```
+pub fn parse(text: &str) -> Result<Vec<Statement>, ParserError> {
+    let mut tokens = Tokenizer::new(&POSTGRES, text).tokenize_with_location()?;
+    // Each look ahead would walk over these again, however many there are.
+    tokens.dedup_by(|next, first| matches!((&first.token, &next.token), (Token::Whitespace(_), Token::Whitespace(_))));
+    let dialect = Metered { steps_left: Cell::new(FREE_STEPS + STEPS_PER_TOKEN * tokens.len()) };
+    match catch_unwind(AssertUnwindSafe(|| Parser::new(&dialect).with_tokens_with_locations(tokens).parse_statements()))
+    {
+        Ok(outcome) => outcome,
+        Err(cause) if cause.is::<OutOfSteps>() => Err(ParserError::RecursionLimitExceeded),
+        Err(panic) => resume_unwind(panic),
+    }
+}
+
+const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
+
+/// PostgreSQL's dialect, for which each of the parser's questions is a step.
+#[derive(Debug)]
+struct Metered {
+    steps_left: Cell<usize>,
+}
+
+struct OutOfSteps;
+
+impl Metered {
+    fn step(&self) {
+        match self.steps_left.get().checked_sub(1) {
+            Some(left) => self.steps_left.set(left),
+            // Most questions cannot be answered with an error, and the parser takes errors as a cue to try another way.
+            None => resume_unwind(Box::new(OutOfSteps)),
+        }
+    }
+}
+
+macro_rules! delegate {
+    ($($method:ident($($argument:ident: $kind:ty),*) -> $answer:ty;)*) => {
+        $(fn $method(&self, $($argument: $kind),*) -> $answer {
+            self.step();
+            POSTGRES.$method($($argument),*)
+        })*
+    };
+    ($($flag:ident)*) => {
+        delegate! { $($flag() -> bool;)* }
+    };
+}
+
+/// It must have every method that `PostgreSqlDialect` has of its own. The fuzz target compares the two.
+impl Dialect for Metered {
+    delegate! {
+        dialect() -> TypeId;
+        parse_prefix(parser: &mut Parser) -> Option<Result<Expr, ParserError>>;
+        identifier_quote_style(identifier: &str) -> Option<char>;
+        is_delimited_identifier_start(character: char) -> bool;
+        is_identifier_start(character: char) -> bool;
+        is_identifier_part(character: char) -> bool;
+        is_custom_operator_part(character: char) -> bool;
+        is_reserved_for_identifier(keyword: Keyword) -> bool;
+        get_next_precedence(parser: &Parser) -> Option<Result<u8, ParserError>>;
+        prec_value(precedence: Precedence) -> u8;
+    }
+    delegate! {
+        allow_extract_custom allow_extract_single_quotes supports_alter_column_type_using
+        supports_array_typedef_with_brackets supports_bitwise_shift_operators supports_comma_separated_trim
+        supports_comment_on supports_comment_optimizer_hint supports_create_index_with_clause
+        supports_create_table_like_parenthesized supports_empty_projections supports_explain_with_utility_options
+        supports_factorial_operator supports_filter_during_aggregation supports_geometric_types supports_group_by_expr
+        supports_insert_table_alias supports_interval_options supports_listen_notify supports_load_extension
+        supports_named_fn_args_with_colon_operator supports_named_fn_args_with_expr_name supports_nested_comments
+        supports_notnull_operator supports_numeric_literal_underscores supports_select_wildcard_with_alias
+        supports_set_names supports_string_escape_constant supports_unicode_string_literal supports_xml_expressions
+    }
+}
