@@ -17,6 +17,13 @@ CREATE TABLE epoch_offsets (
 CREATE VIEW "{schema}".epochs AS SELECT epoch, committed_at FROM epochs;
 CREATE VIEW "{schema}".epoch_offsets AS SELECT * FROM epoch_offsets;
 
+-- Fails a reader of changes that has got as far as an expired epoch. Its cost puts it after the reader's own conditions.
+CREATE FUNCTION expired(epoch bigint) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE COST 1000 AS $$
+BEGIN
+    RAISE 'the query may need the changes of epoch %, which have expired', epoch USING ERRCODE = '72000',
+        HINT = 'Compare `epoch` with a number or a subquery, or SET weir.expired_changes = ''skip''.';
+END $$;
+
 CREATE FUNCTION check_fence(state job, caller text, generation bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     IF state.owner <> caller THEN

@@ -19,14 +19,30 @@ pub(crate) fn create(schema: &str, table: &TableSchema) -> String {
     // A deletion has only its key.
     let stored = list(table.columns.iter().map(|column| declaration(column, column.nullable || table.deletes)));
     let (deleted, flag) = if table.deletes { (", deleted", ", deleted boolean NOT NULL") } else { ("", "") };
-    let view = if table.is_keyed() { format!("{own}_changes") } else { own.clone() };
+    let (view, expired) =
+        if table.is_keyed() { (format!("{own}_changes"), expired_rows(table)) } else { (own.clone(), String::new()) };
     let changes = format!(
         r#"CREATE TABLE {own}_changes ({stored}{flag}, epoch bigint NOT NULL, _order bigint NOT NULL);
         CREATE INDEX ON {own}_changes (epoch);
-        CREATE VIEW "{schema}"."{view}" AS
+        CREATE VIEW "{schema}"."{view}" AS {expired}
             SELECT {columns}, epoch{deleted} FROM {own}_changes WHERE epoch <= (SELECT head FROM job);"#
     );
     if table.is_keyed() { changes + &current_rows(schema, table) + &merge_function(table) } else { changes }
+}
+
+/// A row for each expired epoch, of which only `epoch` can be looked at without an error, and which cannot be returned.
+///
+/// A view cannot see its reader's condition. But the server applies that first, as the cheaper one, wherever it can.
+fn expired_rows(table: &TableSchema) -> String {
+    let cell = |column: &ColumnSchema| format!("expired(epoch)::{} AS {}", type_name(column), name(column));
+    let deleted = if table.deletes { ", expired(epoch)::boolean AS deleted" } else { "" };
+    format!(
+        "SELECT {}, epoch{deleted} FROM epochs
+        WHERE current_setting('weir.expired_changes', true) IS DISTINCT FROM 'skip'
+            AND epoch <= (SELECT trimmed FROM job) AND expired(epoch) IS NULL
+        UNION ALL",
+        list(table.columns.iter().map(cell))
+    )
 }
 
 fn current_rows(schema: &str, table: &TableSchema) -> String {
@@ -98,14 +114,18 @@ fn name(column: &ColumnSchema) -> String {
 }
 
 fn declaration(column: &ColumnSchema, is_nullable: bool) -> String {
-    let kind = match column.kind {
+    format!("{} {}{}", name(column), type_name(column), if is_nullable { "" } else { " NOT NULL" })
+}
+
+fn type_name(column: &ColumnSchema) -> String {
+    match column.kind {
         ColumnType::BigInt => "bigint",
-        ColumnType::Numeric { scale } => &format!("numeric(38, {scale})"),
+        ColumnType::Numeric { scale } => return format!("numeric(38, {scale})"),
         ColumnType::Double => "double precision",
         ColumnType::Text => "text",
         ColumnType::Bytes => "bytea",
         ColumnType::Boolean => "boolean",
         ColumnType::Timestamp => "timestamptz",
-    };
-    format!("{} {kind}{}", name(column), if is_nullable { "" } else { " NOT NULL" })
+    }
+    .to_owned()
 }

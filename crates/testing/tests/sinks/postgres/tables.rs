@@ -41,7 +41,7 @@ fn the_last_write_of_a_key_wins_and_old_changes_are_trimmed() {
         let settings = Settings { kept_changes: Duration::ZERO, ..Settings::default() };
         let job = Process::with(&host, Realm(1), &connection(&server), &settings, stock());
         job.write_epoch(3, |rows| set(rows, "d", 8)).await;
-        assert_eq!(rows("order_changes"), "d|8|3|f");
+        assert_eq!(rows("order_changes WHERE epoch > 2"), "d|8|3|f");
         assert_eq!(rows("\"order\""), "b|7|2 c|5|1 d|8|3");
 
         let changed = Process::new(&host, &connection(&server), stock().column("more", ColumnType::Text));
@@ -49,6 +49,48 @@ fn the_last_write_of_a_key_wins_and_old_changes_are_trimmed() {
         assert_fails(changed.sink.check().await, "Give the new one another name");
         assert_fails(changed.fence(2).await, "Give the new one another name");
     });
+}
+
+#[test]
+fn a_reader_that_may_need_expired_changes_gets_an_error() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let settings = Settings { kept_changes: Duration::ZERO, ..Settings::default() };
+        let job = Process::with(&host, Realm(1), &connection(&server), &settings, stock());
+        job.fence(1).await.unwrap();
+        for epoch in 1..=3 {
+            job.write_epoch(epoch, |rows| set(rows, "a", epoch as i64)).await;
+        }
+    });
+    server.query(
+        "CREATE ROLE reader; GRANT SELECT ON order_changes, epochs TO reader;
+        CREATE FUNCTION outcome(rest text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE total bigint; BEGIN
+            EXECUTE 'SELECT count(*) ' || rest INTO total; RETURN total;
+            EXCEPTION WHEN OTHERS THEN RETURN SQLSTATE;
+        END $$",
+    );
+    let outcome = |setting: &str, rest: &str| {
+        let query = format!("SET ROLE reader; SET weir.expired_changes = '{setting}'; SELECT outcome($q${rest}$q$)");
+        server.query(&query).lines().last().unwrap().to_owned()
+    };
+    // Each asks for what came after the epoch `?`.
+    let usual = [
+        "FROM order_changes WHERE epoch > ?",
+        "FROM order_changes WHERE epoch - 1 >= ? AND \"user\" = 'a' AND NOT deleted",
+        "FROM order_changes WHERE epoch > (SELECT max(epoch) FROM epochs WHERE epoch <= ?)",
+        "FROM order_changes WHERE (epoch, \"user\") > (? + 1, '') AND epoch > ?",
+    ];
+    let opaque = [
+        "FROM order_changes WHERE epoch > ? OR count < 0",
+        "FROM order_changes WHERE count > ?",
+        "FROM order_changes JOIN (SELECT max(epoch) AS seen FROM epochs WHERE epoch <= ?) AS last ON epoch > seen",
+        "FROM (SELECT * FROM order_changes WHERE epoch > ? LIMIT 1) AS page",
+    ];
+    for rest in usual.iter().chain(&opaque) {
+        assert_eq!(outcome("error", &rest.replace('?', "1")), "72000", "{rest}");
+        assert_eq!(outcome("skip", &rest.replace('?', "1")), "1", "{rest}");
+    }
+    usual.iter().for_each(|rest| assert_eq!(outcome("error", &rest.replace('?', "2")), "1", "{rest}"));
 }
 
 #[test]
