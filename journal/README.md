@@ -18,6 +18,8 @@ ones to quote.
 | [log](log.md) | a sequencer in the catalog, and an index that leaves it |
 | [ledger](ledger.md) | whole epochs, and what a row costs |
 | [sql](sql.md) | what was taken from libraries, and what could not be |
+| [query-processes](query-processes.md) | a process for each query, since a thread cannot be stopped or charged |
+| [expired-changes](expired-changes.md) | a scan of changes fails unless it is proved to need none that expired |
 | **The engine** | |
 | [engine](engine.md) | one thread, one graph, one way back |
 | [alignment](alignment.md) | queues bounded in time. Unaligned barriers lost: they are in `9b12f5d` |

@@ -50,6 +50,8 @@ the program's code. The pool starts with the first query, and `pg_catalog` with 
 
 ## Stopping a query
 
+This is how it was at first. [query-processes.md](query-processes.md) replaced all of it.
+
 We assumed that aborting a query's task would stop it. After three cancelled queries, one of them a cross join, the
 process still used 3.8 cores: DataFusion yields only when it reads input, and a join can go on for hours without reading.
 Now each join yields between its output batches, and its condition checks a flag. The test watches the threads go idle.

@@ -1,8 +1,10 @@
 //! How a client gets into a cluster.
 
+use std::ops::Deref;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use tokio::task::AbortHandle;
 use tokio_postgres::NoTls;
 use tokio_postgres::config::SslMode;
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -51,13 +53,12 @@ impl Target {
 
 impl Access {
     /// Opens one connection to the ledger's `node`. It has no time limit, and closes when it is dropped.
-    pub async fn connect_to_ledger(&self, node: &Address) -> Result<tokio_postgres::Client> {
+    pub async fn connect_to_ledger(&self, node: &Address) -> Result<LedgerConnection> {
         let mut settings = tokio_postgres::Config::new();
         settings.host(&node.host).port(node.port).user("weir").dbname("weir");
         let Some(files) = self.tls() else {
             let (client, connection) = settings.connect(NoTls).await?;
-            tokio::spawn(connection);
-            return Ok(client);
+            return Ok(LedgerConnection { client, task: tokio::spawn(connection).abort_handle() });
         };
         if let Access::Password { user, password_file, .. } = self {
             let text = std::fs::read_to_string(password_file);
@@ -66,8 +67,7 @@ impl Access {
         }
         let tls = MakeRustlsConnect::new(Tls::load(&files)?.config());
         let (client, connection) = settings.ssl_mode(SslMode::Require).connect(tls).await?;
-        tokio::spawn(connection);
-        Ok(client)
+        Ok(LedgerConnection { client, task: tokio::spawn(connection).abort_handle() })
     }
 
     fn tls(&self) -> Option<TlsFiles> {
@@ -82,5 +82,25 @@ impl Access {
                 Some(TlsFiles { ca_file: Some(authority_file.clone()), ..TlsFiles::default() })
             }
         }
+    }
+}
+
+/// A client of the ledger that hangs up when it is dropped. A bare one would first read its query's last row.
+pub struct LedgerConnection {
+    client: tokio_postgres::Client,
+    task: AbortHandle,
+}
+
+impl Deref for LedgerConnection {
+    type Target = tokio_postgres::Client;
+
+    fn deref(&self) -> &Self::Target {
+        &self.client
+    }
+}
+
+impl Drop for LedgerConnection {
+    fn drop(&mut self) {
+        self.task.abort();
     }
 }

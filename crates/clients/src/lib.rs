@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use weir_runtime::{Address, Host};
 
-pub use access::Access;
+pub use access::{Access, LedgerConnection};
 pub use coverage::{Offsets, offsets_by_epoch};
 pub use ledger::{Ledger, Row};
 

@@ -9,16 +9,18 @@ use crate::error::{Result, SqlState};
 
 /// For prepared statements, portals, and rows that wait to be sent. What queries compute with is counted apart.
 const KEPT_BYTES: usize = 256 << 20;
-/// More than one connection can hold with its portals.
-const QUERIES_AT_ONCE: usize = 40;
-/// The places may all be held by portals whose clients are waiting too.
+/// Each has a backend.
+const OPEN_QUERIES: usize = 200;
+/// Those that wait for their client do not count.
+const QUERIES_AT_ONCE: usize = 32;
 const QUEUE_PATIENCE: Duration = Duration::from_secs(30);
 /// Each is of a few megabytes.
 const READS_AT_ONCE: usize = 32;
 
 pub(crate) struct Quota {
     bytes: Arc<Semaphore>,
-    queries: Semaphore,
+    open_queries: Semaphore,
+    running_queries: Semaphore,
     reads: Semaphore,
     tokenizer: Arc<Semaphore>,
 }
@@ -26,11 +28,19 @@ pub(crate) struct Quota {
 /// Bytes that count against a quota until this is dropped.
 pub(crate) type Reservation = OwnedSemaphorePermit;
 
+/// A query's place among those of its user.
+pub(crate) struct QueryTurn<'a> {
+    quota: &'a Quota,
+    _open: SemaphorePermit<'a>,
+    running: Option<SemaphorePermit<'a>>,
+}
+
 impl Quota {
     pub fn new() -> Self {
         Self {
             bytes: Arc::new(Semaphore::new(KEPT_BYTES)),
-            queries: Semaphore::new(QUERIES_AT_ONCE),
+            open_queries: Semaphore::new(OPEN_QUERIES),
+            running_queries: Semaphore::new(QUERIES_AT_ONCE),
             reads: Semaphore::new(READS_AT_ONCE),
             tokenizer: Arc::new(Semaphore::new(1)),
         }
@@ -45,12 +55,15 @@ impl Quota {
     }
 
     /// Waits until the user may start another query.
-    pub async fn query_turn(&self) -> Result<SemaphorePermit<'_>> {
-        let turn = tokio::time::timeout(QUEUE_PATIENCE, self.queries.acquire()).await.map_err(|_| {
-            let advice = "finish or close some, or try another node";
-            SqlState::TOO_MANY_QUERIES.error(format!("one user may have {QUERIES_AT_ONCE} queries under way; {advice}"))
-        })?;
-        Ok(turn.expect(NEVER_CLOSED))
+    pub async fn query_turn(&self) -> Result<QueryTurn<'_>> {
+        let refuse = |limit: usize, state: &str| {
+            SqlState::TOO_MANY_QUERIES
+                .error(format!("one user may have {limit} queries {state}; end some, or try another node"))
+        };
+        let running = tokio::time::timeout(QUEUE_PATIENCE, self.running_queries.acquire()).await;
+        let running = running.map_err(|_| refuse(QUERIES_AT_ONCE, "running"))?.expect(NEVER_CLOSED);
+        let open = self.open_queries.try_acquire().map_err(|_| refuse(OPEN_QUERIES, "with rows still to read"))?;
+        Ok(QueryTurn { quota: self, _open: open, running: Some(running) })
     }
 
     /// Waits until one of the user's queries may fetch more from the stores.
@@ -61,6 +74,16 @@ impl Quota {
     /// Waits until none of the user's long texts is being split into statements.
     pub async fn tokenizer_turn(&self) -> OwnedSemaphorePermit {
         self.tokenizer.clone().acquire_owned().await.expect(NEVER_CLOSED)
+    }
+}
+
+impl QueryTurn<'_> {
+    /// Lets another query run for as long as `wait` takes.
+    pub async fn give_way<T>(&mut self, wait: impl Future<Output = T>) -> T {
+        self.running = None;
+        let outcome = wait.await;
+        self.running = Some(self.quota.running_queries.acquire().await.expect(NEVER_CLOSED));
+        outcome
     }
 }
 

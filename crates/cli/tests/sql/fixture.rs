@@ -85,23 +85,22 @@ impl Fixture {
         self.cluster.process("m1", Role::Ledger).unwrap().pid
     }
 
-    /// The folders in `/proc` of the threads of that process, and of those that it has started.
-    pub fn threads(&self) -> Vec<std::path::PathBuf> {
-        let of = |pid: &str| std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-        let node = self.node().to_string();
-        let children = std::fs::read_to_string(format!("/proc/{node}/task/{node}/children")).unwrap();
-        children.split_whitespace().chain([node.as_str()]).flat_map(of).map(|thread| thread.path()).collect()
+    /// The ids of the processes in which it runs queries.
+    pub fn backends(&self) -> Vec<u32> {
+        let children = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.node())).unwrap();
+        children.split_whitespace().map(|pid| pid.parse().unwrap()).collect()
     }
 
-    /// Waits until none of the node's query threads has been running for half a second.
+    /// Waits until none of their threads has been running for half a second.
     pub fn wait_until_idle(&self) {
-        let is_running = |thread: &std::path::PathBuf| {
-            std::fs::read_to_string(thread.join("stat")).is_ok_and(|stat| stat.contains("(query) R"))
+        let threads = |pid: u32| std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        let is_running = |thread: std::fs::DirEntry| {
+            std::fs::read_to_string(thread.path().join("stat")).is_ok_and(|stat| stat.contains(") R"))
         };
         let (started, mut last_busy) = (Instant::now(), Instant::now());
         while last_busy.elapsed() < Duration::from_millis(500) {
             assert!(started.elapsed() < Duration::from_secs(60), "the query is still running");
-            if self.threads().iter().any(is_running) {
+            if self.backends().into_iter().flat_map(threads).any(is_running) {
                 last_busy = Instant::now();
             }
             std::thread::sleep(Duration::from_millis(20));

@@ -1,8 +1,10 @@
 //! Whatever a statement or a message costs, the node and its other clients do not pay for it.
 
+use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use weir_cluster::Role;
 use weir_meta::{Identity, Meta};
 use weir_store::Store;
@@ -165,6 +167,62 @@ fn serve_with_short_hold_limit(fixture: &Fixture, address: SocketAddr, stopped: 
     let started = Instant::now();
     while TcpStream::connect(address).is_err() {
         assert!(started.elapsed() < Duration::from_secs(60), "the node does not listen");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn clients_that_read_slowly_keep_no_query_waiting() {
+    let fixture = Fixture::small();
+    let mut readers = [fixture.client(), fixture.client()];
+    for reader in &mut readers {
+        reader.rows("BEGIN");
+        reader.send('P', b"\0SELECT * FROM generate_series(1, 9000000000000)\0\0\0");
+        (0..25).for_each(|portal| reader.send('B', format!("{portal}\0\0\0\0\0\0\0\0").as_bytes()));
+        reader.send('S', b"");
+        assert_eq!(reader.answer().error, None);
+    }
+    assert_eq!(fixture.client().row("SELECT count(*) FROM bills"), "1000");
+}
+
+#[test]
+fn a_query_that_the_console_has_given_up_on_stops() {
+    let fixture = Fixture::small();
+    let address = fixture.cluster.config().machines[0].address(Role::Machine).to_string();
+    let body = r#"{"sql": "SET statement_timeout = 0; SELECT * FROM generate_series(1, 9000000000000)"}"#;
+    let headers = format!("Host: {address}\r\nContent-Type: application/json\r\nContent-Length: {}", body.len());
+    let (mut console, mut answer) = (TcpStream::connect(&address).unwrap(), String::new());
+    write!(console, "POST /api/sql HTTP/1.1\r\n{headers}\r\nConnection: close\r\n\r\n{body}").unwrap();
+    console.read_to_string(&mut answer).unwrap();
+    assert!(answer.contains(r#""is_cut_short":true"#), "{answer:.500}");
+    fixture.wait_until_idle();
+}
+
+#[test]
+fn a_backend_that_dies_is_an_error_and_none_outlives_its_node() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    let start_endless_query = |client: &mut Client| {
+        client.send('P', b"\0SELECT max(value) FROM generate_series(1, 9000000000000)\0\0\0");
+        client.send('B', b"\0\0\0\0\0\0\0\0");
+        client.send('S', b"");
+        assert_eq!(client.answer().messages, "12Z");
+        let [backend] = fixture.backends().try_into().unwrap();
+        backend
+    };
+    let kill = |pid: u32| kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
+
+    client.rows("BEGIN");
+    kill(start_endless_query(&mut client));
+    client.send('E', b"\0\0\0\0\0");
+    client.send('S', b"");
+    assert_eq!(client.answer().messages, "EZ");
+
+    client.rows("ROLLBACK; BEGIN");
+    let (backend, started) = (start_endless_query(&mut client), Instant::now());
+    kill(fixture.node());
+    while std::fs::read_to_string(format!("/proc/{backend}/stat")).is_ok_and(|stat| !stat.contains(") Z")) {
+        assert!(started.elapsed() < Duration::from_secs(60), "the backend is still there");
         std::thread::sleep(Duration::from_millis(20));
     }
 }

@@ -12,10 +12,10 @@ use anyhow::{Context, Result, anyhow};
 use futures::{FutureExt, TryStreamExt};
 use tokio::time::{sleep, timeout};
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow};
+use tokio_postgres::{SimpleQueryMessage, SimpleQueryRow};
 use weir_runtime::Address;
 
-use crate::{Access, Target};
+use crate::{Access, LedgerConnection, Target};
 
 /// How long a node may take over a trivial request before it is taken for dead.
 const QUICK_ANSWER: Duration = Duration::from_secs(2);
@@ -27,7 +27,7 @@ pub struct Ledger {
     node: usize,
     access: Access,
     patience: Duration,
-    connection: Option<Client>,
+    connection: Option<LedgerConnection>,
 }
 
 /// One row of an answer.

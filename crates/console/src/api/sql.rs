@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_postgres::{Client, SimpleQueryMessage};
-use weir_clients::Access;
+use weir_clients::{Access, LedgerConnection};
 use weir_cluster::Role;
 use weir_runtime::Address;
 
@@ -63,7 +63,7 @@ async fn run(State(bridge): State<Bridge>, Body(question): Body<Question>) -> Re
     Ok(Json(answer.map_err(explain)?))
 }
 
-async fn connect(access: &Access, nodes: &[Address]) -> Result<Client, Failure> {
+async fn connect(access: &Access, nodes: &[Address]) -> Result<LedgerConnection, Failure> {
     let mut last = anyhow!("the cluster has none");
     for node in nodes.iter().take(MOST_NODES_TRIED) {
         match timeout(CONNECT_PATIENCE, access.connect_to_ledger(node)).await {

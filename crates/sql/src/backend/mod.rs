@@ -28,7 +28,7 @@ pub(crate) use self::pool::Pool;
 use self::pool::Watched;
 use crate::engine::Event;
 use crate::error::{Failure, Result, SqlState};
-use crate::quota::{Quota, Reservation};
+use crate::quota::{QueryTurn, Quota, Reservation};
 use crate::source::{Errand, View};
 
 /// A result that fits in this many events frees its backend without waiting for the client.
@@ -78,12 +78,12 @@ struct End {
 impl Query<'_> {
     /// Passes on all events but the last, which it returns.
     async fn run(self, work: Work, pool: &Pool) -> Result<Event> {
-        let _turn = self.quota.query_turn().await?;
+        let mut turn = self.quota.query_turn().await?;
         let (mut backend, watched) = pool.take(self.quota.clone())?;
         let ended = tokio::select! {
             biased;
             reason = watched.stopped() => return Err(reason),
-            ended = self.converse(work, &mut backend.socket, &watched) => ended,
+            ended = self.converse(work, &mut backend.socket, &watched, &mut turn) => ended,
         };
         let has_low_priority = watched.has_low_priority.get();
         drop(watched);
@@ -100,7 +100,13 @@ impl Query<'_> {
         end.outcome
     }
 
-    async fn converse(&self, work: Work, socket: &mut UnixStream, watched: &Watched) -> Result<End, Failure> {
+    async fn converse(
+        &self,
+        work: Work,
+        socket: &mut UnixStream,
+        watched: &Watched,
+        turn: &mut QueryTurn<'_>,
+    ) -> Result<End, Failure> {
         let (reader, mut writer) = socket.split();
         let start = message::encode(&Order::Start(work, self.view.contents()));
         writer.write_all(&start).await?;
@@ -108,7 +114,7 @@ impl Query<'_> {
         let (sender, errands) = mpsc::channel(ERRANDS_AT_ONCE);
         tokio::select! {
             biased;
-            end = self.listen(BufReader::new(reader), &sender, watched) => end,
+            end = self.listen(BufReader::new(reader), &sender, watched, turn) => end,
             Err(error) = self.run_errands(errands, writer) => Err(error.into()),
         }
     }
@@ -118,6 +124,7 @@ impl Query<'_> {
         mut socket: BufReader<ReadHalf<'_>>,
         errands: &mpsc::Sender<(ErrandId, Errand)>,
         watched: &Watched,
+        turn: &mut QueryTurn<'_>,
     ) -> Result<End, Failure> {
         loop {
             let (report, reservation) = self.receive(&mut socket).await?;
@@ -125,7 +132,10 @@ impl Query<'_> {
             // Both receivers outlive this.
             match report {
                 Report::Errand(id, errand) => drop(errands.send((id, errand)).await),
-                Report::Event(event) => drop(self.events.send(Ok(charged(event, reservation))).await),
+                Report::Event(event) => {
+                    let sending = self.events.send(Ok(charged(event, reservation)));
+                    drop(if self.events.capacity() > 0 { sending.await } else { turn.give_way(sending).await });
+                }
                 Report::End { outcome, is_idle, panic } => {
                     return Ok(End { outcome: outcome.map(|event| charged(event, reservation)), is_idle, panic });
                 }
