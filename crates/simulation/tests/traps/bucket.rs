@@ -65,7 +65,7 @@ fn a_job_can_move_to_a_bucket_but_not_back() {
         assert!(trial.cluster.query(JobState).await.latest.unwrap().manifest.extent.is_object());
 
         trial.cluster.uses_bucket.set(false);
-        expect_refusal(&simulation, &trial, "Put `[s3]` back").await;
+        expect_refusal(&simulation, &trial, "cannot move back to the stores").await;
         trial.cluster.uses_bucket.set(true);
         restart(&trial);
         trial.expect_progress().await;

@@ -90,6 +90,8 @@ async fn late_decision(simulation: Simulation) {
     let world = simulation.clone();
     strike(&simulation, "coordinator-before-decision", move |_| world.partition(&[late])).await;
     let successor = strike(&simulation, "coordinator-after-fence", Process::pause).await;
+    // A decision that is wrongly taken does no harm if its coordinator lives to commit it.
+    simulation.at_crash_point("coordinator-after-decision", Process::crash);
     simulation.heal();
     simulation.sleep(SECOND).await;
     successor.resume();
