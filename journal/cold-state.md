@@ -63,6 +63,8 @@ It knows that an entry is a key and a slot.
   under it; the model test catches that bug when it is planted. To make such merges happen, everything is merged whenever
   the newer runs come to a third of the oldest. So history stays up to about a third beyond its retention (an estimate).
   Over 105 days of slots the bytes, runs and extents stay bounded.
+  At first that rule held only for archives over 8 MiB, and our test, with small parts, never saw a smaller one. With 0.49 MB retained, 3.4 MB were kept.
+  Now it holds from 16 KiB of newer runs: 0.68 MB are kept, and each byte is rewritten 2.8 times instead of 1.6.
 - **Slots are sorted highest first**, so that a merge meets a key's newest slot before those that it expires.
 - The research proposed one file a day with a layer of patches. One size-tiered tree does the same without knowing what a
   day is, and so serves any job. It rewrites more: old history is copied by every full merge.

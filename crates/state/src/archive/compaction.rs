@@ -83,12 +83,13 @@ pub fn layers(runs: &[Rc<Run>]) -> Vec<Vec<Rc<Run>>> {
 /// Which layers to merge, given their sizes, oldest first.
 fn choose(sizes: &[u64], includes_oldest: bool, part_bytes: u64) -> Option<Range<usize>> {
     let (&oldest, newer) = sizes.split_first()?;
-    if includes_oldest && oldest >= LONG_LIVED_PARTS * part_bytes && newer.iter().sum::<u64>() * 3 >= oldest {
+    // Below this, a merge costs its round trips whatever its size.
+    let least_bytes = part_bytes / 32;
+    if includes_oldest && newer.iter().sum::<u64>() >= (oldest / 3).max(least_bytes).max(1) {
         return Some(0..sizes.len());
     }
     (1..=sizes.len()).rev().find_map(|end| {
-        // Below this, a merge costs its round trips whatever its size.
-        let mut largest = sizes[end - 1].max(part_bytes / 32);
+        let mut largest = sizes[end - 1].max(least_bytes);
         let is_alike = |&&size: &&u64| {
             let is_alike = size <= 2 * largest;
             largest = largest.max(size);

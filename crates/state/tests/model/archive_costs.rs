@@ -123,6 +123,29 @@ fn after_the_retention_bytes_runs_and_extents_level_off() {
 }
 
 #[test]
+fn a_small_archive_keeps_little_beyond_its_retention() {
+    // What is retained comes to 0.05, 0.5 and 2 MB, and parts are of their usual size.
+    for (keys, slots) in [(30, DAY), (300, DAY), (300, 4 * DAY)] {
+        simulate(1, async move |simulation| {
+            simulation.set_time_limit(Duration::from_secs(20_000));
+            let world = World::new(&simulation, 1 << 18);
+            let options = ArchiveOptions { retention: Some(slots * STEP), ..ArchiveOptions::default() };
+            let mut archive = Archive::<u64, Value>::open(&world.storage, TokenRange::ALL, options, []);
+            let mut most = 0;
+            for slot in 0..8 * slots {
+                (0..keys).for_each(|key| archive.put(&key, slot * STEP, &[0; 16]));
+                most = most.max(archive.snapshot().await.manifest.bytes());
+                simulation.sleep(Duration::from_secs(1)).await;
+            }
+            let (retained, usage) = (keys * slots * 17, archive.usage());
+            let rewrites = usage.compacted_bytes as f64 / usage.flushed_bytes as f64;
+            println!("{most} B kept for {retained}, and each byte is rewritten {rewrites:.1} times");
+            assert!(most < retained * 3 / 2 + (64 << 10), "{most} B were kept for {retained}");
+        });
+    }
+}
+
+#[test]
 fn the_blocks_of_merged_runs_leave_the_cache() {
     simulate(1, async |simulation| {
         let world = World::new(&simulation, 1 << 20);
