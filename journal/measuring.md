@@ -35,3 +35,9 @@ worst lags of 72.6 and 72.7 s, and `weir verify` passed.
 
 The series chose a point's checkpoints by the epoch that the reader had seen. While a machine was paused, a sample waited 3 s
 for it, the reader moved on meanwhile, and a checkpoint fell between two points. Now a point has those that no earlier one had.
+
+## A restart that the kernel does not see
+
+Across a rolling restart, `weir measure` reported 219 cores on a cluster that had 90. A supervisor restarts with `exec`. So it begins a new life, whose counts
+should start at 0, in a process for which the kernel still counts all the CPU time and disk traffic of the children that it has reaped. The gauge now notes what
+its process has inherited, and takes that off. The metrics come from the same gauge.

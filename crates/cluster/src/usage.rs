@@ -73,6 +73,12 @@ impl UsageMeter {
 }
 
 impl Usage {
+    /// What this process and its children that have ended have used.
+    pub(crate) fn of_this_process() -> Usage {
+        let pid = std::process::id();
+        Stat::read(pid).map(|stat| usage_of(pid, &stat)).unwrap_or_default()
+    }
+
     /// What was used after `earlier`, with the memory of now.
     pub fn since(self, earlier: Usage) -> Usage {
         Usage {
@@ -98,15 +104,19 @@ impl std::iter::Sum for Usage {
 /// Includes the process's children that have ended, and the backends in which a ledger node runs queries.
 fn measure(process: &Process) -> Option<Usage> {
     let stat = Stat::read(process.pid).filter(|stat| stat.started == process.started)?;
-    let io = std::fs::read_to_string(format!("/proc/{}/io", process.pid)).unwrap_or_default();
+    Some(usage_of(process.pid, &stat))
+}
+
+fn usage_of(pid: u32, stat: &Stat) -> Usage {
+    let io = std::fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
     let counter = |name| io.lines().find_map(|line| line.strip_prefix(name)?.parse().ok()).unwrap_or(0);
     let backends = if process.role == Role::Ledger { stat.children() } else { Vec::new() };
     let total = |part: fn(&Stat) -> u64| backends.iter().chain([&stat]).map(part).sum::<u64>();
-    Some(Usage {
+    Usage {
         cpu_seconds: total(|stat| stat.cpu_ticks + stat.reaped_cpu_ticks) as f64
             / rustix::param::clock_ticks_per_second() as f64,
         memory_bytes: total(|stat| stat.resident_pages) * rustix::param::page_size() as u64,
         disk_read_bytes: counter("read_bytes: "),
         disk_written_bytes: counter("write_bytes: "),
-    })
+    }
 }

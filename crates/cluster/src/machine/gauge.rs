@@ -18,6 +18,9 @@ pub(super) struct Gauge {
     life: u64,
     started: Instant,
     meter: UsageMeter,
+    /// A rolling restart runs the program again in the same process, so the kernel's counts for that process include
+    /// all that the earlier runs and their children used.
+    inherited: Usage,
 }
 
 /// What a machine's processes have used since it last started, including those that have died.
@@ -37,11 +40,17 @@ pub struct Reading {
 
 impl Gauge {
     pub fn new() -> Gauge {
-        Gauge { life: rand::random(), started: Instant::now(), meter: UsageMeter::default() }
+        Gauge {
+            life: rand::random(),
+            started: Instant::now(),
+            meter: UsageMeter::default(),
+            inherited: Usage::of_this_process(),
+        }
     }
 
     pub fn read(&mut self, processes: &[Process], dir: &Path) -> Reading {
-        let roles = self.meter.sample_processes(processes);
+        let mut roles = self.meter.sample_processes(processes);
+        roles.entry(Role::Machine).and_modify(|usage| *usage = usage.since(self.inherited));
         let mut sockets = BTreeMap::new();
         for process in processes {
             *sockets.entry(process.role).or_default() += count_sockets(process);
@@ -63,4 +72,24 @@ fn bytes_in(dir: &Path) -> u64 {
         Some(if metadata.is_dir() { bytes_in(&entry.path()) } else { metadata.blocks() * BLOCK_BYTES })
     };
     fs::read_dir(dir).into_iter().flatten().flatten().filter_map(size).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::process::ProcessTable;
+
+    #[test]
+    fn what_the_process_used_before_its_gauge_was_made_is_not_counted() {
+        let work = "i=0; while [ $i -lt 200000 ]; do i=$((i + 1)); done";
+        assert!(std::process::Command::new("sh").args(["-c", work]).status().unwrap().success());
+        let (pid, dir) = (std::process::id(), tempfile::tempdir().unwrap());
+        let machine = toml::from_str("name = 'm1'\nhost = 'localhost'\nroles = []").unwrap();
+        let processes = ProcessTable::of(&[pid]).family(pid, &machine, dir.path());
+        let ever = || UsageMeter::default().sample_processes(&processes)[&Role::Machine].cpu_seconds;
+
+        let before = ever();
+        let counted = Gauge::new().read(&processes, dir.path()).roles[&Role::Machine].cpu_seconds;
+        assert!(before > 0.0 && counted <= ever() - before, "{counted} s are counted, after {before} s");
+    }
 }
