@@ -52,6 +52,7 @@ ones to quote.
 | [transport](transport.md) | mutual TLS inside the `Host`, and handshakes that cost ten times our guess |
 | [attacks](attacks.md) | what a hostile reader, a stranger and a slip in `cluster.toml` could do |
 | [busy-workers](busy-workers.md) | a second thread that tells a busy worker from a dead one |
+| [strangers](strangers.md) | the computer's other users: a handshake for open clusters, and a console that a crowd cannot fill |
 | **Other systems** | |
 | [outside-kafka](outside-kafka.md) | a log that deletes, grows and is replaced under the job |
 | [true-leaders](true-leaders.md) | a broker that does not know that it was replaced, and a log that is rewritten under the job |

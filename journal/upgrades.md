@@ -80,5 +80,10 @@ seed still failed: a journal without its first record is exactly what an old one
 knows by the note of its owner, and to the voter a missing version is always damage.
 
 A reviewer found the price. An old folder whose note of its owner is missing or unreadable is taken for a new one, and its voter drops its journal.
-So does one whose hidden `weir meta` is run by hand. Only builds from before any release wrote such folders. The mend, not yet made, is to refuse a
-folder that has a journal and no note of its format.
+So does one whose hidden `weir meta` is run by hand. Only builds from before any release wrote such folders. Now a machine refuses a
+folder that has a journal or copies and no note of its format, a note that cannot be read is an error, and a role does not run by hand on data.
+To the voter a missing version is still damage, so the stall is not back.
+
+Playing the careless operator showed two more. Two stores' folders that were swapped, as two data disks might be, were accepted, and a store deletes
+copies that are not its own. So that folder has a label now. It is the name of an empty file, which damage to the data cannot reach. And a machine read the plan in its folder before it asked
+whose the folder was. We first refused a missing note of the owner too, and the test of a power cut that zeroes it failed. The label vouches for such a folder.

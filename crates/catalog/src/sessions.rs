@@ -101,16 +101,16 @@ pub enum Role {
     Tool,
 }
 
-/// A random number that tells a cluster from all others. It is also the secret that places keys, so the
-/// cluster's users must not see it.
+/// A random number that tells a cluster from all others. It is also the secret that places keys, and that gives
+/// all rights in a cluster without credentials, so the cluster's users must not see it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct ClusterId(pub u128);
 
 impl ClusterId {
-    /// What this cluster's messages are marked with.
+    /// What this cluster's processes know each other by.
     pub fn realm(self) -> Realm {
-        Realm(SipHasher13::new_with_key(&self.0.to_le_bytes()).hash(b"realm"))
+        Realm::new(SipHasher13::new_with_key(&self.0.to_le_bytes()).hash(b"realm"), self.0)
     }
 
     /// What its log is called as a Kafka cluster.
@@ -190,7 +190,7 @@ impl fmt::Display for Role {
 /// It has no `Display`, and this shows only what every message is marked with, so it cannot slip into a log.
 impl fmt::Debug for ClusterId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "ClusterId(of realm {:016x})", self.realm().0)
+        write!(formatter, "ClusterId(of realm {:016x})", self.realm().mark())
     }
 }
 

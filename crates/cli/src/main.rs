@@ -83,6 +83,10 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Command::parse();
+    // A new crate is source code, which is no secret.
+    if !matches!(command, Command::New(_)) {
+        weir_cluster::make_new_files_private();
+    }
     let machine = match &command {
         Command::Machine(machine) => Some(machine.name().to_owned()),
         Command::Role(role) => role.machine(),

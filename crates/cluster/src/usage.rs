@@ -76,7 +76,7 @@ impl Usage {
     /// What this process and its children that have ended have used.
     pub(crate) fn of_this_process() -> Usage {
         let pid = std::process::id();
-        Stat::read(pid).map(|stat| usage_of(pid, &stat)).unwrap_or_default()
+        Stat::read(pid).map(|stat| usage_of(pid, &stat, &[])).unwrap_or_default()
     }
 
     /// What was used after `earlier`, with the memory of now.
@@ -104,14 +104,14 @@ impl std::iter::Sum for Usage {
 /// Includes the process's children that have ended, and the backends in which a ledger node runs queries.
 fn measure(process: &Process) -> Option<Usage> {
     let stat = Stat::read(process.pid).filter(|stat| stat.started == process.started)?;
-    Some(usage_of(process.pid, &stat))
+    let backends = if process.role == Role::Ledger { stat.children() } else { Vec::new() };
+    Some(usage_of(process.pid, &stat, &backends))
 }
 
-fn usage_of(pid: u32, stat: &Stat) -> Usage {
+fn usage_of(pid: u32, stat: &Stat, backends: &[Stat]) -> Usage {
     let io = std::fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
     let counter = |name| io.lines().find_map(|line| line.strip_prefix(name)?.parse().ok()).unwrap_or(0);
-    let backends = if process.role == Role::Ledger { stat.children() } else { Vec::new() };
-    let total = |part: fn(&Stat) -> u64| backends.iter().chain([&stat]).map(part).sum::<u64>();
+    let total = |part: fn(&Stat) -> u64| backends.iter().chain([stat]).map(part).sum::<u64>();
     Usage {
         cpu_seconds: total(|stat| stat.cpu_ticks + stat.reaped_cpu_ticks) as f64
             / rustix::param::clock_ticks_per_second() as f64,

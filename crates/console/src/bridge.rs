@@ -8,8 +8,10 @@ use tokio::sync::{mpsc, oneshot};
 use weir_cluster::machine::Site;
 
 use crate::Failure;
+use crate::guard::MOST_OF_A_ROUTE;
 
-const MOST_RUNNING: usize = 64;
+/// Enough for all that the routes admit at once, and for changes besides.
+const MOST_RUNNING: usize = 32 * MOST_OF_A_ROUTE;
 const MOST_WAITING: usize = 256;
 
 type Errand = Box<dyn FnOnce(Rc<Site>) -> LocalBoxFuture<'static, ()> + Send>;
@@ -24,6 +26,11 @@ impl Bridge {
         let (sender, mut receiver) = mpsc::channel::<Errand>(MOST_WAITING);
         let errands = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
         (Bridge(sender), errands.for_each_concurrent(MOST_RUNNING, move |errand| errand(site.clone())))
+    }
+
+    /// One whose machine has stopped.
+    pub fn to_nowhere() -> Bridge {
+        Bridge(mpsc::channel(1).0)
     }
 
     /// Runs `work` on the machine's thread. It is cancelled if the client leaves, as if the machine had crashed.

@@ -9,7 +9,7 @@ use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
-use weir_cluster::{Config, LocalCluster, Machine, console_client};
+use weir_cluster::{Config, LocalCluster, Machine, console_client, send_with_proof};
 use weir_runtime::{Tls, TlsFiles};
 
 use crate::reply::Explanation;
@@ -118,7 +118,7 @@ impl Client {
             loop {
                 let machine = self.choose().await?;
                 tries -= 1;
-                let reply = exchange(request(machine)).await;
+                let reply = self.exchange(machine, request(machine)).await;
                 let is_passing = match &reply {
                     Ok((status, _)) => *status == StatusCode::SERVICE_UNAVAILABLE,
                     Err(error) => !error.is_timeout(),
@@ -160,11 +160,11 @@ impl Client {
             None => request,
         }
     }
-}
 
-async fn exchange(request: RequestBuilder) -> reqwest::Result<(StatusCode, Vec<u8>)> {
-    let response = request.send().await?;
-    Ok((response.status(), response.bytes().await?.into()))
+    async fn exchange(&self, machine: &Machine, request: RequestBuilder) -> reqwest::Result<(StatusCode, Vec<u8>)> {
+        let response = send_with_proof(request, self.config.id.realm(), machine).await?;
+        Ok((response.status(), response.bytes().await?.into()))
+    }
 }
 
 fn understand<T: DeserializeOwned>(status: StatusCode, body: &[u8], machine: &Machine) -> Result<T> {

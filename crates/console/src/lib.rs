@@ -9,6 +9,8 @@
 mod api;
 mod bridge;
 mod client;
+mod connections;
+mod detached;
 mod guard;
 mod recent;
 mod reply;
@@ -16,6 +18,8 @@ mod routes;
 mod server;
 
 pub use client::{Client, Login, Target};
+#[doc(hidden)]
+pub use detached::serve_detached;
 pub use routes::{Access, Route};
 pub use server::serve;
 

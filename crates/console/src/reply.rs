@@ -14,6 +14,8 @@ pub(crate) type Reply<T> = Result<Json<T>, Failure>;
 pub(crate) struct Failure {
     status: StatusCode,
     message: String,
+    /// How to prove who one is.
+    challenge: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -23,7 +25,12 @@ pub(crate) struct Explanation {
 
 impl Failure {
     pub(crate) fn new(status: StatusCode, message: impl Into<String>) -> Failure {
-        Failure { status, message: message.into() }
+        Failure { status, message: message.into(), challenge: None }
+    }
+
+    /// The same request may succeed with an answer to `challenge`, which goes in the header `WWW-Authenticate`.
+    pub(crate) fn unproved(challenge: &str, message: &str) -> Failure {
+        Failure { challenge: Some(challenge.into()), ..Failure::new(StatusCode::UNAUTHORIZED, message) }
     }
 
     /// The same request may succeed later, or on another machine.
@@ -40,9 +47,7 @@ impl From<anyhow::Error> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        // This is what makes a browser ask for a password.
-        let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="Weir", charset="UTF-8""#)];
-        let challenge = (self.status == StatusCode::UNAUTHORIZED).then_some(challenge);
+        let challenge = self.challenge.map(|challenge| [(header::WWW_AUTHENTICATE, challenge)]);
         (self.status, challenge, Json(Explanation { error: self.message })).into_response()
     }
 }

@@ -8,7 +8,7 @@ use axum::http::{Method, StatusCode};
 use axum::middleware::from_fn_with_state;
 use axum::routing::{MethodRouter, get, post};
 
-use crate::guard::{self, Guard};
+use crate::guard::{self, Admission, Guard};
 use crate::{Bridge, Failure};
 
 /// Something that a console serves.
@@ -18,18 +18,18 @@ pub struct Route {
     pub method: Method,
     /// Where.
     pub path: &'static str,
-    /// Who may use it on a secured cluster.
+    /// Who may use it.
     pub access: Access,
 }
 
-/// Who may use a route on a secured cluster.
+/// Who may use a route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
     /// Anybody who reaches the port.
     Public,
-    /// Users with the right to read.
+    /// Users with the right to read, and on an open cluster anybody.
     Read,
-    /// Users with the right to administer. Each use is logged.
+    /// Users with the right to administer, and on an open cluster whoever knows its `id`. Each use is logged.
     Administer,
 }
 
@@ -68,7 +68,7 @@ impl Routes {
 
     pub fn into_router(self, guard: Arc<Guard>, bridge: Bridge) -> Router {
         let add = |router: Router<Bridge>, (route, handler): (Route, MethodRouter<Bridge>)| {
-            let admit = from_fn_with_state((guard.clone(), route.access), guard::admit);
+            let admit = from_fn_with_state(Admission::new(guard.clone(), route.access), guard::admit);
             router.route(route.path, handler.route_layer(admit))
         };
         (self.0.into_iter().fold(Router::new(), add))

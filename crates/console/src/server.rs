@@ -1,9 +1,7 @@
-//! Connections, and their limits.
+//! Accepting connections, and speaking HTTP on them.
 
-use std::collections::HashMap;
-use std::net::IpAddr;
 use std::rc::Rc;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -15,18 +13,15 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use weir_cluster::machine::Site;
 use weir_runtime::{Credentials, Standing};
+use weir_security::{USERS_FILE, Users};
 
+use crate::connections::{Connections, Rank, Ticket};
 use crate::guard::{Guard, Peer};
 use crate::{Bridge, api};
 
-/// Further callers wait.
-const MOST_CONNECTIONS: usize = 512;
-/// Further callers are hung up on, so that one computer cannot make all others wait.
-const MOST_FROM_ONE_ADDRESS: usize = 64;
 const LARGEST_HEAD_BYTES: usize = 16 << 10;
 /// How long a connection may take for its handshake, or for a request's headers, and so how long it may be idle.
 const HEAD_PATIENCE: Duration = Duration::from_secs(10);
@@ -36,7 +31,9 @@ const ACCEPT_PAUSE: Duration = Duration::from_secs(1);
 /// Serves the console of `site` for good, with TLS if its cluster is secured. It is for [`weir_cluster::machine::run`].
 pub async fn serve(site: Rc<Site>, listener: std::net::TcpListener) -> Result<()> {
     let credentials = site.host.credentials();
-    let guard = Arc::new(Guard::new(site.machine().host, credentials.as_ref()));
+    let users = credentials.as_ref().map(|credentials| Users::open(credentials.folder().join(USERS_FILE)));
+    let (machine, realm) = (site.machine(), site.config().id.realm());
+    let guard = Arc::new(Guard::new(&machine.name, &machine.host, realm, users));
     let (bridge, errands) = Bridge::to(site);
     let router = api::routes().into_router(guard, bridge);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -49,55 +46,48 @@ pub async fn serve(site: Rc<Site>, listener: std::net::TcpListener) -> Result<()
 async fn accept(listener: std::net::TcpListener, credentials: Option<Credentials>, router: Router) -> Result<()> {
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
-    let (places, mut callers) = (Arc::new(Semaphore::new(MOST_CONNECTIONS)), Callers::default());
+    let connections = Connections::default();
     loop {
-        let place = places.clone().acquire_owned().await?;
         let Ok((stream, from)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let Some(ticket) = callers.admit(from.ip()) else { continue };
-        let conversation = greet(stream, from.ip(), credentials.clone(), router.clone());
+        let ticket = Arc::new(connections.admit(from.ip()));
+        let conversation = greet(stream, ticket.clone(), credentials.clone(), router.clone());
         tokio::spawn(async move {
-            if let Err(error) = conversation.await {
-                tracing::debug!(%from, "a connection to the console ended: {error:#}");
+            tokio::select! {
+                biased;
+                () = ticket.revoked() => tracing::debug!(%from, "closing a connection to the console"),
+                outcome = conversation => tracing::debug!(%from, "a connection to the console ended: {outcome:?}"),
             }
-            drop((place, ticket));
         });
+        // In a flood, a caller is heard before enough others have come to displace it.
+        tokio::task::yield_now().await;
     }
 }
 
-async fn greet(stream: TcpStream, address: IpAddr, credentials: Option<Credentials>, router: Router) -> Result<()> {
+async fn greet(stream: TcpStream, ticket: Arc<Ticket>, credentials: Option<Credentials>, router: Router) -> Result<()> {
     stream.set_nodelay(true)?;
     let Some(credentials) = credentials else {
-        return converse(stream, Peer { address, standing: Standing::Trusted }, router).await;
+        return converse(stream, Peer { ticket, standing: Standing::Stranger }, router).await;
     };
     let handshake = TlsAcceptor::from(credentials.public_server()).accept(stream);
     let stream = tokio::time::timeout(HEAD_PATIENCE, handshake).await??;
     let standing = Standing::of(stream.get_ref().1);
-    converse(stream, Peer { address, standing }, router).await
+    if standing == Standing::Trusted {
+        ticket.promote(Rank::Administrator);
+    }
+    converse(stream, Peer { ticket, standing }, router).await
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, peer: Peer, router: Router) -> Result<()> {
+pub(crate) async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, peer: Peer, router: Router) -> Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<_>| {
-        request.extensions_mut().insert(peer);
-        router.call(request)
+        request.extensions_mut().insert(peer.clone());
+        let (ticket, answer) = (peer.ticket.clone(), router.call(request));
+        async move { ticket.serve(answer).await }
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE).max_buf_size(LARGEST_HEAD_BYTES);
     Ok(http.serve_connection(TokioIo::new(stream), service).await?)
-}
-
-/// Counts the connections of each address by the tickets that they hold.
-#[derive(Default)]
-struct Callers(HashMap<IpAddr, Weak<()>>);
-
-impl Callers {
-    fn admit(&mut self, address: IpAddr) -> Option<Arc<()>> {
-        self.0.retain(|_, tickets| tickets.strong_count() > 0);
-        let ticket = self.0.get(&address).and_then(Weak::upgrade).unwrap_or_default();
-        self.0.insert(address, Arc::downgrade(&ticket));
-        (Arc::strong_count(&ticket) <= MOST_FROM_ONE_ADDRESS).then_some(ticket)
-    }
 }

@@ -32,4 +32,6 @@ pub use pipeline::{
 pub use settings::{Environment, ProgramId, Settings};
 pub use time::{Arrival, Expiring, Rejected, Timed, Timers, Watermarks, Window, Windows};
 pub use weir_state::{ObjectError, Objects};
+#[doc(hidden)]
+pub use worker::parse_as_every_message;
 pub use worker::work;

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 use weir_runtime::rpc::{self, Realm};
-use weir_runtime::{Connection, Frame, FrameReceiver, Host, Task, faults};
+use weir_runtime::{Address, Connection, Frame, FrameReceiver, Host, Task, faults};
 
 /// The largest message on any link.
 pub(crate) const LARGEST_MESSAGE: usize = 256 << 20;
@@ -44,6 +44,11 @@ pub(crate) enum Broken {
     Garbage,
 }
 
+/// Opens a link to the worker at `address`.
+pub(crate) async fn connect(host: &Host, realm: Realm, address: &Address) -> std::io::Result<(Sender, Receiver)> {
+    Ok(open(host, realm, host.connect_within(realm, address, LARGEST_MESSAGE).await?))
+}
+
 pub(crate) fn open(host: &Host, realm: Realm, connection: Connection) -> (Sender, Receiver) {
     let (queue, queued) = mpsc::channel(SEND_QUEUE);
     let writing = host.spawn(rpc::drain(queued, connection.sender));
@@ -60,7 +65,7 @@ impl Sender {
     pub fn send_with(&self, message: &impl Serialize, payload: Vec<Bytes>) {
         let mut head = Vec::with_capacity(128);
         head.put_slice(&TAG);
-        head.put_u64(self.realm.0);
+        head.put_u64(self.realm.mark());
         head.put_u64(self.next_number.replace(self.next_number.get() + 1));
         let head = postcard::to_extend(message, head).expect("a message can always be encoded");
         let _ = self.queue.try_send(std::iter::once(head.into()).chain(payload).collect());

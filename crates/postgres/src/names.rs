@@ -13,7 +13,7 @@ pub(crate) struct Owner(String);
 
 impl Owner {
     pub fn new(realm: Realm, schema: &str) -> Owner {
-        let hash = digest(&SHA256, format!("{}:{schema}", realm.0).as_bytes());
+        let hash = digest(&SHA256, format!("{}:{schema}", realm.mark()).as_bytes());
         Owner(hash.as_ref()[..8].iter().fold("weir:".to_owned(), |name, byte| format!("{name}{byte:02x}")))
     }
 

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use futures::future::{AbortHandle, Abortable, Either, LocalBoxFuture, select};
 use tokio::sync::oneshot;
 
-use crate::{Address, Connection, Credentials, Disk, Listener, Moment, TimedOut, Tls};
+use crate::{Address, Connection, Credentials, Disk, Listener, Moment, Realm, TimedOut, Tls};
 
 /// A process's handle on the world. Clones are cheap, and stay on the process's one thread.
 #[derive(Clone)]
@@ -85,7 +85,17 @@ impl Host {
     ///
     /// A host with [credentials](Host::credentials) takes only callers that hold one of the cluster's certificates.
     pub async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
-        self.0.listen(address, largest_frame).await
+        self.0.listen(address, largest_frame, None).await
+    }
+
+    /// Like [`Host::listen`], for Weir's own protocols. Without credentials, a caller must know the secret of `realm`.
+    pub async fn listen_within(
+        &self,
+        realm: Realm,
+        address: &Address,
+        largest_frame: usize,
+    ) -> io::Result<Box<dyn Listener>> {
+        self.0.listen(address, largest_frame, Some(realm)).await
     }
 
     /// Like [`Host::listen`], but also for callers without a certificate. See [`Listener::accept_with_standing`].
@@ -97,7 +107,17 @@ impl Host {
     ///
     /// If the host has [credentials](Host::credentials), each side shows the other its certificate.
     pub async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
-        self.0.connect(address, largest_frame).await
+        self.0.connect(address, largest_frame, None).await
+    }
+
+    /// Like [`Host::connect`], to a port of [`Host::listen_within`]. Each side proves itself to the other.
+    pub async fn connect_within(
+        &self,
+        realm: Realm,
+        address: &Address,
+        largest_frame: usize,
+    ) -> io::Result<Connection> {
+        self.0.connect(address, largest_frame, Some(realm)).await
     }
 
     /// Connects to an outside system without TLS, whatever credentials the host has.
@@ -141,17 +161,22 @@ pub trait Platform {
     fn spawn(&self, future: LocalBoxFuture<'static, ()>);
     /// See [`Host::spawn_thread`].
     fn spawn_thread(&self, name: &str, main: ThreadMain);
-    /// See [`Host::listen`].
-    async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>>;
+    /// See [`Host::listen`], and with a `realm` [`Host::listen_within`].
+    async fn listen(
+        &self,
+        address: &Address,
+        largest_frame: usize,
+        realm: Option<Realm>,
+    ) -> io::Result<Box<dyn Listener>>;
     /// See [`Host::listen_publicly`].
     async fn listen_publicly(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
-        self.listen(address, largest_frame).await
+        self.listen(address, largest_frame, None).await
     }
-    /// See [`Host::connect`].
-    async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection>;
+    /// See [`Host::connect`], and with a `realm` [`Host::connect_within`].
+    async fn connect(&self, address: &Address, largest_frame: usize, realm: Option<Realm>) -> io::Result<Connection>;
     /// See [`Host::connect_plainly`].
     async fn connect_plainly(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
-        self.connect(address, largest_frame).await
+        self.connect(address, largest_frame, None).await
     }
     /// See [`Host::connect_securely`].
     async fn connect_securely(&self, _address: &Address, _largest_frame: usize, _tls: &Tls) -> io::Result<Connection> {

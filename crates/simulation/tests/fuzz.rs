@@ -2,39 +2,22 @@
 //!
 //! What is read from disks is fuzzed by the storms of `seeds.rs`, which mangle files and record values the same way.
 
-use std::cell::RefCell;
+mod recording;
+
 use std::ops::Range;
-use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use weir_catalog::changes::Change;
-use weir_catalog::{AnyQuery, Catalog};
+use weir_catalog::Catalog;
 use weir_runtime::Address;
-use weir_simulation::{Cluster, Shape, Trial, mangle};
+use weir_simulation::{Cluster, Trial, mangle};
 use weir_simulator::{Simulation, check_seeds};
 
+use self::recording::{GREETING_BYTES, apply, payload, record};
+
 const SECOND: Duration = Duration::from_secs(1);
-/// The tag and the realm, with which each of Weir's own conversations begins.
-const GREETING_BYTES: usize = 12;
 
 fn seeds() -> Range<u64> {
     0..std::env::var("WEIR_FUZZ_SEEDS").map_or(20, |count| count.parse().expect("WEIR_FUZZ_SEEDS must be a number"))
-}
-
-/// A busy cluster, and the requests that its processes have sent, through the loss of a machine's disks.
-async fn record(simulation: &Simulation) -> (Trial, Vec<(Address, Bytes)>) {
-    let requests = Rc::new(RefCell::new(Vec::new()));
-    let recorded = requests.clone();
-    simulation.tap_requests(move |address, frame| recorded.borrow_mut().push((address, frame.clone())));
-    let trial = Trial::start(simulation, Shape::draw_for(simulation, 5, 5)).await;
-    trial.expect_progress().await;
-    trial.cluster.machines[0].wipe();
-    trial.cluster.machines[0].start();
-    simulation.sleep(SECOND * 10).await;
-    trial.expect_progress().await;
-    simulation.tap_requests(|_, _| {});
-    (trial, requests.take())
 }
 
 fn mangled(simulation: &Simulation, frame: &[u8]) -> Vec<u8> {
@@ -105,12 +88,6 @@ fn no_request_stops_a_store() {
     no_request_stops_a_server_on(Cluster::STORE_PORT);
 }
 
-/// What follows the head of a call.
-fn payload(frame: &[u8]) -> &[u8] {
-    let (length, rest) = frame[GREETING_BYTES + 8..].split_first_chunk().expect("a call has a head");
-    &rest[u32::from_be_bytes(*length) as usize..]
-}
-
 /// A command that panics would stop every voter, again after each restart.
 #[test]
 fn no_command_or_query_makes_the_catalog_panic() {
@@ -126,16 +103,4 @@ fn no_command_or_query_makes_the_catalog_panic() {
             }
         }
     });
-}
-
-fn apply(catalog: &mut Catalog, index: u64, bytes: &[u8]) {
-    let now_ms = index as i64 * 10;
-    if let Ok(query) = postcard::from_bytes::<AnyQuery>(bytes) {
-        query.answer(catalog);
-    }
-    if let Ok((change @ (Change::Register(_) | Change::Submit(_)), [])) = postcard::take_from_bytes(bytes) {
-        catalog.apply(index, now_ms, change);
-    } else if index.is_multiple_of(100) {
-        catalog.apply(index, now_ms, Change::Tick);
-    }
 }

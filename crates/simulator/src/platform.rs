@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
-use weir_runtime::{Address, Connection, Disk, Host, Listener, Moment, Platform, ThreadMain};
+use weir_runtime::{Address, Connection, Disk, Host, Listener, Moment, Platform, Realm, ThreadMain};
 
 use crate::executor::Thread;
 use crate::process::Life;
@@ -51,11 +51,11 @@ impl Platform for SimulatedPlatform {
         platform.spawn(main(Host::new(platform.clone())));
     }
 
-    async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
+    async fn listen(&self, address: &Address, largest_frame: usize, _: Option<Realm>) -> io::Result<Box<dyn Listener>> {
         network::listen(&self.0, address, largest_frame)
     }
 
-    async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
+    async fn connect(&self, address: &Address, largest_frame: usize, _: Option<Realm>) -> io::Result<Connection> {
         network::connect(&self.0, address, largest_frame).await
     }
 

@@ -34,7 +34,7 @@ impl Pair {
     fn new(simulation: &Simulation) -> Pair {
         let (machine, caller) = (simulation.machine("server"), simulation.machine("caller"));
         let (address, heard) = (machine.address(7), Rc::new(RefCell::new(Vec::new())));
-        let client = Client::new(&caller.client("client").host(), Realm(1), address.clone());
+        let client = Client::new(&caller.client("client").host(), Realm::new(1, 0), address.clone());
         let notes = heard.clone();
         let server = machine.run("echo", async move |host| {
             let new_handler = || {
@@ -45,7 +45,7 @@ impl Pair {
                     async move { (number + u64::from(planted("off-by-one")), vec![]) }
                 }
             };
-            serve::<Echo, _, _>(&host, Realm(1), &address, new_handler).await
+            serve::<Echo, _, _>(&host, Realm::new(1, 0), &address, new_handler).await
         });
         Pair { server, heard, caller, client }
     }
@@ -246,7 +246,7 @@ fn a_message_of_another_version_is_not_heard_and_both_sides_know_why() {
     simulate(0, async |simulation| {
         let pair = Pair::new(&simulation);
         simulation.sleep(SECOND).await;
-        let client = Client::<LaterEcho>::new(&simulation.host(), Realm(1), pair.client.address().clone());
+        let client = Client::<LaterEcho>::new(&simulation.host(), Realm::new(1, 0), pair.client.address().clone());
         assert!(client.call(&1, Vec::new(), SECOND).await.is_err());
         assert_eq!((pair.heard.borrow().len(), simulation.times_reached("message-of-another-version")), (0, 2));
     });

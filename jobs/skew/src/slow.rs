@@ -9,7 +9,9 @@ use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
 use tokio::sync::mpsc;
 use weir::{Commit, Generation, Sink, Transaction};
-use weir_runtime::{Address, Connection, Disk, Frame, FrameSender, Host, Listener, Moment, Platform, Task, ThreadMain};
+use weir_runtime::{
+    Address, Connection, Disk, Frame, FrameSender, Host, Listener, Moment, Platform, Realm, Task, ThreadMain,
+};
 
 /// What the slow link and the slow pre-commit add.
 const DELAY: Duration = Duration::from_secs(1);
@@ -80,8 +82,11 @@ struct SlowLink {
 
 #[async_trait(?Send)]
 impl Platform for SlowLink {
-    async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
-        let connection = self.host.connect(address, largest_frame).await?;
+    async fn connect(&self, address: &Address, largest_frame: usize, realm: Option<Realm>) -> io::Result<Connection> {
+        let connection = match realm {
+            Some(realm) => self.host.connect_within(realm, address, largest_frame).await?,
+            None => self.host.connect(address, largest_frame).await?,
+        };
         if *address != self.far_end {
             return Ok(connection);
         }
@@ -125,8 +130,16 @@ impl Platform for SlowLink {
         self.host.spawn_thread(name, main);
     }
 
-    async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
-        self.host.listen(address, largest_frame).await
+    async fn listen(
+        &self,
+        address: &Address,
+        largest_frame: usize,
+        realm: Option<Realm>,
+    ) -> io::Result<Box<dyn Listener>> {
+        match realm {
+            Some(realm) => self.host.listen_within(realm, address, largest_frame).await,
+            None => self.host.listen(address, largest_frame).await,
+        }
     }
 
     fn disk(&self) -> Rc<dyn Disk> {

@@ -6,11 +6,13 @@ mod changes;
 mod command;
 mod console;
 mod doors;
+mod folders;
 mod http;
 #[path = "../jars/mod.rs"]
 mod jars;
 mod settings;
 mod stale_files;
+mod strangers;
 mod transport;
 mod upgrade;
 

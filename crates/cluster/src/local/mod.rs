@@ -103,7 +103,7 @@ impl LocalCluster {
     /// Like [`LocalCluster::create`], with a choice of zones, brokers and ledger nodes.
     pub fn create_spread(weir: impl AsRef<Path>, dir: &Path, layout: &Layout, spread: Spread) -> Result<LocalCluster> {
         ensure!(!LocalCluster::exists(dir), "{} already holds a cluster: choose another folder", dir.display());
-        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        crate::private::adopt_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let dir = dir.canonicalize()?;
         crate::sync_parent(&dir)?;
 

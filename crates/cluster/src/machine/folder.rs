@@ -5,13 +5,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use weir_runtime::Format;
+use anyhow::{Context, Result};
 
-use crate::config::{Config, Machine};
+use super::ownership::Owner;
+use crate::config::{Config, Machine, Node, Role};
+use crate::private;
 
-/// Which files and folders it has, and the form of those that have no version of their own.
-const FORMAT: Format = Format { name: "the machine's folder", version: 1 };
 /// How long the processes of a killed machine get to die.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 /// A log that outgrows this is set aside, in place of the one set aside before.
@@ -21,14 +20,15 @@ const LARGEST_LOG_BYTES: u64 = 32 << 20;
 pub(super) struct Folder {
     pub path: PathBuf,
     pub lock: File,
+    owner: Owner,
 }
 
 impl Folder {
     /// Takes the folder, which may be missing or empty, for `machine`.
     pub fn take(dir: &Path, config: &Config, machine: &Machine) -> Result<Folder> {
-        let format = read_note(&dir.join("format"));
-        format.iter().try_for_each(|it| FORMAT.check(it)).with_context(|| format!("cannot use {}", dir.display()))?;
-        fs::create_dir_all(dir.join("logs")).with_context(|| format!("cannot create {}", dir.display()))?;
+        let owner = Owner::new(config.id, &machine.name);
+        owner.check(dir)?;
+        private::adopt_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let path = dir.canonicalize()?;
         let lock = File::options().read(true).append(true).create(true).open(path.join("lock"))?;
         let is_locked = crate::wait_for(LOCK_PATIENCE, || match lock.try_lock() {
@@ -39,13 +39,11 @@ impl Folder {
             format!("{} is in use by a running machine: stop that one, or choose another folder", dir.display())
         })??;
 
-        let folder = Folder { path, lock };
-        folder.check_owner(config, machine)?;
-        if format.is_none() {
-            write_note(&folder.path.join("format"), &FORMAT.version.to_string())?;
-        }
+        owner.claim(&path)?;
+        let folder = Folder { path, lock, owner };
+        private::make_folder(&folder.path.join("logs"))?;
         for node in machine.nodes() {
-            fs::create_dir_all(folder.path.join(node.name()))?;
+            folder.home_of(node)?;
         }
         // A synced file is lost in a power cut all the same, unless the names of the folders above it are synced.
         File::open(&folder.path)?.sync_all()?;
@@ -53,32 +51,15 @@ impl Folder {
         Ok(folder)
     }
 
-    fn check_owner(&self, config: &Config, machine: &Machine) -> Result<()> {
-        let file = self.path.join("owner");
-        let us = format!("machine {} of cluster {:016x}", machine.name, config.id.realm().0);
-        // Folders from before there were versions have the start of the id itself, and no note of their format.
-        let us_formerly = format!("machine {} of cluster {:08x}", machine.name, config.id.0 >> 96);
-        match read_note(&file) {
-            None => write_note(&file, &us)?,
-            Some(owner) if owner == us_formerly => FORMAT.check(0)?,
-            Some(owner) => ensure!(
-                owner == us,
-                "{} belongs to {owner}, not to {us}. Nothing was changed. Check --dir, --name and --config",
-                self.path.display()
-            ),
+    /// The folder in which `node` works. It is made if it is missing.
+    pub fn home_of(&self, node: Node) -> Result<PathBuf> {
+        let home = self.path.join(node.name());
+        private::make_folder(&home).with_context(|| format!("cannot create {}", home.display()))?;
+        if node.role == Role::Store {
+            self.owner.claim_store(&home)?;
         }
-        Ok(())
+        Ok(home)
     }
-}
-
-/// A file of one line. A power cut before its sync leaves nothing, or zeros, and no process had started by then.
-fn read_note(path: &Path) -> Option<String> {
-    Some(fs::read_to_string(path).ok()?.trim_matches(['\0', '\n']).to_owned()).filter(|note| !note.is_empty())
-}
-
-fn write_note(path: &Path, note: &str) -> io::Result<()> {
-    fs::write(path, format!("{note}\n"))?;
-    File::open(path)?.sync_all()
 }
 
 /// Where the process `name` of the machine in `dir` writes its messages.

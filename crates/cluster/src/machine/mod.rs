@@ -6,6 +6,7 @@ mod converge;
 mod disk;
 mod folder;
 mod gauge;
+mod ownership;
 mod programs;
 mod restart;
 mod site;
@@ -27,6 +28,7 @@ pub use disk::DiskReading;
 use folder::Folder;
 pub(crate) use folder::{log_path, open_log};
 pub use gauge::Reading;
+use ownership::Owner;
 use programs::Programs;
 pub use programs::digest_of;
 pub use site::{DISK_PATH, FILE_PATH, PROCESSES_PATH, Site, USAGE_PATH};
@@ -54,6 +56,9 @@ pub fn run(
     console: impl AsyncFnOnce(Rc<Site>, TcpListener) -> Result<()>,
 ) -> Result<()> {
     let file = Config::load(config_path)?;
+    crate::private::warn_if_readable(config_path);
+    // Another's folder holds another's plan.
+    Owner::new(file.id, name).check(dir)?;
     let plan = first_plan(&file, name, dir)?;
     let config = file.following(&plan);
     let machine = config.machine(name)?;

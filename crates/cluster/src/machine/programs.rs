@@ -174,6 +174,7 @@ fn copy_exactly(original: &Path, digest: &str, copy: &Path) -> Result<()> {
         fs::create_dir_all(copy.parent().expect("it lies in a folder"))?;
         _ = fs::remove_file(&draft);
         fs::copy(original, &draft)?;
+        crate::private::restrict(&draft)?;
         File::open(&draft)?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", draft.display()))?;

@@ -68,7 +68,7 @@ impl Site {
             host: host.clone(),
             dir: dir.to_owned(),
             voters: Voters::new(host, config.id, &config.addresses(Role::Meta)),
-            peers: Peers::new(host),
+            peers: Peers::new(host, config.id.realm()),
             programs: Rc::new(Programs::new(dir, launcher.first_program(&config))),
             asking: Semaphore::new(MOST_QUESTIONS),
             config_path,

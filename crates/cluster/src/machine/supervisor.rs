@@ -81,8 +81,7 @@ impl Program {
 
     async fn run_once(&self, folder: &Folder, path: &Path, (variable, told): (&str, &str)) -> Result<ExitStatus> {
         let name = self.node.name();
-        let home = folder.path.join(&name);
-        std::fs::create_dir_all(&home)?;
+        let home = folder.home_of(self.node)?;
         let log = open_log(&folder.path, &name)?;
 
         let mut command = Command::new(path);

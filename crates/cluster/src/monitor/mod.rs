@@ -61,7 +61,7 @@ impl<'a> Monitor<'a> {
             host: host.clone(),
             config,
             voters: Voters::new(host, config.id, &config.addresses(Role::Meta)),
-            peers: Peers::new(host),
+            peers: Peers::new(host, config.id.realm()),
             started: Instant::now(),
             accounts: config.machines.iter().map(|_| Account::default()).collect(),
         }

@@ -1,18 +1,28 @@
 //! What `weir status` and `weir measure` ask of machines.
 
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
+use axum::response::{IntoResponse, Response};
 use weir_cluster::machine::{FILE_PATH, PROCESSES_PATH, Reading, USAGE_PATH};
 use weir_cluster::{Process, Status};
 
-use crate::{Bridge, Reply, Routes};
+use crate::recent::Recent;
+use crate::{Bridge, Failure, Reply, Routes};
+
+/// A status asks every machine, so however many people want one, it is gathered only this often.
+const FRESH_FOR: Duration = Duration::from_millis(250);
 
 pub(super) fn routes(routes: Routes) -> Routes {
     routes.read("/status.json", status).read(PROCESSES_PATH, processes).read(USAGE_PATH, usage).read(FILE_PATH, file)
 }
 
-async fn status(State(bridge): State<Bridge>) -> Reply<Status> {
-    bridge.ask(async |site| site.status().await).await.map(Json)
+async fn status(State(bridge): State<Bridge>) -> Result<Response, Failure> {
+    static LAST: LazyLock<Recent<Result<Arc<Status>, Failure>>> = LazyLock::new(|| Recent::new(FRESH_FOR));
+    let status = LAST.get(bridge.ask(async |site| Arc::new(site.status().await))).await?;
+    Ok(Json(&*status).into_response())
 }
 
 async fn processes(State(bridge): State<Bridge>) -> Reply<Vec<Process>> {

@@ -13,6 +13,8 @@ use weir_security::{Login, Right, Users};
 
 use crate::Failure;
 
+/// This is what makes a browser ask for a password.
+const CHALLENGE: &str = r#"Basic realm="Weir", charset="UTF-8""#;
 /// After a wrong password, the next from that address is not looked at for this long, even if it is right.
 const PENALTY: Duration = Duration::from_millis(250);
 /// Addresses share this many queues, which bounds both the memory and the guesses a second.
@@ -33,7 +35,7 @@ impl Logins {
 
     /// The name of the user, who has `right`.
     pub async fn authorize(&self, headers: &HeaderMap, from: IpAddr, right: Right) -> Result<String, Failure> {
-        let refuse = |message| Failure::new(StatusCode::UNAUTHORIZED, message);
+        let refuse = |message| Failure::unproved(CHALLENGE, message);
         let claim = claim(headers).ok_or_else(|| refuse("this cluster is secured: log in with a user and password"))?;
         let login = self.check(from, claim).await.ok_or_else(|| refuse("the user or the password is wrong"))?;
         let user = login.name();

@@ -3,24 +3,28 @@
 mod browser;
 mod login;
 
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use weir_runtime::{Credentials, Standing};
-use weir_security::{Right, USERS_FILE, Users};
+use tokio::sync::Semaphore;
+use weir_cluster::Challenge;
+use weir_runtime::{Realm, Standing};
+use weir_security::{Right, Users};
 
+use crate::connections::{Rank, Ticket};
 use crate::{Access, Failure};
 use login::Logins;
 
 const LARGEST_BODY_BYTES: usize = 256 << 10;
 const BODY_PATIENCE: Duration = Duration::from_secs(10);
+/// More requests to a route wait, so that a flood of dear ones holds up no other route. Changes never wait.
+pub(crate) const MOST_OF_A_ROUTE: usize = 8;
 /// How much of a change's request goes into the log.
 const LOGGED_BYTES: usize = 1024;
 
@@ -28,34 +32,71 @@ const LOGGED_BYTES: usize = 1024;
 pub(crate) struct Guard {
     /// The machine's `host` in `cluster.toml`.
     host: String,
-    /// Only a secured cluster has any.
-    logins: Option<Logins>,
+    proofs: Proofs,
+}
+
+/// How a caller without a certificate shows its rights.
+enum Proofs {
+    /// On a secured cluster.
+    Logins(Box<Logins>),
+    /// On an open one, anybody may look. A change may run a program, so it needs the cluster's secret.
+    Secret(Realm, Challenge),
 }
 
 /// What a request's connection tells of who sent it.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Peer {
-    pub address: IpAddr,
+    pub ticket: Arc<Ticket>,
+    /// Only a certificate makes it trusted.
     pub standing: Standing,
 }
 
+/// What one route admits requests by.
+#[derive(Clone)]
+pub(crate) struct Admission {
+    guard: Arc<Guard>,
+    access: Access,
+    turns: Arc<Semaphore>,
+}
+
 impl Guard {
-    pub fn new(host: String, credentials: Option<&Credentials>) -> Guard {
-        Guard { host, logins: credentials.map(|it| Logins::new(Users::open(it.folder().join(USERS_FILE)))) }
+    /// That of the machine `name` on `host`. Only a secured cluster has `users`.
+    pub fn new(name: &str, host: &str, realm: Realm, users: Option<Users>) -> Guard {
+        let proofs = match users {
+            Some(users) => Proofs::Logins(Box::new(Logins::new(users))),
+            None => Proofs::Secret(realm, Challenge::new(name)),
+        };
+        Guard { host: host.to_owned(), proofs }
     }
 
-    /// What the log is to call a sender who has this `access`.
-    async fn identify(&self, access: Access, peer: Peer, headers: &HeaderMap) -> Result<String, Failure> {
-        let right = match access {
-            Access::Public => None,
-            Access::Read => Some(Right::Read),
-            Access::Administer => Some(Right::Administer),
-        };
-        match (self.logins.as_ref().zip(right), peer.standing) {
-            (None, _) => Ok("(anybody)".into()),
-            (Some(_), Standing::Trusted) => Ok("(a certificate)".into()),
-            (Some((logins, right)), Standing::Stranger) => logins.authorize(headers, peer.address, right).await,
+    /// What the log is to call a sender who has this `access`, and what it has proved.
+    async fn identify(&self, access: Access, peer: &Peer, headers: &HeaderMap) -> Result<(String, Rank), Failure> {
+        let from = peer.ticket.address;
+        match (&self.proofs, access) {
+            _ if peer.standing == Standing::Trusted => Ok(("(a certificate)".into(), Rank::Administrator)),
+            (_, Access::Public) | (Proofs::Secret(..), Access::Read) => Ok(("(anybody)".into(), Rank::Stranger)),
+            (Proofs::Logins(logins), Access::Read) => {
+                Ok((logins.authorize(headers, from, Right::Read).await?, Rank::Reader))
+            }
+            (Proofs::Logins(logins), Access::Administer) => {
+                Ok((logins.authorize(headers, from, Right::Administer).await?, Rank::Administrator))
+            }
+            (Proofs::Secret(realm, challenge), Access::Administer) => {
+                let authorization = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+                if authorization.is_some_and(|authorization| challenge.is_answered(*realm, authorization)) {
+                    return Ok(("(the cluster's secret)".into(), Rank::Administrator));
+                }
+                let advice = "only somebody who can read this cluster's cluster.toml may change it, with a `weir` \
+                              command. Nothing was changed";
+                Err(Failure::unproved(challenge.header(), advice))
+            }
         }
+    }
+}
+
+impl Admission {
+    pub fn new(guard: Arc<Guard>, access: Access) -> Admission {
+        Admission { guard, access, turns: Arc::new(Semaphore::new(MOST_OF_A_ROUTE)) }
     }
 }
 
@@ -72,22 +113,25 @@ pub(crate) async fn screen(State(guard): State<Arc<Guard>>, request: Request, ne
 
 /// Lets those through who may use a route, and logs changes.
 pub(crate) async fn admit(
-    State((guard, access)): State<(Arc<Guard>, Access)>,
+    State(Admission { guard, access, turns }): State<Admission>,
     Extension(peer): Extension<Peer>,
     request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
     let (parts, body) = request.into_parts();
-    let user = guard.identify(access, peer, &parts.headers).await?;
+    // A refusal could be lost if the connection were closed with a body unread.
     let body = receive(body).await?;
+    let (user, rank) = guard.identify(access, &peer, &parts.headers).await?;
+    peer.ticket.promote(rank);
     let request = Request::from_parts(parts, Body::from(body.clone()));
     if access != Access::Administer {
+        let _turn = turns.acquire().await.expect("nothing closes it");
         return Ok(next.run(request).await);
     }
     // Logged first, since the change may happen though the client leaves or this machine crashes.
     let (path, text) =
         (request.uri().path().to_owned(), String::from_utf8_lossy(&body[..body.len().min(LOGGED_BYTES)]));
-    tracing::info!(user, from = %peer.address, path, request = &*text, "a change is asked for");
+    tracing::info!(user, from = %peer.ticket.address, path, request = &*text, "a change is asked for");
     let response = next.run(request).await;
     tracing::info!(user, path, status = response.status().as_u16(), "a change is answered");
     Ok(response)

@@ -101,8 +101,7 @@ impl Workers {
     async fn converse(&self, member: &Member, backoff: &mut Backoff) -> anyhow::Result<Infallible> {
         let Environment { host, meta, settings, .. } = &self.environment;
         let greet = async {
-            let (sender, mut receiver) =
-                link::open(host, meta.realm(), host.connect(&member.address, link::LARGEST_MESSAGE).await?);
+            let (sender, mut receiver) = link::connect(host, meta.realm(), &member.address).await?;
             let own_address = meta.identity().address.clone().expect("a coordinator has an address");
             sender.send(&Hello::Coordinator(member.session, settings.program.clone(), own_address));
             sender.send(&Order::Ping(host.now().since_start()));

@@ -36,7 +36,7 @@ const RIGHT_OF_WAY: Duration = Duration::from_millis(100);
 pub async fn work(environment: Environment, job: Job) -> anyhow::Result<Infallible> {
     let Environment { host, meta, .. } = environment.clone();
     let address = meta.identity().address.as_ref().expect("a worker has an address");
-    let mut listener = host.listen(address, link::LARGEST_MESSAGE).await?;
+    let mut listener = host.listen_within(meta.realm(), address, link::LARGEST_MESSAGE).await?;
     let (newest, deployed, switchboard, probing) = Default::default();
     let watchdog = Watchdog::start(&host, &meta);
     let worker = Rc::new(Worker { environment, job, newest, deployed, switchboard, probing, watchdog });
@@ -48,6 +48,16 @@ pub async fn work(environment: Environment, job: Job) -> anyhow::Result<Infallib
             never = &mut feeding => return Ok(never),
             connection = listener.accept() => host.spawn(worker.clone().answer(connection)).detach(),
         }
+    }
+}
+
+/// Reads `bytes` as each thing that a coordinator or a worker may be sent. This is for fuzzing.
+pub fn parse_as_every_message(bytes: &[u8]) {
+    _ = postcard::take_from_bytes::<Hello>(bytes);
+    _ = postcard::take_from_bytes::<Order>(bytes);
+    _ = postcard::take_from_bytes::<Notice>(bytes);
+    if let Ok((PeerMessage::Shipment(mut shipment, lengths), payload)) = postcard::take_from_bytes(bytes) {
+        peers::fill(&mut shipment, &lengths, payload.to_vec().into());
     }
 }
 

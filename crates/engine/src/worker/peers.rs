@@ -134,8 +134,7 @@ async fn dial(
 ) -> anyhow::Result<Line> {
     let Environment { host, meta, .. } = environment;
     let mut greet = pin!(async {
-        let (sender, mut receiver) =
-            link::open(host, meta.realm(), host.connect(address, link::LARGEST_MESSAGE).await?);
+        let (sender, mut receiver) = link::connect(host, meta.realm(), address).await?;
         sender.send(&Hello::Peer { generation: deployment.generation, from: deployment.index });
         receiver.receive::<PeerMessage>().await?;
         Ok((sender, receiver))
@@ -179,7 +178,7 @@ impl Peer {
 }
 
 /// Gives each parcel its piece of the payload.
-fn fill(shipment: &mut Shipment, lengths: &[usize], mut payload: Bytes) -> Option<()> {
+pub(super) fn fill(shipment: &mut Shipment, lengths: &[usize], mut payload: Bytes) -> Option<()> {
     let mut lengths = lengths.iter().copied();
     for records in shipment.payloads() {
         *records = payload.split_to(lengths.next().filter(|length| (1..=payload.len()).contains(length))?);

@@ -16,7 +16,7 @@ pub(super) async fn probe(environment: &Environment, Probe { machines, timeout }
 }
 
 async fn call(Environment { host, meta, .. }: &Environment, address: &Address) -> anyhow::Result<()> {
-    let (sender, mut receiver) = link::open(host, meta.realm(), host.connect(address, link::LARGEST_MESSAGE).await?);
+    let (sender, mut receiver) = link::connect(host, meta.realm(), address).await?;
     sender.send(&Hello::Probe);
     receiver.receive::<PeerMessage>().await?;
     Ok(())

@@ -48,7 +48,7 @@ impl Settings {
 
     fn owner(&self) -> Owner {
         assert!(self.slot < self.voters.len(), "there is no voter {} among {}", self.slot, self.voters.len());
-        Owner { cluster: self.cluster.realm().0, voters: self.voters.len(), slot: self.slot }
+        Owner { cluster: self.cluster.realm().mark(), voters: self.voters.len(), slot: self.slot }
     }
 }
 

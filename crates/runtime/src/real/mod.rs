@@ -20,8 +20,10 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::Instant;
 
 use network::Guard;
+#[doc(hidden)]
+pub use network::frames_in;
 
-use crate::{Address, Connection, Credentials, Disk, Host, Listener, Moment, Platform, ThreadMain, Tls, faults};
+use crate::{Address, Connection, Credentials, Disk, Host, Listener, Moment, Platform, Realm, ThreadMain, Tls, faults};
 
 /// The most threads that wait on the disk at once.
 const DISK_THREADS: usize = 16;
@@ -109,18 +111,25 @@ impl Platform for OperatingSystem {
         std::thread::Builder::new().name(name.to_owned()).spawn(run).expect("the system has no room for a thread");
     }
 
-    async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
-        network::listen(address, largest_frame, self.credentials().map(Guard::Internal)).await
+    async fn listen(
+        &self,
+        address: &Address,
+        largest_frame: usize,
+        realm: Option<Realm>,
+    ) -> io::Result<Box<dyn Listener>> {
+        network::listen(address, largest_frame, self.credentials().map(Guard::Internal).or(realm.map(Guard::Secret)))
+            .await
     }
 
     async fn listen_publicly(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
         network::listen(address, largest_frame, self.credentials().map(Guard::Public)).await
     }
 
-    async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
-        match &self.credentials {
-            Some(credentials) => network::connect_as(address, largest_frame, credentials).await,
-            None => network::connect(address, largest_frame).await,
+    async fn connect(&self, address: &Address, largest_frame: usize, realm: Option<Realm>) -> io::Result<Connection> {
+        match (&self.credentials, realm) {
+            (Some(credentials), _) => network::connect_as(address, largest_frame, credentials).await,
+            (None, Some(realm)) => network::connect_within(address, largest_frame, realm).await,
+            (None, None) => network::connect(address, largest_frame).await,
         }
     }
 

@@ -109,10 +109,8 @@ impl<S: Service> Client<S> {
             (self.host.clone(), self.realm, self.address.clone(), FailAll(calls.clone()));
         let task = self.host.spawn(async move {
             let failing = failing;
-            let Ok(Ok(connection)) = host.timeout(CONNECT_TIMEOUT, host.connect(&address, S::LARGEST_MESSAGE)).await
-            else {
-                return;
-            };
+            let connecting = host.connect_within(realm, &address, S::LARGEST_MESSAGE);
+            let Ok(Ok(connection)) = host.timeout(CONNECT_TIMEOUT, connecting).await else { return };
             let outcome = tokio::select! {
                 biased;
                 outcome = failing.0.take_replies(realm, connection.receiver) => outcome,

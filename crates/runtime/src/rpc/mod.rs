@@ -16,6 +16,7 @@ pub use client::{CallError, Client};
 pub use server::serve;
 pub use tag::{Origin, origin};
 
+pub use crate::Realm;
 use crate::{Frame, FrameSender};
 
 /// One kind of server, by what it is asked and what it answers.
@@ -30,10 +31,6 @@ pub trait Service: 'static {
     type Reply: Serialize + DeserializeOwned + 'static;
 }
 
-/// Keeps one cluster's messages out of another that has come to use the same port.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Realm(pub u64);
-
 /// How many messages may wait to be written to one connection.
 const SEND_QUEUE: usize = 64;
 
@@ -46,7 +43,7 @@ const PREFIX_BYTES: usize = 4 + 8 + 8 + 4;
 fn encode<S: Service>(realm: Realm, call: u64, head: &impl Serialize, payload: Vec<Bytes>) -> Frame {
     let mut bytes = Vec::with_capacity(128);
     bytes.put_slice(&S::TAG);
-    bytes.put_u64(realm.0);
+    bytes.put_u64(realm.mark());
     bytes.put_u64(call);
     bytes.put_u32(0);
     let mut bytes = postcard::to_extend(head, bytes).expect("a message can always be encoded");

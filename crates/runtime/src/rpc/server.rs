@@ -26,7 +26,7 @@ where
     Handler: FnMut(S::Request, Bytes) -> Answer + 'static,
     Answer: Future<Output = (S::Reply, Vec<Bytes>)> + 'static,
 {
-    let mut listener = match host.listen(address, S::LARGEST_MESSAGE).await {
+    let mut listener = match host.listen_within(realm, address, S::LARGEST_MESSAGE).await {
         Ok(listener) => listener,
         Err(error) => return error,
     };

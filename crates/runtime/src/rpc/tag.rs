@@ -26,7 +26,7 @@ thread_local! {
 pub fn origin(tag: [u8; 4], realm: Realm, frame: &mut impl Buf) -> Origin {
     let (Ok(found), Ok(found_realm)) = (frame.try_get_u32(), frame.try_get_u64()) else { return Origin::Stranger };
     let found = found.to_be_bytes();
-    if found[..3] != tag[..3] || found_realm != realm.0 {
+    if found[..3] != tag[..3] || found_realm != realm.mark() {
         return Origin::Stranger;
     }
     if found == tag {

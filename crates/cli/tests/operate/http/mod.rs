@@ -1,6 +1,7 @@
 //! The console's port: who gets in, and what it tells a monitoring system.
 
 mod browsers;
+mod crowds;
 mod logins;
 mod monitoring;
 
@@ -17,12 +18,12 @@ use crate::command::WEIR;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
-fn one_machine(is_secure: bool) -> Layout {
+pub fn one_machine(is_secure: bool) -> Layout {
     Layout { machines: 1, workers: 0, is_secure, ..Layout::default() }
 }
 
 /// A request that trusts the cluster's authority, and proves nothing.
-fn request(cluster: &LocalCluster, method: Method, path: &str) -> RequestBuilder {
+pub fn request(cluster: &LocalCluster, method: Method, path: &str) -> RequestBuilder {
     let files = cluster.config().authority_file().map(|ca| TlsFiles { ca_file: Some(ca), ..TlsFiles::default() });
     request_with(files, &cluster.config().machines[0], method, path)
 }
@@ -37,13 +38,13 @@ fn request_with(files: Option<TlsFiles>, machine: &Machine, method: Method, path
     }
 }
 
-struct Answer {
-    status: u16,
+pub struct Answer {
+    pub status: u16,
     headers: HeaderMap,
     body: String,
 }
 
-fn send(request: RequestBuilder) -> Answer {
+pub fn send(request: RequestBuilder) -> Answer {
     try_send(request).unwrap()
 }
 
@@ -91,10 +92,13 @@ fn the_console_limits_connections_their_time_and_their_size() {
     assert!(get(&with_body((256 << 10) + 1)).starts_with("HTTP/1.1 413"));
     assert!(!is_served(get(&format!("Padding: {}\r\n\r\n", "x".repeat(100_000)))));
 
-    let mut idle: Vec<_> = (0..64).map(|_| connect(&console)).collect();
+    // One more than there is room for ends the oldest, which would otherwise be told that its body is late.
+    let mut oldest = connect(&console);
+    oldest.write_all(b"GET /health HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n{").unwrap();
+    let mut idle: Vec<_> = (0..512).map(|_| connect(&console)).collect();
     idle[0].write_all(b"GET /health HTTP/1.1\r\nHost: loc").unwrap();
     idle[1].write_all(b"GET /health HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n{").unwrap();
-    assert_eq!(get("\r\n"), "");
+    assert_eq!(read_until_closed(oldest), "");
     let answers: Vec<_> = idle.into_iter().map(read_until_closed).collect();
     assert!(answers[1].starts_with("HTTP/1.1 408"), "{}", answers[1]);
     assert!(is_served(get("\r\n")));

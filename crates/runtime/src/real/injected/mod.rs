@@ -18,7 +18,7 @@ use futures::future::LocalBoxFuture;
 use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Connection, Credentials, Disk, Listener, Moment, Platform, ThreadMain, Tls};
+use crate::{Address, Connection, Credentials, Disk, Listener, Moment, Platform, Realm, ThreadMain, Tls};
 
 /// The environment variable that names a process's file of [`Faults`].
 pub const VARIABLE: &str = "WEIR_FAULTS";
@@ -142,8 +142,13 @@ impl Platform for Afflicted {
         self.sound.spawn_thread(name, main);
     }
 
-    async fn listen(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
-        self.sound.listen(address, largest_frame).await
+    async fn listen(
+        &self,
+        address: &Address,
+        largest_frame: usize,
+        realm: Option<Realm>,
+    ) -> io::Result<Box<dyn Listener>> {
+        self.sound.listen(address, largest_frame, realm).await
     }
 
     async fn listen_publicly(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
@@ -154,8 +159,8 @@ impl Platform for Afflicted {
         network::connect(self, address, self.sound.connect_plainly(address, largest_frame)).await
     }
 
-    async fn connect(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
-        network::connect(self, address, self.sound.connect(address, largest_frame)).await
+    async fn connect(&self, address: &Address, largest_frame: usize, realm: Option<Realm>) -> io::Result<Connection> {
+        network::connect(self, address, self.sound.connect(address, largest_frame, realm)).await
     }
 
     async fn connect_securely(&self, address: &Address, largest_frame: usize, tls: &Tls) -> io::Result<Connection> {

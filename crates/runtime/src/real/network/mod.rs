@@ -4,6 +4,7 @@ mod complaints;
 mod encrypted;
 mod frames;
 mod port;
+mod secret;
 
 use std::io;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use encrypted::Socket;
 pub(super) use port::Guard;
 use port::Port;
 
-use crate::{Address, Connection, Credentials, Listener, Tls};
+use crate::{Address, Connection, Credentials, Listener, Realm, Tls};
 
 /// All workers may call one process at once. Those that the kernel has no room for try again only after a second.
 const WAITING_CALLS: u32 = 4096;
@@ -50,6 +51,17 @@ pub(super) async fn connect(address: &Address, largest_frame: usize) -> io::Resu
     Ok(frames::connection(dial(address).await?.into_split(), largest_frame, None))
 }
 
+/// Connects to another process of an open cluster. Callers only retry, so a refusal is logged here.
+pub(super) async fn connect_within(address: &Address, largest_frame: usize, realm: Realm) -> io::Result<Connection> {
+    let mut stream = dial(address).await?;
+    secret::call(&mut stream, realm).await.inspect_err(|error| {
+        if error.kind() == io::ErrorKind::InvalidData && complaints::is_due() {
+            tracing::error!("{address} is not trusted: {error}");
+        }
+    })?;
+    Ok(frames::connection(stream.into_split(), largest_frame, None))
+}
+
 /// Connects to another process of a secured cluster. Callers only retry, so a refusal is logged here.
 pub(super) async fn connect_as(address: &Address, largest: usize, own: &Credentials) -> io::Result<Connection> {
     connect_securely(address, largest, own.client()).await.inspect_err(|error| {
@@ -67,6 +79,20 @@ pub(super) async fn connect_securely(
     let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
     let stream = TlsConnector::from(config).connect(name, Socket::new(dial(address).await?)).await?;
     Ok(frames::connection(encrypted::split(stream.into()), largest_frame, None))
+}
+
+/// The frames that a port takes from a caller who sends `bytes`, after the handshake of `realm` if there is one. This is
+/// for fuzzing, without a socket.
+pub async fn frames_in(bytes: Vec<u8>, largest_frame: usize, realm: Option<Realm>) -> io::Result<Vec<bytes::Bytes>> {
+    let mut stream = tokio::io::join(io::Cursor::new(bytes), tokio::io::sink());
+    if let Some(realm) = realm {
+        secret::answer_between([([127, 0, 0, 1], 1).into(); 2], &mut stream, realm).await?;
+    }
+    let (mut connection, mut frames) = (frames::connection(stream.into_inner(), largest_frame, None), Vec::new());
+    while let Ok(frame) = connection.receiver.receive().await {
+        frames.push(frame);
+    }
+    Ok(frames)
 }
 
 async fn dial(address: &Address) -> io::Result<TcpStream> {

@@ -15,8 +15,8 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use super::encrypted::{self, Socket};
-use super::{complaints, frames};
-use crate::{Connection, Credentials, Listener, Standing};
+use super::{complaints, frames, secret};
+use crate::{Connection, Credentials, Listener, Realm, Standing};
 
 /// The busiest port, that of the voters' leader, has about one for each process of the cluster.
 const MOST_CONNECTIONS: usize = 16_384;
@@ -24,12 +24,14 @@ const MOST_CONNECTIONS: usize = 16_384;
 const MOST_HANDSHAKES: usize = 2048;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Whom a secured port lets in.
+/// Whom a port lets in.
 pub(in crate::real) enum Guard {
     /// Only holders of the cluster's certificates.
     Internal(Credentials),
     /// Also callers without any certificate.
     Public(Credentials),
+    /// Only those who know the secret of a cluster that has no certificates.
+    Secret(Realm),
 }
 
 /// One of a port's connections. The port counts the clones.
@@ -55,10 +57,8 @@ impl Listener for Port {
             tokio::select! {
                 biased;
                 Some(outcome) = self.handshakes.next() => {
-                    if let Some(stream) = outcome && let Some(seat) = self.seat() {
-                        let standing = Standing::of(stream.get_ref().1);
-                        let halves = encrypted::split(stream.into());
-                        return (frames::connection(halves, self.largest_frame, Some(seat)), standing);
+                    if let Some(caller) = outcome && let Some(seat) = self.seat() {
+                        return caller.seated(self.largest_frame, seat);
                     }
                 }
                 call = self.listener.accept() => match call.and_then(|call| self.answer(call)) {
@@ -80,18 +80,16 @@ impl Port {
         Port { listener, largest_frame, guard, seats: Seat::default(), handshakes: Handshakes::default() }
     }
 
-    /// Gives a connection at once only if the port is not secured.
+    /// Gives a connection at once only if the port has no guard.
     fn answer(&mut self, (stream, caller): (TcpStream, SocketAddr)) -> io::Result<Option<Connection>> {
         stream.set_nodelay(true)?;
-        let config = match &self.guard {
-            Some(Guard::Internal(credentials)) => credentials.internal_server(),
-            Some(Guard::Public(credentials)) => credentials.public_server(),
-            None => {
-                let frame = |seat| frames::connection(stream.into_split(), self.largest_frame, Some(seat));
-                return Ok(self.seat().map(frame));
-            }
+        let handshake = match &self.guard {
+            Some(Guard::Internal(credentials)) => secure(credentials.internal_server().into(), stream).boxed_local(),
+            Some(Guard::Public(credentials)) => secure(credentials.public_server().into(), stream).boxed_local(),
+            Some(Guard::Secret(realm)) => challenge(*realm, stream).boxed_local(),
+            None => return Ok(self.seat().map(|seat| Admitted::Bare(stream).seated(self.largest_frame, seat).0)),
         };
-        self.handshakes.begin(shake_hands(config.into(), stream, caller));
+        self.handshakes.begin(shake_hands(handshake, caller));
         Ok(None)
     }
 
@@ -104,18 +102,36 @@ impl Port {
     }
 }
 
-type Secured = TlsStream<Socket>;
+/// A caller who has passed the port's guard.
+enum Admitted {
+    Bare(TcpStream),
+    Secured(Box<TlsStream<Socket>>),
+}
+
+impl Admitted {
+    fn seated(self, largest_frame: usize, seat: Seat) -> (Connection, Standing) {
+        match self {
+            Admitted::Bare(stream) => {
+                (frames::connection(stream.into_split(), largest_frame, Some(seat)), Standing::Trusted)
+            }
+            Admitted::Secured(stream) => {
+                let standing = Standing::of(stream.get_ref().1);
+                (frames::connection(encrypted::split((*stream).into()), largest_frame, Some(seat)), standing)
+            }
+        }
+    }
+}
 
 /// They all run in the task that accepts, so that a storm of them takes turns with the process's other work.
 #[derive(Default)]
 struct Handshakes {
-    running: FuturesUnordered<LocalBoxFuture<'static, (u64, Option<Secured>)>>,
+    running: FuturesUnordered<LocalBoxFuture<'static, (u64, Option<Admitted>)>>,
     oldest_first: BTreeMap<u64, AbortHandle>,
     begun: u64,
 }
 
 impl Handshakes {
-    fn begin(&mut self, handshake: impl Future<Output = Option<Secured>> + 'static) {
+    fn begin(&mut self, handshake: impl Future<Output = Option<Admitted>> + 'static) {
         if self.oldest_first.len() >= MOST_HANDSHAKES
             && let Some((_, oldest)) = self.oldest_first.pop_first()
         {
@@ -128,15 +144,24 @@ impl Handshakes {
     }
 
     /// The outcome of the next to end, or at once `None` if none is under way.
-    async fn next(&mut self) -> Option<Option<Secured>> {
+    async fn next(&mut self) -> Option<Option<Admitted>> {
         let (number, outcome) = self.running.next().await?;
         self.oldest_first.remove(&number);
         Some(outcome)
     }
 }
 
-async fn shake_hands(acceptor: TlsAcceptor, stream: TcpStream, caller: SocketAddr) -> Option<Secured> {
-    let outcome = tokio::time::timeout(HANDSHAKE_PATIENCE, acceptor.accept(Socket::new(stream))).await.ok()?;
+async fn secure(acceptor: TlsAcceptor, stream: TcpStream) -> io::Result<Admitted> {
+    Ok(Admitted::Secured(Box::new(acceptor.accept(Socket::new(stream)).await?)))
+}
+
+async fn challenge(realm: Realm, mut stream: TcpStream) -> io::Result<Admitted> {
+    secret::answer(&mut stream, realm).await?;
+    Ok(Admitted::Bare(stream))
+}
+
+async fn shake_hands(handshake: LocalBoxFuture<'_, io::Result<Admitted>>, caller: SocketAddr) -> Option<Admitted> {
+    let outcome = tokio::time::timeout(HANDSHAKE_PATIENCE, handshake).await.ok()?;
     // Probes and callers that gave up merely hang up, which is no news.
     let complain = |error: &io::Error| {
         if error.kind() == io::ErrorKind::InvalidData && complaints::is_due() {

@@ -13,7 +13,7 @@ fn too_few_prepared_transactions_are_refused_by_the_name_of_the_setting() {
     let mut server = Server::start("");
     on_real_host(async |host| {
         let settings = Settings { workers: 3, ..Settings::default() };
-        let job = Process::with(&host, Realm(1), &connection(&server), &settings, numbers());
+        let job = Process::with(&host, Realm::new(1, 0), &connection(&server), &settings, numbers());
         assert_fails(job.fence(1).await, "max_prepared_transactions is 0");
         server.query("ALTER SYSTEM SET max_prepared_transactions = 2");
         server.kill();
@@ -34,7 +34,7 @@ fn jobs_on_one_server_leave_each_other_alone() {
     on_real_host(async |host| {
         let job = |realm, schema: &str| {
             let connection = Postgres { schema: schema.into(), ..connection(&server) };
-            Process::with(&host, Realm(realm), &connection, &Settings::default(), numbers())
+            Process::with(&host, Realm::new(realm, 0), &connection, &Settings::default(), numbers())
         };
         let first = job(1, "public");
         first.fence(1).await.unwrap();

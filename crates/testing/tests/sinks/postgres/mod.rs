@@ -43,7 +43,7 @@ struct Process {
 
 impl Process {
     fn new(host: &Host, connection: &Postgres, table: TableSchema) -> Process {
-        Process::with(host, Realm(1), connection, &Settings::default(), table)
+        Process::with(host, Realm::new(1, 0), connection, &Settings::default(), table)
     }
 
     fn with(host: &Host, realm: Realm, connection: &Postgres, settings: &Settings, table: TableSchema) -> Process {

@@ -39,7 +39,7 @@ fn the_last_write_of_a_key_wins_and_old_changes_are_trimmed() {
         assert_eq!(rows("epoch_offsets"), "1|it's a \\topic|7|1 2|it's a \\topic|7|2");
 
         let settings = Settings { kept_changes: Duration::ZERO, ..Settings::default() };
-        let job = Process::with(&host, Realm(1), &connection(&server), &settings, stock());
+        let job = Process::with(&host, Realm::new(1, 0), &connection(&server), &settings, stock());
         job.write_epoch(3, |rows| set(rows, "d", 8)).await;
         assert_eq!(rows("order_changes WHERE epoch > 2"), "d|8|3|f");
         assert_eq!(rows("\"order\""), "b|7|2 c|5|1 d|8|3");
@@ -56,7 +56,7 @@ fn a_reader_that_may_need_expired_changes_gets_an_error() {
     let server = Server::start(SETTINGS);
     on_real_host(async |host| {
         let settings = Settings { kept_changes: Duration::ZERO, ..Settings::default() };
-        let job = Process::with(&host, Realm(1), &connection(&server), &settings, stock());
+        let job = Process::with(&host, Realm::new(1, 0), &connection(&server), &settings, stock());
         job.fence(1).await.unwrap();
         for epoch in 1..=3 {
             job.write_epoch(epoch, |rows| set(rows, "a", epoch as i64)).await;
@@ -145,7 +145,7 @@ fn a_sink_that_an_upgrade_adds_takes_later_epochs_and_still_trims_its_changes() 
     let server = Server::start(SETTINGS);
     on_real_host(async |host| {
         let settings = Settings { kept_changes: Duration::ZERO, ..Settings::default() };
-        let job = Process::with(&host, Realm(1), &connection(&server), &settings, stock());
+        let job = Process::with(&host, Realm::new(1, 0), &connection(&server), &settings, stock());
         let skip =
             |after, through| weir::Skip { generation: Generation(1), after: Epoch(after), through: Epoch(through) };
         job.fence(1).await.unwrap();
@@ -157,7 +157,7 @@ fn a_sink_that_an_upgrade_adds_takes_later_epochs_and_still_trims_its_changes() 
         assert_eq!(server.query("SELECT min(epoch) FROM epochs"), "101");
         assert_eq!(server.query("SELECT epoch FROM order_changes"), "103");
 
-        let stranger = Process::with(&host, Realm(2), &connection(&server), &settings, stock());
+        let stranger = Process::with(&host, Realm::new(2, 0), &connection(&server), &settings, stock());
         assert_fails(stranger.sink.check().await, "belongs to another cluster");
     });
 }

@@ -1,0 +1,85 @@
+//! An operator who is careless with machines' folders is refused, and loses nothing.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use weir_cluster::{Layout, LocalCluster};
+
+use crate::command::WEIR;
+use crate::strangers::everything_in;
+
+/// A cluster that has run, and is down.
+fn used_cluster() -> LocalCluster {
+    let cluster = LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 1, ..Layout::default() }).unwrap();
+    cluster.down().unwrap();
+    cluster
+}
+
+/// `weir ARGUMENTS` must end, say `message`, and leave every file of the cluster as it was.
+fn assert_refused(cluster: &LocalCluster, arguments: &str, message: &str) {
+    let files = || -> BTreeMap<PathBuf, _> {
+        everything_in(cluster.dir()).into_iter().map(|path| (path.clone(), fs::read(path).ok())).collect()
+    };
+    let before = files();
+    let mut command = Command::new(WEIR);
+    command.args(arguments.split(' ')).arg("--config").arg(LocalCluster::config_path(cluster.dir()));
+    let mut child = command.current_dir(cluster.dir()).stderr(Stdio::piped()).spawn().unwrap();
+    let began = Instant::now();
+    while child.try_wait().unwrap().is_none() && began.elapsed() < Duration::from_secs(20) {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    child.kill().unwrap();
+    let error = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
+    assert!(error.contains(message), "weir {arguments}: {error}");
+    assert!(files() == before, "weir {arguments} has changed files");
+}
+
+fn assert_m1_refuses(cluster: &LocalCluster, message: &str) {
+    for command in ["machine", "format"] {
+        assert_refused(cluster, &format!("{command} --name m1 --dir m1"), message);
+    }
+}
+
+fn swap(one: &Path, other: &Path) {
+    let aside = one.with_extension("aside");
+    [(one, &*aside), (other, one), (&*aside, other)].into_iter().for_each(|(from, to)| fs::rename(from, to).unwrap());
+}
+
+#[test]
+fn a_folder_with_data_and_without_a_note_is_not_taken_for_a_new_one() {
+    let cluster = used_cluster();
+    // Otherwise the store's label says whose the folder is.
+    let store = everything_in(&cluster.dir().join("m1/store"));
+    fs::remove_file(store.iter().find(|path| path.to_string_lossy().contains("/owner.")).unwrap()).unwrap();
+    for names in [&["format", "owner"][..], &["format"], &["owner"]] {
+        let paths = names.iter().map(|name| cluster.dir().join("m1").join(name));
+        let notes: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
+        notes.iter().for_each(|(_, path)| fs::remove_file(path).unwrap());
+        assert_m1_refuses(&cluster, "holds data, but");
+        notes.iter().for_each(|(note, path)| fs::write(path, vec![0; note.len()]).unwrap());
+        assert_m1_refuses(&cluster, "holds data, but");
+        notes.iter().for_each(|(note, path)| fs::write(path, note).unwrap());
+    }
+    // A damaged journal in a folder with its notes is no reason to stop: the voter catches up from the others.
+    fs::write(cluster.dir().join("m1/meta/voter.journal"), "damage").unwrap();
+    cluster.up().unwrap();
+    cluster.wait_until_whole(Duration::from_secs(120)).unwrap();
+}
+
+#[test]
+fn folders_that_were_swapped_are_refused() {
+    let (cluster, other) = (used_cluster(), used_cluster());
+    for (own, foreign, message) in [
+        ("m1", cluster.dir().join("m2"), "belongs to machine m2"),
+        ("m1", other.dir().join("m1"), "belongs to machine m1 of cluster"),
+        ("m1/store", cluster.dir().join("m2/store"), "belongs to machine m2"),
+        ("m1/store", other.dir().join("m1/store"), "belongs to machine m1 of cluster"),
+    ] {
+        swap(&cluster.dir().join(own), &foreign);
+        assert_m1_refuses(&cluster, message);
+        swap(&cluster.dir().join(own), &foreign);
+    }
+}

@@ -1,0 +1,147 @@
+//! Whose a folder is, and in what format. A machine checks this before it reads or writes anything else there.
+//!
+//! The processes cannot tell a wrong folder from a damaged one. A voter drops a journal that it cannot read, and a store
+//! deletes the copies that are not its own.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use weir_catalog::sessions::ClusterId;
+use weir_runtime::Format;
+
+use crate::Role;
+
+/// Which files and folders it has, and the form of those that have no version of their own.
+const FORMAT: Format = Format { name: "the machine's folder", version: 1 };
+const FORMAT_NOTE: &str = "format";
+const OWNER_NOTE: &str = "owner";
+/// The store's folder may be a disk of its own, so it has a label: an empty file, whose name cannot be damaged with the data.
+const LABEL_PREFIX: &str = "owner.";
+
+/// One machine of one cluster.
+pub(super) struct Owner {
+    machine: String,
+    cluster: ClusterId,
+}
+
+impl Owner {
+    pub fn new(cluster: ClusterId, machine: &str) -> Owner {
+        Owner { machine: machine.to_owned(), cluster }
+    }
+
+    /// Fails unless `dir` is this owner's, or holds no data. It changes nothing.
+    pub fn check(&self, dir: &Path) -> Result<()> {
+        let (format, owner) = (read_note(&dir.join(FORMAT_NOTE))?, read_note(&dir.join(OWNER_NOTE))?);
+        // Folders from before there were versions have the start of the id itself, and no note of their format.
+        let is_oldest = owner == Some(describe(&self.machine, &format!("{:08x}", self.cluster.0 >> 96)));
+        if let Some(format) = format.as_deref().or(is_oldest.then_some("0")) {
+            FORMAT.check(format).with_context(|| format!("cannot use {}", dir.display()))?;
+        }
+        owner.iter().try_for_each(|owner| self.check_is(owner, dir))?;
+        let store = dir.join(Role::Store.name());
+        self.check_label(&store)?;
+
+        let is_owner_known = owner.is_some() || self.label_in(&store).try_exists()?;
+        let missing = self.notes().into_iter().zip([is_owner_known, format.is_some()]).find(|(_, is_known)| !is_known);
+        if let Some(((name, note), _)) = missing
+            && (holds_data(&dir.join(Role::Meta.name()))? || holds_data(&store)?)
+        {
+            bail!(
+                "{} holds data, but its file `{name}` is missing or blank. Nothing was changed. If you are sure that \
+                 this version of Weir wrote the folder, as machine {} of this cluster, put the line `{note}` in that \
+                 file. Otherwise move the folder away: with an empty one, the machine catches up from the others",
+                dir.display(),
+                self.machine
+            );
+        }
+        Ok(())
+    }
+
+    /// Makes `dir` this owner's, if it may be.
+    pub fn claim(&self, dir: &Path) -> Result<()> {
+        self.check(dir)?;
+        for (name, note) in self.notes() {
+            let path = dir.join(name);
+            if read_note(&path)?.is_none() {
+                write_durably(&path, &format!("{note}\n"))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a store's folder this owner's, if it is nobody else's. The notes of the folder above vouch for one without a label.
+    pub fn claim_store(&self, store: &Path) -> Result<()> {
+        self.check_label(store)?;
+        let label = self.label_in(store);
+        if !label.try_exists()? {
+            write_durably(&label, "")?;
+        }
+        Ok(())
+    }
+
+    fn label_in(&self, store: &Path) -> PathBuf {
+        store.join(format!("{LABEL_PREFIX}{}.{}", self.machine, self.mark()))
+    }
+
+    fn check_label(&self, store: &Path) -> Result<()> {
+        let names = names_in(store)?;
+        let mut labels = names.iter().filter_map(|name| name.strip_prefix(LABEL_PREFIX)?.rsplit_once('.'));
+        labels.try_for_each(|(machine, mark)| self.check_is(&describe(machine, mark), store))
+    }
+
+    fn check_is(&self, owner: &str, dir: &Path) -> Result<()> {
+        let (us, dir) = (describe(&self.machine, &self.mark()), dir.display());
+        ensure!(
+            owner == us,
+            "{dir} belongs to {owner}, not to {us}. Nothing was changed. Check --dir, --name and --config"
+        );
+        Ok(())
+    }
+
+    fn notes(&self) -> [(&'static str, String); 2] {
+        [(OWNER_NOTE, describe(&self.machine, &self.mark())), (FORMAT_NOTE, FORMAT.version.to_string())]
+    }
+
+    fn mark(&self) -> String {
+        format!("{:016x}", self.cluster.realm().mark())
+    }
+}
+
+fn describe(machine: &str, cluster: &str) -> String {
+    format!("machine {machine} of cluster {cluster}")
+}
+
+/// Whether `folder` has a voter's journal or a store's copies, of any version.
+fn holds_data(folder: &Path) -> Result<bool> {
+    Ok(names_in(folder)?.iter().any(|name| name.contains(".journal") || name.contains(".extent")))
+}
+
+fn names_in(folder: &Path) -> Result<Vec<String>> {
+    let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+    empty_if_missing(folder, fs::read_dir(folder).and_then(|entries| entries.map(name).collect()))
+}
+
+/// A file of one line. A power cut before its sync leaves nothing, or zeros, and no process had started by then.
+fn read_note(path: &Path) -> Result<Option<String>> {
+    let bytes = empty_if_missing(path, fs::read(path))?;
+    Ok(Some(String::from_utf8_lossy(&bytes).trim_matches(['\0', '\n']).to_owned()).filter(|note| !note.is_empty()))
+}
+
+/// What cannot be read must not pass for empty.
+fn empty_if_missing<T>(path: &Path, outcome: io::Result<Vec<T>>) -> Result<Vec<T>> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        outcome => outcome.with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+fn write_durably(path: &Path, text: &str) -> Result<()> {
+    let write = || {
+        fs::write(path, text)?;
+        File::open(path)?.sync_all()?;
+        crate::sync_parent(path)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
