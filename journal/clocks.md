@@ -30,6 +30,10 @@ used to stop it. From the input alone, that case and a quiet night are the same.
 
 **Timestamps of 0.** Nexmark's tests give none, and all their events came out as `Future`. A timestamp of 0 or less now counts as none.
 
+**Two records were enough.** At first any leap was believed after `idle_after`. But a producer that writes microseconds for milliseconds spans a minute in 60 ms, and two of its
+records in a row made all others late for good. The old rule had stopped that. Now no timestamp counts as later than the year 2200, and a leap must be confirmed for a thousandth of its length. A fixed
+longest leap would have stalled for ever a partition whose first record came from a clock that was never set. As it is, that one waits about 20 days, unless other partitions move the watermark.
+
 **Rejected records and idleness.** A partition with only rejected records was never idle, and held the watermark for ever. We first made idleness
 ignore rejected records altogether. An older test failed: it expects a late record to wake an idle partition. It is right, since a producer that
 comes back sends its oldest records first. So a rejected record ends a silence, but does not keep a partition active.

@@ -35,3 +35,16 @@ A sink that is owed an epoch is waited for without limit. One that is owed none 
 A type with `serde(from = "u64")` has the shape `u64`, whatever it does with the bits. Comparing what made-up values turn into does not help: both versions
 write back what they read. So the tracer now compares the Rust type that was asked for with the one that described its parts. If they differ, the state needs a declared version, like one that packs
 itself into bytes. The price is that `serde(transparent)` looks the same. A change inside a type that has been vouched for still cannot be seen.
+
+## Two more, found by reading
+
+An export left out how far dropped sources had been read. If one came back in the new cluster, its records counted twice. And an upgrade that read a topic of an impossible name was accepted.
+
+## In the simulator
+
+Billing has fixed sources and one sink, and its oracle knows no other. So two seeds in five run a second job in the same pipeline, in event time, with sinks that insist on every promise of the `Sink` trait.
+They go through the same storms as billing does. Each program tells its sinks the watermark that was in force, so a model can say exactly what became of each record, even though idleness depends on timing.
+
+All seeds passed at once, which proves little. So the bugs above and those of [event time](clocks.md) were planted again, six in all, and each was caught within the first 17 seeds.
+
+Producers are forgotten before the storm, not in it. A retry of a first batch that outlasts the log's memory is stored twice, as in Kafka, and a jump of the clock can bring that about.

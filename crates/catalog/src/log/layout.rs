@@ -206,11 +206,9 @@ impl Command for CreateTopic {
     type Reply = Result<(), TopicRefusal>;
 
     fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
-        let is_plain = self.name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+        check_topic_name(&self.name)?;
         let total = log.partitions.len() + self.partitions as usize;
-        if !is_plain || self.name.len() > 249 || matches!(&*self.name, "" | "." | "..") {
-            return Err(TopicRefusal::BadName);
-        } else if log.layout.topics.contains_key(&self.name) {
+        if log.layout.topics.contains_key(&self.name) {
             return Err(TopicRefusal::Exists);
         } else if self.partitions == 0 || total > MOST_PARTITIONS {
             return Err(TopicRefusal::BadPartitionCount);
@@ -220,6 +218,12 @@ impl Command for CreateTopic {
         }
         Ok(())
     }
+}
+
+/// Refuses a name that no topic may have.
+pub fn check_topic_name(name: &str) -> Result<(), TopicRefusal> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    if is_plain && name.len() <= 249 && !matches!(name, "" | "." | "..") { Ok(()) } else { Err(TopicRefusal::BadName) }
 }
 
 /// Gives a topic more partitions.

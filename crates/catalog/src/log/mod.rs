@@ -28,7 +28,7 @@ pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use job_hold::{JOB_HOLD, NarrowJobHold};
 pub use layout::{
     AddPartitions, Broker, BrokerId, CreateTopic, Glance, Layout, LayoutVersion, PartitionId, SetFar, Survey, Topic,
-    TopicRefusal,
+    TopicRefusal, check_topic_name,
 };
 pub use producers::{NewProducer, ProducerId, Sequence};
 pub use retention::Retention;

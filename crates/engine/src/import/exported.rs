@@ -17,6 +17,9 @@ impl Import {
         let layout = self.dataflow.layout(&self.context.environment);
         origin.layout.admit(&layout, &BTreeSet::new()).context("this program cannot carry on from the savepoint")?;
         self.start.borrow_mut().clock = origin.clock.restaged(&origin.layout.stages, &layout.stages);
+        // Only an identity can show that a source which comes back here is the one that was dropped there.
+        let known = origin.former_sources.clone().into_iter().filter(|(_, (identity, _))| identity.is_some());
+        self.start.borrow_mut().former_sources = known.collect();
         for (name, offsets) in &origin.offsets {
             let identity = self.dataflow.outline.sources[name].identity().await;
             let identity = identity.with_context(|| format!("cannot open the source `{name}`"))?;

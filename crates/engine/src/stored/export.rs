@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::job::Epoch;
 
 use super::{Entry, Program, read_savepoint};
-use crate::checkpoint::{Identities, Manifest};
+use crate::checkpoint::{FormerSources, Identities, Manifest};
 use crate::layout::Layout;
 use crate::time::Position;
 use crate::{Environment, Job, Offsets};
@@ -27,6 +27,7 @@ pub struct Origin {
     /// The state holds the effect of every record before these, and of no other.
     pub offsets: Offsets,
     pub(crate) identities: Identities,
+    pub(crate) former_sources: FormerSources,
     pub(crate) layout: Layout,
     pub(crate) clock: Position,
 }
@@ -41,14 +42,8 @@ impl Export {
 
     /// What an import must know beside the entries.
     pub fn origin(&self) -> Origin {
-        let Manifest { epoch, offsets, identities, layout, clock, .. } = &self.manifest;
-        Origin {
-            epoch: *epoch,
-            offsets: offsets.clone(),
-            identities: identities.clone(),
-            layout: layout.clone(),
-            clock: *clock,
-        }
+        let Manifest { epoch, offsets, identities, former_sources, layout, clock, .. } = self.manifest.clone();
+        Origin { epoch, offsets, identities, former_sources, layout, clock }
     }
 
     /// The names of its states.

@@ -4,6 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use super::FURTHEST;
 
+/// A longer leap is less likely to be true, and does more harm if it is not. One of a day takes 86 s to be believed,
+/// and one of a year nine hours.
+const LEAP_PER_SPAN: i64 = 1000;
+
 /// One partition's progress. No machine's clock has a say in it.
 ///
 /// A record far ahead of those before it is a *leap*. Either time has passed in silence, or its producer's clock is
@@ -27,7 +31,7 @@ pub(super) struct Progress {
 pub(super) struct Limits {
     pub watermark: i64,
     pub most_ahead: i64,
-    /// How much event time the leaps must span.
+    /// How much event time the leaps must span at least.
     pub confirmation: i64,
 }
 
@@ -41,10 +45,9 @@ impl Progress {
     /// Notes a record that is in time.
     #[inline]
     pub fn note(&mut self, time: i64, timestamp: i64, limits: Limits) {
-        if self.is_leap(time, limits)
-            && let Some(first) = self.leap.take_if(|first| time - *first >= limits.confirmation)
-        {
-            (self.highest, self.is_active) = (first, true);
+        let span = |first: i64| limits.confirmation.max((first - self.known(limits)) / LEAP_PER_SPAN);
+        if let Some(first) = self.leap.filter(|&first| self.is_leap(time, limits) && time - first >= span(first)) {
+            (self.highest, self.leap, self.is_active) = (first, None, true);
         }
         if self.is_leap(time, limits) {
             self.leap = Some(self.leap.map_or(time, |first| first.min(time)));
@@ -55,8 +58,13 @@ impl Progress {
 
     #[inline]
     fn is_leap(&self, time: i64, limits: Limits) -> bool {
-        let known = self.highest.max(self.timestamp).max(limits.watermark);
+        let known = self.known(limits);
         time > known + limits.most_ahead && known > -FURTHEST
+    }
+
+    #[inline]
+    fn known(&self, limits: Limits) -> i64 {
+        self.highest.max(self.timestamp).max(limits.watermark)
     }
 }
 
@@ -78,6 +86,7 @@ mod tests {
         assert_eq!(highest(&[0, 101, 110], None), 0);
         assert_eq!(highest(&[0, 101, 111], None), 111);
         assert_eq!(highest(&[0, 900, 1, 910, 2, 920], None), 2);
+        assert_eq!(highest(&[0, 50_000, 50_049], None), 0);
         assert_eq!(highest(&[0, 9000, 500, 510], None), 510);
     }
 

@@ -18,6 +18,9 @@ use crate::dataflow::{Contents, Context, Durable, Entry, Input, Saved, Snapshot,
 use crate::layout::StateLayout;
 use crate::protocol::Stage;
 
+/// No record was written later than this. A timestamp that says so is in another unit, or is garbage.
+const YEAR_2200: i64 = 7_258_118_400_000;
+
 /// How a source's records move the job's *watermark*: the time before which no more records are expected.
 ///
 /// Each partition offers its highest event time, less the lateness. At each barrier the watermark moves to the
@@ -53,7 +56,7 @@ impl Watermarks {
     /// A record further ahead of its own [timestamp](Arrival) is [`Rejected::Future`]. The default is an hour.
     ///
     /// One that is this far ahead of all before it is counted, but may come from a wrong clock. It moves the watermark
-    /// only once its partition has had no other kind of record for this much event time, or for `idle_after` if less.
+    /// only once its partition has had no other kind of record for a while: see `docs/event-time.md`.
     pub fn most_ahead(self, most_ahead: Duration) -> Watermarks {
         Watermarks { most_ahead, ..self }
     }
@@ -127,10 +130,10 @@ impl<A: Into<Arrival> + 'static, T: 'static, E: 'static> Stream<(A, Result<(i64,
                 partitions.extend(run.take_if(|(current, _)| *current != partition));
                 let (_, progress) =
                     run.get_or_insert_with(|| (partition, partitions.get(&partition).copied().unwrap_or_default()));
-                let timestamp = |time: i64| wall_clock.or(timestamp_ms).unwrap_or(time).min(FURTHEST);
+                let timestamp = |time: i64| wall_clock.or(timestamp_ms).unwrap_or(time).min(YEAR_2200);
                 rejects.push(match record {
                     Ok((time, value)) if time < limits.watermark => Rejected::Late(time, value),
-                    Ok((time, value)) if time > FURTHEST.min(timestamp(time) + limits.most_ahead) => {
+                    Ok((time, value)) if time > (timestamp(time) + limits.most_ahead).min(FURTHEST) => {
                         Rejected::Future(time, value)
                     }
                     Ok((time, value)) => {

@@ -12,8 +12,8 @@ use weir_simulator::Simulation;
 use super::program::{MOST_AHEAD_MS, Program, Rules, TOPICS, WINDOW_MS};
 use crate::Cluster;
 
-/// What the clock of one broken producer always says. It lies centuries ahead.
-pub(super) const STUCK_CLOCK_MS: i64 = 1 << 44;
+/// What the clock of one broken producer always says. It lies decades ahead.
+pub(super) const STUCK_CLOCK_MS: i64 = 1 << 42;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Event {

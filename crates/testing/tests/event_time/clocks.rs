@@ -62,9 +62,24 @@ fn time_goes_on_after_a_long_silence_and_no_record_is_lost() {
         }
         cluster.commit().await;
         cluster.crash_a_machine();
-        send_at(cluster, morning + 10_000).await;
+        send_at(cluster, morning + 45_000).await;
         cluster.simulation().sleep(40 * SECOND).await;
         let expected = [evening, morning, morning + 5000].map(|time| format!("1 from {time}"));
         assert_eq!(cluster.rows("lines").await, expected);
+    });
+}
+
+#[test]
+fn a_burst_from_a_clock_that_is_years_ahead_or_counts_microseconds_moves_nothing() {
+    run_with(settings(), counting(10 * SECOND), async |cluster| {
+        let start = start_of(cluster);
+        send_at(cluster, start).await;
+        for time in [start + 70 * YEAR_MS, start + 70 * YEAR_MS + HOUR_MS, 1000 * start, 1000 * (start + 1000)] {
+            send_at(cluster, time).await;
+        }
+        cluster.simulation().sleep(60 * SECOND).await;
+        send_at(cluster, start + 1000).await;
+        let rejected = [start, start + 1000].map(|time| format!("future {}", 1000 * time));
+        assert_eq!(cluster.rows("lines").await, [&[format!("1 from {start}")], &rejected[..]].concat());
     });
 }

@@ -16,7 +16,7 @@ use weir_engine::stored::{Export, Origin};
 use weir_kafka::Client;
 use weir_testing::{TestCluster, run, run_with};
 
-use crate::job::{Counted, NUMBERS, count, number, send_round};
+use crate::job::{Counted, NUMBERS, count, number, send_round, settle};
 
 type Numbers = Topic<fn(Record<'_>) -> u64>;
 /// Each entry comes with the name of its state.
@@ -103,5 +103,37 @@ fn the_same_input_carries_on_at_the_savepoint_and_another_is_refused() {
         expected.sort();
         assert_eq!(cluster.rows("counts").await, expected);
         assert_eq!(cluster.look_up("count/squares", "7", None).await.unwrap().states[0].entries.len(), 2);
+    });
+}
+
+#[test]
+fn a_source_that_was_dropped_before_the_export_is_not_read_twice_when_it_comes_back() {
+    fn idle(pipeline: &Pipeline) {
+        let rows = count(weir::log::read(pipeline, "nothing", number)).into_stream();
+        rows.map(|(number, count)| Counted(number, count, [0; 2])).write_to(Ledger::new(pipeline).table());
+    }
+    let exported = Rc::new(RefCell::new(None));
+    let slot = exported.clone();
+    run(reading("old"), async move |cluster| {
+        send_round(cluster).await;
+        cluster.commit().await;
+        cluster.upgrade(idle, &["numbers"]).await.unwrap();
+        settle(cluster).await;
+        slot.replace(Some(export(cluster).await.unwrap()));
+    });
+    let settings =
+        Settings { partitions: 4, interval: Duration::from_secs(1), awaits_import: true, ..Settings::default() };
+    run_with(settings, idle, async move |cluster| {
+        let (origin, entries) = exported.take().unwrap();
+        let fill = async |import: &Import| {
+            import.carry_on_from(&origin, true).await?;
+            entries.iter().try_for_each(|(state, entry)| import.load(state, postcard::from_bytes(entry)?))
+        };
+        let (share, _holds) = build_share(&cluster.tool(), &Job::new(idle), (0, 1), |_| (), fill).await.unwrap();
+        publish(&cluster.tool(), [share]).await.unwrap();
+        send_round(cluster).await;
+        send_round(cluster).await;
+        cluster.upgrade(reading("old"), &["nothing"]).await.unwrap();
+        assert_eq!(cluster.rows("counts").await.len() as u64, NUMBERS, "only the second round is new");
     });
 }

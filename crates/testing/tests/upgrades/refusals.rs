@@ -139,6 +139,18 @@ fn a_table_that_the_ledger_would_not_take_is_refused() {
 }
 
 #[test]
+fn a_topic_that_the_log_would_not_create_is_refused() {
+    let misnamed = |pipeline: &Pipeline| {
+        version(0)(pipeline);
+        drop(weir::log::read(pipeline, "page views", |_| ()));
+    };
+    run(version(0), async move |cluster| {
+        cluster.commit().await;
+        refuse(cluster, misnamed, "a topic's name must be").await;
+    });
+}
+
+#[test]
 fn a_type_that_packs_itself_needs_a_declared_version() {
     run(noting::<Bytes>("packed", None), async |cluster| {
         cluster.commit().await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use async_trait::async_trait;
-use weir_catalog::log::JOB_HOLD;
+use weir_catalog::log::{JOB_HOLD, check_topic_name};
 use weir_engine::Partitions;
 use weir_kafka::{Client, Error, LeaderEpoch, OutsideKafka, Position, TopicId, TopicPartition};
 use weir_runtime::Host;
@@ -134,6 +134,7 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
 
     async fn identity(&self) -> anyhow::Result<Option<String>> {
         if let Home::BuiltIn { .. } = self.home {
+            check_topic_name(&self.name)?;
             return Ok(self.built_in_identity());
         }
         let metadata = self.ask(self.client.metadata(&[&self.name])).await?;
