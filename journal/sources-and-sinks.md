@@ -48,3 +48,6 @@ They go through the same storms as billing does. Each program tells its sinks th
 All seeds passed at once, which proves little. So the bugs above and those of [event time](clocks.md) were planted again, six in all, and each was caught within the first 17 seeds.
 
 Producers are forgotten before the storm, not in it. A retry of a first batch that outlasts the log's memory is stored twice, as in Kafka, and a jump of the clock can bring that about.
+
+Seed 1366 then found something else. A record was stored and its answer lost, the limit on a record's size was lowered, and the retry was refused as too large. Our producer reported a refusal, though the record was in the log. It now
+reports an unknown outcome if any earlier attempt is unaccounted for. Other clients still see the refusal, as they do with Kafka.

@@ -142,7 +142,9 @@ impl Lane<'_> {
                 Err(error) if error.is_retriable() => outcome = Err(error),
                 Err(error) => {
                     outcome = Err(Error::unanswered(&error));
-                    self.shared.abandon(index, error);
+                    // The refusal speaks only of this attempt. An earlier one may have met other limits.
+                    let is_certain = queue().was_sent_once();
+                    self.shared.abandon(index, if is_certain { error } else { Error::unanswered(error) });
                 }
             }
         }

@@ -81,6 +81,11 @@ impl Queue {
         self.sealed[0].open_attempts -= 1;
     }
 
+    /// Whether no attempt of the oldest batch but the latest can have been stored.
+    pub fn was_sent_once(&self) -> bool {
+        self.sealed[0].open_attempts == 1
+    }
+
     /// Numbers the sealed batches afresh, for a log that has forgotten the producer. Says no if that could store one twice.
     #[must_use]
     pub fn resequence(&mut self) -> bool {

@@ -1,3 +1,4 @@
+use weir_catalog::settings::{ChangeSettings, ReadSettings};
 use weir_kafka::{Consumer, ConsumerSettings, ErrorCode, Position, Producer, ProducerSettings, Sequence};
 use weir_simulator::{Simulation, check_seeds, try_simulate};
 
@@ -126,5 +127,26 @@ fn a_record_gets_through_soon_after_any_machine_falls_silent() {
         round_trip().await;
         simulation.pick(&world.cluster.machines).cut_power();
         simulation.within(seconds(10), "a record for each partition", round_trip()).await;
+    });
+}
+
+#[test]
+fn a_retry_that_a_lowered_limit_refuses_is_not_reported_as_never_stored() {
+    check_seeds(0..2, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let producer = Producer::new(&world.client, ProducerSettings::default(), &[TOPIC], |_| {}).await.unwrap();
+        let brokers = world.brokers.processes().to_vec();
+        simulation.at_crash_point("log-after-sequencing", move |_| brokers.iter().for_each(|broker| broker.stop()));
+        producer.send(producer.topic(TOPIC).unwrap(), 0, None, Some(&[b'x'; 9000]), 0).await;
+        simulation.sleep(seconds(3)).await;
+
+        let from = world.cluster.query(ReadSettings).await.unwrap();
+        let mut to = from.clone();
+        to.log_limits.max_record_bytes = 8000;
+        world.cluster.meta.execute(ChangeSettings { from, to, fits: None }).await.unwrap();
+        world.brokers.processes().iter().for_each(|broker| broker.start());
+        let outcome = producer.flush().await;
+        assert_eq!(world.values().await.len(), 1);
+        assert!(matches!(outcome, Err(weir_kafka::Error::Unanswered(_))), "{outcome:?}");
     });
 }
