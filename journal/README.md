@@ -47,6 +47,7 @@ ones to quote.
 | [settings](settings.md) | one home for all that processes must agree on, and what a file may still say |
 | [changing-shape](changing-shape.md) | rescaling, draining and restarting, with no step to resume |
 | [monitoring](monitoring.md) | logins at the console, what a scrape costs, and what trying the runbook showed |
+| [evidence-of-health](evidence-of-health.md) | why finding nothing wrong was not enough to call a job well |
 | [console](console.md) | telling a slow worker from its victims, and lag that includes the log |
 | [logins](logins.md) | users in a file, one SCRAM for two ports, and room that a flood cannot take |
 | [transport](transport.md) | mutual TLS inside the `Host`, and handshakes that cost ten times our guess |

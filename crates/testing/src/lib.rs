@@ -35,7 +35,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir::{Epoch, Job, Launch, Pipeline, Settings};
-use weir_catalog::job::CurrentCoordinator;
+use weir_catalog::job::{CurrentCoordinator, ReadDiary};
 pub use weir_catalog::log::Retention;
 use weir_catalog::sessions::Role;
 use weir_engine::report::{JobReport, inspect};
@@ -54,6 +54,9 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(100);
 
 /// Runs `test` against a new cluster of five machines with one worker each, which runs the job `lay_out`.
+///
+/// # Panics
+/// If the job's own code has failed, even if it went on afterwards, unless the test [expects that](TestCluster::expect_failures).
 pub fn run(lay_out: impl Fn(&Pipeline) + 'static, test: impl AsyncFnOnce(&TestCluster) + 'static) {
     run_with(usual_settings(), lay_out, test);
 }
@@ -93,7 +96,9 @@ pub fn run_with_retention(
     test: impl AsyncFnOnce(&TestCluster) + 'static,
 ) {
     weir_simulator::simulate(0, async move |simulation| {
-        test(&TestCluster::start(simulation, settings, retention, Job::new(lay_out)).await).await;
+        let cluster = TestCluster::start(simulation, settings, retention, Job::new(lay_out)).await;
+        test(&cluster).await;
+        cluster.assert_job_has_not_failed().await;
     });
 }
 
@@ -110,6 +115,7 @@ pub struct TestCluster {
     /// For each topic and partition, the offset after the last record that was sent.
     sent: Rc<RefCell<BTreeMap<(String, i64), i64>>>,
     crashes: Cell<usize>,
+    expects_failures: Cell<bool>,
 }
 
 impl TestCluster {
@@ -132,6 +138,7 @@ impl TestCluster {
             timestamp_ms: Cell::new(None),
             sent: Rc::default(),
             crashes: Cell::new(0),
+            expects_failures: Cell::new(false),
             simulation,
             base,
             brokers,
@@ -177,7 +184,8 @@ impl TestCluster {
     /// Waits for an epoch that covers all that was sent, and gives its number.
     ///
     /// # Panics
-    /// If there is none within a simulated minute. The message says what holds the job up.
+    /// If there is none within a simulated minute. The message says what holds the job up. Or if the job has failed by
+    /// its own fault: a job can commit between two failures, and still never write what it should.
     pub async fn commit(&self) -> Epoch {
         self.covering_snapshot().await.epoch()
     }
@@ -207,6 +215,11 @@ impl TestCluster {
         machine.cut_power();
         let outage = self.simulation.host().sleep(Duration::from_secs(5));
         self.simulation.host().spawn(async move { (outage.await, machine.start()) }).detach();
+    }
+
+    /// Lets the job's own code fail without failing the test. [`TestCluster::report`] lists the failures.
+    pub fn expect_failures(&self) {
+        self.expects_failures.set(true);
     }
 
     /// What the coordinator says of the job, if one leads.
@@ -254,8 +267,28 @@ impl TestCluster {
             }
         };
         match self.simulation.host().timeout(PATIENCE, covering).await {
-            Ok(snapshot) => snapshot,
+            Ok(snapshot) => {
+                self.assert_job_has_not_failed().await;
+                snapshot
+            }
             Err(_) => panic!("no epoch covers the input: {:?}", self.report().await.and_then(|report| report.problem)),
+        }
+    }
+
+    async fn assert_job_has_not_failed(&self) {
+        if self.expects_failures.get() {
+            return;
+        }
+        let recoveries = async {
+            match self.report().await {
+                Some(report) => report.recoveries,
+                None => self.base.query(ReadDiary).await.recoveries,
+            }
+        };
+        // A test may end with the voters out of reach.
+        let recoveries = self.simulation.host().timeout(PATIENCE, recoveries).await.unwrap_or_default();
+        if let Some(failure) = recoveries.iter().find(|it| it.failed_release.is_some()) {
+            panic!("the job has failed: {}", failure.cause);
         }
     }
 

@@ -108,6 +108,7 @@ fn a_panic_commits_nothing_names_its_operator_and_is_retried_with_back_off() {
         Ok(())
     });
     run(counting_as(|| "count", hook), async move |cluster| {
+        cluster.expect_failures();
         cluster.commit().await;
         send_round(cluster).await;
         let problem = stuck_on(cluster).await;
@@ -125,6 +126,7 @@ fn writing_before_a_cold_read_fails_the_job_rather_than_counting_twice() {
         Ok(())
     });
     run(counting_as(|| "count", hook), async |cluster| {
+        cluster.expect_failures();
         send_round(cluster).await;
         cluster.commit().await;
         restart_workers(cluster);
@@ -162,6 +164,7 @@ fn a_worker_of_another_build_cannot_drop_its_share_of_the_state() {
         if is_new { new_build(pipeline) } else { old_build(pipeline) }
     };
     run(mixed, async move |cluster| {
+        cluster.expect_failures();
         send_round(cluster).await;
         cluster.commit().await;
         name.set("tally");

@@ -149,6 +149,7 @@ fn a_new_job_never_checkpoints_offsets_that_expired_before_it_held_them() {
 #[test]
 fn a_job_whose_hold_was_lifted_by_hand_stops_rather_than_skip_records() {
     run_with_retention(settings(), RETENTION, copying, async |cluster| {
+        cluster.expect_failures();
         send(cluster, 0..10).await;
         cluster.commit().await;
         processes(cluster, "worker").iter().for_each(Process::stop);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::ReleaseId;
 use crate::{Catalog, Command, Context, Query};
 
 /// How the job has fared.
@@ -25,6 +26,8 @@ pub struct Recovery {
     pub cause: String,
     /// Whether something went wrong, rather than changed.
     pub is_failure: bool,
+    /// The release of the job, if its own code or data failed and not a machine. It is then likely to fail again.
+    pub failed_release: Option<ReleaseId>,
     /// Whether an operator asked for it, so that it came right after a commit.
     pub is_planned: bool,
     /// How long it was until all workers ran again, if they did.

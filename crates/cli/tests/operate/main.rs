@@ -7,6 +7,7 @@ mod command;
 mod console;
 mod doors;
 mod folders;
+mod health;
 mod http;
 #[path = "../jars/mod.rs"]
 mod jars;

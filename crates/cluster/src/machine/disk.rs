@@ -16,6 +16,10 @@ const TIME_BETWEEN_TRIALS: Duration = Duration::from_secs(1);
 const TRIALS: usize = 3;
 /// A write that has not returned after this long counts by itself.
 const STUCK: Duration = Duration::from_secs(3);
+/// Below this, a store takes no new copies, or soon will not.
+const FULL_BYTES: u64 = 256 << 20;
+/// A trial says nothing of the disk after this long.
+const STALE: Duration = Duration::from_secs(60);
 
 /// The file system that holds a machine's folder.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -26,6 +30,12 @@ pub struct DiskReading {
     pub free_bytes: u64,
     /// How long a small synced write takes. Unknown until the machine has been asked a few times.
     pub sync_time: Option<Duration>,
+}
+
+impl DiskReading {
+    pub(crate) fn is_full(&self) -> bool {
+        self.free_bytes < FULL_BYTES
+    }
 }
 
 /// Tries a write when it is asked, and never otherwise.
@@ -40,6 +50,9 @@ impl DiskGauge {
     /// Does not wait for the write that it starts.
     pub async fn read(self: &Rc<Self>, host: &Host, dir: &Path) -> io::Result<DiskReading> {
         if self.trying_since.get().is_none() && host.now() >= self.next_trial.get() {
+            if host.now() - self.next_trial.get() > STALE {
+                self.times.take();
+            }
             self.trying_since.set(Some(host.now()));
             host.spawn(self.clone().try_writing(host.clone())).detach();
         }

@@ -4,7 +4,6 @@ use std::cell::{Cell, RefCell};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
-use futures::future::join_all;
 use tokio::sync::Semaphore;
 use weir_catalog::ledger::{Head, SurveyWaiting, Waiting};
 use weir_catalog::plan::Plan;
@@ -15,7 +14,7 @@ use super::disk::{DiskGauge, DiskReading};
 use super::gauge::{Gauge, Reading};
 use super::{Launcher, Programs};
 use crate::process::ProcessTable;
-use crate::status::{PROBE_PATIENCE, QUORUM_PATIENCE};
+use crate::status::QUORUM_PATIENCE;
 use crate::{Config, Machine, Overview, Peers, Process, Role, Status};
 
 /// Where a console lists its machine's processes, for the status reports of others.
@@ -113,13 +112,11 @@ impl Site {
         Status::gather(&self.host, &self.config(), self.processes()).await
     }
 
-    /// The status, with every machine's disk, and what it all comes to.
+    /// The status as the console shows it.
     pub async fn overview(&self) -> Overview {
-        let config = self.config();
-        let ask = async |machine| self.host.timeout(PROBE_PATIENCE, self.peers.get(machine, DISK_PATH)).await.ok()?;
-        let (mut status, disks) = tokio::join!(self.status(), join_all(config.machines.iter().map(ask)));
+        let mut status = self.status().await;
         status.diary.covers_ms = status.diary.covers_ms.or(self.covers_ms.get());
-        let overview = Overview::new(&config, &status, &disks, self.host.wall_clock_ms());
+        let overview = Overview::new(&self.config(), &status, self.host.wall_clock_ms());
         self.covers_ms.set(overview.lag.map(|lag| overview.at_ms - lag.as_millis() as i64));
         overview
     }

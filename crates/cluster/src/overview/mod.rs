@@ -64,7 +64,9 @@ pub struct MachineOverview {
     pub console: String,
     /// What it should run, besides workers.
     pub roles: Vec<Role>,
-    /// Those of them in which it leads.
+    /// How many workers it should run.
+    pub workers: u16,
+    /// Those of its roles in which it leads.
     pub leads: Vec<Role>,
     /// Whether its own process answers.
     pub is_up: bool,
@@ -75,15 +77,14 @@ pub struct MachineOverview {
 }
 
 impl Overview {
-    /// Sums up `status` at `at_ms`. `disks` are in the order of the machines, and may be left out.
-    pub(crate) fn new(config: &Config, status: &Status, disks: &[Option<DiskReading>], at_ms: i64) -> Overview {
+    /// Sums up `status` at `at_ms`.
+    pub(crate) fn new(config: &Config, status: &Status, at_ms: i64) -> Overview {
         let mut job = status.job.clone();
         let recoveries = job.as_mut().map(|job| {
             job.checkpoints.drain(..job.checkpoints.len().saturating_sub(SHOWN_CHECKPOINTS));
             std::mem::take(&mut job.recoveries)
         });
         let age = |covers_ms: i64| Duration::from_millis(at_ms.saturating_sub(covers_ms).max(0) as u64);
-        let disks = disks.iter().copied().chain(std::iter::repeat(None));
         let mut overview = Overview {
             health: Diagnosis::default(),
             at_ms,
@@ -98,12 +99,7 @@ impl Overview {
             full_stores: status.stores.as_ref().map_or(0, |stores| stores.full_stores),
             catching_up: status.catching_up,
             problems: status.problems.clone(),
-            machines: config
-                .machines
-                .iter()
-                .zip(disks)
-                .map(|(it, disk)| MachineOverview::new(it, status, disk))
-                .collect(),
+            machines: config.machines.iter().map(|it| MachineOverview::new(it, status)).collect(),
             recoveries: recoveries.unwrap_or_else(|| status.diary.recoveries.clone()),
             job,
         };
@@ -113,16 +109,17 @@ impl Overview {
 }
 
 impl MachineOverview {
-    fn new(machine: &Machine, status: &Status, disk: Option<DiskReading>) -> MachineOverview {
+    fn new(machine: &Machine, status: &Status) -> MachineOverview {
         let own = || status.processes.iter().filter(|process| process.machine == machine.name);
         MachineOverview {
             name: machine.name.clone(),
             console: machine.address(Role::Machine).to_string(),
             roles: machine.roles.clone(),
+            workers: machine.workers,
             leads: own().filter(|process| process.leader).map(|process| process.role).collect(),
             is_up: own().next().is_some_and(|process| !process.paused),
             problems: status.ailments.get(&machine.name).cloned().unwrap_or_default(),
-            disk,
+            disk: status.disks.get(&machine.name).copied(),
         }
     }
 }

@@ -2,27 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::join_all;
-use weir_runtime::Host;
-
-use super::PROBE_PATIENCE;
-use crate::machine::FILE_PATH;
-use crate::{Machine, Peers, Process};
-
-/// One problem for each thing that files say in vain. Only the machines that are awake are asked.
-pub(super) async fn stale_files(
-    host: &Host,
-    peers: &Peers,
-    machines: impl Iterator<Item = (&Machine, &Vec<Process>)>,
-) -> Vec<String> {
-    let awake = machines.filter(|(_, processes)| processes.first().is_some_and(|process| !process.paused));
-    let answers = join_all(awake.map(async |(machine, _)| {
-        let parts = host.timeout(PROBE_PATIENCE, peers.get::<Vec<String>>(machine, FILE_PATH)).await;
-        (&*machine.name, parts.ok().flatten().unwrap_or_default())
-    }));
+/// One problem for each thing that files say in vain. `files` has what each machine says of its own.
+pub(super) fn stale_files(files: &BTreeMap<String, Vec<String>>) -> Vec<String> {
     let mut machines_by_file = BTreeMap::<_, Vec<_>>::new();
-    for (name, parts) in answers.await.into_iter().filter(|(_, parts)| !parts.is_empty()) {
-        machines_by_file.entry(parts.join("; it ")).or_default().push(name);
+    for (name, parts) in files.iter().filter(|(_, parts)| !parts.is_empty()) {
+        machines_by_file.entry(parts.join("; it ")).or_default().push(name.as_str());
     }
     let describe = |(parts, names): (String, Vec<&str>)| {
         format!(

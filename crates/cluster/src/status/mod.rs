@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use weir_catalog::extents::Health;
 use weir_catalog::job::{Diary, ImportProgress};
 use weir_engine::report::{JobReport, inspect};
@@ -19,7 +20,7 @@ use weir_runtime::{Address, Host};
 use self::catalog::read_catalog;
 use self::files::stale_files;
 use self::problems::{explain_no_quorum, explain_waiting};
-use crate::machine::PROCESSES_PATH;
+use crate::machine::{DISK_PATH, DiskReading, FILE_PATH, PROCESSES_PATH};
 use crate::{Config, Diagnosis, Machine, Overview, Peers, Process, Role};
 
 /// How long a process may take to say how it is.
@@ -31,7 +32,7 @@ pub(crate) const SLOW_CHECKPOINT: &str = "A checkpoint is slow";
 /// A report on a cluster. Its `Display` is a table, and its JSON is what `weir status --json` prints.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
-    /// What all the rest comes to. The console's knows the disks too.
+    /// What all the rest comes to.
     pub health: Diagnosis,
     /// The log's brokers, or those of the Apache Kafka that stands in for it.
     #[serde(serialize_with = "show::as_one_string")]
@@ -59,6 +60,9 @@ pub struct Status {
     /// What is amiss on each machine with a process that is not doing its work.
     #[serde(skip)]
     pub(crate) ailments: BTreeMap<String, Vec<String>>,
+    /// Those of the machines that said.
+    #[serde(skip)]
+    pub(crate) disks: BTreeMap<String, DiskReading>,
     #[serde(skip)]
     pub(crate) stores: Option<Health>,
     #[serde(skip)]
@@ -120,7 +124,10 @@ impl Status {
             None => processes_of(host, &peers, machine, &known).await,
         }))
         .await;
-        let stale_files = stale_files(host, &peers, config.machines.iter().zip(&lists)).await;
+        let is_awake = |list: &Vec<Process>| list.first().is_some_and(|process| !process.paused);
+        let awake = Vec::from_iter(config.machines.iter().zip(&lists).filter(|(_, it)| is_awake(it)).map(|it| it.0));
+        let (files, disks) =
+            tokio::join!(ask_each(host, &peers, &awake, FILE_PATH), ask_each(host, &peers, &awake, DISK_PATH));
         let job = job.and_then(|(machine, report)| Some((config.machine(&machine.name).ok()?, report)));
         let job = if job.is_none() && has_new_coordinator(config, &asked) {
             ask_coordinators(host, config).await
@@ -128,9 +135,7 @@ impl Status {
             job
         };
 
-        let is_awake = |list: &Vec<Process>| list.first().is_some_and(|process| !process.paused);
-        let console =
-            config.machines[lists.iter().position(is_awake).unwrap_or(0)].console_url(host.credentials().is_some());
+        let console = awake.first().copied().unwrap_or(&config.machines[0]).console_url(host.credentials().is_some());
         let mut status = Status {
             kafka: match &config.connections.kafka {
                 Some(kafka) => kafka.brokers.clone(),
@@ -148,6 +153,7 @@ impl Status {
                 && catalog.as_ref().is_some_and(|it| it.import != ImportProgress::Over),
             problems: problem.into_iter().chain(host.credentials().and_then(|it| it.warning())).collect(),
             processes: lists.concat(),
+            disks,
             stores: catalog.as_ref().map(|catalog| catalog.stores.clone()),
             diary: catalog.as_ref().map(|catalog| catalog.diary.clone()).unwrap_or_default(),
             ..Status::default()
@@ -164,7 +170,7 @@ impl Status {
             }
             status.examine_stores(&catalog.stores);
         }
-        status.problems.extend(stale_files);
+        status.problems.extend(stale_files(&files));
         if status.awaits_import {
             status.problems.extend(catalog.as_ref().map(|catalog| explain_waiting(&catalog.import)));
         } else if config.workers() > 0 {
@@ -175,7 +181,7 @@ impl Status {
                 status.epoch = recovered.map(|job| job.committed.0);
             }
         }
-        status.health = Overview::new(config, &status, &[], host.wall_clock_ms()).health;
+        status.health = Overview::new(config, &status, host.wall_clock_ms()).health;
         status
     }
 
@@ -204,6 +210,19 @@ pub(crate) async fn ask_coordinators<'a>(host: &Host, config: &'a Config) -> Opt
     };
     let reports = join_all(config.machines_with(Role::Coordinator).map(ask)).await;
     reports.into_iter().flatten().max_by_key(|(_, report)| report.generation)
+}
+
+/// The page at `path` of each of `machines` that answers, by name.
+async fn ask_each<T: DeserializeOwned>(
+    host: &Host,
+    peers: &Peers,
+    machines: &[&Machine],
+    path: &str,
+) -> BTreeMap<String, T> {
+    let ask = async |machine: &&Machine| {
+        Some((machine.name.clone(), host.timeout(PROBE_PATIENCE, peers.get(machine, path)).await.ok()??))
+    };
+    join_all(machines.iter().map(ask)).await.into_iter().flatten().collect()
 }
 
 async fn processes_of(host: &Host, peers: &Peers, machine: &Machine, known: &[Process]) -> Vec<Process> {

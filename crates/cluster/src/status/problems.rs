@@ -43,6 +43,8 @@ impl Status {
     pub(super) fn examine_stores(&mut self, health: &Health) {
         let stores = self.processes.iter().filter(|process| process.role == Role::Store && !process.paused);
         self.unready_stores = stores.count().saturating_sub(health.ready_stores);
+        let full = self.disks.iter().filter(|(_, disk)| disk.is_full());
+        self.problems.extend(full.map(|(name, _)| format!("The disk of {name} is full.")));
         let counts = [
             (self.unready_stores, "stores have not yet checked their disks."),
             (health.full_stores, "stores are out of space: free some, or shorten `retention`."),

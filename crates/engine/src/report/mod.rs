@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 pub use weir_catalog::job::Recovery as RecoveryReport;
-use weir_catalog::job::{Epoch, Generation};
+use weir_catalog::job::{Epoch, Generation, ReleaseId};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::rpc::{self, Realm};
 use weir_runtime::{Address, Host};
@@ -21,6 +21,8 @@ pub use self::flow::{Counts, Graph, HotKey, Lag, Load, Part, PartKind, StageRepo
 pub struct JobReport {
     /// The generation that is running, or that ran last.
     pub generation: Generation,
+    /// The release of the job's program and settings that the coordinator runs.
+    pub release: ReleaseId,
     /// The newest epoch that readers can see.
     pub committed: Epoch,
     /// How far event time has come, in milliseconds since 1970, if the job is running and has a watermark.

@@ -206,6 +206,7 @@ fn a_job_that_would_drop_late_records_or_never_fire_is_refused() {
             }
         };
         run_with(settings(), on_workers, async move |cluster| {
+            cluster.expect_failures();
             cluster.simulation().sleep(10 * SECOND).await;
             let problem = cluster.report().await.and_then(|report| report.problem).unwrap_or_default();
             assert!(problem.contains(complaint), "{problem}");

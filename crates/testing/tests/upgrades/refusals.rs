@@ -234,6 +234,7 @@ fn a_plain_restart_with_other_types_stops_the_job_until_the_old_ones_are_back() 
 fn a_program_that_keeps_failing_can_be_replaced() {
     let broken = with(|_, counts| counts.map_values(|count| if count == 2 { panic!("a bug") } else { count }));
     run(broken, async |cluster| {
+        cluster.expect_failures();
         send_round(cluster).await;
         cluster.commit().await;
         send_round(cluster).await;

@@ -118,6 +118,7 @@ fn going_back_clears_a_sink_that_never_got_an_epoch() {
 fn a_program_that_drops_the_ledger_and_never_works_loses_nothing() {
     let broken = |pipeline: &Pipeline| drop(note::<u8, i64>(counts(pipeline).map_values(|_| panic!("a bug")), "new"));
     run(version(0), async move |cluster| {
+        cluster.expect_failures();
         count_a_round(cluster).await;
         let all = cluster.machines().iter().flat_map(|machine| machine.processes());
         let workers: Vec<_> = all.filter(|process| process.name().starts_with("worker")).collect();

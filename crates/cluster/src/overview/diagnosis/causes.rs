@@ -10,13 +10,13 @@ use crate::{MachineOverview, Role};
 /// For this long, a restart may be why the job is behind.
 const RECENTLY_MS: i64 = 60_000;
 /// Restarts this close together have one cause, which the one that was a failure names best.
-const INCIDENT_MS: i64 = 15_000;
+pub(super) const INCIDENT_MS: i64 = 15_000;
 const SLOW_SYNC_SECONDS: f64 = 0.2;
-/// Below this, a store takes no new copies, or soon will not.
-const FULL_BYTES: u64 = 256 << 20;
 const LEAST_FREE_SHARE: f64 = 0.02;
 
 const START_MACHINES: &str = "Start the machines that are down. No committed data is lost while they keep their disks.";
+pub(super) const CHECK_RECOVERIES: &str =
+    "Look at the machine that the recoveries name, and drain it if it keeps dropping out.";
 const FREE_SPACE: &str =
     "Free some space, shorten `retention`, or add a machine. Delete nothing in a machine's folder.";
 
@@ -99,7 +99,7 @@ pub(super) fn repeated_failures(overview: &Overview) -> Option<Finding> {
     let failures: Vec<_> = recent_recoveries(overview).filter(|recovery| recovery.is_failure).collect();
     let last = failures.last().filter(|_| failures.len() >= 3)?;
     let clause = format!("the job has failed {} times in a minute, most recently: {}", failures.len(), last.cause);
-    Finding::new(clause, "Look at the machine that the recoveries name, and drain it if it keeps dropping out.")
+    Finding::new(clause, CHECK_RECOVERIES)
 }
 
 pub(super) fn recent_recovery(overview: &Overview) -> Option<Finding> {
@@ -107,7 +107,7 @@ pub(super) fn recent_recovery(overview: &Overview) -> Option<Finding> {
     (!has_caught_up_since(overview, latest_ms)).then_some(())?;
     let incident = recent_recoveries(overview).filter(|recovery| latest_ms - recovery.began_at_ms <= INCIDENT_MS);
     let last = incident.max_by_key(|recovery| (recovery.is_failure, recovery.began_at_ms))?;
-    let ago = show(Duration::from_secs(overview.at_ms.abs_diff(last.began_at_ms).div_ceil(1000)));
+    let ago = since(overview, last);
     let clause = format!("the job is catching up after it began again {ago} ago: {}", last.cause);
     Finding::new(clause, "There is nothing to do if the lag is falling.")
 }
@@ -116,6 +116,18 @@ pub(super) fn silent_sources(overview: &Overview) -> Option<Finding> {
     let silence = Some(overview.job.as_ref()?.lag.sources_silent_for).filter(|silence| *silence > overview.promise)?;
     let clause = format!("the job's input has not answered for {}", show(silence));
     Finding::new(clause, "Look at the brokers of the log, and at the links to them.")
+}
+
+/// Epochs commit and no worker has anything to read, yet the input has more.
+pub(super) fn withheld_input(overview: &Overview) -> Option<Finding> {
+    let job = overview.job.as_ref()?;
+    let is_committing = overview.at_ms - job.checkpoints.back()?.committed_at_ms <= overview.promise.as_millis() as i64;
+    let is_idle = job.workers.iter().all(|worker| worker.backlog == Some(0));
+    let records = Some(job.lag.uncommitted_records).filter(|records| *records > 0)?;
+    (is_committing && is_idle && overview.lag > Some(overview.promise)).then_some(())?;
+    let advice = "An open Kafka transaction holds back all that follows it. Find its producer with Kafka's tool \
+                  kafka-transactions.sh, and have it commit or abort.";
+    Finding::new(format!("{records} records wait in the input, though every worker has read all that it may"), advice)
 }
 
 pub(super) fn slow_checkpoint(overview: &Overview) -> Option<Finding> {
@@ -176,6 +188,10 @@ pub(super) fn backlog(overview: &Overview) -> Finding {
     }
 }
 
+pub(super) fn since(overview: &Overview, recovery: &RecoveryReport) -> String {
+    show(Duration::from_secs(overview.at_ms.abs_diff(recovery.began_at_ms).div_ceil(1000)))
+}
+
 fn recent_recoveries(overview: &Overview) -> impl Iterator<Item = &RecoveryReport> {
     overview.recoveries.iter().filter(|recovery| overview.at_ms - recovery.began_at_ms < RECENTLY_MS)
 }
@@ -187,12 +203,12 @@ fn has_caught_up_since(overview: &Overview, since_ms: i64) -> bool {
     later.filter(|it| it.committed_at_ms - it.covers_ms <= half_promise_ms).count() >= 3
 }
 
-fn names(overview: &Overview, is_meant: impl Fn(&MachineOverview) -> bool) -> Vec<&str> {
+pub(super) fn names(overview: &Overview, is_meant: impl Fn(&MachineOverview) -> bool) -> Vec<&str> {
     overview.machines.iter().filter(|machine| is_meant(machine)).map(|machine| machine.name.as_str()).collect()
 }
 
 fn is_full(machine: &MachineOverview) -> bool {
-    machine.disk.is_some_and(|disk| disk.free_bytes < FULL_BYTES)
+    machine.disk.is_some_and(|disk| disk.is_full())
 }
 
 fn are_down(names: &[&str]) -> String {

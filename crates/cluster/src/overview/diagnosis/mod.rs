@@ -1,6 +1,7 @@
 //! One sentence on how a cluster is: whether its output is on time, and the one likeliest cause if anything is wrong.
 
 mod causes;
+mod evidence;
 #[cfg(test)]
 mod tests;
 mod workers;
@@ -28,7 +29,7 @@ pub struct Diagnosis {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Level {
-    /// Nothing is wrong.
+    /// Nothing is wrong, and all that could show otherwise is known.
     #[default]
     Well,
     /// Output is not late, but something needs a look.
@@ -51,6 +52,7 @@ type Check = fn(&Overview) -> Option<Finding>;
 const HINDRANCES: &[Check] = &[
     causes::full_disk,
     causes::no_coordinator,
+    workers::in_one_long_step,
     causes::failing_job,
     causes::repeated_failures,
     workers::stalling,
@@ -63,6 +65,7 @@ const EXPLANATIONS: &[Check] = &[
     causes::silent_sources,
     workers::overloaded,
     causes::recent_recovery,
+    causes::withheld_input,
     workers::all_slow_to_answer,
     workers::all_busy,
     causes::slow_checkpoint,
@@ -100,7 +103,7 @@ impl Diagnosis {
             }
             None => ("The cluster is up, but", "every machine is up, and no job runs".to_owned()),
         };
-        match first(&[HINDRANCES, WEAKNESSES]) {
+        match first(&[HINDRANCES, WEAKNESSES, evidence::REQUIRED]) {
             Some(finding) => finding.after(Level::Warning, opening),
             None => Diagnosis { sentence: format!("All is well: {all_well}."), ..Diagnosis::default() },
         }

@@ -1,4 +1,5 @@
-use weir_engine::report::{CheckpointReport, HotKey, JobReport, Load, RecoveryReport, WorkerReport};
+use weir_catalog::job::{Epoch, ReleaseId};
+use weir_engine::report::{BusyWorker, CheckpointReport, HotKey, JobReport, Load, RecoveryReport, WorkerReport};
 
 use super::*;
 use crate::machine::DiskReading;
@@ -15,6 +16,7 @@ fn sound() -> Overview {
     let machine = |number| MachineOverview {
         name: format!("m{number}"),
         roles: vec![Role::Meta, Role::Store, Role::Coordinator],
+        workers: 1,
         is_up: true,
         disk: Some(DiskReading { used_bytes: 1 << 36, free_bytes: 1 << 36, sync_time: Some(milliseconds(4)) }),
         ..MachineOverview::default()
@@ -35,7 +37,7 @@ fn sound() -> Overview {
         has_job: true,
         missing_copies: Some(0),
         machines: (1..=5).map(machine).collect(),
-        job: Some(JobReport { workers: (1..=5).map(worker).collect(), ..JobReport::default() }),
+        job: Some(JobReport { committed: Epoch(7), workers: (1..=5).map(worker).collect(), ..JobReport::default() }),
         ..Overview::default()
     }
 }
@@ -77,6 +79,7 @@ fn fail(overview: &mut Overview, seconds_ago: i64) {
         began_at_ms,
         cause,
         is_failure: true,
+        failed_release: None,
         is_planned: false,
         took: None,
     });
@@ -204,4 +207,82 @@ fn a_failure_that_is_over_is_not_blamed_for_later_lateness() {
     let sentence = "Output is late (45 s, promised 20 s) because the job is catching up after it began again 5 s \
                     ago: a new coordinator has taken over.";
     check(restarted_again, Level::Critical, None, sentence);
+}
+
+fn fail_in_its_code(overview: &mut Overview, seconds_ago: i64) {
+    fail(overview, seconds_ago);
+    let last = overview.recoveries.back_mut().unwrap();
+    (last.cause, last.failed_release) = ("operator `charge` failed".into(), Some(ReleaseId(0)));
+}
+
+fn level_after(change: impl FnOnce(&mut Overview)) -> Level {
+    let mut overview = sound();
+    change(&mut overview);
+    Diagnosis::of(&overview).level
+}
+
+#[test]
+fn a_job_whose_code_has_failed_is_not_well_until_it_has_outlasted_that_or_is_upgraded() {
+    let sentence = "Output is on time, but the job failed 59 s ago, and may again: operator `charge` failed.";
+    check(|it| fail_in_its_code(it, 59), Level::Warning, None, sentence);
+    let after = |ago: &[i64]| level_after(|it| ago.iter().for_each(|&ago| fail_in_its_code(it, ago)));
+    assert_eq!(
+        [after(&[700]), after(&[7100, 3500]), after(&[11_000, 7400])],
+        [Level::Well, Level::Warning, Level::Well]
+    );
+    let upgraded = |overview: &mut Overview| {
+        fail_in_its_code(overview, 59);
+        job(overview).release = ReleaseId(1);
+    };
+    assert_eq!(level_after(upgraded), Level::Well);
+}
+
+#[test]
+fn a_job_that_loses_a_worker_every_few_minutes_is_not_well_in_between() {
+    let sentence = "Output is on time, but the job has failed 3 times in 14 min, most recently: lost worker 0 of m3.";
+    check(|it| [840, 540, 240].into_iter().for_each(|ago| fail(it, ago)), Level::Warning, None, sentence);
+    let after = |ago: &[i64]| level_after(|it| ago.iter().for_each(|&ago| fail(it, ago)));
+    assert_eq!([after(&[1300, 1000, 700]), after(&[104, 102, 100]), after(&[90_000, 9000, 100])], [Level::Well; 3]);
+}
+
+#[test]
+fn a_job_that_runs_without_some_of_its_workers_is_not_well() {
+    let sentence = "Output is on time, but the job runs on 4 of its 5 workers, without those of m3.";
+    check(|it| _ = job(it).workers.remove(2), Level::Warning, Some("m3"), sentence);
+}
+
+#[test]
+fn what_is_not_known_is_not_well() {
+    let unknowns: [fn(&mut Overview); 5] = [
+        |it| it.lag = None,
+        |it| it.missing_copies = None,
+        |it| it.machines[1].disk = None,
+        |it| job(it).committed = Epoch(0),
+        |it| job(it).workers[2].backlog = None,
+    ];
+    assert_eq!(unknowns.map(level_after), [Level::Warning; 5]);
+}
+
+#[test]
+fn an_operator_that_does_not_return_is_named() {
+    let stuck = |overview: &mut Overview| {
+        let (name, operator) = (SLOWED.to_owned(), Some("charge".to_owned()));
+        job(late(overview)).busy.push(BusyWorker { name, operator, duration: Duration::from_secs(40) });
+    };
+    let sentence =
+        "Output is late (45 s, promised 20 s) because worker 0 of m3 has been in one call of `charge` for 40 s.";
+    check(stuck, Level::Critical, Some(SLOWED), sentence);
+}
+
+#[test]
+fn input_that_no_worker_is_given_is_blamed_on_an_open_transaction() {
+    let held_back = |overview: &mut Overview| {
+        overview.lag = Some(Duration::from_secs(45));
+        let checkpoint = CheckpointReport { committed_at_ms: overview.at_ms - 5000, ..CheckpointReport::default() };
+        job(overview).checkpoints.push_back(checkpoint);
+        job(overview).lag.uncommitted_records = 101;
+    };
+    let sentence = "Output is late (45 s, promised 20 s) because 101 records wait in the input, though every worker \
+                    has read all that it may.";
+    check(held_back, Level::Critical, None, sentence);
 }

@@ -4,9 +4,9 @@
 //! But its victims are idle and answer at once. It is the one that works, or is frozen, while they wait. Each check
 //! wants a worker to stand far out from the median, so what ails all of them accuses none.
 
-use weir_engine::report::{HotKey, Load, WorkerReport};
+use weir_engine::report::{BusyWorker, HotKey, Load, WorkerReport};
 
-use super::{Finding, Overview, outlier, show_seconds};
+use super::{Finding, Overview, outlier, show, show_seconds};
 
 /// A worker at full load still answers within a few helpings of 20 ms.
 const SLOW_ANSWER_SECONDS: f64 = 0.15;
@@ -21,6 +21,16 @@ const HOT_SHARE: f32 = 0.2;
 
 const CHECK_MACHINE: &str = "Look at its machine's processor, memory and link. If that does not mend it, drain the \
                              machine: the job goes on from its last checkpoint without it.";
+
+pub(super) fn in_one_long_step(overview: &Overview) -> Option<Finding> {
+    let longest = overview.job.as_ref()?.busy.first();
+    let BusyWorker { name, operator, duration } = longest.filter(|worker| worker.duration >= overview.promise / 2)?;
+    let step =
+        operator.as_ref().map_or("one step of its own".to_owned(), |operator| format!("one call of `{operator}`"));
+    let advice = "The job waits for it, and nothing is lost. If it will never return, mend the job, run `weir upgrade`, \
+                  and kill that worker's process.";
+    Finding::blaming(name, format!("{name} has been in {step} for {}", show(*duration)), advice)
+}
 
 pub(super) fn stalling(overview: &Overview) -> Option<Finding> {
     let (worker, its, usual) = outlier(workers(overview), |worker| worker.load.answer_time.as_secs_f64())?;

@@ -108,8 +108,18 @@ pub(super) enum Effect {
 #[derive(Debug)]
 pub(super) struct Setback {
     cause: String,
-    /// Whether the job's own code or data is at fault, so that trying again at once would not help.
-    is_persistent: bool,
+    fault: Fault,
+}
+
+/// Where a setback comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    /// A machine or a link. Trying again at once is the cure.
+    Cluster,
+    /// A source or a sink would not do as the coordinator asked.
+    OutsideSystem,
+    /// The job's own code or data, so that trying again at once would not help.
+    Job,
 }
 
 impl Coordinator {
@@ -161,7 +171,7 @@ impl Coordinator {
                 *recovered = Some((generation, *checkpoint));
             }
             Event::Committed { decision, commit } => self.handle_committed(now, decision, commit),
-            Event::Obstructed(cause) => self.retreat(now, Setback { cause, is_persistent: self.failures > 0 }),
+            Event::Obstructed(cause) => self.retreat(now, Setback { cause, fault: Fault::OutsideSystem }),
             // Waiting for a commit would let the other partitions run further ahead of the new ones.
             Event::InputGrew(source) => self.restart(now, format!("`{source}` has new partitions"), Duration::ZERO),
             Event::CheckpointWanted => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
 
-use super::{Coordinator, Effect, Phase, Setback, tell_all};
+use super::{Coordinator, Effect, Fault, Phase, Setback, tell_all};
 use crate::coordinator::run::Step;
 use crate::protocol::{Failure, Notice, Order, Progress, WorkerIndex};
 
@@ -15,7 +15,7 @@ impl Coordinator {
         if let Phase::Running(run) = &self.phase
             && let Some(worker) = run.place_of(session)
         {
-            self.fail(now, Setback { cause: format!("lost {}: {why}", run.name(worker)), is_persistent: false });
+            self.fail(now, Setback { cause: format!("lost {}: {why}", run.name(worker)), fault: Fault::Cluster });
         }
     }
 
@@ -83,7 +83,7 @@ impl Coordinator {
             // A connection that closes is nearly always a crash, so the first costs no survey.
             Failure::PeerLost(peer, why) => self.handle_lost_touch(now, [worker, peer], &why, self.failures >= 1),
             failure => {
-                self.fail(now, Setback { cause: format!("on {}, {failure}", run.name(worker)), is_persistent: true })
+                self.fail(now, Setback { cause: format!("on {}, {failure}", run.name(worker)), fault: Fault::Job })
             }
         }
     }
@@ -98,6 +98,6 @@ impl Coordinator {
             self.roster.bench(now, &run.members[worker.0], accused);
         }
         let cause = format!("{} lost touch with {}: {why}", run.name(worker), run.name(peer));
-        self.fail(now, Setback { cause, is_persistent: false });
+        self.fail(now, Setback { cause, fault: Fault::Cluster });
     }
 }

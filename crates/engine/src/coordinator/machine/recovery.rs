@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use weir_runtime::Moment;
 
-use super::{Coordinator, Effect, KEPT_RECOVERIES, Phase, Setback, push_bounded, tell_all};
+use super::{Coordinator, Effect, Fault, KEPT_RECOVERIES, Phase, Setback, push_bounded, tell_all};
 use crate::coordinator::run::{Run, Step};
 use crate::protocol::Order;
 use crate::report::RecoveryReport;
@@ -23,11 +23,14 @@ impl Coordinator {
 
     pub(super) fn retreat(&mut self, now: Moment, setback: Setback) {
         self.failures = self.failures.saturating_add(1);
-        let first = if setback.is_persistent { 10 * SHORTEST_PAUSE } else { SHORTEST_PAUSE };
+        let is_persistent = setback.fault == Fault::Job || setback.fault == Fault::OutsideSystem && self.failures > 1;
+        let first = if is_persistent { 10 * SHORTEST_PAUSE } else { SHORTEST_PAUSE };
         let pause = (first * (1 << (self.failures - 1).min(10))).min(LONGEST_PAUSE);
         self.report.problem = Some(setback.cause.clone());
         self.restart(now, setback.cause, pause);
-        self.report.recoveries.back_mut().expect("a restart is noted").is_failure = true;
+        let recovery = self.report.recoveries.back_mut().expect("a restart is noted");
+        recovery.is_failure = true;
+        recovery.failed_release = (setback.fault == Fault::Job).then_some(self.settings.program.release);
     }
 
     pub(super) fn restart(&mut self, now: Moment, cause: String, pause: Duration) {
@@ -37,6 +40,7 @@ impl Coordinator {
             began_at_ms: self.wall_clock_ms(now),
             cause,
             is_failure: false,
+            failed_release: None,
             is_planned: false,
             took: None,
         };

@@ -15,7 +15,9 @@ impl Coordinator {
     /// How the job that consists of `parts` is doing.
     pub fn report(&self, now: Moment, parts: &[Part]) -> JobReport {
         let lag = self.freshness.lag(self.wall_clock_ms(now));
-        let report = JobReport { interval: self.interval(), lag, busy: self.busy.report(now), ..self.report.clone() };
+        let release = self.settings.program.release;
+        let report =
+            JobReport { release, interval: self.interval(), lag, busy: self.busy.report(now), ..self.report.clone() };
         let Phase::Running(run) = &self.phase else { return JobReport { graph: loads::graph(parts, &[]), ..report } };
         JobReport {
             watermark_ms: run.activities.iter().filter_map(|activity| activity.watermark).min(),

@@ -100,6 +100,7 @@ impl Coordinator {
             began_at_ms: self.wall_clock_ms(now),
             cause,
             is_failure: false,
+            failed_release: None,
             is_planned: true,
             took: None,
         };
