@@ -51,6 +51,10 @@ pub(crate) struct Peer {
     pub standing: Standing,
 }
 
+/// Who sent a request that was admitted. All who have not logged in by name are one or two users.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct User(String);
+
 /// What one route admits requests by.
 #[derive(Clone)]
 pub(crate) struct Admission {
@@ -123,7 +127,8 @@ pub(crate) async fn admit(
     let body = receive(body).await?;
     let (user, rank) = guard.identify(access, &peer, &parts.headers).await?;
     peer.ticket.promote(rank);
-    let request = Request::from_parts(parts, Body::from(body.clone()));
+    let mut request = Request::from_parts(parts, Body::from(body.clone()));
+    request.extensions_mut().insert(User(user.clone()));
     if access != Access::Administer {
         let _turn = turns.acquire().await.expect("nothing closes it");
         return Ok(next.run(request).await);

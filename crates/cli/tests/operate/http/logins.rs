@@ -82,3 +82,20 @@ fn check_client(cluster: &LocalCluster) {
     assert_eq!(read(Some("reader")).unwrap()["missing_copies"], 0);
     assert_eq!(read(Some("producer")).unwrap_err().to_string(), "the user `producer` lacks the right to read");
 }
+
+#[test]
+fn one_user_cannot_take_every_turn_at_the_sql_box() {
+    let cluster = LocalCluster::temporary(WEIR, &one_machine(true)).unwrap();
+    let query = |user: &str, sql: &str| {
+        let request = request(&cluster, Method::POST, "/api/sql").basic_auth(user, Some(password(&cluster, user)));
+        request.body(format!(r#"{{"sql": "{sql}"}}"#))
+    };
+    let (sender, statuses) = std::sync::mpsc::channel();
+    for _ in 0..5 {
+        let (endless, sender) =
+            (query("reader", "SELECT max(value) FROM generate_series(1, 9000000000000)"), sender.clone());
+        std::thread::spawn(move || try_send(endless).map(|answer| sender.send(answer.status)));
+    }
+    assert_eq!(statuses.recv().unwrap(), 429);
+    assert_eq!(send(query("admin", "SELECT 1")).status, 200);
+}
