@@ -75,7 +75,7 @@ async fn story_of(simulation: Simulation, mut shape: Shape) {
         never = administrator.meddle(settings_gap), if operator.is_some() || simulation.chance(0.4) => match never {},
     }
     trial.cluster.bucket.set_mishaps(0.0);
-    trial.upgrades.iter().for_each(Upgrades::stop);
+    trial.stop_upgrading();
     if trial.cluster.shape.zones >= 5 {
         storm.take_zone_away();
     }
@@ -138,6 +138,11 @@ impl Trial {
             _watching: watching,
             _watching_bucket,
         }
+    }
+
+    /// In a cluster that [has upgrades](Shape::has_upgrades), lets the next be the last, to a program that works.
+    pub fn stop_upgrading(&self) {
+        self.upgrades.iter().for_each(Upgrades::stop);
     }
 
     /// Demands that a record sent from now on is in an epoch that a reader sees within a minute.

@@ -48,6 +48,7 @@ async fn crash_at(simulation: &Simulation, name: &str) {
     shape.import_parts = name.starts_with("import-part").then_some(3);
     shape.has_bucket = name.starts_with("bucket-");
     shape.is_changeable = name.starts_with("plan-");
+    shape.has_upgrades = name.starts_with("upgrade-");
     let trial = Trial::start(simulation, shape).await;
     if !is_of_import {
         trial.expect_progress().await;
@@ -86,6 +87,7 @@ async fn crash_at(simulation: &Simulation, name: &str) {
     simulation.within(SECOND * 300, &format!("a process to reach {name}"), provoke).await;
 
     simulation.sleep(SECOND).await;
+    trial.stop_upgrading();
     trial.cluster.machines.iter().for_each(Machine::start);
     trial.expect_progress().await;
     trial.finish().await;

@@ -117,7 +117,7 @@ impl Committer {
                 tracing::warn!("the sink `{name}` may be left with pre-committed transactions: abort them by hand");
             }
         }
-        faults::crash_point("coordinator-before-closing-sinks");
+        faults::crash_point("upgrade-before-closing-sinks");
         Ok(meta.execute(CloseSinks(generation)).await?)
     }
 
