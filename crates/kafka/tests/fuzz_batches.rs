@@ -1,0 +1,80 @@
+//! Record batches, in every codec, as a broker checks them and a worker reads them.
+//!
+//! Instrument: `weir-kafka`.
+
+use bytes::Bytes;
+use weir_fuzz::{Limit, Target};
+use weir_kafka::{
+    Batch, BatchBuilder, BatchError, BatchReader, Compression, HEADER_BYTES, Progress, Record, Validation,
+};
+
+/// A batch may expand without end, so time and memory must be in proportion to the work that its reader reports. This
+/// is where a broker would begin to throttle.
+const WORK_PER_BYTE: usize = 64;
+
+#[test]
+fn batches() {
+    let target =
+        Target::new("kafka-batch").limit(Limit { memory_bytes: 3 << 20, memory_per_byte: 512, ..Limit::DEFAULT });
+    target.seeds(seeds()).run(|input| {
+        let Some(batch) = sealed(input) else { return };
+        let mut reader = BatchReader::default();
+        let verdict = Validation::begin(&mut reader, &batch, 1 << 20)
+            .and_then(|mut validation| within_price(&mut reader, &batch, |reader| validation.step(reader)));
+
+        let mut stepped = Vec::new();
+        let reading = reader.open(&batch, i64::MIN).and_then(|()| {
+            within_price(&mut reader, &batch, |reader| reader.step(|record| stepped.push(summary(record))))
+        });
+        if verdict == Ok(Progress::Finished) {
+            assert_eq!(reading, Ok(Progress::Finished), "what a broker accepts, a worker can read");
+            assert_eq!(stepped.len(), batch.record_count() as usize);
+            assert!(reader.records(&batch, i64::MIN).unwrap().map(|record| summary(record.unwrap())).eq(stepped));
+        }
+    });
+}
+
+fn within_price(
+    reader: &mut BatchReader,
+    batch: &Batch,
+    mut step: impl FnMut(&mut BatchReader) -> Result<Progress, BatchError>,
+) -> Result<Progress, BatchError> {
+    loop {
+        let progress = step(reader)?;
+        if progress == Progress::Finished || reader.work() > WORK_PER_BYTE * batch.bytes().len() {
+            return Ok(progress);
+        }
+    }
+}
+
+fn summary(Record { offset, timestamp, key, value }: Record<'_>) -> u32 {
+    let pieces = [&offset.to_be_bytes(), &timestamp.to_be_bytes(), key.unwrap_or(b"null"), value.unwrap_or(b"null")];
+    crc_fast::crc32_iscsi(&pieces.concat())
+}
+
+/// Mends the length and the checksum, which a fuzzer would never get right.
+fn sealed(input: &[u8]) -> Option<Batch> {
+    let mut bytes = Some(input.to_vec()).filter(|bytes| bytes.len() >= HEADER_BYTES)?;
+    bytes[8..12].copy_from_slice(&(input.len() as u32 - 12).to_be_bytes());
+    bytes[17..21].copy_from_slice(&crc_fast::crc32_iscsi(&input[21..]).to_be_bytes());
+    Batch::split_from(&mut Bytes::from(bytes)).ok()?
+}
+
+fn seeds() -> Vec<Vec<u8>> {
+    let build = |compression, count: i64, value: &[u8]| {
+        let mut builder = BatchBuilder::default();
+        (0..count).for_each(|index| builder.push(index, (index % 2 == 0).then_some(b"key"), Some(value)));
+        builder.finish(compression, None).bytes().to_vec()
+    };
+    let shapes: [(i64, &[u8]); 3] = [(1, b"one"), (30, b"{\"meter\":17}"), (2, &[0; 200_000])];
+    let mut seeds =
+        Vec::from_iter(Compression::ALL.iter().flat_map(|&codec| shapes.map(|(n, it)| build(codec, n, it))));
+    seeds.retain(|seed| seed.len() < 4096);
+
+    let bare = build(Compression::Snappy, 3, b"value");
+    let (header, block) = bare.split_at(HEADER_BYTES);
+    seeds.push([header, b"\x82SNAPPY\0\0\0\0\x01\0\0\0\x01", &(block.len() as u32).to_be_bytes(), block].concat());
+    let with_a_header = [20, 0, 0, 0, 1, 1, 2, 2, b'a', 2, b'b'];
+    seeds.push([&build(Compression::None, 1, b"")[..HEADER_BYTES], &with_a_header].concat());
+    seeds
+}
