@@ -6,8 +6,6 @@ use crate::{broker::Broker, door::Guest};
 
 /// Each byte of a batch pays for this much work. Ordinary records stay well below it, with any codec.
 const WORK_PER_BYTE: usize = 64;
-/// What a codec takes, besides what it has put out.
-const CODEC_BYTES: usize = 256 << 10;
 
 /// Lends a reader for one batch, and has the client pay for each step.
 ///
@@ -37,7 +35,7 @@ impl<'a> Expansion<'a> {
             let progress = step(&mut self.reader);
             let work = self.reader.work();
             allowance.charge(work - std::mem::replace(&mut self.charged_work, work));
-            let _held = memory.hold(CODEC_BYTES + self.reader.buffer_bytes() + self.reader.expanded_bytes());
+            let _held = memory.hold(self.reader.memory_bytes());
             if work > self.paid_work {
                 allowance.throttle(work - std::mem::replace(&mut self.paid_work, work)).await;
             }

@@ -8,6 +8,7 @@ use std::io::{self, BufRead, Read};
 use bytes::{Buf, Bytes};
 use flate2::bufread::MultiGzDecoder;
 use twox_hash::XxHash32;
+use zstd::zstd_safe::{DCtx, InBuffer, OutBuffer};
 
 use super::compression::{BLOCK_BYTES, LZ4_MAGIC, LZ4_STORED, lz4_header_checksum};
 use super::{BatchError, Compression};
@@ -29,7 +30,7 @@ pub(super) enum Expander {
     Snappy(Bytes),
     JavaSnappy(Bytes),
     Lz4(Bytes, Lz4Frame),
-    Zstd(zstd::Decoder<'static, Sips>),
+    Zstd(Bytes, DCtx<'static>),
     Finished,
 }
 
@@ -44,10 +45,9 @@ pub(super) struct Output {
 impl Expander {
     /// Gives none if `input` is not compressed.
     pub fn new(compression: Compression, mut input: Bytes) -> Result<Option<Expander>, BatchError> {
-        let sips = |input| Sips { input, allowed: 0 };
         Ok(Some(match compression {
             Compression::None => return Ok(None),
-            Compression::Gzip => Expander::Gzip(Box::new(MultiGzDecoder::new(sips(input)))),
+            Compression::Gzip => Expander::Gzip(Box::new(MultiGzDecoder::new(Sips { input, allowed: 0 }))),
             Compression::Snappy if input.starts_with(JAVA_SNAPPY_MAGIC) => {
                 take(&mut input, 16)?;
                 Expander::JavaSnappy(input)
@@ -57,12 +57,21 @@ impl Expander {
                 let frame = Lz4Frame::read(&mut input)?;
                 Expander::Lz4(input, frame)
             }
-            Compression::Zstd => Expander::Zstd(zstd::Decoder::with_buffer(sips(input)).map_err(|_| DAMAGED)?),
+            Compression::Zstd => Expander::Zstd(input, DCtx::create()),
         }))
     }
 
     pub fn is_finished(&self) -> bool {
         matches!(self, Expander::Finished)
+    }
+
+    /// What the codec keeps to refer back to. With zstd, the batch says how much.
+    pub fn window_bytes(&self) -> usize {
+        match self {
+            Expander::Gzip(_) => BLOCK_BYTES,
+            Expander::Zstd(_, context) => context.sizeof(),
+            _ => 0,
+        }
     }
 
     /// Adds the next block to `output`, and what that took to `work`, even if it fails.
@@ -73,10 +82,7 @@ impl Expander {
                 decoder.get_mut().allowed = SIP_BYTES;
                 output.read_from(decoder)
             }
-            Expander::Zstd(decoder) => {
-                decoder.get_mut().allowed = SIP_BYTES;
-                output.read_from(decoder)
-            }
+            Expander::Zstd(input, context) => expand_zstd(input, context, output),
             Expander::Snappy(input) => expand_snappy(&std::mem::take(input), output).map(|()| false),
             Expander::JavaSnappy(input) => expand_java_snappy(input, output),
             Expander::Lz4(input, frame) => frame.expand_block(input, output),
@@ -92,7 +98,7 @@ impl Expander {
     fn work_to_read(&self) -> usize {
         match self {
             Expander::Gzip(decoder) => TABLE_WORK * decoder.get_ref().input.len(),
-            Expander::Zstd(decoder) => TABLE_WORK * decoder.get_ref().input.len(),
+            Expander::Zstd(input, _) => TABLE_WORK * input.len(),
             Expander::Snappy(input) | Expander::JavaSnappy(input) | Expander::Lz4(input, _) => input.len(),
             Expander::Finished => 0,
         }
@@ -158,6 +164,18 @@ impl Read for Sips {
         self.consume(count);
         Ok(count)
     }
+}
+
+fn expand_zstd(input: &mut Bytes, context: &mut DCtx<'_>, output: &mut Output) -> Result<bool, BatchError> {
+    let (mut sip, mut is_between_frames) = (InBuffer::around(&input[..input.len().min(SIP_BYTES)]), false);
+    let added = output.fill(BLOCK_BYTES, |room| {
+        let mut room = OutBuffer::around(room);
+        is_between_frames = context.decompress_stream(&mut room, &mut sip).ok()? == 0;
+        Some(room.pos())
+    })?;
+    require(is_between_frames || !added.is_empty() || sip.pos() > 0)?;
+    input.advance(sip.pos());
+    Ok(!is_between_frames || !input.is_empty())
 }
 
 fn expand_java_snappy(input: &mut Bytes, output: &mut Output) -> Result<bool, BatchError> {

@@ -72,9 +72,9 @@ impl BatchReader {
         self.output.buffer.len()
     }
 
-    /// How much of the open batch has been decompressed. A codec may keep that much to refer back to.
-    pub fn expanded_bytes(&self) -> usize {
-        self.expanded_bytes
+    /// The memory that it takes with the open batch, which may have a codec set aside many megabytes.
+    pub fn memory_bytes(&self) -> usize {
+        self.output.buffer.capacity() + self.expander.as_ref().map_or(0, Expander::window_bytes)
     }
 
     /// What the open batch has cost so far. The unit is the work of expanding one byte.

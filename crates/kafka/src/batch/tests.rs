@@ -134,3 +134,16 @@ fn input_that_expands_to_nothing_takes_steps_too() {
         assert!(read_in_steps(&batch, &mut BatchReader::default()).0.len() > 30, "{compression:?}");
     }
 }
+
+#[test]
+fn a_reader_owns_up_to_the_window_that_a_batch_asks_for() {
+    let batch = altered(&sample(Compression::Zstd, 1), |bytes| {
+        // The magic number, no flags, a window of 64 MiB, and 128 KiB of zeros, many times.
+        bytes.truncate(HEADER_BYTES);
+        bytes.extend([&[0x28, 0xb5, 0x2f, 0xfd, 0, 16 << 3], &[2, 0, 16, 0].repeat(100)[..]].concat());
+    });
+    let mut reader = BatchReader::default();
+    reader.open(&batch, 0).unwrap();
+    let _ = reader.step(|_| {});
+    assert!(reader.memory_bytes() > 64 << 20);
+}
