@@ -52,6 +52,7 @@ ones to quote.
 | [logins](logins.md) | users in a file, one SCRAM for two ports, and room that a flood cannot take |
 | [transport](transport.md) | mutual TLS inside the `Host`, and handshakes that cost ten times our guess |
 | [attacks](attacks.md) | what a hostile reader, a stranger and a slip in `cluster.toml` could do |
+| [price-of-input](price-of-input.md) | bombs and floods at the Kafka port: throttling, not refusing, and no producer forgotten for room |
 | [busy-workers](busy-workers.md) | a second thread that tells a busy worker from a dead one |
 | [strangers](strangers.md) | the computer's other users: a handshake for open clusters, and a console that a crowd cannot fill |
 | **Other systems** | |

@@ -100,7 +100,7 @@ impl Command for Append {
             }
         }
         let touched = self.batches.chunk_by(|one, other| one.partition == other.partition);
-        Ok(Appended { fates, pages: touched.filter_map(|batches| log.full_page(batches[0].partition)).collect() })
+        Ok(Appended { fates, pages: touched.flat_map(|batches| log.full_pages(batches[0].partition)).collect() })
     }
 }
 
@@ -119,8 +119,8 @@ impl Log {
         Fate::Appended(partition.push(span, batch.records, batch.max_timestamp))
     }
 
-    fn full_page(&self, partition: PartitionId) -> Option<Page> {
-        let entries = self.partitions.get(partition.0 as usize)?.full_page(self.policy.page_entries)?;
-        Some(Page { partition, entries: entries.to_vec() })
+    fn full_pages(&self, partition: PartitionId) -> impl Iterator<Item = Page> {
+        let pages = self.partitions.get(partition.0 as usize).map(|it| it.full_pages(self.policy.page_entries));
+        pages.into_iter().flatten().map(move |entries| Page { partition, entries: entries.to_vec() })
     }
 }

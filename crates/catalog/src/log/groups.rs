@@ -48,7 +48,7 @@ pub struct Committed {
 
 impl Committed {
     /// About what it takes in memory.
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         64 + self.note.len()
     }
 }

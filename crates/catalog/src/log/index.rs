@@ -76,17 +76,14 @@ impl Partition {
         base_offset
     }
 
-    /// The oldest entries of the highest level that has enough for a page.
-    pub fn full_page(&self, page_entries: usize) -> Option<&[Entry]> {
+    /// All the pages that can be filled, oldest first. One flush can add many, if refused batches lie between its others.
+    pub fn full_pages(&self, page_entries: usize) -> impl Iterator<Item = &[Entry]> {
         let mut rest = &self.entries[..];
-        while rest.len() >= page_entries {
-            let level_length = rest.partition_point(|entry| entry.level == rest[0].level);
-            if level_length >= page_entries {
-                return Some(&rest[..page_entries]);
-            }
-            rest = &rest[level_length..];
-        }
-        None
+        let levels = std::iter::from_fn(move || {
+            let level = rest.first().filter(|_| rest.len() >= page_entries)?.level;
+            rest.split_off(..rest.partition_point(|entry| entry.level == level))
+        });
+        levels.flat_map(move |level| level.chunks_exact(page_entries))
     }
 
     /// Swaps entries for the page that holds them, unless retention or another broker has changed them meanwhile.

@@ -14,6 +14,8 @@ use super::{Call, VERSIONS, text, versions};
 
 /// librdkafka wants version 0 of the handshake listed, although it then sends 1. Only 1 is served.
 const LOGIN_VERSIONS: &[(ApiKey, i16, i16)] = &[(ApiKey::SaslHandshake, 0, 1), (ApiKey::SaslAuthenticate, 0, 2)];
+/// A client asks for versions twice at most, and then for a mechanism. No allowance pays for a stranger's requests.
+const MOST_OPENING_REQUESTS: usize = 4;
 
 /// Gives a stranger one try. Any request out of its turn ends the connection, as in Apache Kafka.
 pub(crate) async fn log_in(link: &mut Connection, users: &Users) -> Result<Login> {
@@ -29,7 +31,7 @@ pub(crate) async fn log_in(link: &mut Connection, users: &Users) -> Result<Login
 }
 
 async fn agree_on_mechanism(link: &mut Connection) -> Result<()> {
-    loop {
+    for _ in 0..MOST_OPENING_REQUESTS {
         let frame = link.receiver.receive().await?;
         match Call::read(&frame)? {
             (ApiKey::ApiVersions, call) => {
@@ -48,6 +50,7 @@ async fn agree_on_mechanism(link: &mut Connection) -> Result<()> {
             (key, _) => bail!("it sent {key:?} before logging in"),
         }
     }
+    bail!("it keeps asking which versions are served")
 }
 
 async fn receive_step(link: &mut Connection) -> Result<(Call, Bytes)> {

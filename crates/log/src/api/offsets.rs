@@ -14,10 +14,14 @@ use weir_catalog::log::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup,
 use weir_kafka::ErrorCode;
 
 use super::{check_commands, code_of, groups::with_group, text};
-use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest};
+use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, memory::Held};
 
 const LONGEST_GROUP_ID: usize = 255;
 const LONGEST_NOTE: usize = 4096;
+/// The offsets of 4,096 partitions, without notes.
+const ORDINARY_GROUP_BYTES: usize = 256 << 10;
+/// The work for each byte that a voter sends. It is dearer than a broker's, since all brokers share that voter.
+const VOTER_WORK: usize = 4;
 
 pub(super) fn find_coordinator(broker: &Broker, request: FindCoordinatorRequest) -> FindCoordinatorResponse {
     let response = FindCoordinatorResponse::default().with_error_message(None).with_node_id(BrokerId(-1));
@@ -93,8 +97,7 @@ fn check(
 }
 
 pub(super) async fn fetch(broker: &Broker, guest: &Guest, request: OffsetFetchRequest) -> Result<OffsetFetchResponse> {
-    let _call = guest.allowance.catalog_call().await;
-    let committed = broker.patiently(broker.meta.query(CommittedOffsets(request.group_id.to_string()))).await?;
+    let (committed, _held) = committed_offsets(broker, guest, &request.group_id).await?;
     // A view that lacked a topic would pass its offsets off as never committed.
     broker.refresh_layout().await?;
     guest.allowance.take_turn().await;
@@ -121,6 +124,23 @@ pub(super) async fn fetch(broker: &Broker, guest: &Guest, request: OffsetFetchRe
         OffsetFetchResponseTopic::default().with_partitions(answers.collect()).with_name(name)
     });
     Ok(OffsetFetchResponse::default().with_topics(topics.collect()))
+}
+
+/// A tiny request makes a voter send all of a group's offsets, so a group that is mostly notes is throttled.
+async fn committed_offsets<'a>(
+    broker: &Broker,
+    Guest { allowance, memory, .. }: &'a Guest,
+    group: &str,
+) -> Result<(BTreeMap<PartitionId, Committed>, Held<'a>)> {
+    let call = allowance.catalog_call().await;
+    let committed = broker.patiently(broker.meta.query(CommittedOffsets(group.to_owned()))).await?;
+    drop(call);
+    let bytes = committed.values().map(Committed::bytes).sum();
+    let held = memory.hold(bytes);
+    if bytes > ORDINARY_GROUP_BYTES {
+        allowance.throttle(VOTER_WORK * (bytes - ORDINARY_GROUP_BYTES)).await;
+    }
+    Ok((committed, held))
 }
 
 pub(super) async fn delete_groups(

@@ -86,6 +86,20 @@ fn what_expands_out_of_proportion_is_throttled_and_holds_up_nobody_else() {
 }
 
 #[test]
+fn a_long_request_takes_turns_with_others() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        // Work takes no time in a simulation, but giving up the thread can.
+        world.leader().await.set_yield_time(Duration::from_millis(20));
+        let (mut hog, mut bystander) = (world.connect().await, world.connect().await);
+        hog.send(&produce(zeros(Compression::None, 30))).await.unwrap();
+        simulation.sleep(Duration::from_millis(400)).await;
+        assert_eq!(write(&mut bystander, produce(batch("small", 0, None))).await, Ok(0));
+        assert_eq!(fate(&mut hog).await, Ok(1));
+    });
+}
+
+#[test]
 fn a_partition_that_is_named_again_is_not_served_again() {
     check_seeds(0..1, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;

@@ -84,3 +84,14 @@ fn holds_are_bounded_but_the_job_can_always_make_its_own() {
     assert!(log.size() < 17 << 20);
     assert_eq!(log.apply(commit("everybody", JOB_HOLD, 0)), Ok(()));
 }
+
+#[test]
+fn refused_batches_between_good_ones_do_not_make_the_index_outgrow_its_pages() {
+    let mut log = Fixture::new(1);
+    let stranger = Sequence { user: UserId::TRUSTED, producer: ProducerId(7), epoch: 0, first: 0 };
+    let flush = [batch(0), StagedBatch { sequence: Some(stranger), ..batch(0) }].repeat(2_000);
+    log.append(flush.clone());
+    let after_one = log.size();
+    (0..50).for_each(|_| _ = log.append(flush.clone()));
+    assert!(log.size() < 2 * after_one, "{after_one} bytes grew to {}", log.size());
+}

@@ -20,6 +20,11 @@ fn strangers_get_little_room_and_little_time() {
         assert!(Wire::stranger(&cluster).await.call(3, &large).await.is_err());
         assert!(Wire::user(&cluster, "reader").await.call(3, &large).await.is_ok());
 
+        let mut chatterer = Wire::stranger(&cluster).await;
+        for count in 1..=5 {
+            assert_eq!(chatterer.is_served().await, count <= 4);
+        }
+
         let (mut user, mut crowd) = (Wire::user(&cluster, "reader").await, Vec::new());
         for _ in 0..1030 {
             crowd.push(Wire::stranger(&cluster).await);
