@@ -117,6 +117,10 @@ pub(crate) fn unsupported(what: impl fmt::Display) -> SqlError {
     SqlState::NOT_SUPPORTED.error(format!("{what:.200} is not supported", what = what.to_string()))
 }
 
+pub(crate) fn invalid_text(kind: crate::types::Type, text: &str) -> SqlError {
+    SqlState::INVALID_TEXT.error(format!("invalid input syntax for type {kind}: \"{text:.100}\""))
+}
+
 pub(crate) fn division_by_zero() -> SqlError {
     SqlState::DIVISION_BY_ZERO.error("division by zero")
 }

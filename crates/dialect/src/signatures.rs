@@ -2,18 +2,18 @@
 //!
 //! The tests draw their expressions from this table, so nothing can be admitted without being compared with PostgreSQL.
 
-#![allow(dead_code)]
-
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::datatypes::DataType;
+use datafusion::logical_expr::{Operator, WindowUDF};
 
+use crate::aggregate::Choice;
 use crate::error::Result;
 use crate::kernel::{Input, IntoKernel, Kernel, Output, broadcast};
 use crate::types::Type;
 
-/// All admitted functions, operators and casts.
+/// All admitted functions, operators, casts, aggregates and window functions.
 #[derive(Default)]
 pub struct Signatures {
     by_name: BTreeMap<&'static str, Vec<Signature>>,
@@ -45,6 +45,12 @@ pub enum Form {
     Operator,
     /// `a::name`
     Cast(Coercion),
+    /// `name(a, b)` over a group, or with `OVER`
+    Aggregate,
+    /// `name(b) WITHIN GROUP (ORDER BY a)`
+    OrderedSet,
+    /// `name(a, b) OVER (…)`
+    Window,
 }
 
 /// When a cast applies.
@@ -58,6 +64,10 @@ pub enum Coercion {
 
 pub(crate) enum Implementation {
     Kernel(Kernel),
+    /// DataFusion compares the two sides' keys, so that scans and joins can make use of it.
+    Comparison(Operator),
+    Aggregate(Choice),
+    Window(fn() -> Arc<WindowUDF>),
     /// PostgreSQL has this overload. Leaving it out would make its calls resolve to another.
     Refused,
 }
@@ -67,6 +77,12 @@ impl Signatures {
     pub fn admitted() -> &'static Signatures {
         static TABLE: LazyLock<Signatures> = LazyLock::new(|| {
             let mut table = Signatures::default();
+            crate::plain::register(&mut table);
+            crate::integer::register(&mut table);
+            crate::numeric::register(&mut table);
+            crate::float::register(&mut table);
+            crate::order::register(&mut table);
+            crate::aggregate::register(&mut table);
             crate::text::register(&mut table);
             crate::time::register(&mut table);
             table
@@ -74,9 +90,13 @@ impl Signatures {
         &TABLE
     }
 
-    /// Every signature, in the order of their names.
+    /// Every admitted signature, in the order of their names.
     pub fn iter(&self) -> impl Iterator<Item = &Signature> {
-        self.by_name.values().flatten()
+        self.by_name.values().flatten().filter(|it| !matches!(it.implementation, Implementation::Refused))
+    }
+
+    pub(crate) fn named(&self, name: &str) -> impl Iterator<Item = &Signature> + use<'_> {
+        self.by_name.get(name).into_iter().flatten()
     }
 
     pub(crate) fn function<A, R>(&mut self, name: &'static str, body: impl IntoKernel<A, R>) -> &mut Signature {

@@ -112,7 +112,6 @@ impl Type {
         }
     }
 
-    #[allow(dead_code)]
     pub(crate) fn category(self) -> Category {
         match self {
             Type::Boolean => Category::Boolean,
@@ -127,7 +126,6 @@ impl Type {
     }
 
     /// Whether it wins a tie within its category.
-    #[allow(dead_code)]
     pub(crate) fn is_preferred(self) -> bool {
         matches!(self, Type::Boolean | Type::Double | Type::Text | Type::TimestampTz | Type::Interval)
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, LargeBinaryBuilder};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryArray, LargeBinaryBuilder};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type};
 use num_bigint::BigInt;
 
@@ -80,4 +80,27 @@ impl Output for Numeric {
         }
         Ok(Arc::new(builder.finish()))
     }
+}
+
+impl serde::Serialize for Numeric {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.units.to_signed_bytes_le(), self.scale).serialize(serializer)
+    }
+}
+
+impl<'de> serde::Deserialize<'de> for Numeric {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (units, scale) = <(Vec<u8>, u32)>::deserialize(deserializer)?;
+        Ok(Self::new(BigInt::from_signed_bytes_le(&units), scale))
+    }
+}
+
+/// The numbers without their scales, so that equal numbers have equal bytes.
+pub(crate) fn keys(array: &ArrayRef) -> Result<ArrayRef> {
+    let general = match array.data_type() {
+        DataType::LargeBinary => array.clone(),
+        _ => Numeric::collect((0..array.len()).map(Numeric::reader(array)).map(Ok), &DataType::LargeBinary)?,
+    };
+    let keys = general.as_binary::<i64>().iter().map(|bytes| bytes.map(|bytes| &bytes[..bytes.len() - 2]));
+    Ok(Arc::new(keys.collect::<BinaryArray>()))
 }

@@ -9,7 +9,8 @@ use num_bigint::BigInt;
 use num_integer::Integer;
 use num_traits::{Signed, ToPrimitive, Zero};
 
-use crate::error::{Result, SqlError, SqlState, division_by_zero, unsupported};
+use crate::error::{Result, SqlError, SqlState, division_by_zero, invalid_text, unsupported};
+use crate::types::Type;
 
 /// The most digits on either side of the point. PostgreSQL allows more, at a price that grows with their square.
 pub(super) const MAX_DIGITS: u32 = 2000;
@@ -165,9 +166,9 @@ pub(super) fn too_long() -> SqlError {
     SqlState::LIMIT_EXCEEDED.error(format!("a numeric may have {MAX_DIGITS} digits on either side of its point"))
 }
 
-impl From<i64> for Numeric {
-    fn from(value: i64) -> Self {
-        Self::new(value, 0)
+impl<T: Into<i64>> From<T> for Numeric {
+    fn from(value: T) -> Self {
+        Self::new(value.into(), 0)
     }
 }
 
@@ -239,8 +240,7 @@ impl FromStr for Numeric {
     type Err = SqlError;
 
     fn from_str(text: &str) -> Result<Self> {
-        let invalid =
-            || SqlState::INVALID_TEXT.error(format!("invalid input syntax for type numeric: \"{text:.100}\""));
+        let invalid = || invalid_text(Type::Numeric, text);
         let number = text.trim_ascii();
         let unsigned = number.strip_prefix(['+', '-']).unwrap_or(number);
         if ["nan", "inf", "infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word)) {

@@ -30,7 +30,7 @@ impl Interval {
         [self.months.into(), self.days.into(), self.micros.into()]
     }
 
-    pub(super) fn add(self, other: Interval) -> Result<Interval> {
+    pub(crate) fn add(self, other: Interval) -> Result<Interval> {
         self.combine(other, |left, right| left + right)
     }
 
@@ -51,7 +51,7 @@ impl Interval {
         self.scale(|part| part * factor)
     }
 
-    pub(super) fn divide(self, divisor: f64) -> Result<Interval> {
+    pub(crate) fn divide(self, divisor: f64) -> Result<Interval> {
         if divisor == 0.0 {
             return Err(division_by_zero());
         }

@@ -1,0 +1,208 @@
+//! Calls of aggregates.
+
+use std::sync::Arc;
+
+use datafusion::arrow::compute::SortOptions;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::logical_plan::Aggregate;
+use datafusion::logical_expr::{AggregateUDF, Expr as Planned, LogicalPlan};
+use datafusion::sql::sqlparser::ast::Expr;
+
+use super::call::Call;
+use super::plan::{Ordered, named};
+use super::{Allowed, Binder, refuse_if};
+use crate::aggregate::{self, Arrangement, Choice, Reducer};
+use crate::error::{Result, SqlError, SqlState, unsupported};
+use crate::signatures::{Form, Implementation, Signatures};
+use crate::typed::Typed;
+
+#[derive(Clone)]
+pub(super) struct AggregateCall {
+    pub function: Aggregator,
+    pub arguments: Vec<Typed>,
+    /// The column that will hold its result.
+    pub output: Typed,
+}
+
+#[derive(Clone, PartialEq)]
+pub(super) enum Aggregator {
+    Function {
+        function: Arc<AggregateUDF>,
+        distinct: bool,
+        needs_order: bool,
+    },
+    /// `GROUPING(…)`: a bit for each argument that the row's grouping set leaves out.
+    Grouping,
+}
+
+impl Binder<'_> {
+    pub(super) fn aggregate_call(&mut self, call: &Call) -> Result<Typed> {
+        let (function, arguments, result) = self.allowing_only_scalars(|binder| binder.aggregate(call))?;
+        Ok(self.note_aggregate(&call.name, function, arguments, &result))
+    }
+
+    pub(super) fn grouping(&mut self, keys: &[&Expr]) -> Result<Typed> {
+        refuse_if(!(1..32).contains(&keys.len()), "GROUPING with so many arguments")?;
+        let keys = self.allowing_only_scalars(|binder| binder.expressions(keys.iter().copied()))?;
+        Ok(self.note_aggregate("grouping", Aggregator::Grouping, keys, &DataType::Int32))
+    }
+
+    /// Binds the arguments of an aggregate.
+    fn allowing_only_scalars<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.level.allowed < Allowed::Aggregates {
+            return Err(misplaced_aggregate());
+        }
+        self.allowing(Allowed::Scalars, bind)
+    }
+
+    fn note_aggregate(&mut self, name: &str, function: Aggregator, arguments: Vec<Typed>, result: &DataType) -> Typed {
+        let known =
+            self.level.aggregates.iter().find(|known| known.function == function && known.arguments == arguments);
+        if let Some(known) = known {
+            return known.output.clone();
+        }
+        let output = self.new_column(name, result);
+        self.level.aggregates.push_mut(AggregateCall { function, arguments, output }).output.clone()
+    }
+
+    /// The function that computes `call`, its arguments, and the type of its result.
+    pub(super) fn aggregate(&mut self, call: &Call) -> Result<(Aggregator, Vec<Typed>, DataType)> {
+        let (form, order) = match call.within_group {
+            [] => (Form::Aggregate, call.order),
+            [_] if call.order.is_empty() && !call.distinct => (Form::OrderedSet, call.within_group),
+            _ => return Err(SqlState::SYNTAX.error("WITHIN GROUP takes one column, and no DISTINCT")),
+        };
+        let order = order.iter().map(|item| Ordered::new(self.expression(&item.expr)?, item));
+        let mut order = order.collect::<Result<Vec<_>>>()?;
+        let mut arguments = self.expressions(call.arguments.iter().copied())?;
+        match form {
+            Form::OrderedSet => arguments.insert(0, self.expression(&call.within_group[0].expr)?),
+            _ if call.star && call.name == "count" && !call.distinct => arguments.push(Typed::constant(1i64)),
+            _ => {}
+        }
+        refuse_if(form == Form::OrderedSet && arguments[0].kind().is_none(), "WITHIN GROUP of a quoted constant")?;
+        let (signature, mut arguments) = Signatures::admitted().resolve(&call.name, form, arguments)?;
+        let Implementation::Aggregate(choice) = signature.implementation else { unreachable!("it is an aggregate") };
+        let (reducer, result) = choice(&arguments[0].data_type);
+        if form == Form::OrderedSet {
+            order[0].value = arguments[0].clone();
+            arguments[1..].iter().try_for_each(check_fraction)?;
+        }
+        if call.distinct {
+            if order.iter().any(|item| !arguments.contains(&item.value)) {
+                let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+                return Err(SqlState::INVALID_REFERENCE.error(message));
+            }
+            order.extend(
+                arguments.iter().map(|value| Ordered { value: value.clone(), options: SortOptions::new(false, false) }),
+            );
+        }
+        let (is_native, needs_order) =
+            (matches!(reducer, Reducer::Native(_)), matches!(reducer, Reducer::Sorted(_)) && order.is_empty());
+        let distinct = call.distinct && call.name == "count";
+        if is_native {
+            order.clear();
+        }
+        if distinct {
+            arguments[0] = arguments[0].clone().key();
+        }
+        let arrangement =
+            Arrangement { keys: order.iter().map(|item| item.options).collect(), distinct: call.distinct };
+        for item in order {
+            arguments.push(item.value.copy()?.key());
+        }
+        if let Some(filter) = call.filter {
+            let filter = Typed::boolean(self.condition(filter)?);
+            arguments = arguments.into_iter().map(|it| it.only_if(filter.copy()?.expr)).collect::<Result<_>>()?;
+        }
+        let function = reducer.into_function(signature.name, result.clone(), arrangement);
+        Ok((Aggregator::Function { function, distinct, needs_order }, arguments, result))
+    }
+
+    /// Counts the rows in which `value` is not `NULL`.
+    pub(super) fn count(&mut self, value: Typed) -> AggregateCall {
+        self.helper("count", aggregate::count, value)
+    }
+
+    /// Picks one of a group's values.
+    pub(super) fn any_of(&mut self, value: Typed) -> AggregateCall {
+        self.helper("any_value", aggregate::extreme::<0>, value)
+    }
+
+    fn helper(&mut self, name: &'static str, choice: Choice, value: Typed) -> AggregateCall {
+        let (reducer, result) = choice(&value.data_type);
+        let output = self.new_column(name, &result);
+        let function = reducer.into_function(name, result, Arrangement::default());
+        AggregateCall {
+            function: Aggregator::Function { function, distinct: false, needs_order: false },
+            arguments: vec![value],
+            output,
+        }
+    }
+
+    /// Groups by `values`, and gives the columns that hold them afterwards.
+    pub(super) fn group(
+        &mut self,
+        plan: LogicalPlan,
+        mut values: Vec<Typed>,
+        mut calls: Vec<AggregateCall>,
+    ) -> Result<(LogicalPlan, Vec<Typed>)> {
+        let plan = self.extend(plan, &mut values)?;
+        let keys: Vec<_> = values.iter().cloned().map(Typed::key).collect();
+        let picked: Vec<_> = values
+            .into_iter()
+            .zip(&keys)
+            .map(|(value, key)| (value != *key).then(|| calls.push_mut(self.any_of(value)).output.clone()))
+            .collect();
+        let (plan, keys) = self.group_by_bits(plan, keys, calls)?;
+        Ok((plan, picked.into_iter().zip(keys).map(|(picked, key)| picked.unwrap_or(key)).collect()))
+    }
+
+    /// The same, where only values with the same bits are equal.
+    pub(super) fn group_by_bits(
+        &mut self,
+        plan: LogicalPlan,
+        mut keys: Vec<Typed>,
+        mut calls: Vec<AggregateCall>,
+    ) -> Result<(LogicalPlan, Vec<Typed>)> {
+        if keys.is_empty() && calls.is_empty() {
+            calls.push(self.count(Typed::constant(1i64)));
+        }
+        let computed = calls.iter_mut().flat_map(|call| &mut call.arguments).filter(|it| !it.is_constant());
+        let plan = self.extend(plan, keys.iter_mut().chain(computed))?;
+        let is_sorted = plan.exists(|node| Ok(matches!(node, LogicalPlan::Sort(_))))?;
+        let calls = calls.into_iter().map(|call| match call.function {
+            // PostgreSQL would keep the subquery's order, and DataFusion would not.
+            Aggregator::Function { needs_order: true, .. } if is_sorted => {
+                Err(unsupported("string_agg of a sorted subquery, without an ORDER BY of its own,"))
+            }
+            Aggregator::Function { function, distinct, .. } => {
+                let arguments = call.arguments.into_iter().map(|argument| argument.expr).collect();
+                let function = AggregateFunction::new_udf(function, arguments, distinct, None, Vec::new(), None);
+                Ok(named(Planned::AggregateFunction(function), &call.output))
+            }
+            Aggregator::Grouping => Err(unsupported("GROUPING in this place")),
+        });
+        let distinct = (0..keys.len())
+            .filter(|index| !keys[..*index].contains(&keys[*index]))
+            .map(|index| keys[index].expr.clone());
+        Ok((
+            LogicalPlan::Aggregate(Aggregate::try_new(plan.into(), distinct.collect(), calls.collect::<Result<_>>()?)?),
+            keys,
+        ))
+    }
+}
+
+pub(super) fn misplaced_aggregate() -> SqlError {
+    SqlState::GROUPING.error("aggregate and window functions are not allowed here")
+}
+
+fn check_fraction(fraction: &Typed) -> Result<()> {
+    match fraction.value::<f64>() {
+        Some(0.0..=1.0) => Ok(()),
+        Some(_) => Err(SqlState::OUT_OF_RANGE.error("a percentile must be between 0 and 1")),
+        None => Err(unsupported("a percentile that is not a constant")),
+    }
+}

@@ -1,0 +1,196 @@
+//! Expressions. SQL's special forms become calls of the functions that PostgreSQL has for them.
+
+use datafusion::logical_expr::Expr as Planned;
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, CastKind, CeilFloorKind, DateTimeField, Expr, ExtractSyntax, UnaryOperator,
+};
+
+use super::condition::{Quantifier, is_distinct};
+use super::constant::{TypeName, number, signed_number};
+use super::names::{identifier, trim_function};
+use super::{Binder, precedence};
+use crate::error::{Result, unsupported};
+use crate::signatures::Form;
+use crate::typed::Typed;
+use crate::types::Type;
+
+impl Binder<'_> {
+    pub(super) fn expression(&mut self, expression: &Expr) -> Result<Typed> {
+        precedence::check(expression)?;
+        match expression {
+            Expr::Nested(inner) => self.expression(inner),
+            Expr::Identifier(name) => self.column(std::slice::from_ref(name)),
+            Expr::CompoundIdentifier(parts) => self.column(parts),
+            Expr::Value(value) => self.constant(&value.value),
+            Expr::Interval(interval) => self.interval(interval),
+            Expr::TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false }) => {
+                TypeName::of(data_type)?.cast(self.constant(&value.value)?)
+            }
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr,
+                data_type,
+                array: false,
+                format: None,
+            } => TypeName::of(data_type)?.cast(self.expression(expr)?),
+            Expr::UnaryOp { .. } if let Some(text) = signed_number(expression) => number(&text),
+            Expr::UnaryOp { op: op @ (UnaryOperator::Minus | UnaryOperator::Plus), expr } => {
+                operator(&op.to_string(), vec![self.expression(expr)?])
+            }
+            Expr::BinaryOp { left, op, right } if !matches!(op, BinaryOperator::And | BinaryOperator::Or) => {
+                match (&**left, &**right) {
+                    (Expr::Tuple(left), Expr::Tuple(right)) => {
+                        self.compare_rows(left, &op.to_string(), right).map(Typed::boolean)
+                    }
+                    _ => operator(&op.to_string(), vec![self.expression(left)?, self.expression(right)?]),
+                }
+            }
+            Expr::Case { operand, conditions, else_result, .. } => {
+                self.case(operand.as_deref(), conditions, else_result.as_deref())
+            }
+            Expr::Function(function) => self.function(function),
+            Expr::Subquery(query) => self.scalar_subquery(query),
+            _ => match self.predicate(expression)? {
+                Some(predicate) => Ok(Typed::boolean(predicate)),
+                None => self.special_call(expression),
+            },
+        }
+    }
+
+    pub(super) fn expressions<'e>(&mut self, all: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<Typed>> {
+        all.into_iter().map(|expression| self.expression(expression)).collect()
+    }
+
+    pub(super) fn condition(&mut self, expression: &Expr) -> Result<Planned> {
+        Ok(self.expression(expression)?.coerce(Type::Boolean)?.expr)
+    }
+
+    /// The forms that always give a `boolean`. `None` if `expression` is not one of them.
+    fn predicate(&mut self, expression: &Expr) -> Result<Option<Planned>> {
+        let not_if =
+            |negated: &bool, predicate: Planned| if *negated { Planned::Not(predicate.into()) } else { predicate };
+        Ok(Some(match expression {
+            Expr::BinaryOp { left, op: BinaryOperator::And, right } => {
+                self.condition(left)?.and(self.condition(right)?)
+            }
+            Expr::BinaryOp { left, op: BinaryOperator::Or, right } => self.condition(left)?.or(self.condition(right)?),
+            Expr::UnaryOp { op: UnaryOperator::Not, expr } => not_if(&true, self.condition(expr)?),
+            Expr::IsNull(operand) => self.expression(operand)?.settled()?.expr.is_null(),
+            Expr::IsNotNull(operand) => self.expression(operand)?.settled()?.expr.is_not_null(),
+            Expr::IsUnknown(operand) => self.condition(operand)?.is_null(),
+            Expr::IsNotUnknown(operand) => self.condition(operand)?.is_not_null(),
+            Expr::IsTrue(operand) => self.condition(operand)?.is_true(),
+            Expr::IsNotTrue(operand) => self.condition(operand)?.is_not_true(),
+            Expr::IsFalse(operand) => self.condition(operand)?.is_false(),
+            Expr::IsNotFalse(operand) => self.condition(operand)?.is_not_false(),
+            Expr::IsDistinctFrom(left, right) => is_distinct(self.expression(left)?, self.expression(right)?, true)?,
+            Expr::IsNotDistinctFrom(left, right) => {
+                is_distinct(self.expression(left)?, self.expression(right)?, false)?
+            }
+            Expr::Between { expr, negated, low, high } => {
+                let (value, low, high) = (self.expression(expr)?, self.expression(low)?, self.expression(high)?);
+                let (above, below) = if *negated { ("<", ">") } else { (">=", "<=") };
+                let (low, high) = (operator(above, vec![value.clone(), low])?, operator(below, vec![value, high])?);
+                if *negated { low.expr.or(high.expr) } else { low.expr.and(high.expr) }
+            }
+            Expr::InList { expr, list, negated } => not_if(negated, self.in_list(expr, list)?),
+            Expr::InSubquery { expr, subquery, negated } => {
+                not_if(negated, self.quantified_subquery(expr, "=", Quantifier::Any, subquery)?)
+            }
+            Expr::AnyOp { left, compare_op, right, .. } => self.quantified(left, compare_op, Quantifier::Any, right)?,
+            Expr::AllOp { left, compare_op, right } => self.quantified(left, compare_op, Quantifier::All, right)?,
+            Expr::Exists { subquery, negated } => not_if(negated, self.exists(subquery)?),
+            Expr::Like { negated, any: false, expr, pattern, escape_char } => {
+                not_if(negated, self.matches("~~", expr, pattern, escape_char.as_ref())?)
+            }
+            Expr::ILike { negated, any: false, expr, pattern, escape_char } => {
+                not_if(negated, self.matches("~~*", expr, pattern, escape_char.as_ref())?)
+            }
+            Expr::SimilarTo { negated, expr, pattern, escape_char } => {
+                not_if(negated, self.matches("~", expr, pattern, escape_char.as_ref())?)
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    fn matches(
+        &mut self,
+        name: &str,
+        text: &Expr,
+        pattern: &Expr,
+        escape: Option<&ast::ValueWithSpan>,
+    ) -> Result<Planned> {
+        let (text, mut pattern) = (self.expression(text)?, vec![self.expression(pattern)?]);
+        pattern.extend(escape.map(|escape| self.constant(&escape.value)).transpose()?);
+        let pattern = match (name, escape) {
+            ("~", _) => Typed::call("similar_to_escape", Form::Function, pattern)?,
+            (_, Some(_)) => Typed::call("like_escape", Form::Function, pattern)?,
+            (_, None) => pattern.remove(0),
+        };
+        Ok(operator(name, vec![text, pattern])?.expr)
+    }
+
+    /// The functions that have a syntax of their own.
+    fn special_call(&mut self, expression: &Expr) -> Result<Typed> {
+        const PLAIN: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
+        let (name, arguments) = match expression {
+            Expr::AtTimeZone { timestamp, time_zone } => ("timezone", self.expressions([&**time_zone, timestamp])?),
+            Expr::Extract { field, syntax: ExtractSyntax::From, expr } => {
+                let field = match field {
+                    DateTimeField::Custom(name) if name.quote_style == Some('\'') => name.value.clone(),
+                    DateTimeField::Custom(name) => identifier(name)?,
+                    field => field.to_string().to_lowercase(),
+                };
+                ("extract", vec![Typed::unknown(Some(&field)), self.expression(expr)?])
+            }
+            Expr::Ceil { expr, field } if *field == PLAIN => ("ceil", vec![self.expression(expr)?]),
+            Expr::Floor { expr, field } if *field == PLAIN => ("floor", vec![self.expression(expr)?]),
+            Expr::Position { expr, r#in } => ("position", self.expressions([&**r#in, expr])?),
+            Expr::Substring { expr, substring_from, substring_for, shorthand, .. } => {
+                let mut arguments = self.expressions([&**expr].into_iter().chain(substring_from.as_deref()))?;
+                if let Some(length) = substring_for {
+                    let length = self.expression(length)?;
+                    match substring_from {
+                        Some(_) => arguments.push(length),
+                        None => arguments.extend([Typed::constant(1), length.cast(Type::Integer)?]),
+                    }
+                }
+                (if *shorthand { "substr" } else { "substring" }, arguments)
+            }
+            Expr::Trim { trim_where, trim_what, expr, trim_characters } => {
+                let all = [&**expr].into_iter().chain(trim_what.as_deref()).chain(trim_characters.iter().flatten());
+                (trim_function(trim_where.as_ref()), self.expressions(all)?)
+            }
+            Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
+                let all = [&**expr, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref());
+                ("overlay", self.expressions(all)?)
+            }
+            _ => return Err(unsupported(format_args!("the expression {expression}"))),
+        };
+        Typed::call(name, Form::Function, arguments)
+    }
+
+    fn case(&mut self, operand: Option<&Expr>, branches: &[ast::CaseWhen], otherwise: Option<&Expr>) -> Result<Typed> {
+        let operand = operand.map(|operand| self.expression(operand)?.settled()).transpose()?;
+        let branches = branches.iter().map(|branch| {
+            let condition = match &operand {
+                Some(operand) => operator("=", vec![operand.copy()?, self.expression(&branch.condition)?])?.expr,
+                None => self.condition(&branch.condition)?,
+            };
+            Ok((condition, self.expression(&branch.result)?))
+        });
+        let branches = branches.collect::<Result<_>>()?;
+        Typed::choose(branches, otherwise.map_or(Ok(Typed::unknown(None)), |it| self.expression(it))?)
+    }
+}
+
+pub(super) fn operator(name: &str, mut operands: Vec<Typed>) -> Result<Typed> {
+    // Text can be joined to a value of any type. A quoted constant beside a `bytea` is a `bytea`.
+    let types: Vec<_> = operands.iter().map(Typed::kind).collect();
+    if name == "||"
+        && (types.contains(&Some(Type::Text)) || types.contains(&None) && !types.contains(&Some(Type::Bytes)))
+    {
+        operands = operands.into_iter().map(|operand| operand.cast(Type::Text)).collect::<Result<_>>()?;
+    }
+    Typed::call(name, Form::Operator, operands)
+}

@@ -1,0 +1,188 @@
+//! `FROM`: tables, subqueries, series and joins.
+
+use std::sync::Arc;
+
+use datafusion::catalog::TableProvider;
+use datafusion::common::JoinType;
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::{Expr as Planned, LogicalPlan, LogicalPlanBuilder};
+use datafusion::sql::sqlparser::ast::{
+    self, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor, TableWithJoins,
+};
+use futures::FutureExt;
+
+use super::condition::test;
+use super::names::{Scope, find, identifier, name_in};
+use super::plan::{columns_of, join};
+use super::{Binder, Relation, refuse_if};
+use crate::error::{Result, SqlState, unsupported};
+use crate::resolve::common_type;
+use crate::typed::Typed;
+
+type Source = (LogicalPlan, Scope);
+
+impl Binder<'_> {
+    pub(super) fn sources(&mut self, items: &[TableWithJoins]) -> Result<Source> {
+        let Some((first, rest)) = items.split_first() else {
+            return Ok((LogicalPlanBuilder::empty(true).build()?, Scope::default()));
+        };
+        rest.iter().try_fold(self.joined(first)?, |left, item| {
+            let right = self.joined(item)?;
+            self.join(left, right, JoinType::Inner, &JoinConstraint::None)
+        })
+    }
+
+    fn joined(&mut self, item: &TableWithJoins) -> Result<Source> {
+        item.joins.iter().try_fold(self.source(&item.relation)?, |left, next| {
+            let (kind, constraint) = match &next.join_operator {
+                JoinOperator::Join(constraint) | JoinOperator::Inner(constraint) => (JoinType::Inner, constraint),
+                JoinOperator::Left(constraint) | JoinOperator::LeftOuter(constraint) => (JoinType::Left, constraint),
+                JoinOperator::Right(constraint) | JoinOperator::RightOuter(constraint) => (JoinType::Right, constraint),
+                JoinOperator::FullOuter(constraint) => (JoinType::Full, constraint),
+                JoinOperator::CrossJoin(constraint) => (JoinType::Inner, constraint),
+                _ => return Err(unsupported("this kind of join")),
+            };
+            if matches!(next.join_operator, JoinOperator::CrossJoin(_)) != (*constraint == JoinConstraint::None) {
+                return Err(SqlState::SYNTAX.error("syntax error: every join but a CROSS JOIN needs ON or USING"));
+            }
+            let right = self.source(&next.relation)?;
+            self.join(left, right, kind, constraint)
+        })
+    }
+
+    fn join(&mut self, left: Source, right: Source, kind: JoinType, constraint: &JoinConstraint) -> Result<Source> {
+        let ((left_plan, left), (right_plan, right)) = (left, right);
+        if let Some((name, _)) = right.tables.iter().find(|(name, _)| left.table(name).is_some()) {
+            return Err(SqlState::DUPLICATE_ALIAS.error(format!("table name \"{name}\" specified more than once")));
+        }
+        let shared: Vec<String> = match constraint {
+            JoinConstraint::Using(names) => names.iter().map(|name| name_in("", name)).collect::<Result<_>>()?,
+            JoinConstraint::Natural => {
+                let names = left.columns.iter().map(|(name, _)| name.clone());
+                names.filter(|name| right.columns.iter().any(|(other, _)| name == other)).collect()
+            }
+            JoinConstraint::On(_) | JoinConstraint::None => Vec::new(),
+        };
+        let (mut conditions, mut columns) = (Vec::new(), Vec::new());
+        for name in &shared {
+            let missing =
+                || SqlState::UNKNOWN_COLUMN.error(format!("column \"{name}\" in USING is not in both tables"));
+            let side = |scope: &Scope| find(&scope.columns, name)?.cloned().ok_or_else(missing);
+            let mut sides = vec![side(&left)?, side(&right)?];
+            conditions.push(test("=", sides[0].clone(), sides[1].clone())?);
+            let common = common_type(sides.iter().map(Typed::kind))?;
+            let merged = match kind {
+                JoinType::Full => Typed::coalesce(sides)?,
+                JoinType::Inner if sides[0].kind() != Some(common) => sides.remove(1),
+                JoinType::Right => sides.remove(1),
+                _ => sides.remove(0),
+            };
+            columns.push((name.clone(), merged.coerce(common)?));
+        }
+        columns.extend([left.columns, right.columns].concat().into_iter().filter(|(name, _)| !shared.contains(name)));
+        let scope = Scope { columns, tables: [left.tables, right.tables].concat() };
+        if let JoinConstraint::On(condition) = constraint {
+            conditions.push(self.within(scope.clone(), |binder| binder.condition(condition))?);
+        }
+        let plan = match conditions.into_iter().reduce(Planned::and) {
+            condition if kind == JoinType::Inner => self.filter(join(left_plan, right_plan, kind, None)?, condition)?,
+            condition => {
+                let columns = condition.iter().flat_map(Planned::column_refs);
+                let is_local = columns
+                    .into_iter()
+                    .all(|it| left_plan.schema().has_column(it) || right_plan.schema().has_column(it));
+                refuse_if(!is_local, "a subquery or an outer query's column in the condition of an outer join")?;
+                join(left_plan, right_plan, kind, condition.or(Some(Typed::constant(true).expr)))?
+            }
+        };
+        // A merged column must be NULL where a later outer join pads this one's rows, so it is computed now.
+        let mut scope = scope;
+        Ok((self.extend(plan, scope.columns.iter_mut().map(|(_, value)| value))?, scope))
+    }
+
+    fn source(&mut self, factor: &TableFactor) -> Result<Source> {
+        let (mut relation, name, alias) = match factor {
+            TableFactor::Table {
+                name,
+                alias,
+                args,
+                with_hints,
+                version: None,
+                with_ordinality: false,
+                json_path: None,
+                sample: None,
+                ..
+            } if with_hints.is_empty() => {
+                let relation = match args {
+                    None => self.table(name)?,
+                    Some(call) => self.series(&name_in("pg_catalog", name)?, &call.args, alias.as_ref())?,
+                };
+                (relation, name.0.last().and_then(|part| part.as_ident()), alias)
+            }
+            TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
+                let relation = self.query(subquery)?;
+                (self.finish(relation)?, None, alias)
+            }
+            TableFactor::NestedJoin { table_with_joins, alias: None } => return self.joined(table_with_joins),
+            _ => return Err(unsupported(format_args!("FROM {factor}"))),
+        };
+        if let Some(alias) = alias {
+            relation.rename(alias)?;
+        }
+        let name = alias.as_ref().map(|alias| &alias.name).or(name).map(identifier).transpose()?;
+        let scope = Scope::of(name, &relation);
+        Ok((relation.plan, scope))
+    }
+
+    fn table(&mut self, written: &ObjectName) -> Result<Relation> {
+        let is_file = written.0.iter().any(|part| part.as_ident().is_some_and(|it| it.quote_style == Some('\'')));
+        let name = if is_file { written.to_string() } else { name_in("public", written)? };
+        let common = self.common_tables.iter().rfind(|table| table.name == name && written.0.len() == 1);
+        if let Some(table) = common {
+            return self.finish(table.relation.clone()?);
+        }
+        let table = self.context.tables.table(&name).now_or_never().expect("looking up a table does not wait")?;
+        let missing = || SqlState::UNKNOWN_TABLE.error(format!("relation \"{name}\" does not exist"));
+        self.scan(&name, table.ok_or_else(missing)?)
+    }
+
+    pub(super) fn scan(&mut self, name: &str, table: Arc<dyn TableProvider>) -> Result<Relation> {
+        let plan =
+            LogicalPlanBuilder::scan(datafusion::common::TableReference::bare(name), provider_as_source(table), None)?
+                .build()?;
+        let fields = plan.schema().fields().clone();
+        let values =
+            columns_of(&plan).zip(&fields).map(|(column, field)| Typed::new(column, field.data_type().clone()));
+        let values: Vec<_> = values.collect();
+        refuse_if(values.iter().any(|value| value.kind().is_none()), "a table with a column of an unknown type")?;
+        self.finish(Relation { plan, names: fields.iter().map(|field| field.name().clone()).collect(), values })
+    }
+
+    /// An expression that must come out as a constant.
+    pub(super) fn lone_constant(&mut self, expression: &ast::Expr) -> Result<Typed> {
+        let value = self.within(Scope::default(), |binder| binder.expression(expression))?;
+        value.check_constant()?;
+        if value.is_constant() {
+            Ok(value)
+        } else {
+            Err(unsupported(format_args!("{expression} in the place of a constant")))
+        }
+    }
+}
+
+impl Relation {
+    pub fn rename(&mut self, alias: &TableAlias) -> Result<()> {
+        refuse_if(alias.at.is_some() || alias.columns.iter().any(|it| it.data_type.is_some()), "this form of alias")?;
+        if alias.columns.len() > self.names.len() {
+            return Err(SqlState::INVALID_REFERENCE.error(format!(
+                "{} has only {} columns",
+                alias.name,
+                self.names.len()
+            )));
+        }
+        self.names
+            .iter_mut()
+            .zip(&alias.columns)
+            .try_for_each(|(name, new)| identifier(&new.name).map(|new| *name = new))
+    }
+}

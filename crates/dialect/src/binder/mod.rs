@@ -1,0 +1,142 @@
+//! Turns a query's syntax tree into a DataFusion plan, by PostgreSQL's rules for names and types.
+//!
+//! DataFusion's own planner is not used, and the plans need none of its casts or rewrites. Every column of a plan has a
+//! name that no other has, so an expression means the same wherever it is moved to.
+
+mod aggregate;
+mod call;
+mod condition;
+mod constant;
+mod dependent;
+mod expression;
+mod from;
+mod group;
+mod names;
+mod plan;
+mod precedence;
+mod query;
+mod select;
+mod series;
+mod set;
+mod shared;
+mod subquery;
+mod window;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use datafusion::catalog::SchemaProvider;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::sql::sqlparser::ast;
+
+use self::aggregate::AggregateCall;
+use self::dependent::Dependent;
+use self::names::Scope;
+use self::query::CommonTable;
+use self::window::WindowCall;
+use crate::error::Result;
+use crate::typed::Typed;
+use crate::types::{TimestampTz, Type};
+
+/// What a query is bound against.
+pub struct Context<'a> {
+    /// The schema `public`. Looking up a table must not have to wait.
+    pub tables: &'a dyn SchemaProvider,
+    /// What `now()` gives.
+    pub now: TimestampTz,
+    /// What `version()` gives.
+    pub version: &'a str,
+}
+
+/// A query that is ready for a [`session`](crate::session).
+pub struct Bound {
+    /// Its columns are the result's, under other names.
+    pub plan: LogicalPlan,
+    /// The names of the result's columns.
+    pub names: Vec<String>,
+    /// The types that the places of `$1`, `$2` and so on give them. The plan has `NULL` for each.
+    pub parameters: Vec<Option<Type>>,
+    /// False if it reads the clock or draws random numbers.
+    pub repeatable: bool,
+}
+
+/// Plans `query`, or says why it cannot be answered as PostgreSQL would.
+pub fn bind(query: &ast::Query, context: &Context) -> Result<Bound> {
+    let mut binder = Binder {
+        context,
+        columns_named: 0,
+        scopes: Vec::new(),
+        level: Level::default(),
+        common_tables: Vec::new(),
+        dependents: Vec::new(),
+        parameters: Vec::new(),
+        repeatable: true,
+    };
+    let relation = binder.query(query)?;
+    let Relation { plan, names, .. } = binder.finish(relation)?;
+    let parameters = binder.parameters.iter().map(|kind| kind.get()).collect();
+    Ok(Bound { plan, names, parameters, repeatable: binder.repeatable })
+}
+
+struct Binder<'a> {
+    context: &'a Context<'a>,
+    columns_named: usize,
+    /// The columns that can be named, for each enclosing `SELECT`, innermost last.
+    scopes: Vec<Scope>,
+    level: Level,
+    /// The `WITH` queries that can be named, innermost last.
+    common_tables: Vec<CommonTable>,
+    dependents: Vec<Rc<Dependent>>,
+    parameters: Vec<Rc<Cell<Option<Type>>>>,
+    repeatable: bool,
+}
+
+/// The calls that the expressions of the innermost `SELECT` have made. Each stands in them as a column.
+#[derive(Default)]
+struct Level {
+    allowed: Allowed,
+    aggregates: Vec<AggregateCall>,
+    windows: Vec<WindowCall>,
+    named_windows: Vec<ast::NamedWindowDefinition>,
+}
+
+/// What the clause that is being bound may call.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+enum Allowed {
+    #[default]
+    Scalars,
+    Aggregates,
+    Windows,
+}
+
+/// The rows of a query: `values`, evaluated on the rows of `plan`.
+#[derive(Clone)]
+struct Relation {
+    plan: LogicalPlan,
+    names: Vec<String>,
+    values: Vec<Typed>,
+}
+
+impl Binder<'_> {
+    fn allowing<T>(&mut self, allowed: Allowed, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let before = std::mem::replace(&mut self.level.allowed, allowed);
+        let outcome = bind(self);
+        self.level.allowed = before;
+        outcome
+    }
+
+    /// Binds in a `SELECT` of its own, whose `FROM` gives `scope`.
+    fn within<T>(&mut self, scope: Scope, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let outer = std::mem::take(&mut self.level);
+        self.scopes.push(scope);
+        let outcome = bind(self);
+        self.scopes.pop();
+        self.level = outer;
+        outcome
+    }
+}
+
+/// Refuses the syntax of other databases, which the parser accepts too.
+fn refuse_if(is_present: bool, what: &str) -> Result<()> {
+    if is_present { Err(crate::error::unsupported(what)) } else { Ok(()) }
+}

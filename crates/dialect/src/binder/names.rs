@@ -1,0 +1,141 @@
+//! What names refer to, and what a result's columns are called.
+
+use datafusion::sql::sqlparser::ast::{self, Expr, Ident, ObjectName, SelectItem, SetExpr, TrimWhereField};
+
+use super::constant::TypeName;
+use super::{Binder, Relation};
+use crate::error::{Result, SqlState, unsupported};
+use crate::typed::Typed;
+
+/// PostgreSQL cuts longer names.
+const MAX_NAME_BYTES: usize = 63;
+
+/// The columns that one `FROM` clause offers.
+#[derive(Clone, Default)]
+pub(super) struct Scope {
+    /// What `*` and a name alone stand for. A column in `USING` is here once.
+    pub columns: Vec<(String, Typed)>,
+    /// What `table.*` and `table.name` stand for.
+    pub tables: Vec<(String, Vec<(String, Typed)>)>,
+}
+
+impl Scope {
+    pub fn of(table: Option<String>, relation: &Relation) -> Self {
+        let columns: Vec<_> = relation.names.iter().cloned().zip(relation.values.iter().cloned()).collect();
+        Self { tables: table.map(|table| (table, columns.clone())).into_iter().collect(), columns }
+    }
+
+    pub fn table(&self, name: &str) -> Option<&[(String, Typed)]> {
+        self.tables.iter().find(|(table, _)| table == name).map(|(_, columns)| &columns[..])
+    }
+}
+
+/// The one of `columns` that is called `name`, if any.
+pub(super) fn find<'a>(columns: &'a [(String, Typed)], name: &str) -> Result<Option<&'a Typed>> {
+    let mut found = columns.iter().filter(|(column, _)| column == name).map(|(_, value)| value);
+    match (found.next(), found.next()) {
+        (first, None) => Ok(first),
+        _ => Err(SqlState::AMBIGUOUS_COLUMN.error(format!("column reference \"{name}\" is ambiguous"))),
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn column(&self, parts: &[Ident]) -> Result<Typed> {
+        let parts = parts.iter().map(identifier).collect::<Result<Vec<_>>>()?;
+        let found = match &parts[..] {
+            [name] => self.scopes.iter().rev().find_map(|scope| find(&scope.columns, name).transpose()).transpose()?,
+            [table, name] => find(self.table_columns(table)?, name)?,
+            [schema, table, name] if schema == "public" => find(self.table_columns(table)?, name)?,
+            _ => None,
+        };
+        let missing = || SqlState::UNKNOWN_COLUMN.error(format!("column \"{}\" does not exist", parts.join(".")));
+        found.cloned().ok_or_else(missing)
+    }
+
+    pub(super) fn table_columns(&self, table: &str) -> Result<&[(String, Typed)]> {
+        let missing = || SqlState::UNKNOWN_TABLE.error(format!("missing FROM-clause entry for table \"{table}\""));
+        self.scopes.iter().rev().find_map(|scope| scope.table(table)).ok_or_else(missing)
+    }
+}
+
+pub(super) fn identifier(name: &Ident) -> Result<String> {
+    let text = &name.value[..name.value.floor_char_boundary(MAX_NAME_BYTES)];
+    match name.quote_style {
+        Some('"') => Ok(text.into()),
+        // The parser would take this operator for an alias.
+        None if text.eq_ignore_ascii_case("isnull") => Err(unsupported("ISNULL (write IS NULL)")),
+        None => Ok(text.to_ascii_lowercase()),
+        Some(_) => Err(SqlState::SYNTAX.error(format!("syntax error at {name}: a name is quoted with \""))),
+    }
+}
+
+/// The name of something in `schema`, which need not be spelt out.
+pub(super) fn name_in(schema: &str, name: &ObjectName) -> Result<String> {
+    let parts = name.0.iter().map(|part| identifier(part.as_ident().ok_or_else(|| unsupported(name))?));
+    let parts = parts.collect::<Result<Vec<_>>>()?;
+    Ok(match &parts[..] {
+        [.., given, last] if given == schema && parts.len() <= 3 => last.clone(),
+        _ => parts.join("."),
+    })
+}
+
+/// What PostgreSQL calls the column of an expression without an alias.
+pub(super) fn column_name(expression: &Expr) -> String {
+    own_name(expression).unwrap_or_else(|| fallback_name(expression).into())
+}
+
+fn own_name(expression: &Expr) -> Option<String> {
+    let word = match expression {
+        Expr::Identifier(name) => return identifier(name).ok(),
+        Expr::CompoundIdentifier(parts) => return identifier(parts.last()?).ok(),
+        Expr::Function(function) => return identifier(function.name.0.last()?.as_ident()?).ok(),
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => return own_name(inner),
+        Expr::Case { else_result, .. } => return own_name(else_result.as_ref()?),
+        Expr::Subquery(query) => return first_column_name(&query.body),
+        Expr::Exists { negated: false, .. } => "exists",
+        Expr::AtTimeZone { .. } => "timezone",
+        Expr::Extract { .. } => "extract",
+        Expr::Ceil { .. } => "ceil",
+        Expr::Floor { .. } => "floor",
+        Expr::Position { .. } => "position",
+        Expr::Overlay { .. } => "overlay",
+        Expr::Substring { shorthand: true, .. } => "substr",
+        Expr::Substring { .. } => "substring",
+        Expr::Trim { trim_where, .. } => trim_function(trim_where.as_ref()),
+        _ => return None,
+    };
+    Some(word.into())
+}
+
+fn fallback_name(expression: &Expr) -> &'static str {
+    match expression {
+        Expr::Nested(inner) => fallback_name(inner),
+        Expr::Cast { data_type, .. } | Expr::TypedString(ast::TypedString { data_type, .. }) => {
+            TypeName::of(data_type).map_or("?column?", TypeName::short_name)
+        }
+        Expr::Case { .. } => "case",
+        Expr::Interval(_) => "interval",
+        _ => "?column?",
+    }
+}
+
+fn first_column_name(body: &SetExpr) -> Option<String> {
+    match body {
+        SetExpr::Select(select) => match select.projection.first()? {
+            SelectItem::UnnamedExpr(expression) => Some(column_name(expression)),
+            SelectItem::ExprWithAlias { alias, .. } => identifier(alias).ok(),
+            _ => None,
+        },
+        SetExpr::Query(query) => first_column_name(&query.body),
+        SetExpr::SetOperation { left, .. } => first_column_name(left),
+        _ => Some("column1".into()),
+    }
+}
+
+pub(super) fn trim_function(side: Option<&TrimWhereField>) -> &'static str {
+    match side {
+        Some(TrimWhereField::Leading) => "ltrim",
+        Some(TrimWhereField::Trailing) => "rtrim",
+        Some(TrimWhereField::Both) | None => "btrim",
+    }
+}

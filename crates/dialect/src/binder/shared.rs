@@ -1,0 +1,75 @@
+//! Rows that a plan reads in several places.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::datasource::{MemTable, TableType, provider_as_source};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion::physical_plan::{ExecutionPlan, collect};
+use futures::lock::Mutex;
+
+use super::plan::{columns_of, projection};
+use crate::error::Result;
+
+/// A plan whose copies all give the same rows.
+///
+/// Most plans do. One that could break a tie or draw a number differently each time is run once, and its rows are kept.
+pub(super) fn share(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let may_vary = |node: &LogicalPlan| match node {
+        LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
+        // The order in which floats are added up changes their sum.
+        LogicalPlan::Aggregate(node) => node.schema.fields().iter().any(|field| field.data_type().is_floating()),
+        _ => node.expressions().iter().any(Expr::is_volatile),
+    };
+    let visit =
+        |node: &LogicalPlan| Ok(if may_vary(node) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue });
+    if plan.apply_with_subqueries(visit)? != TreeNodeRecursion::Stop {
+        return Ok(plan);
+    }
+    let table = provider_as_source(Arc::new(Kept { plan, rows: Mutex::new(None) }));
+    let scan = LogicalPlanBuilder::scan("kept", table, None)?.build()?;
+    let columns = columns_of(&scan).zip(scan.schema().fields()).map(|(column, field)| column.alias(field.name()));
+    projection(scan.clone(), columns.collect())
+}
+
+#[derive(Debug)]
+struct Kept {
+    plan: LogicalPlan,
+    rows: Mutex<Option<MemTable>>,
+}
+
+#[async_trait]
+impl TableProvider for Kept {
+    fn schema(&self) -> SchemaRef {
+        let fields = self.plan.schema().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+        Arc::new(datafusion::arrow::datatypes::Schema::new(fields.collect::<Vec<_>>()))
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Temporary
+    }
+
+    async fn scan(
+        &self,
+        session: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        _: &[Expr],
+        limit: Option<usize>,
+    ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+        let mut rows = self.rows.lock().await;
+        let table = match rows.take() {
+            Some(table) => table,
+            None => {
+                let batches = collect(session.create_physical_plan(&self.plan).await?, session.task_ctx()).await?;
+                let batches =
+                    batches.into_iter().map(|batch| RecordBatch::try_new(self.schema(), batch.columns().into()));
+                MemTable::try_new(self.schema(), vec![batches.collect::<Result<_, _>>()?])?
+            }
+        };
+        rows.insert(table).scan(session, projection, &[], limit).await
+    }
+}

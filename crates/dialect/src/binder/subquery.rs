@@ -1,0 +1,196 @@
+//! Subqueries in expressions.
+//!
+//! All kinds come down to aggregates over the subquery's rows: `EXISTS` counts them, and `IN` counts those that match.
+
+use std::rc::Rc;
+
+use datafusion::logical_expr::{Expr as Planned, LogicalPlan, lit, scalar_subquery};
+use datafusion::sql::sqlparser::ast::{self, Expr};
+
+use super::aggregate::AggregateCall;
+use super::condition::{Quantifier, equality, test};
+use super::dependent::Dependent;
+use super::query::{Body, OpenQuery};
+use super::select::Block;
+use super::shared::share;
+use super::{Binder, Relation, refuse_if};
+use crate::error::{Result, SqlState};
+use crate::typed::Typed;
+
+/// A subquery's rows for one outer row: `values`, on the rows of `input` that meet `conditions`.
+struct Rows {
+    input: LogicalPlan,
+    conditions: Vec<Planned>,
+    values: Vec<Typed>,
+}
+
+impl Binder<'_> {
+    pub(super) fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
+        let query = self.open_query(query)?;
+        match query.body {
+            Body::Select(block) if self.is_correlated(&block) && block.grouping.is_some() => {
+                refuse_if(query.limits.0 > 0 || query.limits.1 == Some(0), "LIMIT in a correlated subquery")?;
+                self.correlated_total(*block)
+            }
+            Body::Select(ref block) if self.is_correlated(block) => {
+                refuse_if(block.distinct, "DISTINCT in a correlated subquery that gives one value")?;
+                let Rows { input, conditions, values } = self.rows(query)?;
+                let calls = vec![self.any_of(only(values)?.settled()?), self.count(Typed::constant(1i64))];
+                let [value, count] = self.depend(input, conditions, calls);
+                let is_single =
+                    |count: i64| match count {
+                        ..=1 => Ok(true),
+                        _ => Err(SqlState::TOO_MANY_ROWS
+                            .error("more than one row returned by a subquery used as an expression")),
+                    };
+                value.only_if(Typed::compute("is_single", is_single, vec![count]).expr)
+            }
+            _ => {
+                let relation = self.close_query(query)?;
+                self.only_value(relation)
+            }
+        }
+    }
+
+    /// The value of a subquery that stands alone. DataFusion runs it once, before the query.
+    fn only_value(&mut self, relation: Relation) -> Result<Typed> {
+        let Relation { plan, values, .. } = self.finish(relation)?;
+        Ok(Typed::new(scalar_subquery(plan.into()), only(values)?.data_type))
+    }
+
+    /// `(SELECT sum(…) FROM … WHERE …)`, which has one row unless `HAVING` takes it away.
+    fn correlated_total(&mut self, block: Block) -> Result<Typed> {
+        let is_total = block.grouping.is_some_and(|grouping| grouping.keys.is_empty() && grouping.sets.len() == 1);
+        refuse_if(!is_total || !block.windows.is_empty(), "GROUP BY or OVER in a correlated subquery")?;
+        let value = only(block.values)?.settled()?;
+        let value = block.having.map_or(Ok(value.clone()), |having| value.only_if(having))?;
+        if value.expr.column_refs().iter().any(|column| block.input.schema().has_column(column)) {
+            return Err(SqlState::GROUPING
+                .error("a column must appear in the GROUP BY clause or be used in an aggregate function"));
+        }
+        for call in &block.aggregates {
+            // An aggregate of only the outer query's columns is the outer query's.
+            let read = self.columns_read(call.arguments.iter().map(|argument| &argument.expr));
+            let is_own = read.is_empty() || read.iter().any(|column| block.input.schema().has_column(column));
+            refuse_if(!is_own, "an aggregate of an outer query's columns")?;
+        }
+        self.dependents.push(Rc::new(Dependent {
+            input: block.input,
+            conditions: block.conditions,
+            calls: block.aggregates,
+        }));
+        Ok(value)
+    }
+
+    pub(super) fn exists(&mut self, query: &ast::Query) -> Result<Planned> {
+        let mut query = self.open_query(query)?;
+        if let (0, Some(1..)) = query.limits {
+            query.limits.1 = None;
+        }
+        let is_correlated = matches!(&query.body, Body::Select(block) if self.is_correlated(block));
+        if !is_correlated {
+            query.limits.1 = query.limits.1.map_or(Some(1), |fetch| Some(fetch.min(1)));
+        }
+        let Rows { input, conditions, .. } = self.rows(query)?;
+        let calls = vec![self.count(Typed::constant(1i64))];
+        let [count] = self.depend(input, conditions, calls);
+        Ok(is_positive(count))
+    }
+
+    /// `value IN (SELECT …)`, `value > ALL (SELECT …)` and the like.
+    pub(super) fn quantified_subquery(
+        &mut self,
+        value: &Expr,
+        comparison: &str,
+        quantifier: Quantifier,
+        query: &ast::Query,
+    ) -> Result<Planned> {
+        let values =
+            self.expressions(if let Expr::Tuple(row) = value { &row[..] } else { std::slice::from_ref(value) })?;
+        let query = self.open_query(query)?;
+        let Rows { input, conditions, values: items } = self.rows(query)?;
+        if items.len() != values.len() {
+            return Err(SqlState::SYNTAX.error("the subquery has too many or too few columns"));
+        }
+        // ALL is false as soon as one row fails.
+        let (comparison, negated) = match (quantifier, comparison) {
+            (Quantifier::All, "<>") => ("=", false),
+            _ => (comparison, quantifier == Quantifier::All),
+        };
+        refuse_if(values.len() > 1 && (comparison != "=" || negated), "this comparison of a row with a subquery")?;
+        let tests =
+            values.into_iter().zip(items).map(|(value, item)| test(comparison, value.copy()?, item.settled()?.copy()?));
+        let tests = tests
+            .map(|test| Ok(if negated { Planned::Not(test?.into()) } else { test? }))
+            .collect::<Result<Vec<_>>>()?;
+
+        let input = share(input)?;
+        let count_where = |binder: &mut Self, more: Vec<Planned>| {
+            let calls = vec![binder.count(Typed::constant(1i64))];
+            let [count] = binder.depend(input.clone(), [conditions.clone(), more].concat(), calls);
+            is_positive(count)
+        };
+        let is_unknown = match &tests[..] {
+            // Then only a NULL on either side leaves it unknown, and the rows need not be paired to find one.
+            [test] if let Some((value, item)) = equality(test) => {
+                let has_null = count_where(self, vec![item.clone().is_null()]);
+                has_null.or(value.clone().is_null().and(count_where(self, Vec::new())))
+            }
+            _ => count_where(self, tests.iter().map(|test| test.clone().is_not_false()).collect()),
+        };
+        let branches = vec![
+            (count_where(self, tests), Typed::constant(quantifier == Quantifier::Any)),
+            (is_unknown, Typed::unknown(None)),
+        ];
+        Ok(Typed::choose(branches, Typed::constant(quantifier == Quantifier::All))?.expr)
+    }
+
+    /// Repeats and order are not kept.
+    fn rows(&mut self, query: OpenQuery) -> Result<Rows> {
+        match query.body {
+            Body::Select(block) if self.is_correlated(&block) => {
+                let is_plain = block.grouping.is_none() && block.windows.is_empty() && block.distinct_on.is_empty();
+                refuse_if(
+                    !is_plain || query.limits != (0, None),
+                    "an aggregate, OVER or LIMIT in this correlated subquery",
+                )?;
+                Ok(Rows { input: block.input, conditions: block.conditions, values: block.values })
+            }
+            _ => {
+                let relation = self.close_query(query)?;
+                let Relation { plan, values, .. } = self.finish(relation)?;
+                Ok(Rows { input: plan, conditions: Vec::new(), values })
+            }
+        }
+    }
+
+    fn is_correlated(&self, block: &Block) -> bool {
+        let arguments = block.aggregates.iter().flat_map(|call| &call.arguments);
+        let values = block.values.iter().filter(|_| block.grouping.is_none() && block.windows.is_empty());
+        let read = self.columns_read(block.conditions.iter().chain(arguments.chain(values).map(|value| &value.expr)));
+        read.iter().any(|column| !block.input.schema().has_column(column))
+    }
+
+    /// Gives the columns that will hold the results of `calls`.
+    fn depend<const N: usize>(
+        &mut self,
+        input: LogicalPlan,
+        conditions: Vec<Planned>,
+        calls: Vec<AggregateCall>,
+    ) -> [Typed; N] {
+        let outputs = std::array::from_fn(|index| calls[index].output.clone());
+        self.dependents.push(Rc::new(Dependent { input, conditions, calls }));
+        outputs
+    }
+}
+
+fn only(mut values: Vec<Typed>) -> Result<Typed> {
+    values
+        .pop()
+        .filter(|_| values.is_empty())
+        .ok_or_else(|| SqlState::SYNTAX.error("subquery must return only one column"))
+}
+
+fn is_positive(count: Typed) -> Planned {
+    count.expr.gt(lit(0i64))
+}

@@ -1,0 +1,83 @@
+//! Equality and order.
+//!
+//! DataFusion compares, sorts, groups and joins by a value's bits. That is wrong for `1.0` and `1.00`, `0` and `-0`, and
+//! `1 day` and `24 hours`. So it is only ever given *keys*, whose bits compare as the values should.
+
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::logical_expr::{Expr, Operator, binary_expr};
+
+use crate::error::Result;
+use crate::kernel::{Input, IntoKernel};
+use crate::numeric::fixed::{self, Fixed};
+use crate::numeric::{Numeric, storage};
+use crate::signatures::{Form, Implementation, Signatures};
+use crate::typed::Typed;
+use crate::types::{Interval, Type};
+
+pub(crate) fn register(table: &mut Signatures) {
+    use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let mixed_floats = [[Type::Real, Type::Double], [Type::Double, Type::Real]];
+    for (name, operator) in [("=", Eq), ("<>", NotEq), ("<", Lt), ("<=", LtEq), (">", Gt), (">=", GtEq)] {
+        for sides in Type::ALL.map(|kind| [kind; 2]).into_iter().chain(mixed_floats) {
+            table.add(name, Form::Operator, sides.into(), Type::Boolean, Implementation::Comparison(operator));
+        }
+    }
+}
+
+impl Typed {
+    /// What stands for it in sorts, groups and joins.
+    pub fn key(self) -> Typed {
+        match self.data_type {
+            DataType::Float32 => Self::compute("key", |value: f32| Ok(float_key(value.into())), vec![self]),
+            DataType::Float64 => Self::compute("key", |value: f64| Ok(float_key(value)), vec![self]),
+            DataType::LargeBinary => self.numeric_key(),
+            DataType::Interval(_) => {
+                let (.., kernel) = (|value: Interval| Ok(Fixed { units: value.span(), scale: 0 })).into_kernel();
+                Self::compute_as("key", kernel, fixed::data_type(0), vec![self])
+            }
+            _ => self,
+        }
+    }
+
+    fn numeric_key(self) -> Typed {
+        let kernel = |inputs: &[Input], _, _: &DataType| storage::keys(&inputs[0]);
+        Self::compute_as("key", Arc::new(kernel), DataType::Binary, vec![self])
+    }
+
+    /// Compares two values of one type, or two floats.
+    pub fn compare_alike(self, operator: Operator, other: Typed) -> Result<Typed> {
+        let [left, right] = match (self.stand_in_for(&other), other.stand_in_for(&self)) {
+            (Some([left, right]), _) | (_, Some([right, left])) => [left, right],
+            _ if self.data_type != other.data_type && self.kind() == Some(Type::Numeric) => {
+                [self.numeric_key().expr, other.numeric_key().expr]
+            }
+            _ => [self.key().expr, other.key().expr],
+        };
+        Ok(Self::boolean(binary_expr(left, operator, right)))
+    }
+
+    /// Restates a `numeric` constant in the type of the column that it meets, so that a scan can skip by it.
+    fn stand_in_for(&self, constant: &Typed) -> Option<[Expr; 2]> {
+        let (DataType::Decimal128(_, scale), value) = (&self.data_type, constant.value::<Numeric>()?) else {
+            return None;
+        };
+        let value = Fixed::exactly(&value, *scale as u32)?;
+        match (&self.expr, i64::try_from(value.units)) {
+            (Expr::ScalarFunction(cast), Ok(integer)) if cast.name() == fixed::FROM_BIGINT => {
+                Some([cast.args[0].clone(), Self::constant(integer).expr])
+            }
+            _ => Some([self.expr.clone(), Self::from(value).expr]),
+        }
+    }
+}
+
+/// NaN equals itself and is above all else. The key is an integer, so that nothing can compare it as a float.
+pub(crate) fn float_key(value: f64) -> i64 {
+    match value.abs().to_bits() as i64 {
+        _ if value.is_nan() => i64::MAX,
+        magnitude if value < 0.0 => -magnitude,
+        magnitude => magnitude,
+    }
+}

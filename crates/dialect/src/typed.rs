@@ -1,0 +1,332 @@
+//! Expressions with their SQL types, and calls on them.
+
+use std::cell::Cell;
+use std::hash::{Hash, Hasher};
+use std::rc::Rc;
+use std::{fmt, iter};
+
+use datafusion::arrow::array::{ArrayRef, new_empty_array};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::logical_expr::{
+    self as logical, Case, ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Volatility, lit,
+};
+
+use crate::error::{Result, SqlState, unsupported};
+use crate::kernel::{Argument, IntoKernel, Kernel};
+use crate::numeric::Numeric;
+use crate::numeric::fixed::{self, Fixed};
+use crate::resolve::common_type;
+use crate::signatures::{Coercion, Form, Implementation, Signature, Signatures};
+use crate::types::Type;
+
+/// An expression that DataFusion can evaluate as it is, with no casts of its own.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Typed {
+    pub expr: Expr,
+    /// `Null` for a quoted constant, a `NULL` or a parameter whose type is still open.
+    pub data_type: DataType,
+    /// Where a parameter notes the type that it is given.
+    pub inferred: Option<Rc<Cell<Option<Type>>>>,
+}
+
+impl Typed {
+    pub fn new(expr: Expr, data_type: DataType) -> Self {
+        Self { expr, data_type, inferred: None }
+    }
+
+    pub fn boolean(expr: Expr) -> Self {
+        Self::new(expr, DataType::Boolean)
+    }
+
+    pub fn unknown(text: Option<&str>) -> Self {
+        Self::new(lit(ScalarValue::from(text)), DataType::Null)
+    }
+
+    pub fn constant(value: impl Into<ScalarValue>) -> Self {
+        let value = value.into();
+        Self::new(lit(value.clone()), value.data_type())
+    }
+
+    pub fn null(data_type: &DataType) -> Self {
+        Self::constant(ScalarValue::try_from(data_type).expect("every type has a null"))
+    }
+
+    /// `None` while it is open.
+    pub fn kind(&self) -> Option<Type> {
+        Type::of(&self.data_type)
+    }
+
+    pub fn is_constant(&self) -> bool {
+        self.expr.as_literal().is_some()
+    }
+
+    /// Its value, if it is a constant of that type, and not `NULL`.
+    pub fn value<T: for<'a> Argument<Value<'a> = T>>(&self) -> Option<T> {
+        let array = self.expr.as_literal().filter(|_| self.kind() == Some(T::TYPE))?.to_array().ok()?;
+        T::reader(&array)(0)
+    }
+
+    /// Calls the overload of `name` that PostgreSQL would choose.
+    pub fn call(name: &str, form: Form, arguments: Vec<Typed>) -> Result<Typed> {
+        let (signature, arguments) = Signatures::admitted().resolve(name, form, arguments)?;
+        Self::apply(signature, arguments)
+    }
+
+    pub fn apply(signature: &'static Signature, arguments: Vec<Typed>) -> Result<Typed> {
+        match &signature.implementation {
+            Implementation::Kernel(kernel) => {
+                let types: Vec<_> = arguments.iter().map(|argument| argument.data_type.clone()).collect();
+                let quick =
+                    fixed::shortcut(signature.name, &types).filter(|_| !arguments.iter().all(Self::is_constant));
+                let (name, kernel, result) =
+                    quick.unwrap_or_else(|| (signature.name, kernel.clone(), signature.result.data_type()));
+                Ok(Self::compute_as(name, kernel, result, arguments).narrowed())
+            }
+            Implementation::Comparison(operator) => {
+                let [left, right] = arguments.try_into().expect("a comparison has two sides");
+                left.compare_alike(*operator, right)
+            }
+            _ => unreachable!("{} is not a scalar function", signature.name),
+        }
+    }
+
+    /// Calls a helper that has no name in SQL. The same `name` must always come with the same `body`.
+    pub fn compute<A, R>(name: &'static str, body: impl IntoKernel<A, R>, arguments: Vec<Typed>) -> Typed {
+        let (_, result, kernel) = body.into_kernel();
+        Self::compute_as(name, kernel, result.data_type(), arguments)
+    }
+
+    pub fn compute_as(name: &'static str, kernel: Kernel, result: DataType, arguments: Vec<Typed>) -> Typed {
+        let volatility = if name == "random" { Volatility::Volatile } else { Volatility::Immutable };
+        let signature = match arguments.len() {
+            0 => logical::Signature::nullary(volatility),
+            count => logical::Signature::any(count, volatility),
+        };
+        let function = ScalarUDF::new_from_impl(Call { name, kernel, result: result.clone(), signature });
+        let call = function.call(arguments.into_iter().map(|argument| argument.expr).collect());
+        Self::new(value_of_call(&call).map_or(call, lit), result)
+    }
+
+    /// A constant `numeric` has a known scale, so it can go the quick way.
+    fn narrowed(self) -> Typed {
+        let fixed = self.value::<Numeric>().and_then(|value| Fixed::exactly(&value, value.scale()));
+        fixed.map_or(self, Self::from)
+    }
+
+    /// Converts it as PostgreSQL does unasked.
+    pub fn coerce(self, target: Type) -> Result<Typed> {
+        match self.kind() {
+            Some(source) if !Signatures::admitted().is_implicit(source, target) => {
+                Err(SqlState::TYPE_MISMATCH.error(format!("expected type {target}, not type {source}")))
+            }
+            _ => self.cast(target),
+        }
+    }
+
+    pub fn cast(self, target: Type) -> Result<Typed> {
+        let Some(source) = self.kind() else { return self.read_as(target) };
+        match Signatures::admitted().find_cast(source, target) {
+            _ if source == target => Ok(self),
+            Some(signature) => Self::apply(signature, vec![self]),
+            None => Err(SqlState::CANNOT_CAST.error(format!("cannot cast type {source} to {target}"))),
+        }
+    }
+
+    /// A quoted constant that is not of its type is an error, even if no row needs it.
+    fn read_as(self, target: Type) -> Result<Typed> {
+        if let Some(inferred) = &self.inferred {
+            inferred.set(inferred.get().or(Some(target)));
+        }
+        let read = Self::new(self.expr, DataType::Utf8).cast(target)?;
+        read.check_constant()?;
+        Ok(read)
+    }
+
+    /// Reports the error that kept a call on constants from becoming a constant.
+    pub fn check_constant(&self) -> Result<()> {
+        self.expr.apply(|expr| {
+            evaluate_call(expr).transpose()?;
+            Ok(datafusion::common::tree_node::TreeNodeRecursion::Continue)
+        })?;
+        Ok(())
+    }
+
+    /// What is still open becomes text.
+    pub fn settled(self) -> Result<Typed> {
+        let kind = self.kind().unwrap_or(Type::Text);
+        self.cast(kind)
+    }
+
+    /// As results are written, which for a `boolean` is not what the cast gives.
+    pub fn output_text(self) -> Result<Typed> {
+        match self.kind() {
+            Some(Type::Boolean) => Ok(Self::compute("boolout", boolean_output, vec![self])),
+            _ => self.cast(Type::Text),
+        }
+    }
+
+    /// Gives `values` one Arrow type, as the branches of a `CASE` or a `UNION` need.
+    pub fn unify(values: Vec<Typed>) -> Result<Vec<Typed>> {
+        let kind = common_type(values.iter().map(Typed::kind))?;
+        let values = values.into_iter().map(|value| value.coerce(kind)).collect::<Result<Vec<_>>>()?;
+        let is_null = |value: &Typed| value.expr.as_literal().is_some_and(ScalarValue::is_null);
+        let mut types = values.iter().filter(|value| !is_null(value)).map(|value| &value.data_type);
+        let shared = types.next().filter(|first| types.all(|other| other == *first)).cloned();
+        let target = shared.unwrap_or_else(|| kind.data_type());
+        let convert = |value: Typed| match value {
+            _ if is_null(&value) => Self::null(&target),
+            _ if value.data_type == target => value,
+            _ => value.with_own_scale(),
+        };
+        Ok(values.into_iter().map(convert).collect())
+    }
+
+    /// Holds a `numeric` in the general way.
+    pub fn with_own_scale(self) -> Typed {
+        match self.data_type {
+            DataType::Decimal128(..) => Self::compute("with_own_scale", |value: Numeric| Ok(value), vec![self]),
+            _ => self,
+        }
+    }
+
+    /// The result of the first branch whose condition is true. No other result is evaluated.
+    pub fn choose(branches: Vec<(Expr, Typed)>, otherwise: Typed) -> Result<Typed> {
+        let (conditions, results): (Vec<_>, Vec<_>) = branches.into_iter().unzip();
+        let mut results = Self::unify(iter::once(otherwise).chain(results).collect())?.into_iter();
+        let otherwise = results.next().expect("it was put first");
+        let branches: Vec<_> =
+            iter::zip(conditions, results).map(|(when, then)| (when.into(), then.expr.into())).collect();
+        if branches.is_empty() {
+            return Ok(otherwise);
+        }
+        Ok(Self::new(Expr::Case(Case::new(None, branches, Some(otherwise.expr.into()))), otherwise.data_type))
+    }
+
+    /// Itself where `condition` is true, and else `NULL`.
+    pub fn only_if(self, condition: Expr) -> Result<Typed> {
+        Self::choose(vec![(condition, self)], Self::unknown(None))
+    }
+
+    /// The first of `values` that is not `NULL`.
+    pub fn coalesce(values: Vec<Typed>) -> Result<Typed> {
+        let mut values = Self::unify(values)?;
+        let last = values.pop().ok_or_else(|| SqlState::SYNTAX.error("COALESCE needs an argument"))?;
+        let branches = values.into_iter().map(|value| Ok((value.copy()?.expr.is_not_null(), value)));
+        Self::choose(branches.collect::<Result<_>>()?, last)
+    }
+
+    /// For an expression that PostgreSQL evaluates once, and the plan twice.
+    pub fn copy(&self) -> Result<Typed> {
+        if self.expr.is_volatile() { Err(unsupported("random() in this place")) } else { Ok(self.clone()) }
+    }
+}
+
+impl From<Fixed> for Typed {
+    fn from(value: Fixed) -> Self {
+        Self::constant(ScalarValue::Decimal128(Some(value.units), crate::types::FIXED_DIGITS, value.scale))
+    }
+}
+
+impl Signatures {
+    fn find_cast(&self, source: Type, target: Type) -> Option<&Signature> {
+        self.named(target.short_name()).find(|it| matches!(it.form, Form::Cast(_)) && it.parameters == [source])
+    }
+
+    pub(crate) fn is_implicit(&self, source: Type, target: Type) -> bool {
+        source == target || self.find_cast(source, target).is_some_and(|it| it.form == Form::Cast(Coercion::Implicit))
+    }
+}
+
+/// The values of a result's column as PostgreSQL writes them, in an array of `Utf8`.
+pub fn to_text(values: &ArrayRef) -> Result<ArrayRef> {
+    let kind = Type::of(values.data_type()).ok_or_else(|| unsupported(format_args!("type {}", values.data_type())))?;
+    let kernel = match Signatures::admitted().find_cast(kind, Type::Text).map(|cast| &cast.implementation) {
+        _ if kind == Type::Boolean => boolean_output.into_kernel().2,
+        Some(Implementation::Kernel(kernel)) => kernel.clone(),
+        _ => return Ok(values.clone()),
+    };
+    kernel(std::slice::from_ref(values), values.len(), &DataType::Utf8)
+}
+
+fn boolean_output(value: bool) -> Result<String> {
+    Ok(String::from(if value { "t" } else { "f" }))
+}
+
+/// Replaces the calls on constants in `expr` with their values. One that fails stays, since no row may need it.
+pub fn fold_constants(expr: Expr) -> Expr {
+    let fold = |expr: Expr| Ok(value_of_call(&expr).map_or(Transformed::no(expr), |it| Transformed::yes(lit(it))));
+    expr.transform_up(fold).expect("folding does not fail").data
+}
+
+fn value_of_call(expr: &Expr) -> Option<ScalarValue> {
+    evaluate_call(expr)?.ok()
+}
+
+fn evaluate_call(expr: &Expr) -> Option<Result<ScalarValue>> {
+    let Expr::ScalarFunction(function) = expr else { return None };
+    let call = function.func.inner().downcast_ref::<Call>().filter(|call| !call.is_volatile())?;
+    let arguments = function.args.iter().map(|argument| argument.as_literal()?.to_array().ok());
+    let result = (call.kernel)(&arguments.collect::<Option<Vec<_>>>()?, 1, &call.result);
+    Some(result.and_then(|array| Ok(ScalarValue::try_from_array(&array, 0)?)))
+}
+
+/// A kernel, as one of DataFusion's functions.
+struct Call {
+    name: &'static str,
+    kernel: Kernel,
+    result: DataType,
+    signature: logical::Signature,
+}
+
+impl Call {
+    fn is_volatile(&self) -> bool {
+        self.signature.volatility == Volatility::Volatile
+    }
+}
+
+impl ScalarUDFImpl for Call {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &logical::Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> datafusion::common::Result<DataType> {
+        Ok(self.result.clone())
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> datafusion::common::Result<ColumnarValue> {
+        if call.number_rows == 0 {
+            return Ok(ColumnarValue::Array(new_empty_array(&self.result)));
+        }
+        let once = !self.is_volatile() && call.args.iter().all(|argument| matches!(argument, ColumnarValue::Scalar(_)));
+        let inputs = call.args.into_iter().map(|argument| argument.into_array(1)).collect::<Result<Vec<_>, _>>()?;
+        let array = (self.kernel)(&inputs, if once { 1 } else { call.number_rows }, &self.result)?;
+        Ok(if once { ScalarValue::try_from_array(&array, 0)?.into() } else { array.into() })
+    }
+}
+
+/// The name and the arguments, which DataFusion compares itself, determine the kernel.
+impl PartialEq for Call {
+    fn eq(&self, other: &Self) -> bool {
+        (self.name, &self.result) == (other.name, &other.result)
+    }
+}
+
+impl Eq for Call {}
+
+impl Hash for Call {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.name.hash(state);
+    }
+}
+
+impl fmt::Debug for Call {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.name)
+    }
+}

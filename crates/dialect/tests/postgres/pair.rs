@@ -1,0 +1,210 @@
+//! Runs the same SQL in both systems.
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use datafusion::arrow::array::{AsArray, RecordBatch};
+use datafusion::arrow::compute::concat_batches;
+use datafusion::arrow::datatypes::{Field, Schema};
+use datafusion::catalog::{MemorySchemaProvider, SchemaProvider};
+use datafusion::datasource::MemTable;
+use datafusion::execution::SessionState;
+use datafusion::physical_plan::collect;
+use datafusion::prelude::SessionConfig;
+use datafusion::sql::sqlparser::ast::Statement;
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tokio::runtime::Runtime;
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+use weir_dialect::{Bound, Context, Result, SqlError, SqlState, TimestampTz, Type};
+use weir_servers::postgres::Server;
+
+pub struct Pair {
+    runtime: Runtime,
+    client: Client,
+    session: SessionState,
+    tables: MemorySchemaProvider,
+    _server: Server,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Verdict {
+    /// The same names, types and rows.
+    Same,
+    BothFail,
+    /// Only PostgreSQL answers, and Weir says that it cannot.
+    Refused(String),
+    /// Only PostgreSQL answers, and Weir finds fault with the query or with a value.
+    Failed(String),
+    /// Another answer, an answer where there should be an error, or a panic.
+    Wrong(String),
+}
+
+#[derive(Debug, PartialEq)]
+struct Answer {
+    columns: Vec<(String, String)>,
+    rows: Vec<Vec<Option<String>>>,
+}
+
+impl Pair {
+    pub fn start() -> Pair {
+        let server = Server::start("timezone = 'UTC'\nfsync = off\njit = off\nstatement_timeout = '60s'");
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let address = format!("host=127.0.0.1 port={} user=weir", server.port);
+        let (client, connection) = runtime.block_on(tokio_postgres::connect(&address, NoTls)).unwrap();
+        runtime.spawn(connection);
+        // Small batches on several partitions, so that small tables take the paths of large ones.
+        let config =
+            SessionConfig::new().with_target_partitions(3).with_batch_size(4).with_round_robin_repartition(false);
+        let session = weir_dialect::session(config).build();
+        Pair { runtime, client, session, tables: MemorySchemaProvider::new(), _server: server }
+    }
+
+    /// Makes a table of the rows of `query` in both. Weir reads it in two partitions.
+    pub fn add_table(&self, name: &str, query: &str) {
+        assert_eq!(self.compare(query), Verdict::Same, "{query}");
+        let create = format!("DROP TABLE IF EXISTS {name}; CREATE TABLE {name} AS {query}");
+        self.runtime.block_on(self.client.batch_execute(&create)).unwrap();
+        let batch = self.run(self.bind(query).unwrap()).unwrap();
+        let half = batch.num_rows() / 2;
+        let halves = vec![vec![batch.slice(0, half)], vec![batch.slice(half, batch.num_rows() - half)]];
+        self.tables.deregister_table(name).unwrap();
+        self.tables.register_table(name.into(), Arc::new(MemTable::try_new(batch.schema(), halves).unwrap())).unwrap();
+    }
+
+    /// The order of the rows counts if `sql` ends with `-- ordered`. Floats may differ in their last digits if it has `/* inexact */`.
+    pub fn compare(&self, sql: &str) -> Verdict {
+        let ours = catch_unwind(AssertUnwindSafe(|| self.ours(sql)))
+            .unwrap_or_else(|_| Err(SqlState::INTERNAL.error("a panic")));
+        match (ours, self.theirs(sql)) {
+            (Err(error), _) if error.state == SqlState::INTERNAL => Verdict::Wrong(error.message),
+            (Err(_), Err(_)) => Verdict::BothFail,
+            (Err(error), Ok(_)) if is_refusal(&error) => Verdict::Refused(error.message),
+            (Err(error), Ok(_)) => Verdict::Failed(format!("{:?} {error}", error.state)),
+            (Ok(ours), Err(error)) => Verdict::Wrong(format!("PostgreSQL: {error}; Weir: {:?}", ours.rows.first())),
+            (Ok(ours), Ok(theirs)) => difference(sql, ours, theirs).map_or(Verdict::Same, Verdict::Wrong),
+        }
+    }
+
+    pub fn bind(&self, sql: &str) -> Result<Bound> {
+        let [Statement::Query(query)] = &Parser::parse_sql(&PostgreSqlDialect {}, sql)?[..] else {
+            return Err(SqlState::NOT_SUPPORTED.error("not a query"));
+        };
+        weir_dialect::bind(query, &Context { tables: &self.tables, now: TimestampTz(0), version: "" })
+    }
+
+    fn run(&self, bound: Bound) -> Result<RecordBatch> {
+        let plan = self.runtime.block_on(self.session.create_physical_plan(&bound.plan))?;
+        let batches = self.runtime.block_on(collect(plan, self.session.task_ctx()))?;
+        let fields = bound.names.iter().zip(bound.plan.schema().fields());
+        let fields: Vec<_> = fields.map(|(name, field)| Field::new(name, field.data_type().clone(), true)).collect();
+        Ok(concat_batches(&Schema::new(fields).into(), &batches)?)
+    }
+
+    fn ours(&self, sql: &str) -> Result<Answer> {
+        let batch = self.run(self.bind(sql)?)?;
+        let texts = batch.columns().iter().map(weir_dialect::to_text).collect::<Result<Vec<_>>>()?;
+        let texts: Vec<Vec<_>> = texts.iter().map(|column| column.as_string::<i32>().iter().collect()).collect();
+        let column =
+            |field: &Arc<Field>| (field.name().clone(), Type::of(field.data_type()).unwrap().short_name().into());
+        let row = |row: usize| texts.iter().map(|column| column[row].map(String::from)).collect();
+        Ok(Answer {
+            columns: batch.schema().fields().iter().map(column).collect(),
+            rows: (0..batch.num_rows()).map(row).collect(),
+        })
+    }
+
+    fn theirs(&self, sql: &str) -> Result<Answer, String> {
+        let both = futures::future::try_join(self.client.prepare(sql), self.client.simple_query(sql));
+        let (statement, messages) =
+            self.runtime.block_on(both).map_err(|error| error.as_db_error().unwrap().message().to_owned())?;
+        // Weir has one type for text.
+        let columns =
+            statement.columns().iter().map(|it| (it.name().into(), it.type_().name().replace("varchar", "text")));
+        let rows = messages.iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => {
+                Some((0..row.len()).map(|index| row.get(index).map(String::from)).collect())
+            }
+            _ => None,
+        });
+        Ok(Answer { columns: columns.collect(), rows: rows.collect() })
+    }
+}
+
+fn is_refusal(error: &SqlError) -> bool {
+    [SqlState::NOT_SUPPORTED, SqlState::LIMIT_EXCEEDED].contains(&error.state)
+        || error.message.ends_with("more than 38 digits")
+}
+
+fn difference(sql: &str, mut ours: Answer, mut theirs: Answer) -> Option<String> {
+    if ours.columns != theirs.columns || ours.rows.len() != theirs.rows.len() {
+        let [ours, theirs] = [ours, theirs].map(|answer| format!("{} rows of {:?}", answer.rows.len(), answer.columns));
+        return Some(format!("PostgreSQL: {theirs}; Weir: {ours}"));
+    }
+    if !sql.ends_with("-- ordered") {
+        ours.rows.sort();
+        theirs.rows.sort();
+    }
+    let is_near = |column: usize, one: &Option<String>, other: &Option<String>| {
+        let [one, other] =
+            [one, other].map(|text| text.as_ref().and_then(|text| text.parse().ok()).unwrap_or(f64::NAN));
+        sql.contains("/* inexact */") && ours.columns[column].1 == "float8" && (one - other).abs() <= one.abs() * 1e-15
+    };
+    let mut pairs = ours.rows.iter().zip(&theirs.rows);
+    let found = pairs.find(|(ours, theirs)| {
+        (0..ours.len()).any(|at| ours[at] != theirs[at] && !is_near(at, &ours[at], &theirs[at]))
+    });
+    found.map(|(ours, theirs)| format!("PostgreSQL: {theirs:?}; Weir: {ours:?}"))
+}
+
+/// Counts verdicts, and keeps the bad ones.
+#[derive(Default)]
+pub struct Tally {
+    pub same: usize,
+    pub both_fail: usize,
+    pub refused: usize,
+    /// By subject, so that one fault does not hide the others.
+    faults: BTreeMap<String, Vec<String>>,
+}
+
+impl Tally {
+    /// Returns whether both gave the same answer.
+    pub fn note(&mut self, subject: &str, sql: &str, verdict: Verdict) -> bool {
+        match &verdict {
+            Verdict::Same => self.same += 1,
+            Verdict::BothFail => self.both_fail += 1,
+            Verdict::Refused(_) => self.refused += 1,
+            Verdict::Failed(why) | Verdict::Wrong(why) => {
+                self.faults.entry(subject.into()).or_default().push(format!("{sql:.600}\n    {why:.400}"));
+            }
+        }
+        verdict == Verdict::Same
+    }
+
+    /// Fails if there was a fault, or if so much was refused that little was compared.
+    #[track_caller]
+    pub fn finish(mut self) {
+        println!("{} same, {} errors in both, {} refused", self.same, self.both_fail, self.refused);
+        for (subject, faults) in &mut self.faults {
+            faults.sort_by_key(String::len);
+            println!("{subject}: {} faults, such as\n  {}", faults.len(), faults[..faults.len().min(2)].join("\n  "));
+        }
+        assert!(self.faults.is_empty(), "Weir differs from PostgreSQL");
+        assert!(self.same > 4 * self.refused, "too little was compared");
+    }
+}
+
+pub fn random() -> StdRng {
+    StdRng::seed_from_u64(std::env::var("WEIR_SEED").map_or(1, |seed| seed.parse().unwrap()))
+}
+
+pub fn rounds(usual: usize) -> usize {
+    usual * std::env::var("WEIR_ROUNDS").map_or(1, |factor| factor.parse().unwrap())
+}
+
+pub fn is_wanted(name: &str) -> bool {
+    std::env::var("WEIR_ONLY").map_or(true, |only| only.split(',').any(|wanted| wanted == name))
+}
