@@ -16,8 +16,8 @@ use datafusion::arrow::datatypes::{
 use crate::error::{Result, SqlState, unsupported};
 use crate::types::{Date, Interval, Time, Timestamp, TimestampTz, Type};
 
-/// The most bytes of text that one call may give, for all its rows together. A kernel whose result can be far longer
-/// than its arguments must check this before it allocates.
+/// The longest text that a function may give. A kernel whose result can be far longer than its arguments must check this
+/// before it allocates.
 pub const MAX_TEXT_BYTES: usize = 32 << 20;
 
 /// Computes so many rows from its arguments, as an array of the given type.
@@ -215,7 +215,12 @@ macro_rules! string {
                 let mut builder = <$builder>::with_capacity(rows.len(), 0);
                 for row in rows {
                     let row = row?;
-                    check_text_length(builder.values_slice().len() + row.as_ref().map_or(0, |value| value.len()))?;
+                    let length = row.as_ref().map_or(0, |value| value.len());
+                    check_text_length(length)?;
+                    // Arrow counts an array's bytes in 31 bits.
+                    if builder.values_slice().len() + length > i32::MAX as usize {
+                        return Err(SqlState::LIMIT_EXCEEDED.error("a batch of rows may have 2 GiB of text"));
+                    }
                     builder.append_option(row);
                 }
                 Ok(Arc::new(builder.finish()))
@@ -230,7 +235,7 @@ string!([u8], Vec<u8>, Bytes, as_binary, BinaryBuilder);
 /// Refuses to make `bytes` of text, if that is over [`MAX_TEXT_BYTES`].
 pub(crate) fn check_text_length(bytes: usize) -> Result<()> {
     if bytes > MAX_TEXT_BYTES {
-        let message = format!("a function may give {} MiB of text for a batch of rows", MAX_TEXT_BYTES >> 20);
+        let message = format!("a function may give {} MiB of text", MAX_TEXT_BYTES >> 20);
         return Err(SqlState::LIMIT_EXCEEDED.error(message));
     }
     Ok(())

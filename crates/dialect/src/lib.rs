@@ -8,6 +8,7 @@ mod aggregate;
 mod binder;
 mod error;
 mod float;
+mod hidden_constants;
 mod integer;
 mod kernel;
 mod numeric;

@@ -17,6 +17,8 @@ use datafusion::optimizer::push_down_limit::PushDownLimit;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::prelude::SessionConfig;
 
+use crate::hidden_constants::Constants;
+
 /// A session that runs the plans of [`bind`](crate::bind) as they are meant.
 pub fn session(mut config: SessionConfig) -> SessionStateBuilder {
     let options = config.options_mut();
@@ -27,7 +29,9 @@ pub fn session(mut config: SessionConfig) -> SessionStateBuilder {
         Arc::new(ExtractEquijoinPredicate::new()),
         Arc::new(EliminateCrossJoin::new()),
         Arc::new(PushDownLimit::new()),
+        Arc::new(Constants::Hide),
         Arc::new(PushDownFilter::new()),
+        Arc::new(Constants::Reveal),
         Arc::new(ExtractEquijoinPredicate::new()),
         Arc::new(OptimizeProjections::new()),
         Arc::new(GuardCalls),

@@ -45,7 +45,7 @@ fn bad_statements_get_their_states() {
         ("SELECT 'x'::bigint", "22P02"),
         ("SET datafusion.execution.batch_size = 1", "42601"),
         ("SET TIME ZONE 'Asia/Tokyo'", "0A000"),
-        ("SELECT repeat('x', 2000000000)", "42883"),
+        ("SELECT repeat('x', 2000000000)", "54000"),
         ("SELECT lpad('x', 2000000000)", "54000"),
         (&format!("SELECT epoch{} FROM epochs", "+1".repeat(990)), "54001"),
         (&format!("SELECT 1{}", "+1".repeat(100_000)), "54001"),

@@ -93,6 +93,7 @@ fn changes_are_read_only_if_the_condition_rules_out_every_expired_epoch() {
         "FROM bills_changes WHERE epoch - 1 >= ?",
         "FROM bills_changes WHERE epoch::float8 > ?",
         "FROM bills_changes WHERE epoch > ? OR epoch < 0",
+        "FROM bills_changes WHERE (epoch, account) >= (? + 1, 0)",
         "FROM bills_changes WHERE epoch > ? + 1 OR (epoch = ? + 1 AND account >= 0)",
         "FROM bills_changes WHERE epoch > (SELECT max(epoch) FROM epochs WHERE epoch <= ?)",
         "FROM bills_changes WHERE epoch > (WITH seen AS (SELECT ? AS epoch) SELECT epoch FROM seen)",
@@ -101,8 +102,8 @@ fn changes_are_read_only_if_the_condition_rules_out_every_expired_epoch() {
     ];
     // No scan can tell which epochs these want.
     let opaque = [
-        "FROM bills_changes WHERE (epoch, account) > (?, 9223372036854775807)",
         "FROM bills_changes, (SELECT max(epoch) AS seen FROM epochs WHERE epoch <= ?) last WHERE epoch > seen",
+        "FROM bills_changes WHERE (epoch, account) > (?, 9223372036854775807)",
         "FROM bills_changes WHERE epoch > ? OR account = -1",
         "FROM bills_changes WHERE epoch > ? + readings * 0",
         "FROM bills_changes WHERE epoch IN (SELECT epoch + 1 FROM epochs WHERE epoch >= ?)",

@@ -19,7 +19,7 @@ fn dear_to_plan() -> [String; 4] {
     let pairs = |level: usize| format!(", t{} AS (SELECT a.n FROM t{level} a, t{level} b)", level + 1);
     [
         // The planner wants this value before it plans the rest.
-        "SELECT 1 WHERE 0 = (SELECT max(value) FROM generate_series(1, 9000000000000))".into(),
+        "SELECT 1 WHERE 0 = (SELECT max(value) FROM generate_series(1, 9000000000000) value)".into(),
         format!("SELECT {}1", "position(".repeat(40)),
         format!("WITH t0 AS (SELECT 1 AS n){} SELECT * FROM t40", (0..40).map(doubled).collect::<String>()),
         format!("WITH t0 AS (SELECT 1 AS n FROM pg_class){} SELECT * FROM t40", (0..40).map(pairs).collect::<String>()),
@@ -59,9 +59,9 @@ fn memory_counts_wherever_a_query_takes_it() {
     let (mut greedy, mut bystander) = (fixture.client(), fixture.client());
     let thousand = "lpad('', 1000, 'x')";
     let million = format!("replace({thousand}, 'x', {thousand})");
-    // The first is worked out by the optimizer, and the second for a batch of rows.
+    // The first is worked out by the planner, and the second for a batch of rows.
     for sql in [
-        format!("SELECT length(replace({million}, 'x', {thousand}) || replace({million}, 'x', {thousand}))"),
+        format!("SELECT 'x' IN ({})", vec![format!("replace({million}, 'x', lpad('', 30, 'y'))"); 70].join(", ")),
         format!("SELECT max(length(replace({million}, 'x', lpad(epoch::text, 2, 'y')))) FROM bills"),
     ] {
         greedy.fails(&sql, "53200");
@@ -145,7 +145,7 @@ fn no_client_holds_an_epoch_for_ever_by_keeping_busy() {
         answer = talker.query("SELECT 1");
     }
     let mut computer = Client::connect(&address.to_string());
-    assert_eq!(computer.query("SELECT max(value) FROM generate_series(1, 9000000000000)").state(), "25P04");
+    assert_eq!(computer.query("SELECT max(value) FROM generate_series(1, 9000000000000) value").state(), "25P04");
     assert_eq!(idle.row("SHOW timezone"), "UTC", "it held nothing");
 }
 
@@ -177,7 +177,7 @@ fn clients_that_read_slowly_keep_no_query_waiting() {
     let mut readers = [fixture.client(), fixture.client()];
     for reader in &mut readers {
         reader.rows("BEGIN");
-        reader.send('P', b"\0SELECT * FROM generate_series(1, 9000000000000)\0\0\0");
+        reader.send('P', b"\0SELECT * FROM generate_series(1, 9000000000000) value\0\0\0");
         (0..25).for_each(|portal| reader.send('B', format!("{portal}\0\0\0\0\0\0\0\0").as_bytes()));
         reader.send('S', b"");
         assert_eq!(reader.answer().error, None);
@@ -189,7 +189,7 @@ fn clients_that_read_slowly_keep_no_query_waiting() {
 fn a_query_that_the_console_has_given_up_on_stops() {
     let fixture = Fixture::small();
     let address = fixture.cluster.config().machines[0].address(Role::Machine).to_string();
-    let body = r#"{"sql": "SET statement_timeout = 0; SELECT * FROM generate_series(1, 9000000000000)"}"#;
+    let body = r#"{"sql": "SET statement_timeout = 0; SELECT * FROM generate_series(1, 9000000000000) value"}"#;
     let headers = format!("Host: {address}\r\nContent-Type: application/json\r\nContent-Length: {}", body.len());
     let (mut console, mut answer) = (TcpStream::connect(&address).unwrap(), String::new());
     write!(console, "POST /api/sql HTTP/1.1\r\n{headers}\r\nConnection: close\r\n\r\n{body}").unwrap();
@@ -203,7 +203,7 @@ fn a_backend_that_dies_is_an_error_and_none_outlives_its_node() {
     let fixture = Fixture::small();
     let mut client = fixture.client();
     let start_endless_query = |client: &mut Client| {
-        client.send('P', b"\0SELECT max(value) FROM generate_series(1, 9000000000000)\0\0\0");
+        client.send('P', b"\0SELECT max(value) FROM generate_series(1, 9000000000000) value\0\0\0");
         client.send('B', b"\0\0\0\0\0\0\0\0");
         client.send('S', b"");
         assert_eq!(client.answer().messages, "12Z");

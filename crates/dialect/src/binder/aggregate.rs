@@ -82,7 +82,12 @@ impl Binder<'_> {
             _ if call.star && call.name == "count" && !call.distinct => arguments.push(Typed::constant(1i64)),
             _ => {}
         }
-        refuse_if(form == Form::OrderedSet && arguments[0].kind().is_none(), "WITHIN GROUP of a quoted constant")?;
+        // PostgreSQL also has an overload for an array of percentiles.
+        let is_quoted = |it: &Typed| it.kind().is_none();
+        refuse_if(
+            form == Form::OrderedSet && arguments.iter().any(is_quoted),
+            "WITHIN GROUP with an argument of no type",
+        )?;
         let (signature, mut arguments) = Signatures::admitted().resolve(&call.name, form, arguments)?;
         let Implementation::Aggregate(choice) = signature.implementation else { unreachable!("it is an aggregate") };
         let (reducer, result) = choice(&arguments[0].data_type);

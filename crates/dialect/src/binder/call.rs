@@ -35,7 +35,7 @@ impl Binder<'_> {
         refuse_if(is_foreign || function.null_treatment.is_some(), "this form of call")?;
         let list = match &function.args {
             FunctionArguments::List(list) => list,
-            FunctionArguments::None => return self.clock(&name),
+            FunctionArguments::None => return self.fact(&name).map_or_else(|| self.clock(&name), Ok),
             FunctionArguments::Subquery(_) => return Err(unsupported(format_args!("{name}(SELECT …)"))),
         };
         let (mut arguments, mut named, mut star) = (Vec::new(), Vec::new(), false);
@@ -84,7 +84,11 @@ impl Binder<'_> {
             ("least", [_, ..]) => extreme("<", arguments),
             ("date", [_]) => arguments.remove(0).cast(Type::Date),
             ("now" | "transaction_timestamp" | "statement_timestamp", []) => self.clock("current_timestamp"),
-            ("version", []) => Ok(Typed::constant(self.context.version)),
+            // PostgreSQL also has one for network addresses.
+            ("trunc", [value]) if value.kind().is_none() => {
+                Err(SqlState::AMBIGUOUS_FUNCTION.error("trunc(unknown) is not unique; add a cast"))
+            }
+            (name, []) if let Some(fact) = self.fact(name) => Ok(fact),
             ("random", []) => {
                 self.repeatable = false;
                 let draw = || Ok((RandomState::new().hash_one(()) >> 11) as f64 / (1u64 << 53) as f64);
@@ -92,6 +96,11 @@ impl Binder<'_> {
             }
             (name, _) => Typed::call(name, Form::Function, arguments),
         }
+    }
+
+    /// One of the functions that describe the server.
+    fn fact(&self, name: &str) -> Option<Typed> {
+        self.context.facts.iter().find(|(known, _)| *known == name).map(|(_, text)| Typed::constant(*text))
     }
 
     fn clock(&mut self, name: &str) -> Result<Typed> {

@@ -19,6 +19,11 @@ impl Binder<'_> {
         precedence::check(expression)?;
         match expression {
             Expr::Nested(inner) => self.expression(inner),
+            Expr::Identifier(name)
+                if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("current_schema") =>
+            {
+                Ok(Typed::constant("public"))
+            }
             Expr::Identifier(name) => self.column(std::slice::from_ref(name)),
             Expr::CompoundIdentifier(parts) => self.column(parts),
             Expr::Value(value) => self.constant(&value.value),

@@ -44,8 +44,8 @@ pub struct Context<'a> {
     pub tables: &'a dyn SchemaProvider,
     /// What `now()` gives.
     pub now: TimestampTz,
-    /// What `version()` gives.
-    pub version: &'a str,
+    /// The functions that describe the server, such as `version` and `current_user`, and the text that each gives.
+    pub facts: &'a [(&'a str, &'a str)],
 }
 
 /// A query that is ready for a [`session`](crate::session).

@@ -16,6 +16,7 @@ use super::names::identifier;
 use super::plan::{Ordered, named, sort_keys};
 use super::{Allowed, Binder, refuse_if};
 use crate::error::{Result, SqlError, SqlState, unsupported};
+use crate::resolve::common_type;
 use crate::signatures::{Form, Implementation, Signatures};
 use crate::typed::Typed;
 use crate::types::{Interval, Timestamp, Type};
@@ -95,6 +96,9 @@ impl Binder<'_> {
             call.name != "ntile" && arguments.first().is_some_and(|it| it.kind().is_none()),
             "a quoted constant here",
         )?;
+        if let [value, _, default] = &arguments[..] {
+            common_type([value.kind(), default.kind()].into_iter())?;
+        }
         let (signature, mut arguments) = table.resolve(&call.name, Form::Window, arguments)?;
         let Implementation::Window(function) = signature.implementation else {
             unreachable!("it is a window function")
@@ -183,6 +187,12 @@ impl Binder<'_> {
             })
         };
         let (start, end) = (bound(start)?, bound(end)?);
+        let is_backwards = match (&start, &end) {
+            (Bound::Preceding(start), Bound::Preceding(end)) => !start.is_null() && start < end,
+            (Bound::Following(start), Bound::Following(end)) => !end.is_null() && start > end,
+            _ => false,
+        };
+        refuse_if(is_backwards, "a frame that ends before it starts")?;
         if let Some(kind) = measured {
             order[0].value = measure(order[0].value.clone(), kind)?;
         }

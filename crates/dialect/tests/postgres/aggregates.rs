@@ -1,12 +1,14 @@
 //! Every aggregate and window function of the table.
 
+use std::collections::BTreeSet;
+
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use weir_dialect::{Form, Signature, Signatures, Type};
 
-use super::pair::{Pair, Tally, Verdict, is_wanted, random, rounds};
-use super::values::{ORDINARY, call, constant, draw, edges};
+use super::pair::{Pair, Tally, is_wanted, random, rounds};
+use super::values::{ORDINARY, call, constant, draw, edges, subject};
 
 const FRAMES: [&str; 10] = [
     "ORDER BY n",
@@ -29,24 +31,25 @@ fn signatures() -> impl Iterator<Item = &'static Signature> {
 #[test]
 fn every_aggregate_and_window_function_gives_the_same_answers() {
     let (pair, mut random, mut tally) = (Pair::start(), random(), Tally::default());
+    let mut unanswered: BTreeSet<_> = signatures().map(subject).collect();
     for kind in Type::ALL {
         let own: Vec<_> =
             signatures().filter(|it| it.parameters.first().copied().unwrap_or(Type::Integer) == kind).collect();
         for round in 0..rounds(2) {
             pair.add_table("t", &rows(&mut random, kind, round % 2 == 0));
             for signature in &own {
-                let subject = format!("{}{:?}", signature.name, signature.parameters);
-                let mut answered = false;
+                let subject = subject(signature);
+
                 for sql in queries(&mut random, signature) {
-                    answered |= tally.note(&subject, &sql, pair.compare(&sql));
-                }
-                if !answered && round == 0 {
-                    tally.note(&subject, "", Verdict::Wrong("no call was answered".into()));
+                    if tally.note(&subject, &sql, pair.compare(&sql)) {
+                        unanswered.remove(&subject);
+                    }
                 }
             }
         }
     }
     tally.finish();
+    assert_eq!(unanswered, BTreeSet::new());
 }
 
 /// The rows of `t(n, g, x)`, where `x` is of `kind`.
@@ -77,7 +80,9 @@ fn queries(random: &mut StdRng, signature: &Signature) -> Vec<String> {
     let called = |random: &mut StdRng, first: &str| {
         let arguments = signature.parameters.iter().enumerate().map(|(at, kind)| match (at, signature.form) {
             (0, _) if signature.name != "ntile" => first.into(),
-            (_, Form::OrderedSet) => ["0", "0.25", "0.5", "0.9", "1", "1.5"].choose(random).unwrap().to_string(),
+            (_, Form::OrderedSet) => {
+                ["0", "0.25", "0.5", "0.9", "1", "0.01", "1.5"].choose(random).unwrap().to_string()
+            }
             (0 | 1, Form::Window) => ["1", "2", "5", "3", "20", "0", "-1"].choose(random).unwrap().to_string(),
             _ => constant(edges(*kind)[1], *kind),
         });
@@ -98,6 +103,9 @@ fn queries(random: &mut StdRng, signature: &Signature) -> Vec<String> {
         return queries;
     }
     let (mut plain, mut distinct) = (called(random, "x"), called(random, "DISTINCT x"));
+    if signature.form == Form::OrderedSet {
+        queries.extend((0..4).map(|_| format!("SELECT {} FROM t", called(random, "x DESC"))));
+    }
     if signature.name == "string_agg" {
         (plain, distinct) = (plain.replace(')', " ORDER BY n DESC)"), distinct.replace(')', " ORDER BY x)"));
         queries.clear();
@@ -116,7 +124,7 @@ fn aggregates_resolve_to_the_same_overloads() {
     let (pair, mut tally) = (Pair::start(), Tally::default());
     let typed = Type::ALL.map(|kind| constant(edges(kind)[1], kind));
     let all: Vec<String> = typed.into_iter().chain(["NULL".into(), "'1'".into()]).collect();
-    let mut seen = std::collections::BTreeSet::new();
+    let mut seen = BTreeSet::new();
     for signature in signatures() {
         for (position, other) in (0..signature.parameters.len()).flat_map(|at| all.iter().map(move |other| (at, other)))
         {

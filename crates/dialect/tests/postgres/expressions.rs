@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use weir_dialect::{Form, Signature, Signatures, Type};
 
 use super::pair::{Pair, Tally, Verdict, is_wanted, random, rounds};
-use super::values::{ORDINARY, argument, call, constant, draw, edges, samples};
+use super::values::{ORDINARY, argument, call, constant, draw, edges, samples, subject};
 
 fn scalars() -> impl Iterator<Item = &'static Signature> {
     let is_scalar = |it: &&Signature| !matches!(it.form, Form::Aggregate | Form::OrderedSet | Form::Window);
@@ -24,7 +24,7 @@ fn any_constant(random: &mut StdRng) -> String {
 fn every_signature_gives_the_same_answers() {
     let (pair, mut random, mut tally) = (Pair::start(), random(), Tally::default());
     for signature in scalars() {
-        let subject = format!("{}{:?}", signature.name, signature.parameters);
+        let subject = subject(signature);
         let most_samples = signature.samples.iter().map(|(_, values)| values.len()).max().unwrap_or(0);
         let mut answered = Vec::new();
         for round in 0..rounds(12).max(most_samples) {
@@ -111,7 +111,9 @@ fn nested_expressions_give_the_same_answers() {
         // Neither promises which parts of an expression it can do without, so with errors about only the answers count.
         let verdict = match pair.compare(&sql) {
             Verdict::Failed(why) if why.starts_with("22") => Verdict::Refused(why),
-            Verdict::Wrong(why) if why.contains("; Weir: Some") && can_skip(&expression) => Verdict::BothFail,
+            Verdict::Wrong(why) if why.starts_with("PostgreSQL: error 22") && can_skip(&expression) => {
+                Verdict::BothFail
+            }
             verdict => verdict,
         };
         tally.note(kind.short_name(), &sql, verdict);

@@ -93,7 +93,7 @@ impl Pair {
         let [Statement::Query(query)] = &Parser::parse_sql(&PostgreSqlDialect {}, sql)?[..] else {
             return Err(SqlState::NOT_SUPPORTED.error("not a query"));
         };
-        weir_dialect::bind(query, &Context { tables: &self.tables, now: TimestampTz(0), version: "" })
+        weir_dialect::bind(query, &Context { tables: &self.tables, now: TimestampTz(0), facts: &[] })
     }
 
     fn run(&self, bound: Bound) -> Result<RecordBatch> {
@@ -119,8 +119,9 @@ impl Pair {
 
     fn theirs(&self, sql: &str) -> Result<Answer, String> {
         let both = futures::future::try_join(self.client.prepare(sql), self.client.simple_query(sql));
-        let (statement, messages) =
-            self.runtime.block_on(both).map_err(|error| error.as_db_error().unwrap().message().to_owned())?;
+        let (statement, messages) = self.runtime.block_on(both).map_err(|error| {
+            error.as_db_error().map(|error| format!("error {} {}", error.code().code(), error.message())).unwrap()
+        })?;
         // Weir has one type for text.
         let columns =
             statement.columns().iter().map(|it| (it.name().into(), it.type_().name().replace("varchar", "text")));

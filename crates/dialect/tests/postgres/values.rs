@@ -96,7 +96,11 @@ pub fn call(signature: &Signature, arguments: &[String]) -> String {
         (Form::OrderedSet, [sorted, direct @ ..]) => {
             format!("{name}({}) WITHIN GROUP (ORDER BY {sorted})", direct.join(", "))
         }
-        // With its schema, a name such as `position` is not a keyword.
-        _ => format!("pg_catalog.{name}({})", arguments.join(", ")),
+        // In quotes, a name such as `position` is not a keyword.
+        _ => format!("\"{name}\"({})", arguments.join(", ")),
     }
+}
+
+pub fn subject(signature: &Signature) -> String {
+    format!("{}{:?}", signature.name, signature.parameters)
 }

@@ -2,38 +2,86 @@
 //!
 //! The library makes clients' catalog queries run by rewriting them loosely: a correlated subquery becomes `NULL`, and
 //! others get `LIMIT 1`. That must never happen to a bill, so these queries have a session of their own, in which the
-//! ledger's tables have columns but cannot be read.
+//! ledger's tables have columns but cannot be read. That session has DataFusion's planner and semantics, not the dialect's.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
 
 use async_trait::async_trait;
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
-use datafusion::catalog::{MemorySchemaProvider, SchemaProvider, Session, TableProvider};
+use datafusion::catalog::{
+    CatalogProvider, MemoryCatalogProvider, MemorySchemaProvider, SchemaProvider, Session, TableProvider,
+};
+use datafusion::common::ScalarValue;
 use datafusion::datasource::{MemTable, TableType};
-use datafusion::execution::{FunctionRegistry, SessionState};
+use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
+use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
 use datafusion::physical_plan::ExecutionPlan;
-use datafusion::prelude::{Expr, SessionContext};
-use datafusion::sql::sqlparser::ast::Statement;
+use datafusion::prelude::{Expr, SQLOptions, SessionContext};
+use datafusion::sql::parser::Statement as DataFusionStatement;
+use datafusion::sql::sqlparser::ast::{self, ObjectName, Statement, visit_expressions, visit_relations};
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::setup_pg_catalog;
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 use tokio::sync::Mutex;
+use weir_dialect::Bound;
 
-use super::planner::{constant_function, new_state, with_tables};
+use super::planner::{configuration, runtime};
 use super::{Tables, syntax};
 use crate::error::{Result, SqlError, SqlState};
 use crate::values::type_modifier;
-use crate::variables::{DATABASE, USER};
+use crate::variables::{DATABASE, SERVER_VERSION, USER};
 
 type Schemas = BTreeMap<String, SchemaRef>;
 
-/// Whether a statement that reads none of the ledger's tables may need the catalog.
+/// Whether `statement` names one of the catalog's tables or functions, and none of the ledger's tables.
+pub(super) fn is_read_by(statement: &Statement, tables: &Tables) -> bool {
+    let starts = |name: &ObjectName, words: &[&str]| {
+        let name = name.to_string().to_lowercase().replace('"', "");
+        name.split('.').any(|part| words.iter().any(|word| part.starts_with(word)))
+    };
+    let stop_if = |found| if found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    let has_table = visit_relations(statement, |name| stop_if(starts(name, &["pg_", "information_schema"])));
+    let has_function = visit_expressions(statement, |expression| match expression {
+        ast::Expr::Function(call) => stop_if(syntax::last_part(&call.name).is_some_and(|name| is_own_function(&name))),
+        _ => ControlFlow::Continue(()),
+    });
+    (has_table.is_break() || has_function.is_break())
+        && !syntax::reads_table(statement, |name| tables.table_exist(name))
+}
+
+fn is_own_function(name: &str) -> bool {
+    name.starts_with("pg_") || matches!(name, "current_schemas" | "format_type")
+}
+
+/// Whether a statement that does not parse may be one that the catalog's own parser mends.
 pub(super) fn is_mentioned(text: &str) -> bool {
-    const WORDS: &str =
-        "pg_ information_schema current_user current_schema current_database current_catalog session_user";
     let text = text.to_lowercase();
-    WORDS.split(' ').any(|word| text.contains(word))
+    text.contains("pg_") || text.contains("information_schema")
+}
+
+/// The types that DataFusion can infer for the first `count` parameters.
+pub(super) async fn parameter_types(
+    session: &SessionState,
+    statement: Statement,
+    count: usize,
+) -> Vec<Option<DataType>> {
+    // If it cannot be planned like this, it may be once the types are filled in. If not, that reports the error.
+    let plan = session.statement_to_plan(DataFusionStatement::Statement(statement.into())).await;
+    let mut types = plan.and_then(|plan| plan.get_parameter_types()).unwrap_or_default();
+    (1..=count).map(|number| types.remove(&format!("${number}")).flatten()).collect()
+}
+
+pub(super) async fn plan(session: &SessionState, mut statement: Statement) -> Result<Bound> {
+    let names = syntax::name_columns(&mut statement).unwrap_or_default();
+    let plan = session.statement_to_plan(DataFusionStatement::Statement(statement.into())).await?;
+    // A second line of defence, behind the check on the syntax.
+    let reads_only = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+    reads_only.verify_plan(&plan).map_err(|_| syntax::read_only())?;
+    // The casts that this adds can change the types of the result's columns.
+    let plan = session.analyzer().execute_and_check(plan, session.config_options(), |_, _| {})?;
+    Ok(Bound { plan, names, parameters: Vec::new(), repeatable: false })
 }
 
 /// Rewrites two things that pgjdbc sends and the library does not know.
@@ -53,11 +101,12 @@ impl SystemCatalog {
         let statement = syntax::only(PARSER.parse(&simplify(text))?)?;
         let schemas = schemas(tables).await?;
         let mut built = self.0.lock().await;
-        let state = match &*built {
+        let mut state = match &*built {
             Some((known, state)) if *known == schemas => state.clone(),
             _ => build(&schemas).await?,
         };
         *built = Some((schemas, state.clone()));
+        state.mark_start_execution();
         Ok((statement, state))
     }
 }
@@ -75,16 +124,27 @@ async fn build(schemas: &Schemas) -> Result<SessionState> {
     for (name, schema) in schemas {
         public.register_table(name.clone(), Arc::new(Unreadable(schema.clone())))?;
     }
-    let mut state = with_tables(new_state(1), Arc::new(public))?;
-    let options = &mut state.config_mut().options_mut().catalog;
-    (options.information_schema, options.create_default_catalog_and_schema) = (true, false);
-    let context = SessionContext::new_with_state(state);
+    let mut config = configuration(1).with_information_schema(true).with_create_default_catalog_and_schema(false);
+    config.options_mut().sql_parser.parse_float_as_decimal = true;
+    config.options_mut().sql_parser.map_string_types_to_utf8view = false;
+    config.options_mut().execution.time_zone = Some("+00:00".into());
+    let state = SessionStateBuilder::new_with_default_features().with_config(config).with_runtime_env(runtime());
+    let state = state.with_file_formats(Vec::new()).with_table_factories(Default::default()).build();
+    let (context, database) = (SessionContext::new_with_state(state), MemoryCatalogProvider::new());
+    database.register_schema("public", Arc::new(public))?;
+    context.register_catalog(DATABASE, Arc::new(database));
     setup_pg_catalog(&context, DATABASE, EmptyContextProvider).map_err(|error| SqlError::from(*error))?;
     correct_tables(&context, schemas).await?;
     let mut state = context.state();
+    state.register_udf(constant_function("version", vec![], format!("PostgreSQL {SERVER_VERSION}")))?;
     state.register_udf(constant_function("session_user", vec![], USER.into()))?;
     state.register_udf(constant_function("pg_get_userbyid", vec![DataType::Int32], USER.into()))?;
     Ok(state)
+}
+
+fn constant_function(name: &str, arguments: Vec<DataType>, text: String) -> Arc<ScalarUDF> {
+    let body = move |_: &[ColumnarValue]| Ok(ColumnarValue::Scalar(ScalarValue::from(text.as_str())));
+    Arc::new(create_udf(name, arguments, DataType::Utf8, Volatility::Immutable, Arc::new(body)))
 }
 
 /// Replaces the library's schema with a copy in which each `NUMERIC` has its precision and scale, and there

@@ -3,11 +3,9 @@
 //! A query tells its connection that it is complete in so many words. If it panics instead, only its task unwinds, and
 //! the client gets an error: silence is never taken for the end of the rows.
 
-mod arithmetic;
 mod catalog;
 mod planner;
 mod subqueries;
-mod sum;
 mod syntax;
 #[cfg(test)]
 mod tests;

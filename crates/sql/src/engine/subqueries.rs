@@ -35,7 +35,9 @@ pub(super) async fn evaluate_in_filters<Started: Future<Output = Result<Sendable
         _ => Ok(Transformed::no(expression)),
     };
     let replaced = plan.transform_down_with_subqueries(|node| match node {
-        LogicalPlan::Filter(_) => node.map_expressions(|condition| condition.transform_down(replace)),
+        LogicalPlan::Filter(_) => node.map_expressions(|condition| {
+            Ok(condition.transform_down(replace)?.update_data(weir_dialect::fold_constants))
+        }),
         _ => Ok(Transformed::no(node)),
     });
     Ok(replaced?.data)

@@ -4,13 +4,11 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, DataType, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
-    ObjectName, Select, SelectItem, SetExpr, Statement, Value, Visit, Visitor, visit_expressions,
-    visit_expressions_mut, visit_relations,
+    self, BinaryOperator, Expr, Ident, ObjectName, Select, SelectItem, SetExpr, Statement, Value, Visit, Visitor,
+    visit_expressions, visit_expressions_mut, visit_relations,
 };
 
 use crate::error::{Result, SqlError, SqlState};
-use crate::values::exact_number;
 
 /// The protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -20,9 +18,6 @@ const MAX_BOUND_BYTES: usize = 4 << 20;
 
 /// Planning cannot be cancelled, and takes time that grows with the cube of an expression's depth.
 const MAX_DEPTH: usize = 100;
-
-/// Padding allocates outside the query's memory account.
-const MAX_PADDED_LENGTH: u32 = 1000;
 
 /// Parses one statement, whatever it does.
 pub(super) fn parse(text: &str) -> Result<Statement> {
@@ -71,16 +66,12 @@ impl Visitor for Checker {
 
     fn pre_visit_expr(&mut self, expression: &Expr) -> ControlFlow<SqlError> {
         self.depth += nesting(expression);
-        match expression {
-            _ if self.depth > MAX_DEPTH => ControlFlow::Break(
+        if self.depth > MAX_DEPTH {
+            return ControlFlow::Break(
                 SqlState::TOO_COMPLEX.error(format!("an expression may be {MAX_DEPTH} operators deep")),
-            ),
-            Expr::Function(function) if pads_without_bound(function) => {
-                let message = format!("the length to pad to must be a number up to {MAX_PADDED_LENGTH}");
-                ControlFlow::Break(SqlState::LIMIT_EXCEEDED.error(message))
-            }
-            _ => ControlFlow::Continue(()),
+            );
         }
+        ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, expression: &Expr) -> ControlFlow<SqlError> {
@@ -96,13 +87,6 @@ fn nesting(expression: &Expr) -> usize {
 
 pub(super) fn read_only() -> SqlError {
     SqlState::READ_ONLY.error("the ledger is read-only: only its job writes to it")
-}
-
-fn pads_without_bound(function: &ast::Function) -> bool {
-    let is_short = |length: &Expr| length.to_string().parse().is_ok_and(|length: u32| length <= MAX_PADDED_LENGTH);
-    matches!(last_part(&function.name).as_deref(), Some("lpad" | "rpad"))
-        && !matches!(&function.args, FunctionArguments::List(list)
-            if matches!(list.args.get(1), Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(length))) if is_short(length)))
 }
 
 /// Whether the statement reads a table for which `is_wanted` holds.
@@ -129,7 +113,7 @@ fn parameter_number(expression: &Expr) -> Option<usize> {
     name.strip_prefix('$')?.parse().ok().filter(|number| (1..=MAX_PARAMETERS).contains(number))
 }
 
-/// Turns each `x = ANY($n)` into `x = $n`, whose type DataFusion can infer, and returns the numbers.
+/// Turns each `x = ANY($n)` into `x = $n`, whose type can be inferred, and returns the numbers.
 pub(super) fn unwrap_array_parameters(statement: &mut Statement) -> Vec<usize> {
     let mut numbers = Vec::new();
     let _ = visit_expressions_mut(statement, |expression| {
@@ -144,58 +128,35 @@ pub(super) fn unwrap_array_parameters(statement: &mut Statement) -> Vec<usize> {
     numbers
 }
 
-/// Puts `constants` in the place of the parameters.
-pub(super) fn bind(statement: &mut Statement, constants: &[Expr]) -> Result<()> {
+/// Puts `constants` in the place of the parameters that have one.
+pub(super) fn bind(statement: &mut Statement, constants: &[Option<Expr>]) -> Result<()> {
+    // A cast would give its column the name of its type.
+    if let Statement::Query(query) = statement
+        && let SetExpr::Select(select) = &mut *query.body
+    {
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expr) = item
+                && parameter_number(expr).is_some()
+            {
+                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', "?column?") };
+            }
+        }
+    }
     let mut budget = MAX_BOUND_BYTES;
     let outcome = visit_expressions_mut(statement, |expression| {
-        if let Some(constant) = parameter_number(expression).and_then(|number| constants.get(number - 1)) {
+        if let Some(constant) = parameter_number(expression).and_then(|number| constants.get(number - 1)?.as_ref()) {
             let Some(left) = budget.checked_sub(constant.to_string().len()) else {
                 return ControlFlow::Break(SqlState::LIMIT_EXCEEDED.error("the parameters are too large"));
             };
             budget = left;
             *expression = constant.clone();
         }
-        // Scans can skip by an IN list.
-        if let Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } = expression
-            && let Expr::Array(array) = &**right
-        {
-            *expression = Expr::InList { expr: left.clone(), list: array.elem.clone(), negated: false };
-        }
         ControlFlow::Continue(())
     });
     outcome.break_value().map_or(Ok(()), Err)
 }
 
-/// Gives two casts the meaning that they have in PostgreSQL.
-///
-/// DataFusion would round `::numeric` to ten places, and take the text of a `'\x…'::bytea` for its bytes.
-pub(super) fn correct_casts(statement: &mut Statement) {
-    let number = |text: &str| Expr::value(Value::Number(text.into(), false));
-    let _ = visit_expressions_mut(statement, |expression| {
-        let Expr::Cast { expr: operand, data_type, .. } = expression else { return ControlFlow::<()>::Continue(()) };
-        let text = match &**operand {
-            Expr::Value(ast::ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => Some(text.as_str()),
-            _ => None,
-        };
-        match (&*data_type, text) {
-            (DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None), _) => {
-                // A sum has as many places as the longer of its terms.
-                *expression = text.and_then(exact_number).unwrap_or_else(|| Expr::BinaryOp {
-                    left: operand.clone(),
-                    op: BinaryOperator::Plus,
-                    right: number("0.0000000000").into(),
-                });
-            }
-            (DataType::Bytea, Some(text)) if let Some(digits) = text.strip_prefix("\\x") => {
-                *expression = Expr::value(Value::HexStringLiteral(digits.into()));
-            }
-            _ => {}
-        }
-        ControlFlow::Continue(())
-    });
-}
-
-/// The names that PostgreSQL would give the result's columns, unless there is a `*` among them.
+/// The names that PostgreSQL would give the columns of a query on the catalog, unless there is a `*` among them.
 ///
 /// DataFusion names a column after its whole expression, and refuses two of one name, so repeats get an alias here.
 pub(super) fn name_columns(statement: &mut Statement) -> Option<Vec<String>> {
@@ -237,7 +198,7 @@ fn column_name(expression: &Expr) -> Option<String> {
     }
 }
 
-fn last_part(name: &ObjectName) -> Option<String> {
+pub(super) fn last_part(name: &ObjectName) -> Option<String> {
     name.0.last()?.as_ident().map(normalise)
 }
 

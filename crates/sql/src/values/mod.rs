@@ -10,7 +10,7 @@ use datafusion::arrow::datatypes::DataType;
 use pgwire::api::Type;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::parameters::{Parameter, array_type, exact_number};
+pub(crate) use self::parameters::{Parameter, array_type};
 pub(crate) use self::rows::RowEncoder;
 use crate::error::{Result, SqlState};
 
@@ -61,7 +61,7 @@ impl Column {
             Type::BOOL => 1,
             Type::INT2 => 2,
             Type::INT4 | Type::FLOAT4 | Type::DATE => 4,
-            Type::INT8 | Type::FLOAT8 | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
+            Type::INT8 | Type::FLOAT8 | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
             Type::INTERVAL => 16,
             _ => -1,
         }
@@ -92,13 +92,16 @@ pub(crate) fn postgres_type(data_type: &DataType) -> Type {
         DataType::UInt32 | DataType::Int64 | DataType::UInt64 => Type::INT8,
         DataType::Float16 | DataType::Float32 => Type::FLOAT4,
         DataType::Float64 => Type::FLOAT8,
-        DataType::Decimal32(..) | DataType::Decimal64(..) | DataType::Decimal128(..) | DataType::Decimal256(..) => {
-            Type::NUMERIC
-        }
-        DataType::Binary | DataType::LargeBinary | DataType::BinaryView | DataType::FixedSizeBinary(_) => Type::BYTEA,
+        DataType::Decimal32(..)
+        | DataType::Decimal64(..)
+        | DataType::Decimal128(..)
+        | DataType::Decimal256(..)
+        | DataType::LargeBinary => Type::NUMERIC,
+        DataType::Binary | DataType::BinaryView | DataType::FixedSizeBinary(_) => Type::BYTEA,
         DataType::Timestamp(_, None) => Type::TIMESTAMP,
         DataType::Timestamp(_, Some(_)) => Type::TIMESTAMPTZ,
         DataType::Date32 | DataType::Date64 => Type::DATE,
+        DataType::Time32(_) | DataType::Time64(_) => Type::TIME,
         DataType::Interval(_) | DataType::Duration(_) => Type::INTERVAL,
         DataType::Dictionary(_, values) => postgres_type(values),
         _ => Type::TEXT,

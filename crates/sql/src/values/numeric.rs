@@ -20,24 +20,21 @@ pub(super) fn put_text(output: &mut Vec<u8>, digits: &str, scale: i8) {
     output.put_slice(fraction);
 }
 
-/// Writes the same number as [`put_text`] in binary.
-pub(super) fn put_binary(output: &mut Vec<u8>, digits: &str, scale: i8) {
-    let (sign, digits) = digits.as_bytes().split_at(usize::from(digits.starts_with('-')));
-    let power_of = |position: usize| (digits.len() - 1 - position) as i16 - i16::from(scale);
-    let weight = power_of(0).div_euclid(4);
-    // Enough for the 77 digits of 256 bits, however they are aligned.
-    let mut groups = [0u16; 21];
-    for (position, digit) in digits.iter().enumerate() {
-        let power = power_of(position);
-        groups[(weight - power.div_euclid(4)) as usize] +=
-            u16::from(digit - b'0') * 10u16.pow(power.rem_euclid(4) as u32);
-    }
-    let count = groups.iter().rposition(|group| *group != 0).map_or(0, |last| last + 1);
-    output.put_u16(count as u16);
-    output.put_i16(if count == 0 { 0 } else { weight });
+/// Writes in binary the number whose text is `text`.
+pub(super) fn put_binary(output: &mut Vec<u8>, text: &str) {
+    let (sign, digits) = text.split_at(usize::from(text.starts_with('-')));
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let value = |digits: &[u8]| digits.iter().fold(0u16, |group, digit| group * 10 + u16::from(digit - b'0'));
+    let before = whole.as_bytes().rchunks(4).rev().map(value);
+    let after = fraction.as_bytes().chunks(4).map(|digits| value(digits) * 10u16.pow(4 - digits.len() as u32));
+    let groups: Vec<u16> = before.chain(after).collect();
+    let end = groups.iter().rposition(|group| *group != 0).map_or(0, |last| last + 1);
+    let start = groups.iter().position(|group| *group != 0).unwrap_or(0);
+    output.put_u16((end - start) as u16);
+    output.put_i16(if end == 0 { 0 } else { whole.len().div_ceil(4) as i16 - 1 - start as i16 });
     output.put_u16(if sign.is_empty() { 0 } else { NEGATIVE });
-    output.put_i16(scale.max(0).into());
-    groups[..count].iter().for_each(|group| output.put_u16(*group));
+    output.put_u16(fraction.len() as u16);
+    groups[start..end].iter().for_each(|group| output.put_u16(*group));
 }
 
 /// The text of a number in binary form, unless it is malformed, not finite, or far longer than any column.
@@ -80,7 +77,7 @@ mod tests {
         for (digits, scale, expected) in cases {
             let (mut text, mut binary) = (Vec::new(), Vec::new());
             put_text(&mut text, digits, scale);
-            put_binary(&mut binary, digits, scale);
+            put_binary(&mut binary, expected);
             assert_eq!(text, expected.as_bytes());
             assert_eq!(binary_to_text(&binary).as_deref(), Some(expected));
         }

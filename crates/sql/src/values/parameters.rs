@@ -7,6 +7,7 @@ use datafusion::arrow::temporal_conversions::{date32_to_datetime, timestamp_us_t
 use datafusion::sql::sqlparser::ast::{Array, CastKind, DataType, ExactNumberInfo, Expr, TimezoneInfo, Value};
 use pgwire::api::Type;
 use serde::{Deserialize, Serialize};
+use weir_dialect::Time;
 
 use super::{DAYS_FROM_1970_TO_2000, Format, MICROS_FROM_1970_TO_2000, numeric};
 use crate::error::{Result, SqlError, SqlState};
@@ -69,36 +70,7 @@ fn constant(kind: &Type, format: Format, value: Option<&[u8]>) -> Result<Expr> {
         Format::Binary => binary_to_text(kind, bytes),
     };
     let text = text.ok_or_else(|| invalid(kind, format))?;
-    Ok(match *kind {
-        Type::NUMERIC => exact_number(&text).ok_or_else(|| invalid(kind, format))?,
-        Type::INTERVAL => cast(Value::SingleQuotedString(spell_out_clock(&text)), data_type),
-        Type::BYTEA => {
-            let digits = text.strip_prefix("\\x").ok_or_else(|| invalid(kind, format))?;
-            Expr::value(Value::HexStringLiteral(digits.into()))
-        }
-        _ => cast(Value::SingleQuotedString(text), data_type),
-    })
-}
-
-/// A `NUMERIC` constant with just the digits of `text`, if that is a number.
-pub(crate) fn exact_number(text: &str) -> Option<Expr> {
-    let is_numeric = |character: char| character.is_ascii_digit() || "+-.eE".contains(character);
-    // Without a point it would be planned as an integer.
-    let point = if text.contains(['.', 'e', 'E']) { "" } else { "." };
-    (text.chars().all(is_numeric) && text.parse::<f64>().is_ok())
-        .then(|| Expr::value(Value::Number(format!("{text}{point}"), false)))
-}
-
-/// Arrow reads `1 day 2 hours 3 minutes 4 seconds`, but not `1 day 2:03:04`.
-fn spell_out_clock(interval: &str) -> String {
-    let words = interval.split(' ').map(|word| match word.split(':').collect::<Vec<_>>()[..] {
-        [hours, minutes, seconds] => {
-            let sign = if hours.starts_with('-') { "-" } else { "" };
-            format!("{hours} hours {sign}{minutes} minutes {sign}{seconds} seconds")
-        }
-        _ => word.to_owned(),
-    });
-    words.collect::<Vec<_>>().join(" ")
+    Ok(cast(Value::SingleQuotedString(text), data_type))
 }
 
 fn cast(value: Value, data_type: DataType) -> Expr {
@@ -108,14 +80,16 @@ fn cast(value: Value, data_type: DataType) -> Expr {
 fn sql_type(kind: &Type) -> Result<DataType> {
     Ok(match *kind {
         Type::BOOL => DataType::Boolean,
-        // Some drivers send each integer in the smallest type that holds it, where `$1 * $2` would overflow.
-        Type::INT2 | Type::INT4 | Type::INT8 | Type::OID => DataType::BigInt(None),
+        Type::INT2 => DataType::SmallInt(None),
+        Type::INT4 => DataType::Int(None),
+        Type::INT8 | Type::OID => DataType::BigInt(None),
         Type::FLOAT4 => DataType::Real,
         Type::FLOAT8 => DataType::DoublePrecision,
         Type::NUMERIC => DataType::Numeric(ExactNumberInfo::None),
         Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::CHAR => DataType::Text,
         Type::BYTEA => DataType::Bytea,
         Type::DATE => DataType::Date,
+        Type::TIME => DataType::Time(None, TimezoneInfo::None),
         Type::TIMESTAMP => DataType::Timestamp(None, TimezoneInfo::None),
         Type::TIMESTAMPTZ => DataType::Timestamp(None, TimezoneInfo::WithTimeZone),
         Type::INTERVAL => DataType::Interval { fields: None, precision: None },
@@ -137,6 +111,10 @@ fn binary_to_text(kind: &Type, bytes: &[u8]) -> Option<String> {
         Type::DATE => {
             let days = i32::from_be_bytes(bytes.try_into().ok()?).checked_add(DAYS_FROM_1970_TO_2000)?;
             date32_to_datetime(days)?.date().to_string()
+        }
+        Type::TIME => {
+            Time(Some(i64::from_be_bytes(bytes.try_into().ok()?)).filter(|it| (0..=86_400_000_000).contains(it))?)
+                .to_string()
         }
         Type::TIMESTAMP | Type::TIMESTAMPTZ => {
             let micros = i64::from_be_bytes(bytes.try_into().ok()?).checked_add(MICROS_FROM_1970_TO_2000)?;

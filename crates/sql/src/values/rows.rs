@@ -8,13 +8,13 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArra
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Decimal256Type, Float32Type, Float64Type, Int16Type,
-    Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
-    TimestampMicrosecondType,
+    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type,
+    Int64Type, IntervalMonthDayNanoType, IntervalUnit, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
-use datafusion::arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
+
 use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
 use pgwire::api::Type;
+use weir_dialect::to_text;
 
 use super::{DAYS_FROM_1970_TO_2000, Format, MICROS_FROM_1970_TO_2000, numeric, postgres_type};
 use crate::error::{Result, SqlState};
@@ -32,8 +32,8 @@ impl RowEncoder {
         let columns = batch.columns().iter().enumerate().map(|(index, array)| {
             let array = normalise(array)?;
             let writer = match Format::of(formats, index) {
-                Format::Text => text_writer(&array),
-                Format::Binary => binary_writer(&array),
+                Format::Text => text_writer(&array)?,
+                Format::Binary => binary_writer(&array)?,
             };
             Ok((array.nulls().cloned(), writer))
         });
@@ -72,8 +72,15 @@ fn normalise(array: &ArrayRef) -> Result<ArrayRef> {
     let cast = |target| Ok(cast_with_options(array, &target, &CastOptions { safe: false, ..Default::default() })?);
     match (postgres_type(array.data_type()), array.data_type()) {
         (_, DataType::Dictionary(_, values)) => normalise(&cast((**values).clone())?),
-        (_, DataType::Decimal32(_, scale) | DataType::Decimal64(_, scale)) => cast(DataType::Decimal128(38, *scale)),
-        (Type::BOOL | Type::NUMERIC, _) => Ok(array.clone()),
+        (Type::BOOL, _) | (_, DataType::LargeBinary | DataType::Decimal128(38, 0..)) => Ok(array.clone()),
+        (
+            _,
+            DataType::Decimal32(_, scale)
+            | DataType::Decimal64(_, scale)
+            | DataType::Decimal128(_, scale)
+            | DataType::Decimal256(_, scale),
+        ) => cast(DataType::Decimal128(38, 0.max(*scale))),
+        (Type::TIME, _) => cast(DataType::Time64(TimeUnit::Microsecond)),
         (Type::INT2, _) => cast(DataType::Int16),
         (Type::INT4, _) => cast(DataType::Int32),
         (Type::INT8, _) => cast(DataType::Int64),
@@ -82,7 +89,9 @@ fn normalise(array: &ArrayRef) -> Result<ArrayRef> {
         (Type::BYTEA, _) => cast(DataType::Binary),
         (Type::DATE, _) => cast(DataType::Date32),
         (Type::INTERVAL, _) => cast(DataType::Interval(IntervalUnit::MonthDayNano)),
-        (_, DataType::Timestamp(_, zone)) => cast(DataType::Timestamp(TimeUnit::Microsecond, zone.clone())),
+        (_, DataType::Timestamp(_, zone)) => {
+            cast(DataType::Timestamp(TimeUnit::Microsecond, zone.as_ref().map(|_| "+00:00".into())))
+        }
         (_, DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View | DataType::Null) => cast(DataType::Utf8),
         _ => display(array),
     }
@@ -106,8 +115,8 @@ fn each<T: ArrowPrimitiveType>(
     Box::new(move |output, row| write(output, values[row]))
 }
 
-fn text_writer(array: &ArrayRef) -> Writer {
-    match *array.data_type() {
+fn text_writer(array: &ArrayRef) -> Result<Writer> {
+    Ok(match *array.data_type() {
         DataType::Boolean => {
             let array = array.as_boolean().clone();
             Box::new(move |output, row| output.push(if array.value(row) { b't' } else { b'f' }))
@@ -115,9 +124,13 @@ fn text_writer(array: &ArrayRef) -> Writer {
         DataType::Int16 => each::<Int16Type>(array, put_integer),
         DataType::Int32 => each::<Int32Type>(array, put_integer),
         DataType::Int64 => each::<Int64Type>(array, put_integer),
-        DataType::Float32 => each::<Float32Type>(array, put_float),
-        DataType::Float64 => each::<Float64Type>(array, put_float),
-        DataType::Decimal128(..) | DataType::Decimal256(..) => decimal_writer(array, numeric::put_text),
+        // Dividing in 128 bits is slow, and seldom needed.
+        DataType::Decimal128(_, scale) => {
+            each::<Decimal128Type>(array, move |output, units| match i64::try_from(units) {
+                Ok(units) => numeric::put_text(output, itoa::Buffer::new().format(units), scale),
+                Err(_) => numeric::put_text(output, itoa::Buffer::new().format(units), scale),
+            })
+        }
         DataType::Binary => {
             let array = array.as_binary::<i32>().clone();
             Box::new(move |output, row| {
@@ -125,24 +138,12 @@ fn text_writer(array: &ArrayRef) -> Writer {
                 array.value(row).iter().for_each(|byte| put(output, format_args!("{byte:02x}")));
             })
         }
-        DataType::Date32 => each::<Date32Type>(array, |output, days| match date32_to_datetime(days) {
-            Some(time) => put(output, time.date()),
-            None => put_infinity(output, days < 0),
-        }),
-        DataType::Timestamp(_, ref zone) => {
-            let offset = if zone.is_some() { "+00" } else { "" };
-            each::<TimestampMicrosecondType>(array, move |output, micros| match timestamp_us_to_datetime(micros) {
-                Some(time) => put(output, format_args!("{time}{offset}")),
-                None => put_infinity(output, micros < 0),
-            })
-        }
-        DataType::Interval(_) => each::<IntervalMonthDayNanoType>(array, put_interval),
-        _ => string_writer(array),
-    }
+        _ => string_writer(&to_text(array)?),
+    })
 }
 
-fn binary_writer(array: &ArrayRef) -> Writer {
-    match *array.data_type() {
+fn binary_writer(array: &ArrayRef) -> Result<Writer> {
+    Ok(match *array.data_type() {
         DataType::Boolean => {
             let array = array.as_boolean().clone();
             Box::new(move |output, row| output.push(array.value(row).into()))
@@ -152,7 +153,11 @@ fn binary_writer(array: &ArrayRef) -> Writer {
         DataType::Int64 => each::<Int64Type>(array, BufMut::put_i64),
         DataType::Float32 => each::<Float32Type>(array, BufMut::put_f32),
         DataType::Float64 => each::<Float64Type>(array, BufMut::put_f64),
-        DataType::Decimal128(..) | DataType::Decimal256(..) => decimal_writer(array, numeric::put_binary),
+        DataType::Decimal128(..) | DataType::LargeBinary => {
+            let texts = to_text(array)?.as_string::<i32>().clone();
+            Box::new(move |output, row| numeric::put_binary(output, texts.value(row)))
+        }
+        DataType::Time64(_) => each::<Time64MicrosecondType>(array, BufMut::put_i64),
         DataType::Binary => {
             let array = array.as_binary::<i32>().clone();
             Box::new(move |output, row| output.extend_from_slice(array.value(row)))
@@ -170,28 +175,12 @@ fn binary_writer(array: &ArrayRef) -> Writer {
             output.put_i32(interval.months);
         }),
         _ => string_writer(array),
-    }
+    })
 }
 
 fn string_writer(array: &ArrayRef) -> Writer {
     let array = array.as_string::<i32>().clone();
     Box::new(move |output, row| output.extend_from_slice(array.value(row).as_bytes()))
-}
-
-fn decimal_writer(array: &ArrayRef, write: fn(&mut Vec<u8>, &str, i8)) -> Writer {
-    match *array.data_type() {
-        // Dividing in 128 bits is slow, and seldom needed.
-        DataType::Decimal128(_, scale) => {
-            each::<Decimal128Type>(array, move |output, units| match i64::try_from(units) {
-                Ok(units) => write(output, itoa::Buffer::new().format(units), scale),
-                Err(_) => write(output, itoa::Buffer::new().format(units), scale),
-            })
-        }
-        DataType::Decimal256(_, scale) => {
-            each::<Decimal256Type>(array, move |output, units| write(output, &units.to_string(), scale))
-        }
-        _ => unreachable!("only decimals are written as decimals"),
-    }
 }
 
 fn put(output: &mut Vec<u8>, value: impl Display) {
@@ -200,31 +189,4 @@ fn put(output: &mut Vec<u8>, value: impl Display) {
 
 fn put_integer(output: &mut Vec<u8>, value: impl itoa::Integer) {
     output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
-}
-
-fn put_float<T: Display + Into<f64> + Copy>(output: &mut Vec<u8>, value: T) {
-    match value.into() {
-        f64::INFINITY => put(output, "Infinity"),
-        f64::NEG_INFINITY => put(output, "-Infinity"),
-        _ => put(output, value),
-    }
-}
-
-fn put_infinity(output: &mut Vec<u8>, negative: bool) {
-    put(output, if negative { "-infinity" } else { "infinity" });
-}
-
-fn put_interval(output: &mut Vec<u8>, interval: IntervalMonthDayNano) {
-    for (count, unit) in [(interval.months, "mons"), (interval.days, "days")] {
-        if count != 0 {
-            put(output, format_args!("{count} {unit} "));
-        }
-    }
-    let sign = if interval.nanoseconds < 0 { "-" } else { "" };
-    let micros = interval.nanoseconds.unsigned_abs() / 1000;
-    let seconds = micros / 1_000_000;
-    put(output, format_args!("{sign}{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60));
-    if !micros.is_multiple_of(1_000_000) {
-        put(output, format_args!(".{:06}", micros % 1_000_000));
-    }
 }
