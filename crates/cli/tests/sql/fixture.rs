@@ -118,7 +118,13 @@ impl Fixture {
     }
 
     pub fn commit(&mut self) {
+        self.commit_with(Fixture::buffers);
+    }
+
+    /// Commits an epoch with the `rows` of the tables in [`schemas`].
+    pub fn commit_with(&mut self, rows: impl FnOnce(&Fixture) -> [RowBuffer; 5]) {
         self.epoch += 1;
+        let rows = rows(self);
         let (epoch, previous) = (Epoch(self.epoch as u64), Epoch(self.epoch as u64 - 1));
         let id = TransactionId { generation: Generation(1), epoch, writer: 0 };
         let offset = |partition| Offset { topic: "readings".into(), partition, next_offset: self.epoch * 100 };
@@ -126,7 +132,7 @@ impl Fixture {
             EpochDescription { epoch, previous, transactions: vec![id], offsets: [0, 1].map(offset).into() };
         self.write(async |ledger| {
             ledger.fence(id.generation).await.unwrap();
-            ledger.prepare(id, &self.buffers()).await.unwrap();
+            ledger.prepare(id, &rows).await.unwrap();
             assert_eq!(ledger.commit(&description, &[id]).await.unwrap(), Progress::Visible);
         });
     }
@@ -160,7 +166,7 @@ impl Fixture {
     }
 }
 
-fn schemas() -> [TableSchema; 5] {
+pub fn schemas() -> [TableSchema; 5] {
     let money = Numeric { scale: 12 };
     let totals = |table: TableSchema| table.column("readings", BigInt).column("milli_wh", BigInt);
     let bills = totals(TableSchema::new("bills").key("account", BigInt).key("month", BigInt));

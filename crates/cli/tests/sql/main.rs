@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "these tests run real processes on the real clock")]
 
+mod analyst;
 mod audit;
 mod bad_input;
 mod client;
