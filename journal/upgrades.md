@@ -85,5 +85,8 @@ folder that has a journal or copies and no note of its format, a note that canno
 To the voter a missing version is still damage, so the stall is not back.
 
 Playing the careless operator showed two more. Two stores' folders that were swapped, as two data disks might be, were accepted, and a store deletes
-copies that are not its own. So that folder has a label now. It is the name of an empty file, which damage to the data cannot reach. And a machine read the plan in its folder before it asked
-whose the folder was. We first refused a missing note of the owner too, and the test of a power cut that zeroes it failed. The label vouches for such a folder.
+copies that are not its own. So that folder has a label now. And a machine read the plan in its folder before it asked whose the folder was.
+
+Two fault tests corrected us. We first refused a missing note of the owner too, and the test of a power cut that zeroes it failed. And the label was
+first an empty file, which `weir chaos` reported as an orphan. It is now an extended attribute. A plain `cp -r` drops that, so a store's folder that was copied that way into
+another machine's is still accepted. So is a whole folder that has lost both the label and its note of the owner, though its voter refuses the journal.

@@ -49,12 +49,9 @@ fn swap(one: &Path, other: &Path) {
 }
 
 #[test]
-fn a_folder_with_data_and_without_a_note_is_not_taken_for_a_new_one() {
+fn a_folder_with_data_and_without_a_note_of_its_format_is_not_taken_for_a_new_one() {
     let cluster = used_cluster();
-    // Otherwise the store's label says whose the folder is.
-    let store = everything_in(&cluster.dir().join("m1/store"));
-    fs::remove_file(store.iter().find(|path| path.to_string_lossy().contains("/owner.")).unwrap()).unwrap();
-    for names in [&["format", "owner"][..], &["format"], &["owner"]] {
+    for names in [&["format", "owner"][..], &["format"]] {
         let paths = names.iter().map(|name| cluster.dir().join("m1").join(name));
         let notes: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
         notes.iter().for_each(|(_, path)| fs::remove_file(path).unwrap());
@@ -82,4 +79,7 @@ fn folders_that_were_swapped_are_refused() {
         assert_m1_refuses(&cluster, message);
         swap(&cluster.dir().join(own), &foreign);
     }
+    swap(&cluster.dir().join("m1"), &cluster.dir().join("m2"));
+    fs::remove_file(cluster.dir().join("m1/owner")).unwrap();
+    assert_m1_refuses(&cluster, "belongs to machine m2");
 }

@@ -5,9 +5,10 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use rustix::fs::XattrFlags;
 use weir_catalog::sessions::ClusterId;
 use weir_runtime::Format;
 
@@ -17,8 +18,9 @@ use crate::Role;
 const FORMAT: Format = Format { name: "the machine's folder", version: 1 };
 const FORMAT_NOTE: &str = "format";
 const OWNER_NOTE: &str = "owner";
-/// The store's folder may be a disk of its own, so it has a label: an empty file, whose name cannot be damaged with the data.
-const LABEL_PREFIX: &str = "owner.";
+/// The store's folder may be a disk of its own, so it names its owner too. It holds only copies, any of which may be
+/// damaged, so the label is an extended attribute of the folder.
+const LABEL: &str = "user.weir.owner";
 
 /// One machine of one cluster.
 pub(super) struct Owner {
@@ -35,7 +37,7 @@ impl Owner {
     pub fn check(&self, dir: &Path) -> Result<()> {
         let (format, owner) = (read_note(&dir.join(FORMAT_NOTE))?, read_note(&dir.join(OWNER_NOTE))?);
         // Folders from before there were versions have the start of the id itself, and no note of their format.
-        let is_oldest = owner == Some(describe(&self.machine, &format!("{:08x}", self.cluster.0 >> 96)));
+        let is_oldest = owner == Some(format!("machine {} of cluster {:08x}", self.machine, self.cluster.0 >> 96));
         if let Some(format) = format.as_deref().or(is_oldest.then_some("0")) {
             FORMAT.check(format).with_context(|| format!("cannot use {}", dir.display()))?;
         }
@@ -43,26 +45,21 @@ impl Owner {
         let store = dir.join(Role::Store.name());
         self.check_label(&store)?;
 
-        let is_owner_known = owner.is_some() || self.label_in(&store).try_exists()?;
-        let missing = self.notes().into_iter().zip([is_owner_known, format.is_some()]).find(|(_, is_known)| !is_known);
-        if let Some(((name, note), _)) = missing
-            && (holds_data(&dir.join(Role::Meta.name()))? || holds_data(&store)?)
-        {
-            bail!(
-                "{} holds data, but its file `{name}` is missing or blank. Nothing was changed. If you are sure that \
-                 this version of Weir wrote the folder, as machine {} of this cluster, put the line `{note}` in that \
-                 file. Otherwise move the folder away: with an empty one, the machine catches up from the others",
-                dir.display(),
-                self.machine
-            );
-        }
+        ensure!(
+            format.is_some() || !(holds_data(&dir.join(Role::Meta.name()))? || holds_data(&store)?),
+            "{} holds data, but its file `{FORMAT_NOTE}` is missing or blank. Nothing was changed. If you are sure that \
+             this version of Weir wrote the folder, put the line `{}` in that file. Otherwise move the folder away: \
+             with an empty one, the machine catches up from the others",
+            dir.display(),
+            FORMAT.version
+        );
         Ok(())
     }
 
     /// Makes `dir` this owner's, if it may be.
     pub fn claim(&self, dir: &Path) -> Result<()> {
         self.check(dir)?;
-        for (name, note) in self.notes() {
+        for (name, note) in [(OWNER_NOTE, self.describe()), (FORMAT_NOTE, FORMAT.version.to_string())] {
             let path = dir.join(name);
             if read_note(&path)?.is_none() {
                 write_durably(&path, &format!("{note}\n"))?;
@@ -71,28 +68,22 @@ impl Owner {
         Ok(())
     }
 
-    /// Makes a store's folder this owner's, if it is nobody else's. The notes of the folder above vouch for one without a label.
+    /// Makes a store's folder this owner's, if it is nobody else's.
     pub fn claim_store(&self, store: &Path) -> Result<()> {
         self.check_label(store)?;
-        let label = self.label_in(store);
-        if !label.try_exists()? {
-            write_durably(&label, "")?;
-        }
+        // Some file systems have no such attributes. The notes in the folder above then have to do.
+        _ = rustix::fs::setxattr(store, LABEL, self.describe().as_bytes(), XattrFlags::CREATE);
         Ok(())
     }
 
-    fn label_in(&self, store: &Path) -> PathBuf {
-        store.join(format!("{LABEL_PREFIX}{}.{}", self.machine, self.mark()))
-    }
-
     fn check_label(&self, store: &Path) -> Result<()> {
-        let names = names_in(store)?;
-        let mut labels = names.iter().filter_map(|name| name.strip_prefix(LABEL_PREFIX)?.rsplit_once('.'));
-        labels.try_for_each(|(machine, mark)| self.check_is(&describe(machine, mark), store))
+        let mut label = [0; 1024];
+        let Ok(length) = rustix::fs::getxattr(store, LABEL, &mut label) else { return Ok(()) };
+        self.check_is(&String::from_utf8_lossy(&label[..length]), store)
     }
 
     fn check_is(&self, owner: &str, dir: &Path) -> Result<()> {
-        let (us, dir) = (describe(&self.machine, &self.mark()), dir.display());
+        let (us, dir) = (self.describe(), dir.display());
         ensure!(
             owner == us,
             "{dir} belongs to {owner}, not to {us}. Nothing was changed. Check --dir, --name and --config"
@@ -100,27 +91,16 @@ impl Owner {
         Ok(())
     }
 
-    fn notes(&self) -> [(&'static str, String); 2] {
-        [(OWNER_NOTE, describe(&self.machine, &self.mark())), (FORMAT_NOTE, FORMAT.version.to_string())]
+    fn describe(&self) -> String {
+        format!("machine {} of cluster {:016x}", self.machine, self.cluster.realm().mark())
     }
-
-    fn mark(&self) -> String {
-        format!("{:016x}", self.cluster.realm().mark())
-    }
-}
-
-fn describe(machine: &str, cluster: &str) -> String {
-    format!("machine {machine} of cluster {cluster}")
 }
 
 /// Whether `folder` has a voter's journal or a store's copies, of any version.
 fn holds_data(folder: &Path) -> Result<bool> {
-    Ok(names_in(folder)?.iter().any(|name| name.contains(".journal") || name.contains(".extent")))
-}
-
-fn names_in(folder: &Path) -> Result<Vec<String>> {
     let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
-    empty_if_missing(folder, fs::read_dir(folder).and_then(|entries| entries.map(name).collect()))
+    let names = empty_if_missing(folder, fs::read_dir(folder).and_then(|entries| entries.map(name).collect()))?;
+    Ok(names.iter().any(|name| name.contains(".journal") || name.contains(".extent")))
 }
 
 /// A file of one line. A power cut before its sync leaves nothing, or zeros, and no process had started by then.
