@@ -11,6 +11,7 @@ use weir_runtime::Address;
 use weir_runtime::faults::{planted, reached};
 
 use crate::sessions::{NodeId, Session, SessionId};
+use crate::timelines::{Timelines, VoterRuns};
 use crate::{AnyCommand, Catalog, Command, Context, Event};
 
 /// One entry of the voters' log.
@@ -31,6 +32,8 @@ pub enum Change {
     Tick,
     /// Stops the catalog for good, because a client has seen changes that it has lost.
     Halt(Rewound),
+    /// Begins a timeline, because voters have started again.
+    BeginTimeline(VoterRuns),
 }
 
 /// A request for a session.
@@ -117,6 +120,8 @@ pub(crate) const LONGEST_STEP_MS: i64 = 60_000;
 /// What the catalog remembers of changes, in order to apply each once.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
+    /// Which history this is.
+    pub timelines: Timelines,
     last_stamp_ms: i64,
     running_ms: u64,
     halted: Option<Rewound>,
@@ -150,6 +155,7 @@ impl Catalog {
         if let Some(rewound) = self.history.halted {
             return Outcome::Halted(rewound);
         }
+        self.history.timelines.advance(index);
         let step_ms = stamp_ms.saturating_sub(std::mem::replace(&mut self.history.last_stamp_ms, stamp_ms));
         self.history.running_ms += step_ms.clamp(0, LONGEST_STEP_MS) as u64;
         let context =
@@ -161,6 +167,7 @@ impl Catalog {
             Change::MarkUp(session) => self.mark(true, Context { session, ..context }),
             Change::End(session) => self.end(Context { session, ..context }),
             Change::Tick => self.announce(Event::Tick, &context),
+            Change::BeginTimeline(runs) => self.history.timelines.begin(runs),
             Change::Halt(rewound) => {
                 self.history.halted = Some(rewound);
                 return Outcome::Halted(rewound);

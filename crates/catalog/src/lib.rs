@@ -16,6 +16,7 @@ pub mod plan;
 pub mod references;
 pub mod sessions;
 pub mod settings;
+pub mod timelines;
 mod token;
 
 use serde::{Deserialize, Serialize};

@@ -74,7 +74,7 @@ async fn untidiness(voters: &Voters, cluster: &LocalCluster) -> Result<BTreeSet<
         let mut absent: BTreeSet<_> = listed.into_iter().map(|(copy, _)| copy).collect();
         for entry in fs::read_dir(cluster.dir().join(machine).join(Role::Store.name()))? {
             let name = entry?.file_name().to_string_lossy().into_owned();
-            if !copy_of_file(&name).is_some_and(|copy| absent.remove(&copy)) {
+            if !weir_meta::is_bookmark(&name) && !copy_of_file(&name).is_some_and(|copy| absent.remove(&copy)) {
                 found.insert(format!("{name} on {machine} is an orphan"));
             }
         }

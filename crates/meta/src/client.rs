@@ -5,14 +5,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use tokio::sync::{Notify, Semaphore};
 use weir_catalog::changes::{Change, Outcome, Registration, Rewound, Submission};
-use weir_catalog::sessions::{ClusterId, SessionId};
+use weir_catalog::sessions::{ClusterId, Role, SessionId};
 use weir_catalog::{Command, Query, Tokenizer};
 use weir_consensus::TICK;
 use weir_runtime::rpc::Realm;
 use weir_runtime::{Host, Moment, Task};
 
+use crate::bookmark::Bookmark;
 use crate::protocol::{Ask, beat_interval, digest, encode};
 use crate::reach::{Reach, near};
 use crate::voters::decode;
@@ -69,6 +71,11 @@ impl Meta {
             host.sleep(Duration::from_micros(host.random() % time.as_micros() as u64)).await;
         }
         let voters = Voters::new(host, identity.cluster, &identity.voters).among(crowd);
+        let bookmark = match identity.role {
+            Role::Store => Some(Bookmark::open(host, identity.cluster).await),
+            _ => None,
+        };
+        voters.seen.set(bookmark.as_ref().and_then(|bookmark| bookmark.position).unwrap_or_default());
         let registered = register(&voters, &identity, host.random()).await;
         let shared = Rc::new(Shared {
             host: host.clone(),
@@ -83,7 +90,7 @@ impl Meta {
             on_end: Notify::new(),
             reach: Reach::default(),
         });
-        Meta { _beats: Rc::new(host.spawn(shared.clone().keep_in_touch())), shared }
+        Meta { _beats: Rc::new(host.spawn(shared.clone().keep_in_touch(bookmark))), shared }
     }
 
     /// Applies `command` exactly once.
@@ -245,8 +252,9 @@ impl Shared {
         self.on_end.notify_waiters();
     }
 
-    async fn keep_in_touch(self: Rc<Self>) {
-        futures::future::join(self.beat(), self.reach.watch(&self.host, &self.identity)).await;
+    async fn keep_in_touch(self: Rc<Self>, bookmark: Option<Bookmark>) {
+        let keep_bookmark = OptionFuture::from(bookmark.map(|bookmark| bookmark.follow(|| self.voters.seen.get())));
+        futures::future::join3(self.beat(), self.reach.watch(&self.host, &self.identity), keep_bookmark).await;
     }
 
     /// Gives a sign of life whenever no other request has.

@@ -3,6 +3,7 @@
 //! A few *voters* ([`serve`]) keep the catalog with Raft. Every other process joins them as a [`Meta`],
 //! through which it changes the catalog exactly once, reads it, and waits for it to change.
 
+mod bookmark;
 mod client;
 mod crowd;
 mod distance;
@@ -14,6 +15,7 @@ mod server;
 mod simulated;
 mod voters;
 
+pub use bookmark::is_bookmark;
 pub use client::{Ended, Meta};
 pub use crowd::Crowd;
 pub use distance::Comparison;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher13;
 use weir_catalog::changes::Outcome;
 use weir_catalog::sessions::{Role, SessionId};
+use weir_catalog::timelines::Position;
 use weir_runtime::rpc::Service;
 
 pub(crate) struct MetaService;
@@ -37,8 +38,8 @@ pub(crate) enum Request {
 pub(crate) struct Caller {
     /// Every request is a sign of this session's life.
     pub session: Option<SessionId>,
-    /// The highest index of the log that the caller has been told of.
-    pub seen: u64,
+    /// The latest change that the caller has been told of.
+    pub seen: Position,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -72,8 +73,8 @@ pub(crate) enum Reply {
     Status(VoterStatus),
     /// Ask again, and of this slot if one is named. A change may or may not have been made.
     Retry(Option<usize>),
-    /// What came of it, as of this index of the log.
-    Outcome(u64, Outcome),
+    /// What came of it, as of this change.
+    Outcome(Position, Outcome),
     Distance(VoterStatus, Duration),
 }
 
@@ -84,6 +85,8 @@ pub struct VoterStatus {
     pub is_leader: bool,
     /// If it leads, a majority answers it in good time.
     pub is_prompt: bool,
+    /// If it leads, it answers nobody until more stores have vouched for its catalog.
+    pub awaits_stores: bool,
     /// It is waiting at the boot gate for enough other voters to answer.
     pub is_gated: bool,
     /// It may not vote freely yet: it is gated, or its log may lack what it once acknowledged.

@@ -23,12 +23,22 @@ impl SimulatedVoters {
 
     /// Founds a cluster with a process called `meta` on each of `machines`, and waits until it is whole.
     pub async fn start(simulation: &Simulation, machines: &[Machine]) -> SimulatedVoters {
+        Self::start_for_stores(simulation, machines, 0).await
+    }
+
+    /// The same, for a cluster in which `founding_stores` of those machines will run a store.
+    pub async fn start_for_stores(
+        simulation: &Simulation,
+        machines: &[Machine],
+        founding_stores: usize,
+    ) -> SimulatedVoters {
         let host = simulation.host();
         let cluster = ClusterId(u128::from(host.random()) << 64 | u128::from(host.random()));
         let addresses: Vec<_> = machines.iter().map(|machine| machine.address(Self::PORT)).collect();
         let compact_after_bytes = simulation.pick(&[1 << 10, 16 << 10, 1 << 20]);
         let run = |(slot, machine): (usize, &Machine)| {
-            let settings = Settings { compact_after_bytes, ..Settings::new(cluster, addresses.clone(), slot) };
+            let settings =
+                Settings { compact_after_bytes, founding_stores, ..Settings::new(cluster, addresses.clone(), slot) };
             let is_founded = Rc::new(Cell::new(false));
             machine.run("meta", async move |host| {
                 if !is_founded.replace(true) {

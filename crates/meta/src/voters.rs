@@ -9,6 +9,7 @@ use tokio::sync::{Mutex, Notify};
 use weir_catalog::Query;
 use weir_catalog::changes::{Outcome, Rewound};
 use weir_catalog::sessions::{ClusterId, SessionId};
+use weir_catalog::timelines::Position;
 use weir_runtime::rpc::Client;
 use weir_runtime::{Address, Backoff, Host};
 
@@ -33,7 +34,7 @@ pub struct Voters {
     leader_moved: Notify,
     /// Held by the one request that searches on behalf of all.
     searching: Mutex<()>,
-    seen: Cell<u64>,
+    pub(crate) seen: Cell<Position>,
     pub(crate) crowd: Cell<Crowd>,
 }
 
@@ -48,7 +49,7 @@ impl Voters {
             leader: Cell::new(0),
             leader_moved: Notify::new(),
             searching: Mutex::new(()),
-            seen: Cell::new(0),
+            seen: Cell::default(),
             crowd: Cell::new(Crowd::NONE),
         }
     }
@@ -136,8 +137,8 @@ impl Voters {
                 () = self.leader_found_elsewhere(slot) => continue,
             };
             let hint = match reply {
-                Some((Reply::Outcome(index, outcome), _)) => {
-                    self.seen.set(self.seen.get().max(index));
+                Some((Reply::Outcome(position, outcome), _)) => {
+                    self.seen.set(self.seen.get().max(position));
                     self.note_leader(slot);
                     return outcome;
                 }

@@ -122,6 +122,7 @@ impl Cluster {
         for (slot, machine) in self.machines[..self.shape.voters()].iter().enumerate() {
             let mut settings = weir_meta::Settings::new(self.id, self.tool().voters, slot);
             settings.compact_after_bytes = self.shape.voter_log_bytes;
+            settings.founding_stores = self.shape.voters();
             let (founded, is_new) = (founded.clone(), Cell::new(true));
             machine.run("meta", async move |host| {
                 if is_new.take() {
@@ -291,7 +292,8 @@ impl Cluster {
             let files = machine.process("store").disk().files();
             let copies = self.query(ListCopies { machine: machine.name().to_owned() }).await;
             let is_listed = |name: &str| copies.iter().any(|(copy, _)| weir_store::file_name(*copy) == name);
-            if let Some((orphan, _)) = files.iter().find(|(name, _)| !is_listed(name)) {
+            if let Some((orphan, _)) = files.iter().find(|(name, _)| !is_listed(name) && !weir_meta::is_bookmark(name))
+            {
                 tracing::info!("{} has the orphan {orphan}", machine.name());
                 return false;
             }

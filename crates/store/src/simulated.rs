@@ -4,7 +4,7 @@ use weir_catalog::Query;
 use weir_catalog::extents::{Census, Health, ListCopies};
 use weir_catalog::sessions::Role;
 use weir_catalog::settings::{self, Found};
-use weir_meta::{Meta, SimulatedVoters};
+use weir_meta::{Meta, SimulatedVoters, is_bookmark};
 use weir_simulator::{Machine, Simulation};
 
 use crate::{Settings, Store, copy_of_file, serve};
@@ -38,7 +38,7 @@ impl SimulatedCluster {
         let names = (1..=settings.layout.machines).map(|number| format!("m{number}"));
         let machines: Vec<_> = names.map(|name| simulation.machine(&name)).collect();
         let voter_count = [5, 3].into_iter().find(|count| *count <= machines.len()).unwrap_or(1);
-        let voters = SimulatedVoters::start(simulation, &machines[..voter_count]).await;
+        let voters = SimulatedVoters::start_for_stores(simulation, &machines[..voter_count], voter_count).await;
         for (index, machine) in machines.iter().enumerate() {
             let mut identity = voters.identity(machine, Role::Store, 0, Some(Self::PORT));
             identity.zone = machines[index % settings.layout.zones].name().to_owned();
@@ -83,11 +83,17 @@ impl SimulatedCluster {
         }
     }
 
+    /// The names and lengths of the files of a machine's store, apart from its bookmark.
+    pub fn files_on(machine: &Machine) -> Vec<(String, u64)> {
+        let files = machine.process("store").disk().files();
+        files.into_iter().filter(|(name, _)| !is_bookmark(name)).collect()
+    }
+
     /// The files that stores have, and the catalog does not list. Each should be gone within moments.
     pub async fn orphans(&self) -> Vec<String> {
         let mut orphans = Vec::new();
         for machine in &self.machines {
-            let files = machine.process("store").disk().files();
+            let files = Self::files_on(machine);
             let listed = self.query(ListCopies { machine: machine.name().to_owned() }).await;
             let is_listed = |name: &str| listed.iter().any(|(copy, _)| copy_of_file(name) == Some(*copy));
             let unlisted = files.iter().filter(|(name, _)| !is_listed(name));

@@ -1,6 +1,6 @@
 //! The stores, and how far their copies are trusted.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
@@ -71,6 +71,14 @@ impl Extents {
     /// The stores that are not ready, but have not been given up on.
     pub(super) fn absent_stores(&self, sessions: &Sessions) -> impl Iterator<Item = StoreId> {
         self.each_store().filter(|(_, store)| !store.is_given_up && !store.is_ready(sessions)).map(|(id, _)| id)
+    }
+
+    /// The machines, apart from `machines`, whose stores the cluster counts on, and in how many zones they lie.
+    pub fn stores_other_than(&self, machines: &BTreeSet<String>) -> (Vec<&str>, usize) {
+        let counted = self.each_store().filter(|(_, store)| !store.is_given_up && store.duty != Duty::Removed);
+        let others: Vec<_> = counted.filter(|(_, store)| !machines.contains(&store.machine)).collect();
+        let zones = self.independent(others.iter(), |(id, _)| *id).len();
+        (others.iter().map(|(_, store)| store.machine.as_str()).collect(), zones)
     }
 
     pub(super) fn store_of(&self, session: SessionId) -> Option<StoreId> {

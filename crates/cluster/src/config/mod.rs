@@ -143,7 +143,13 @@ impl Config {
     /// The settings of `machine`'s voter, if it has one.
     pub fn voter(&self, machine: &Machine) -> Option<weir_meta::Settings> {
         let slot = self.machines_with(Role::Meta).position(|voter| voter.name == machine.name)?;
-        Some(weir_meta::Settings::new(self.id, self.addresses(Role::Meta), slot))
+        // A voter's machine can never be removed, and some machine always has a store.
+        let founding_stores =
+            self.machines_with(Role::Meta).filter(|voter| voter.roles.contains(&Role::Store)).count().max(1);
+        Some(weir_meta::Settings {
+            founding_stores,
+            ..weir_meta::Settings::new(self.id, self.addresses(Role::Meta), slot)
+        })
     }
 
     /// What an import on this computer is told, or a `part` of one.

@@ -71,6 +71,11 @@ pub(super) fn explain_waiting(import: &ImportProgress) -> String {
 }
 
 pub(super) fn explain_no_quorum(votes: &[Option<VoterStatus>]) -> String {
+    if votes.iter().flatten().any(|vote| vote.awaits_stores) {
+        return "Nothing can be written or read until the stores of all zones but one have confirmed that the voters, \
+                which have restarted, lost nothing. Start the machines that are down, with empty disks if theirs are gone."
+            .into();
+    }
     let answering = votes.iter().flatten().count();
     let ready = votes.iter().flatten().filter(|vote| !vote.is_catching_up).count();
     let advice = if answering < votes.len() {

@@ -1,13 +1,16 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use weir_catalog::changes::{Change, Outcome, Rewound};
+use weir_catalog::changes::{Change, Outcome};
+use weir_catalog::sessions::{NodeId, Role, SessionId};
+use weir_catalog::timelines::{Position, VoterRuns};
 use weir_catalog::{AnyQuery, Catalog};
 use weir_consensus::{LogId, TICK};
 use weir_runtime::faults::{planted, reached};
 
 use super::presence::{ConnectionId, Presence};
 use super::voter::{Call, Responder, State};
+use super::vouching::Vouching;
 use crate::protocol::{Ask, LONGEST_WATCH, Reply, Urgency, digest, encode};
 
 /// How often the catalog is told that time passes.
@@ -29,6 +32,10 @@ pub(super) struct Leadership {
     next_reads: Vec<Read>,
     watches: BTreeMap<ConnectionId, VecDeque<Watch>>,
     presence: Presence,
+    /// While there is one, nothing is answered and nothing is proposed.
+    vouching: Option<Vouching>,
+    /// Those of the timeline that was last begun.
+    runs: VoterRuns,
 }
 
 struct Round {
@@ -39,8 +46,8 @@ struct Round {
 
 enum Read {
     Query(Box<AnyQuery>, Responder),
-    /// A caller has seen an index beyond the leader's. Either the leader is deposed, or the log has gone backwards.
-    Doubt(u64, Responder),
+    /// A caller has seen a change that the leader lacks. Either the leader is deposed, or the log has gone backwards.
+    Doubt(Position, Responder),
 }
 
 struct Watch {
@@ -53,17 +60,38 @@ struct Watch {
 }
 
 impl Leadership {
-    pub fn new(term: u64, catalog: &Catalog) -> Leadership {
-        Leadership {
+    pub fn new(term: u64, state: &mut State, founding_stores: usize, now_ms: i64) -> Leadership {
+        let catalog = &state.catalog;
+        let mut leadership = Leadership {
             term,
             ticks: 0,
-            now_ms: 0,
+            now_ms,
             gathered: Vec::new(),
             proposals: BTreeMap::new(),
             round: None,
             next_reads: Vec::new(),
             watches: BTreeMap::new(),
             presence: Presence::taking_over(&catalog.sessions),
+            vouching: Vouching::begin(catalog, &state.runs(), founding_stores),
+            runs: catalog.history.timelines.runs().clone(),
+        };
+        leadership.keep_timeline(state);
+        leadership
+    }
+
+    pub fn awaits_stores(&self) -> bool {
+        self.vouching.is_some()
+    }
+
+    /// Begins a timeline if a voter has started again, but not before the stores have vouched for the old one.
+    fn keep_timeline(&mut self, state: &mut State) {
+        self.vouching.take_if(|vouching| vouching.is_done(&state.catalog));
+        let runs = state.runs();
+        if self.vouching.is_none()
+            && runs != self.runs
+            && state.propose(&encode(&Change::BeginTimeline(runs.clone())), self.now_ms).is_some()
+        {
+            self.runs = runs;
         }
     }
 
@@ -71,19 +99,25 @@ impl Leadership {
         let Call { connection, caller, ask, payload, responder } = call;
         self.now_ms = now_ms;
         if let Some(rewound) = state.catalog.history.halted() {
-            return respond(responder, state.applied, Outcome::Halted(rewound));
+            return respond(responder, state.position(), Outcome::Halted(rewound));
         }
-        if caller.seen > state.applied {
+        if state.catalog.history.timelines.check(caller.seen).is_err() {
             return self.next_reads.push(Read::Doubt(caller.seen, responder));
+        }
+        if let Some(vouching) = &mut self.vouching {
+            let store = sender(&state.catalog, caller.session, &payload).filter(|node| node.role == Role::Store);
+            store.into_iter().for_each(|store| vouching.note(store.machine));
+            self.keep_timeline(state);
+            return drop(responder.send(Reply::Retry(state.replica.leader())));
         }
         if let Some(session) = caller.session {
             if state.catalog.sessions.has_ended(session) {
-                return respond(responder, state.applied, Outcome::SessionEnded);
+                return respond(responder, state.position(), Outcome::SessionEnded);
             }
             self.presence.heard(session, connection);
         }
         match ask {
-            Ask::Beat => respond(responder, state.applied, Outcome::Done),
+            Ask::Beat => respond(responder, state.position(), Outcome::Done),
             // An entry that cannot be read would stop every voter.
             Ask::Change(_) if postcard::from_bytes::<Change>(&payload).is_err() => {}
             Ask::Change(urgency) => {
@@ -108,7 +142,7 @@ impl Leadership {
                 let watches = self.watches.entry(connection).or_default();
                 watches.push_back(watch);
                 if let Some(oldest) = (watches.len() > MOST_WATCHES).then(|| watches.pop_front()).flatten() {
-                    respond(oldest.responder, state.applied, Outcome::Done);
+                    respond(oldest.responder, state.position(), Outcome::Done);
                 }
             }
         }
@@ -134,15 +168,19 @@ impl Leadership {
         if state.catalog.history.halted().is_some() {
             return;
         }
+        self.keep_timeline(state);
+        if let Some(vouching) = &mut self.vouching {
+            return vouching.tick(&state.catalog);
+        }
         let time_passes = self.ticks.is_multiple_of(CATALOG_TICKS).then_some(Change::Tick);
         for change in self.presence.tick(&state.catalog.sessions).into_iter().chain(time_passes) {
             state.propose(&encode(&change), now_ms);
         }
     }
 
-    pub fn applied(&mut self, id: LogId, outcome: Outcome) {
+    pub fn applied(&mut self, id: LogId, position: Position, outcome: Outcome) {
         if let Some(responder) = self.proposals.remove(&id) {
-            respond(responder, id.index, outcome);
+            respond(responder, position, outcome);
         }
     }
 
@@ -183,16 +221,15 @@ impl Leadership {
         for read in round.reads {
             match read {
                 Read::Query(query, responder) => {
-                    respond(responder, state.applied, Outcome::Replied(query.answer(&state.catalog).into()));
+                    respond(responder, state.position(), Outcome::Replied(query.answer(&state.catalog).into()));
                 }
-                Read::Doubt(seen, responder) if seen > state.applied => {
+                Read::Doubt(seen, responder) => {
+                    let Err(rewound) = state.catalog.history.timelines.check(seen) else { continue };
                     reached("meta-finds-itself-rewound");
-                    let rewound = Rewound { seen, found: state.applied };
                     tracing::error!("{rewound}");
                     let id = state.propose(&encode(&Change::Halt(rewound)), self.now_ms);
                     self.proposals.extend(id.map(|id| (id, responder)));
                 }
-                Read::Doubt(..) => {}
             }
         }
     }
@@ -203,9 +240,9 @@ impl Watch {
     fn check(self, state: &State, tick: u64) -> Option<Watch> {
         let answer = self.query.answer(&state.catalog);
         if digest(&answer) != self.unlike {
-            respond(self.responder, state.applied, Outcome::Replied(answer.into()));
+            respond(self.responder, state.position(), Outcome::Replied(answer.into()));
         } else if self.expires_at_tick <= tick {
-            respond(self.responder, state.applied, Outcome::Done);
+            respond(self.responder, state.position(), Outcome::Done);
         } else {
             // A new watch hears of the first change at once.
             let check_from_tick = if self.checked_at_index == 0 { tick } else { tick + 1 };
@@ -215,7 +252,16 @@ impl Watch {
     }
 }
 
-fn respond(responder: Responder, index: u64, outcome: Outcome) {
+/// Who sent a request: the owner of its session, or else the process that asks for one.
+fn sender(catalog: &Catalog, session: Option<SessionId>, payload: &[u8]) -> Option<NodeId> {
+    match (session, postcard::from_bytes(payload)) {
+        (Some(session), _) => Some(catalog.sessions.get(session)?.node.clone()),
+        (None, Ok(Change::Register(registration))) => Some(registration.node),
+        (None, _) => None,
+    }
+}
+
+fn respond(responder: Responder, position: Position, outcome: Outcome) {
     // The caller may have gone.
-    let _ = responder.send(Reply::Outcome(index, outcome));
+    let _ = responder.send(Reply::Outcome(position, outcome));
 }

@@ -4,6 +4,7 @@ mod journal;
 mod leadership;
 mod presence;
 mod voter;
+mod vouching;
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -38,12 +39,14 @@ pub struct Settings {
     pub slot: usize,
     /// How much log may pile up before a snapshot replaces it.
     pub compact_after_bytes: u64,
+    /// How many stores the cluster has had from its first day, and always will.
+    pub founding_stores: usize,
 }
 
 impl Settings {
     /// The usual settings for the voter that listens on `voters[slot]`.
     pub fn new(cluster: ClusterId, voters: Vec<Address>, slot: usize) -> Settings {
-        Settings { cluster, voters, slot, compact_after_bytes: 4 << 20 }
+        Settings { cluster, voters, slot, compact_after_bytes: 4 << 20, founding_stores: 0 }
     }
 
     fn owner(&self) -> Owner {
@@ -131,7 +134,7 @@ impl Server {
         let compact_after_bytes = settings.compact_after_bytes / 8 * (8 + settings.slot as u64);
         Ok(Server {
             host: host.clone(),
-            voter: RefCell::new(Voter::new(replica, compact_after_bytes)),
+            voter: RefCell::new(Voter::new(replica, compact_after_bytes, settings.founding_stores)),
             links: settings.voters.iter().map(link).collect(),
             peers: Voters::new(host, settings.cluster, &settings.voters),
             has_input: Notify::new(),
@@ -174,7 +177,7 @@ impl Server {
         let mut was_gathering = false;
         loop {
             self.has_input.notified().await;
-            let (envelopes, write) = self.voter.borrow_mut().settle();
+            let (envelopes, write) = self.voter.borrow_mut().settle(self.host.wall_clock_ms());
             for (to, envelope) in envelopes {
                 let (link, bytes) = (&self.links[to], encode(&envelope));
                 link.unchecked_bytes.update(|unchecked| unchecked + bytes.len() as u64);

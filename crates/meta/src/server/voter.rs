@@ -1,6 +1,7 @@
 use bytes::{Buf, Bytes};
 use tokio::sync::oneshot;
 use weir_catalog::Catalog;
+use weir_catalog::timelines::{Position, VoterRuns};
 use weir_consensus::{Envelope, Event, LogId, Replica, Write};
 
 use super::leadership::Leadership;
@@ -13,6 +14,7 @@ pub(super) struct Voter {
     state: State,
     leadership: Option<Leadership>,
     compact_after_bytes: u64,
+    founding_stores: usize,
 }
 
 pub(super) struct State {
@@ -35,11 +37,12 @@ pub(super) struct Call {
 pub(super) type Responder = oneshot::Sender<Reply>;
 
 impl Voter {
-    pub fn new(replica: Replica, compact_after_bytes: u64) -> Voter {
+    pub fn new(replica: Replica, compact_after_bytes: u64, founding_stores: usize) -> Voter {
         Voter {
             state: State { replica, catalog: Catalog::default(), applied: 0 },
             leadership: None,
             compact_after_bytes,
+            founding_stores,
         }
     }
 
@@ -95,7 +98,7 @@ impl Voter {
     }
 
     /// Acts on all inputs so far, and says what to send and what to write.
-    pub fn settle(&mut self) -> (Vec<(usize, Envelope)>, Option<Write>) {
+    pub fn settle(&mut self, now_ms: i64) -> (Vec<(usize, Envelope)>, Option<Write>) {
         self.apply_events();
         if let Some(leadership) = &mut self.leadership {
             // A lone voter confirms a read at once.
@@ -104,7 +107,8 @@ impl Voter {
             }
         } else if let Some(term) = self.state.replica.leading() {
             tracing::info!(term, "leading the voters");
-            self.leadership = Some(Leadership::new(term, &self.state.catalog));
+            self.leadership = Some(Leadership::new(term, &mut self.state, self.founding_stores, now_ms));
+            self.apply_events();
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.answer(&mut self.state);
@@ -121,6 +125,7 @@ impl Voter {
         VoterStatus {
             is_leader: self.leadership.is_some(),
             is_prompt: replica.is_prompt(),
+            awaits_stores: self.leadership.as_ref().is_some_and(Leadership::awaits_stores),
             is_gated: !replica.gate().is_open(),
             is_catching_up: !replica.gate().is_caught_up(),
             term: replica.term(),
@@ -156,7 +161,7 @@ impl Voter {
         let Ok(stamp_ms) = entry.try_get_i64_le() else { return };
         let outcome = self.state.catalog.apply(id.index, stamp_ms, postcard::from_bytes(entry).expect(FOREIGN));
         if let Some(leadership) = &mut self.leadership {
-            leadership.applied(id, outcome);
+            leadership.applied(id, self.state.position(), outcome);
         }
     }
 }
@@ -164,6 +169,16 @@ impl Voter {
 const FOREIGN: &str = "the catalog was written by another version of Weir: run that one";
 
 impl State {
+    pub fn position(&self) -> Position {
+        self.catalog.history.timelines.latest()
+    }
+
+    /// The newest run of each voter that this one has heard of.
+    pub fn runs(&self) -> VoterRuns {
+        let incarnations = &self.replica.gate().memory().incarnations;
+        VoterRuns(incarnations.iter().map(|incarnation| incarnation.nonce.wrapping_add(incarnation.count)).collect())
+    }
+
     /// Proposes an encoded change, stamped with the leader's clock.
     pub fn propose(&mut self, change: &[u8], now_ms: i64) -> Option<LogId> {
         self.replica.propose([&now_ms.to_le_bytes(), change].concat())

@@ -1,7 +1,7 @@
 //! One machine's store.
 //!
-//! It keeps nothing but the copies themselves, each in a file named by its id. All else it learns from the
-//! catalog, so a disk that comes back empty or old needs no special case: it just lacks some copies.
+//! It keeps nothing but the copies, each in a file named by its id, and its session's bookmark. All else it learns from
+//! the catalog, so a disk that comes back empty or old needs no special case: it just lacks some copies.
 
 mod balance;
 mod files;

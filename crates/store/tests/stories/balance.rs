@@ -36,7 +36,7 @@ impl Refill {
     }
 
     fn files_on(&self, machine: usize) -> usize {
-        self.cluster.machines[machine].process("store").disk().files().len()
+        SimulatedCluster::files_on(&self.cluster.machines[machine]).len()
     }
 
     async fn filled(&self, simulation: &Simulation) {

@@ -61,7 +61,7 @@ fn an_extent_is_deleted_when_its_holder_lets_go_or_dies() {
         doomed.cut_power();
         simulation.sleep(2 * MINUTE).await;
 
-        let files = cluster.machines.iter().map(|machine| machine.process("store").disk().files().len());
+        let files = cluster.machines.iter().map(|machine| SimulatedCluster::files_on(machine).len());
         assert_eq!(files.sum::<usize>(), 3);
         assert_eq!(cluster.store.read(dropped).await, Err(ReadError::Gone(dropped.extent)));
         assert_eq!(cluster.store.read(kept.span).await.unwrap(), pattern(3, 5000));

@@ -27,7 +27,7 @@ fn the_copies_of_a_lost_machine_are_replaced_unasked() {
 
         lost.start();
         simulation.within(10 * SECOND, "deleting what was replaced", cluster.tidy()).await;
-        assert_eq!(lost.process("store").disk().files(), []);
+        assert_eq!(SimulatedCluster::files_on(&lost), []);
         for written in &all {
             assert_copies_alike(&simulation, &cluster, written).await;
         }
@@ -122,8 +122,8 @@ fn a_store_with_copies_of_another_format_does_not_start_and_deletes_nothing() {
         store.host().disk().create("000000000099.extent2").await.unwrap();
         store.crash();
         drop(written);
-        let files = store.disk().files();
+        let files = SimulatedCluster::files_on(&store.machine());
         simulation.sleep(5 * MINUTE).await;
-        assert!(files.len() == 2 && store.disk().files() == files && store.starts() > 2);
+        assert!(files.len() == 2 && SimulatedCluster::files_on(&store.machine()) == files && store.starts() > 2);
     });
 }

@@ -5,6 +5,7 @@ mod basics;
 mod chaos;
 mod connections;
 mod damage;
+mod old_disks;
 mod traps;
 mod zones;
 

@@ -84,11 +84,11 @@ fn a_late_deletion_spares_the_new_copy_of_the_same_extent_on_the_same_store() {
         simulation.at_crash_point("store-before-remove", |process| process.stop());
         cluster.store.read(written.span).await.unwrap();
         simulation.until(MINUTE, "the deletion to begin", || !store.is_running()).await;
-        assert_eq!(store.disk().files().len(), 2);
+        assert_eq!(SimulatedCluster::files_on(&store.machine()).len(), 2);
 
         store.start();
         cluster.whole().await;
-        assert_eq!(store.disk().files().len(), 1);
+        assert_eq!(SimulatedCluster::files_on(&store.machine()).len(), 1);
         assert_eq!(simulation.times_reached("copy-repaired"), simulation.times_reached("copy-damaged"));
         assert_copies_alike(&simulation, &cluster, &written).await;
     });

@@ -1,0 +1,81 @@
+//! Which history the catalog has lived through, so that one which was lost can be told from it.
+//!
+//! Voters can forget only by starting again, so a new *timeline* begins whenever one has. If too many came back with
+//! old disks, the changes that follow reuse the indexes of those that were lost, but on another timeline.
+
+use std::collections::VecDeque;
+use std::hash::Hasher;
+
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+use crate::changes::Rewound;
+
+/// A position from before the oldest of these is taken on trust.
+const REMEMBERED_TIMELINES: usize = 256;
+
+/// Names one change in one history. Of two in the same history, the later is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// Its place in the voters' log.
+    pub index: u64,
+    /// The timeline that it was on.
+    pub timeline: u64,
+}
+
+/// For each voter, a number that is new whenever it starts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterRuns(pub Vec<u64>);
+
+/// The catalog's recent timelines.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Timelines {
+    latest: Position,
+    /// The first position of each, oldest first.
+    starts: VecDeque<Position>,
+    runs: VoterRuns,
+}
+
+impl Timelines {
+    /// The position of the latest change.
+    pub fn latest(&self) -> Position {
+        self.latest
+    }
+
+    /// The runs of the voters when the present timeline began.
+    pub fn runs(&self) -> &VoterRuns {
+        &self.runs
+    }
+
+    /// Whether the change at `seen` is part of this history.
+    pub fn check(&self, seen: Position) -> Result<(), Rewound> {
+        let found = match self.starts.iter().rfind(|start| start.index <= seen.index) {
+            _ if seen.index > self.latest.index => self.latest.index,
+            Some(start) if start.timeline != seen.timeline => start.index.saturating_sub(1),
+            _ => return Ok(()),
+        };
+        Err(Rewound { seen: seen.index, found })
+    }
+
+    pub(crate) fn advance(&mut self, index: u64) {
+        self.latest.index = index;
+    }
+
+    /// Makes the latest change the first of a new timeline.
+    pub(crate) fn begin(&mut self, runs: VoterRuns) {
+        let mut hasher = SipHasher13::new();
+        runs.0.iter().for_each(|run| hasher.write(&run.to_le_bytes()));
+        (self.latest.timeline, self.runs) = (hasher.finish(), runs);
+        if self.starts.len() == REMEMBERED_TIMELINES {
+            self.starts.pop_front();
+        }
+        self.starts.push_back(self.latest);
+    }
+}
+
+impl VoterRuns {
+    /// How many voters have started again since `earlier`.
+    pub fn restarts_since(&self, earlier: &VoterRuns) -> usize {
+        self.0.iter().enumerate().filter(|(slot, run)| earlier.0.get(*slot) != Some(run)).count()
+    }
+}

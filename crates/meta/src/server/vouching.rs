@@ -1,0 +1,52 @@
+//! After several voters have started again, the leader answers nobody until the stores have vouched for its catalog.
+//!
+//! The boot gate makes up for one old disk. With more, the catalog may have lost changes, and only others can tell.
+//! Every request names the latest change that its sender knows of, and a store keeps that on its disk. So a store
+//! vouches by any request that names a change which the catalog has. One that names another stops the cluster.
+
+use std::collections::BTreeSet;
+
+use weir_catalog::Catalog;
+use weir_catalog::timelines::VoterRuns;
+
+/// For this long the leader waits for all stores. Then it does without those of one zone, which may never return.
+const PATIENCE_TICKS: u64 = 30;
+const COMPLAINT_TICKS: u64 = 100;
+
+pub(super) struct Vouching {
+    /// The machines whose stores have vouched.
+    vouched: BTreeSet<String>,
+    /// A catalog that went back to its first days knows of no store, so this many are expected whatever it says.
+    founding_stores: usize,
+    ticks: u64,
+}
+
+impl Vouching {
+    /// `None` if too few voters have started again for anything to have been lost.
+    pub fn begin(catalog: &Catalog, runs: &VoterRuns, founding_stores: usize) -> Option<Vouching> {
+        let is_needed = runs.restarts_since(catalog.history.timelines.runs()) >= runs.0.len().min(2);
+        let vouching = Vouching { vouched: BTreeSet::new(), founding_stores, ticks: 0 };
+        (is_needed && !vouching.is_done(catalog)).then_some(vouching)
+    }
+
+    pub fn note(&mut self, machine: String) {
+        self.vouched.insert(machine);
+    }
+
+    pub fn tick(&mut self, catalog: &Catalog) {
+        self.ticks += 1;
+        if self.ticks.is_multiple_of(COMPLAINT_TICKS) {
+            let (awaited, _) = catalog.extents.stores_other_than(&self.vouched);
+            let count = self.vouched.len();
+            tracing::warn!("waiting for stores to vouch for the catalog: {count} have, but not those of {awaited:?}");
+        }
+    }
+
+    pub fn is_done(&self, catalog: &Catalog) -> bool {
+        let (awaited, zones) = catalog.extents.stores_other_than(&self.vouched);
+        let count = self.vouched.len();
+        let have_all = awaited.is_empty() && count >= self.founding_stores;
+        let have_enough = zones <= 1 && count > 0 && count + 1 >= self.founding_stores;
+        have_all || have_enough && self.ticks >= PATIENCE_TICKS
+    }
+}

@@ -1,0 +1,161 @@
+//! More voters come back with old disks than the boot gate can make up for. The stores remember what they forgot.
+
+use std::ops::Range;
+
+use weir_catalog::counter::{Count, Increment};
+use weir_meta::{Meta, Voters};
+use weir_simulator::{DiskImage, Machine, Simulation, check_seeds};
+use weir_store::SimulatedCluster;
+
+use crate::{MINUTE, SECOND};
+
+/// A cluster that has counted to 10 and then lost all power. No running process knows anything of it.
+struct Outage {
+    simulation: Simulation,
+    machines: Vec<Machine>,
+    /// The disks of each machine's voter and store, from before it counted.
+    voters: Vec<DiskImage>,
+    stores: Vec<DiskImage>,
+    identity: weir_meta::Identity,
+}
+
+impl Outage {
+    async fn after_counting(simulation: &Simulation, size: usize) -> Outage {
+        let SimulatedCluster { machines, voters, meta, .. } = SimulatedCluster::start(simulation, size).await;
+        let outage = Outage {
+            simulation: simulation.clone(),
+            voters: voters.processes().iter().map(|voter| voter.disk().image()).collect(),
+            stores: machines.iter().map(|machine| machine.process("store").disk().image()).collect(),
+            machines,
+            identity: voters.tool(),
+        };
+        for _ in 0..10 {
+            meta.execute(Increment).await;
+        }
+        meta.leave().await;
+        simulation.sleep(2 * SECOND).await;
+        outage.machines.iter().for_each(Machine::cut_power);
+        outage
+    }
+
+    fn roll_back(&self, role: &str, machines: Range<usize>) {
+        let images = if role == "meta" { &self.voters } else { &self.stores };
+        machines.for_each(|number| self.machines[number].process(role).disk().restore(&images[number]));
+    }
+
+    fn start(&self, machines: Range<usize>) {
+        self.machines[machines].iter().for_each(Machine::start);
+    }
+
+    /// What a new client is told within a minute: the count, or that the cluster has stopped.
+    async fn count(&self) -> Option<Result<u64, Stopped>> {
+        let (host, identity) = (self.simulation.host(), &self.identity);
+        let client = Voters::new(&host, identity.cluster, &identity.voters);
+        Some(host.timeout(MINUTE, client.query(Count)).await.ok()?.map_err(|_| Stopped))
+    }
+}
+
+#[derive(Debug, PartialEq)]
+struct Stopped;
+
+#[test]
+fn voters_that_all_went_back_give_not_one_old_answer() {
+    check_seeds(0..20, async |simulation| {
+        let size = simulation.pick(&[1, 3, 5, 7]);
+        let outage = Outage::after_counting(&simulation, size).await;
+        outage.roll_back("meta", 0..size.min(5));
+        outage.start(0..size);
+        assert_eq!(outage.count().await, Some(Err(Stopped)));
+    });
+}
+
+#[test]
+fn voters_wait_for_the_stores_that_may_know_more_however_long_they_take() {
+    check_seeds(0..10, async |simulation| {
+        let outage = Outage::after_counting(&simulation, 7).await;
+        outage.roll_back("meta", 0..5);
+        outage.roll_back("store", 0..5);
+        outage.start(0..5);
+        assert_eq!(outage.count().await, None);
+        outage.start(6..7);
+        assert_eq!(outage.count().await, Some(Err(Stopped)));
+    });
+}
+
+#[test]
+fn the_last_store_is_waited_for_briefly() {
+    check_seeds(0..10, async |simulation| {
+        let outage = Outage::after_counting(&simulation, 6).await;
+        outage.roll_back("meta", 0..5);
+        outage.roll_back("store", 0..5);
+        outage.start(0..5);
+        let late = async {
+            simulation.sleep(2 * SECOND).await;
+            outage.start(5..6);
+        };
+        assert_eq!(futures::join!(outage.count(), late).0, Some(Err(Stopped)));
+    });
+}
+
+/// Until it is back, the others cannot tell themselves from a sound cluster with one zone away.
+#[test]
+fn a_store_that_comes_late_stops_the_cluster_even_if_the_new_history_is_longer_than_the_lost_one() {
+    check_seeds(0..10, async |simulation| {
+        let outage = Outage::after_counting(&simulation, 6).await;
+        outage.roll_back("meta", 0..5);
+        outage.roll_back("store", 0..5);
+        outage.start(0..5);
+        let meta = Meta::join(&simulation.host(), outage.identity.clone()).await;
+        for _ in 0..100 {
+            meta.execute(Increment).await;
+        }
+        outage.start(5..6);
+        simulation.sleep(5 * SECOND).await;
+        assert_eq!(outage.count().await, Some(Err(Stopped)));
+    });
+}
+
+#[test]
+fn voters_from_before_any_store_had_joined_wait_for_the_stores_too() {
+    check_seeds(0..10, async |simulation| {
+        let outage = Outage::after_counting(&simulation, 5).await;
+        for (slot, machine) in outage.machines.iter().enumerate() {
+            let disk = machine.process("meta").disk();
+            let weir_meta::Identity { cluster, voters, .. } = outage.identity.clone();
+            let founder = simulation.machine("elsewhere").client(machine.name());
+            weir_meta::format(&founder.host(), &weir_meta::Settings::new(cluster, voters, slot)).await.unwrap();
+            disk.restore(&founder.disk().image());
+        }
+        outage.start(0..5);
+        assert_eq!(outage.count().await, Some(Err(Stopped)));
+    });
+}
+
+#[test]
+fn putting_the_newest_disks_back_revives_a_cluster_that_stopped() {
+    check_seeds(0..10, async |simulation| {
+        let mut outage = Outage::after_counting(&simulation, 5).await;
+        let newest = outage.machines.iter().map(|machine| machine.process("meta").disk().image()).collect();
+        outage.roll_back("meta", 0..5);
+        outage.roll_back("store", 0..3);
+        outage.start(0..5);
+        assert_eq!(outage.count().await, Some(Err(Stopped)));
+        simulation.sleep(10 * SECOND).await;
+
+        outage.machines.iter().for_each(Machine::cut_power);
+        outage.voters = newest;
+        outage.roll_back("meta", 0..5);
+        outage.start(0..5);
+        assert_eq!(outage.count().await, Some(Ok(10)));
+    });
+}
+
+#[test]
+fn a_cluster_starts_without_one_zone() {
+    check_seeds(0..10, async |simulation| {
+        let size = simulation.pick(&[5, 7]);
+        let outage = Outage::after_counting(&simulation, size).await;
+        outage.start(1..size);
+        assert_eq!(outage.count().await, Some(Ok(10)));
+    });
+}
