@@ -11,6 +11,7 @@ ones to quote.
 | [processes](processes.md) | processes, folders and ports |
 | [metadata](metadata.md) | one Raft group, and commands that apply exactly once |
 | [boot-gate](boot-gate.md) | voters that come back with an old or an empty disk |
+| [old-disks](old-disks.md) | when most of them do: timelines, and stores that vouch for the catalog |
 | [extents](extents.md) | bulk storage, and what a byte costs |
 | [balance](balance.md) | moving copies back to an emptied store |
 | [s3](s3.md) | snapshots in a bucket, and deleting from it with no clock and no fence |
@@ -34,6 +35,7 @@ ones to quote.
 | [new-job](new-job.md) | `weir new`, what its builds cost, and a tutorial that is a test |
 | **Is it right?** | |
 | [verifier](verifier.md) | a second checker, which shares no code with the job |
+| [checks-that-can-fail](checks-that-can-fail.md) | deleted syncs, missing copies, planted bugs and mutants |
 | [simulator](simulator.md) | seeded faults on the real code, and the bugs that they found |
 | [real-faults](real-faults.md) | `weir chaos`, and the bugs that it found |
 | [slow-links](slow-links.md) | four ways in which one slightly slow machine set the log's pace |

@@ -11,7 +11,7 @@ see the measurements.
 
 - **The catalog knows each extent's confirmed length**, so it can seal one at any time without asking anybody. There is
   no tail recovery and no fencing of stores. Every doubt has one answer: seal, and let the writer move on.
-- **A store keeps no metadata**, only files named by ids that are never reused. An old disk is then a disk that lacks
+- **A store keeps no metadata**, only files named by ids that are never reused (and, later, a [bookmark](old-disks.md)). An old disk is then a disk that lacks
   some copies, and a late deletion cannot hit a new copy. On each start a store verifies the last block of each copy,
   since a file's length can be right while its end was never written.
 - **Stores follow a list, not orders.** A file is deleted when its id has been allocated and is not listed. A whole list

@@ -8,6 +8,8 @@ pub mod changes;
 pub mod counter;
 mod events;
 pub mod extents;
+#[cfg(test)]
+mod fixture;
 pub mod job;
 pub mod ledger;
 pub mod log;

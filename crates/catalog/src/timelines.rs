@@ -28,12 +28,18 @@ pub struct Position {
 pub struct VoterRuns(pub Vec<u64>);
 
 /// The catalog's recent timelines.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Timelines {
     latest: Position,
     /// The first position of each, oldest first.
     starts: VecDeque<Position>,
     runs: VoterRuns,
+}
+
+impl Default for Timelines {
+    fn default() -> Timelines {
+        Timelines { latest: Position::default(), starts: [Position::default()].into(), runs: VoterRuns::default() }
+    }
 }
 
 impl Timelines {

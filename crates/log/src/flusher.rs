@@ -70,8 +70,7 @@ async fn flush(
     let chunk = Chunk::assemble(&requests, pages);
     broker.load.add_bytes(chunk.bytes.len());
     if planted("log-acknowledges-early") {
-        let guess = |batch: &StagedBatch| Fate::Appended(broker.view.borrow().bounds(batch.partition).end);
-        answer(std::mem::take(&mut requests), &chunk.arrivals, &Vec::from_iter(chunk.batches.iter().map(guess)));
+        answer(std::mem::take(&mut requests), &chunk.arrivals, &foresee(broker, &chunk.batches));
     }
     let Appended { fates, pages } = commit(broker, appender, &chunk, urgency).await;
     publish(broker, chunk.bytes, &chunk.batches, &fates);
@@ -118,6 +117,19 @@ async fn commit(broker: &Broker, appender: &Appender, chunk: &Chunk, urgency: Ur
             }
         }
     }
+}
+
+/// The fates that `batches` will have if nothing fails.
+fn foresee(broker: &Broker, batches: &[StagedBatch]) -> Vec<Fate> {
+    let mut fates = Vec::new();
+    for batches in batches.chunk_by(|one, other| one.partition == other.partition) {
+        let mut offset = broker.view.borrow().bounds(batches[0].partition).end;
+        for batch in batches {
+            fates.push(Fate::Appended(offset));
+            offset += i64::from(batch.records);
+        }
+    }
+    fates
 }
 
 /// Lets consumers see the batches that were appended.

@@ -31,7 +31,7 @@ pub(crate) struct Bookmark {
 impl Bookmark {
     /// Waits for as long as the folder cannot be listed, because a store must not vouch for what it has not checked.
     pub async fn open(host: &Host, cluster: ClusterId) -> Bookmark {
-        let prefix = format!("{:016x}-", cluster.realm().0);
+        let prefix = format!("{:016x}-", cluster.realm().mark());
         let mut bookmark = Bookmark { host: host.clone(), disk: host.disk(), prefix, position: None };
         bookmark.find().await;
         bookmark

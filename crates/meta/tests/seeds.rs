@@ -9,7 +9,7 @@ use std::time::Duration;
 use weir_catalog::counter::{Count, Increment};
 use weir_meta::{Ended, Identity, Meta, SimulatedVoters, Urgency};
 use weir_runtime::Host;
-use weir_simulator::{Campaign, DiskFaults, Machine, MachineImage, NetworkFaults, Simulation, check_seeds, simulate};
+use weir_simulator::{DiskFaults, Machine, MachineImage, NetworkFaults, PlantedBug, Simulation, check_seeds, simulate};
 
 const fn milliseconds(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -38,20 +38,14 @@ fn every_command_applies_once_and_no_read_is_stale() {
 
 #[test]
 fn planted_bugs_are_caught() {
-    let bugs = [
-        "meta-skips-sync",
-        "voter-skips-catch-up",
-        "voter-counts-old-incarnation",
-        "meta-applies-twice",
-        "meta-reads-unconfirmed",
-    ];
-    for bug in bugs {
-        let summary = Campaign::new(0..1000).run(async move |simulation| {
-            simulation.plant(bug);
-            story(simulation).await;
-        });
-        println!("{bug}: {:?}", summary.failures.first());
-        assert!(!summary.failures.is_empty(), "no seed caught {bug}");
+    for (bug, symptom) in [
+        ("meta-skips-sync", "has gone backwards"),
+        ("voter-skips-catch-up", "has gone backwards"),
+        ("voter-counts-old-incarnation", "out of range [last_index"),
+        ("meta-applies-twice", "after only"),
+        ("meta-reads-unconfirmed", "had been seen"),
+    ] {
+        PlantedBug::new(bug, symptom).assert_caught(0..1000, story);
     }
 }
 

@@ -1,5 +1,6 @@
 //! Named places in the code, through which tests plant bugs, cause crashes, and see what they reached.
 
+use std::any::Any;
 use std::cell::RefCell;
 use std::rc::Rc;
 
@@ -22,6 +23,13 @@ pub fn crash_point(name: &'static str) {
     }
 }
 
+/// Shows a test a fact that it can check against what only it can see, such as the disks. A normal build never makes it.
+pub fn show<Fact: Any>(fact: impl FnOnce() -> Fact) {
+    if let Some(observer) = observer() {
+        observer.see(&fact());
+    }
+}
+
 /// The test's side of this module.
 pub trait Observer {
     /// Answers [`planted`].
@@ -30,6 +38,8 @@ pub trait Observer {
     fn reached(&self, name: &'static str);
     /// Hears [`crash_point`], and does not return if the process is to die there.
     fn crash_point(&self, name: &'static str);
+    /// Hears [`show`].
+    fn see(&self, _fact: &dyn Any) {}
 }
 
 /// Sets this thread's observer, and returns the one before.

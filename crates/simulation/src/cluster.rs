@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use weir_catalog::Query;
 use weir_catalog::extents::{Census, Layout, ListCopies};
+use weir_catalog::job::CurrentCoordinator;
 use weir_catalog::log::Survey;
 use weir_catalog::plan::PlannedMachine;
 use weir_catalog::sessions::{ClusterId, Role};
 use weir_catalog::settings::{Found, ReadSettings, Settings};
 use weir_engine::Environment;
+use weir_engine::report::{JobReport, inspect};
 use weir_meta::{Ended, Identity, Meta, Voters};
 use weir_runtime::{Address, Host};
 use weir_simulator::{Machine, Process, Simulation};
@@ -245,6 +247,12 @@ impl Cluster {
     /// Asks the catalog, for as long as it takes.
     pub async fn query<Q: Query>(&self, query: Q) -> Q::Reply {
         self.observer.query(query).await.unwrap_or_else(|rewound| panic!("{rewound}"))
+    }
+
+    /// What the job's coordinator has to say, if there is one and it answers within a second.
+    pub async fn report(&self) -> Option<JobReport> {
+        let address = self.query(CurrentCoordinator).await?.address?;
+        inspect(&self.simulation.host(), self.id.realm(), address, Duration::from_secs(1)).await
     }
 
     /// The voter that leads, if one says so soon.

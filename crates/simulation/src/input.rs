@@ -35,7 +35,7 @@ pub struct Input {
 #[derive(Default)]
 pub(crate) struct History {
     sent: Vec<Sent>,
-    /// Which record lies at each position, by its acknowledgement or by a consumer's word.
+    /// Which record lies at each position, by a consumer's word or else by its acknowledgement.
     log: BTreeMap<Position, usize>,
     /// How far the consumer has read each partition.
     consumed: BTreeMap<(Topic, i32), i64>,
@@ -135,6 +135,19 @@ impl History {
         Some(&self.sent[*self.log.get(&position)?].message)
     }
 
+    /// Panics if a record is not where it was acknowledged.
+    ///
+    /// This waits until the log has been read, so as to tell a record that was lost from one that is "in two places".
+    pub(crate) fn check_acknowledged(&self) {
+        for (number, position) in self.sent.iter().enumerate().filter_map(|(number, it)| Some((number, it.position?))) {
+            let other = self.log[&position];
+            assert!(
+                other == number,
+                "record {number} was acknowledged at {position:?}, but lost: record {other} is there"
+            );
+        }
+    }
+
     /// The offset after the last record that the consumer has read, for each partition.
     pub(crate) fn ends(&self) -> &BTreeMap<(Topic, i32), i64> {
         &self.consumed
@@ -172,6 +185,7 @@ impl History {
         assert_eq!(position.offset, *next, "the consumer skipped to {position:?}");
         *next += 1;
         self.place(number, position);
+        self.log.insert(position, number);
     }
 
     fn place(&mut self, number: usize, position: Position) {
@@ -179,7 +193,7 @@ impl History {
         assert!(!sent.is_refused, "record {number} was refused, but is at {position:?}");
         assert_eq!((sent.message.topic, sent.message.partition), (position.topic, position.partition));
         assert_eq!(*sent.position.get_or_insert(position), position, "record {number} is in two places");
-        assert_eq!(*self.log.entry(position).or_insert(number), number, "two records are at {position:?}");
+        self.log.entry(position).or_insert(number);
     }
 }
 

@@ -13,6 +13,7 @@
 
 mod bucket;
 mod cluster;
+mod copies;
 mod import;
 mod input;
 mod mangle;
@@ -34,7 +35,7 @@ pub use input::Input;
 pub use mangle::mangle;
 pub use operator::Operator;
 pub use output::Output;
-pub use planted::{PLANTED_BUGS, hunt};
+pub use planted::PLANTED_BUGS;
 pub use settings::Administrator;
 pub use shape::Shape;
 pub use trial::{Trial, story, story_with_bucket, story_with_changes, story_with_import, story_with_import_in_parts};

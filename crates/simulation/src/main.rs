@@ -4,8 +4,8 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use clap::Parser;
-use weir_simulation::{PLANTED_BUGS, hunt, story, story_with_changes};
-use weir_simulator::{Campaign, Counts, Simulation, Summary, try_simulate};
+use weir_simulation::{PLANTED_BUGS, story, story_with_changes};
+use weir_simulator::{Campaign, Counts, Failure, Simulation, Summary, try_simulate};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -42,7 +42,7 @@ enum Command {
         #[arg(long)]
         changes: bool,
     },
-    /// Plants bugs one at a time, and shows the first seed that catches each.
+    /// Plants bugs one at a time, and shows the first seed that fails for the harm that each does.
     Planted {
         /// The bugs. The default is all that a thousand seeds are known to catch.
         bugs: Vec<String>,
@@ -58,7 +58,6 @@ fn main() -> ExitCode {
             run(Campaign { seeds: from..from + seeds, threads: threads.unwrap_or_else(cores), most_failures }, changes)
         }
         Command::Replay { seed, plant, changes } => replay(seed, plant, changes),
-        Command::Planted { bugs, seeds } if bugs.is_empty() => show_planted(PLANTED_BUGS, seeds),
         Command::Planted { bugs, seeds } => show_planted(&bugs, seeds),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -112,13 +111,26 @@ fn replay(seed: u64, bug: Option<String>, has_changes: bool) -> bool {
     outcome.is_ok()
 }
 
-fn show_planted(bugs: &[impl AsRef<str>], seeds: u64) -> bool {
+fn show_planted(names: &[String], seeds: u64) -> bool {
+    if let Some(unknown) = names.iter().find(|name| PLANTED_BUGS.iter().all(|bug| bug.name != *name)) {
+        println!("No symptom is known of `{unknown}`. Try it with: replay SEED --plant {unknown}");
+        return false;
+    }
+    let bugs: Vec<_> = PLANTED_BUGS.iter().filter(|bug| names.is_empty() || names.contains(&bug.name.into())).collect();
+    let show = |failure: &Failure| println!("    {:.240}", failure.to_string().lines().next().unwrap_or_default());
     let mut caught = 0;
-    for bug in bugs.iter().map(AsRef::as_ref) {
-        let failure = hunt(bug, seeds);
-        caught += usize::from(failure.is_some());
-        let verdict = failure.map_or(format!("NOT CAUGHT by {seeds} seeds"), |failure| failure.to_string());
-        println!("{bug}\n    {:.240}", verdict.lines().next().unwrap_or_default());
+    for bug in &bugs {
+        println!("{}", bug.name);
+        match bug.hunt(0..seeds, story) {
+            Ok(failure) => {
+                caught += 1;
+                show(&failure);
+            }
+            Err(others) => {
+                println!("    NOT CAUGHT: none of {seeds} seeds failed with \"{}\"", bug.symptom);
+                others.iter().for_each(show);
+            }
+        }
     }
     println!("{caught} of {} planted bugs were caught.", bugs.len());
     caught == bugs.len()

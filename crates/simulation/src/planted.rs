@@ -1,54 +1,45 @@
 //! Bugs that are planted on purpose, to show that the simulation would catch their like.
 
-use weir_simulator::{Campaign, Failure, Simulation};
+use weir_simulator::PlantedBug;
 
-use crate::story;
-
-/// The [planted](weir_runtime::faults::planted) bugs that the first thousand seeds of [`story`] catch.
+/// The [planted](weir_runtime::faults::planted) bugs that the first thousand seeds of [`story`](crate::story) catch.
 ///
 /// Other planted bugs need orders of events that are rarer, and are caught by scripts in their own crates.
-pub const PLANTED_BUGS: &[&str] = &[
-    "voter-skips-catch-up",
-    "voter-counts-old-incarnation",
-    "meta-skips-sync",
-    "store-skips-sync",
-    "store-skips-name-sync",
-    "store-skips-inventory",
-    "reader-skips-checksum",
-    "catalog-trusts-restarted-store",
-    "log-acknowledges-early",
-    "log-skips-deduplication",
-    "log-allows-sequence-gap",
-    "log-ignores-holds",
-    "source-offset-off-by-one",
-    "worker-reads-past-barrier",
-    "combiner-keeps-sums-past-barrier",
-    "snapshot-leaves-parked-records-behind",
-    "archive-put-skips-pins",
-    "checkpoint-references-no-state",
-    "manifest-leaves-out-a-transaction",
-    "coordinator-commits-before-deciding",
-    "recovery-aborts-decided-transactions",
-    "ledger-skips-fence",
-    "ledger-shows-partial-epoch",
-    "ledger-serves-cached-head",
-    "ledger-ignores-pins",
-    "stale-file-founds-again",
-    "upgrade-forgets-watermark",
-    "upgrade-abandons-dropped-sink",
-    "added-sink-hears-of-no-gap",
-    "dropped-source-keeps-its-hold",
-    "future-follows-workers-clock",
-    "rejects-keep-partition-active",
-    "log-shuts-out-forgotten-producer",
+pub const PLANTED_BUGS: &[PlantedBug] = &[
+    PlantedBug::new("voter-skips-catch-up", "has gone backwards"),
+    PlantedBug::new("voter-counts-old-incarnation", "out of range [last_index"),
+    PlantedBug::new("meta-skips-sync", "has gone backwards"),
+    PlantedBug::new("store-skips-sync", "are synced"),
+    PlantedBug::new("store-skips-name-sync", "are synced"),
+    PlantedBug::new("catalog-keeps-two-copies", "with too few copies"),
+    PlantedBug::new("stale-file-sets-copies", "with too few copies"),
+    PlantedBug::new("writer-leaves-third-copy-unsynced", "3 copies, but only 2 are synced"),
+    PlantedBug::new("store-skips-inventory", "seems whole, but"),
+    PlantedBug::new("reader-skips-checksum", "cannot be decoded"),
+    PlantedBug::new("catalog-trusts-restarted-store", "every copy and voter to be whole"),
+    PlantedBug::new("log-acknowledges-early", "but lost"),
+    PlantedBug::new("log-skips-deduplication", "is in two places"),
+    PlantedBug::new("log-allows-sequence-gap", "follows record"),
+    PlantedBug::new("log-ignores-holds", "OffsetOutOfRange"),
+    PlantedBug::new("source-offset-off-by-one", "wrote wrong rows"),
+    PlantedBug::new("worker-reads-past-barrier", "wrote wrong rows"),
+    PlantedBug::new("combiner-keeps-sums-past-barrier", "wrote wrong rows"),
+    PlantedBug::new("snapshot-leaves-parked-records-behind", "wrote wrong rows"),
+    PlantedBug::new("archive-put-skips-pins", "wrote wrong rows"),
+    PlantedBug::new("checkpoint-references-no-state", "has been deleted"),
+    PlantedBug::new("manifest-leaves-out-a-transaction", "is still prepared after"),
+    PlantedBug::new("coordinator-commits-before-deciding", "cannot pre-commit"),
+    PlantedBug::new("recovery-aborts-decided-transactions", "the ledger lacks"),
+    PlantedBug::new("ledger-skips-fence", "was left behind"),
+    PlantedBug::new("ledger-shows-partial-epoch", "wrote wrong rows"),
+    PlantedBug::new("ledger-serves-cached-head", "after another saw"),
+    PlantedBug::new("ledger-ignores-pins", "has been deleted"),
+    PlantedBug::new("stale-file-founds-again", "that nobody asked for"),
+    PlantedBug::new("upgrade-forgets-watermark", "the watermark"),
+    PlantedBug::new("upgrade-abandons-dropped-sink", "was dropped with"),
+    PlantedBug::new("added-sink-hears-of-no-gap", "must refuse an epoch that is decided"),
+    PlantedBug::new("dropped-source-keeps-its-hold", "the whole log to expire"),
+    PlantedBug::new("future-follows-workers-clock", "has the wrong fate"),
+    PlantedBug::new("rejects-keep-partition-active", "the last windows to close"),
+    PlantedBug::new("log-shuts-out-forgotten-producer", "the log to take a new record"),
 ];
-
-/// The first of `seeds` seeds that fails with `bug` planted.
-pub fn hunt(bug: &str, seeds: u64) -> Option<Failure> {
-    let bug = bug.to_owned();
-    let flawed = async move |simulation: Simulation| {
-        simulation.plant(&bug);
-        story(simulation).await;
-    };
-    Campaign::new(0..seeds).run(flawed).failures.into_iter().next()
-}

@@ -10,6 +10,7 @@ use weir_runtime::Task;
 use weir_simulator::Simulation;
 use weir_store::Store;
 
+use crate::copies::{CopyCheck, check_present};
 use crate::storm::Storm;
 use crate::upgrades::Upgrades;
 use crate::{Administrator, Cluster, Input, Operator, Output, Shape};
@@ -57,6 +58,7 @@ pub async fn story_with_changes(simulation: Simulation) {
 async fn story_of(simulation: Simulation, mut shape: Shape) {
     shape.has_upgrades = simulation.chance(0.4);
     let trial = Trial::start(&simulation, shape).await;
+    let copies = CopyCheck::start(&simulation, &trial.cluster);
     let storm = Storm::draw(&simulation, &trial.cluster);
     if trial.cluster.shape.has_bucket {
         trial.cluster.bucket.set_mishaps(simulation.pick(&[0.0, 0.01, 0.05, 0.2]));
@@ -79,10 +81,15 @@ async fn story_of(simulation: Simulation, mut shape: Shape) {
     if trial.cluster.shape.zones >= 5 {
         storm.take_zone_away();
     }
+    // An operator's restarts and drains take stores away too.
+    if operator.is_none() {
+        copies.expect_all_copies();
+    }
     trial.expect_progress().await;
     storm.calm();
     if let Some(operator) = &operator {
         operator.expect_done().await;
+        copies.expect_all_copies();
     }
     trial.finish().await;
     simulation.within(EVENTUALLY, "the settings to be read", administrator.check()).await;
@@ -153,7 +160,7 @@ impl Trial {
         self.simulation.until(PROMISED_RECOVERY, "the log to take a new record", is_logged).await;
         let left = PROMISED_RECOVERY.saturating_sub(self.simulation.elapsed() - start);
         let is_billed = || self.input.logged_from(first).any(|position| self.output.covers(position));
-        self.simulation.until(left, "an epoch that covers a new record", is_billed).await;
+        self.expect_epoch(left, "an epoch that covers a new record", is_billed).await;
         tracing::info!("progress was made");
     }
 
@@ -165,7 +172,7 @@ impl Trial {
         let left = PROMISED_RECOVERY.saturating_sub(self.simulation.elapsed() - start);
         let is_billed = |number| self.input.position_of(number).is_some_and(|position| self.output.covers(position));
         let is_caught_up = || (0..sent).rev().all(is_billed);
-        self.simulation.until(left, "an epoch that covers all that was sent", is_caught_up).await;
+        self.expect_epoch(left, "an epoch that covers all that was sent", is_caught_up).await;
     }
 
     /// Stops the producers, and checks every record, every epoch, and what is left behind. No fault may be in force.
@@ -173,9 +180,11 @@ impl Trial {
         let Trial { simulation, cluster, input, output, .. } = &self;
         input.stop();
         simulation.until(EVENTUALLY, "every record to be acknowledged and read back", || input.is_settled()).await;
+        input.history.borrow().check_acknowledged();
         let is_billed = || input.last_positions().into_iter().all(|position| output.covers(position));
-        simulation.until(EVENTUALLY, "an epoch that covers the whole log", is_billed).await;
+        self.expect_epoch(EVENTUALLY, "an epoch that covers the whole log", is_billed).await;
         self.eventually("every copy and voter to be whole", async || cluster.is_whole().await).await;
+        check_present(cluster).await;
 
         let host = simulation.host();
         let judge = async {
@@ -204,8 +213,22 @@ impl Trial {
 
     /// Checks what readers have seen so far, in a cluster that may have stopped for good. Returns the last epoch checked.
     pub fn check_seen(&self) -> Epoch {
+        self.input.history.borrow().check_acknowledged();
         self.output.check_times(&self.simulation);
         Epoch(self.output.check(&self.input.history.borrow()))
+    }
+
+    /// Fails the seed unless `is_seen` comes true within `limit`, and then says as much as can be known of why.
+    async fn expect_epoch(&self, limit: Duration, what: &str, mut is_seen: impl FnMut() -> bool) {
+        let (host, never) = (self.simulation.host(), limit + SECOND);
+        if host.timeout(limit, self.simulation.until(never, what, &mut is_seen)).await.is_ok() {
+            return;
+        }
+        let report = host.timeout(SECOND * 5, self.cluster.report()).await.ok().flatten();
+        if self.input.is_settled() {
+            self.check_seen();
+        }
+        panic!("waited {limit:?} in vain for {what}; the job's problem is {:?}", report.and_then(|it| it.problem));
     }
 
     async fn eventually(&self, what: &str, condition: impl AsyncFn() -> bool) {

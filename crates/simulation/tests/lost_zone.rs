@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use weir_catalog::job::CurrentCoordinator;
 use weir_catalog::ledger::Head;
 use weir_simulation::{Shape, Trial};
 use weir_simulator::{Simulation, check_seeds};
@@ -22,11 +21,11 @@ fn machines_that_have_lost_a_zone_cost_one_generation_and_return_when_it_does() 
         simulation.sleep(SECOND * 5).await;
 
         let victims = 1 + simulation.seed() as usize % 3;
-        let before = report(&simulation, &trial).await.generation.0;
+        let before = trial.cluster.report().await.unwrap().generation.0;
         cut_from_a_zone(&simulation, &trial, victims);
         // This outlasts two of the benches that used to end in a failed generation.
         let gap = longest_gap(&simulation, &trial, SECOND * 150).await;
-        let after = report(&simulation, &trial).await;
+        let after = trial.cluster.report().await.unwrap();
         let (generations, workers) = (after.generation.0 - before, after.workers.len());
         let outcome = format!("{victims} cut off: {generations} generations, {workers} workers, a gap of {gap:.1?}");
         println!("{outcome}");
@@ -35,7 +34,7 @@ fn machines_that_have_lost_a_zone_cost_one_generation_and_return_when_it_does() 
 
         simulation.heal();
         simulation.sleep(SECOND * 20).await;
-        assert_eq!(report(&simulation, &trial).await.workers.len(), MACHINES);
+        assert_eq!(trial.cluster.report().await.unwrap().workers.len(), MACHINES);
         trial.finish().await;
     });
 }
@@ -67,11 +66,4 @@ async fn longest_gap(simulation: &Simulation, trial: &Trial, period: Duration) -
         }
     }
     longest
-}
-
-async fn report(simulation: &Simulation, trial: &Trial) -> weir_engine::report::JobReport {
-    let coordinator = trial.cluster.query(CurrentCoordinator).await.expect("the job has a coordinator");
-    let address = coordinator.address.expect("a coordinator has an address");
-    let realm = trial.cluster.tool().cluster.realm();
-    weir_engine::report::inspect(&simulation.host(), realm, address, SECOND).await.expect("it answers")
 }

@@ -1,6 +1,6 @@
 //! Whole-system seeds: they pass, they replay, and they notice bugs.
 
-use weir_simulation::{PLANTED_BUGS, hunt, story, story_with_import, story_with_import_in_parts};
+use weir_simulation::{PLANTED_BUGS, story, story_with_import, story_with_import_in_parts};
 use weir_simulator::{check_seeds, simulate};
 
 #[global_allocator]
@@ -11,7 +11,7 @@ const SEEDS: u64 = 1000;
 #[test]
 fn a_thousand_seeds_pass() {
     let summary = check_seeds(0..SEEDS, story);
-    let of_copies = ["copy-moved", "move-called-off", "reader-found-copy-gone"];
+    let of_copies = ["copy-moved", "move-called-off", "reader-found-copy-gone", "three-copies-are-demanded"];
     let of_upgrades = ["source-comes-back", "sink-comes-back", "upgrade-closes-sinks", "event-leaps"];
     for case in [&of_copies[..], &of_upgrades, &["log-trims", "log-forgets-producer"]].concat() {
         assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
@@ -50,6 +50,5 @@ fn a_seed_replays_exactly_in_another_process() {
 
 #[test]
 fn each_planted_bug_is_caught() {
-    let missed: Vec<_> = PLANTED_BUGS.iter().filter(|bug| hunt(bug, SEEDS).is_none()).collect();
-    assert!(missed.is_empty(), "{SEEDS} seeds did not catch {missed:?}");
+    PLANTED_BUGS.iter().for_each(|bug| bug.assert_caught(0..SEEDS, story));
 }

@@ -1,5 +1,6 @@
 //! The simulator's side of [`weir_runtime::faults`].
 
+use std::any::Any;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -14,6 +15,7 @@ use crate::world::World;
 pub type Counts = BTreeMap<&'static str, u64>;
 
 pub(crate) type Hook = Rc<dyn Fn(&'static str, &Process)>;
+pub(crate) type FactHook = Rc<dyn Fn(&dyn Any)>;
 
 #[derive(Default)]
 pub(crate) struct Probes {
@@ -21,11 +23,13 @@ pub(crate) struct Probes {
     pub(crate) reached: RefCell<Counts>,
     pub(crate) crash_points: RefCell<Counts>,
     pub(crate) hooks: RefCell<Vec<Hook>>,
+    pub(crate) fact_hooks: RefCell<Vec<FactHook>>,
 }
 
 impl Probes {
     pub(crate) fn forget_hooks(&self) {
         self.hooks.take();
+        self.fact_hooks.take();
     }
 }
 
@@ -37,6 +41,10 @@ impl Observer for World {
     fn reached(&self, name: &'static str) {
         tracing::debug!("reached {name}");
         *self.probes.reached.borrow_mut().entry(name).or_default() += 1;
+    }
+
+    fn see(&self, fact: &dyn Any) {
+        self.probes.fact_hooks.borrow().iter().for_each(|hook| hook(fact));
     }
 
     fn crash_point(&self, name: &'static str) {

@@ -153,9 +153,19 @@ impl Campaign {
         story: impl AsyncFn(Simulation) + Clone + Sync + 'static,
         watch: impl Fn(&Summary) + Sync,
     ) -> Summary {
+        self.run_until(story, watch, |failures| failures.len() >= self.most_failures)
+    }
+
+    /// Begins no more seeds once the failures so far `are_enough`.
+    pub(crate) fn run_until(
+        &self,
+        story: impl AsyncFn(Simulation) + Clone + Sync + 'static,
+        watch: impl Fn(&Summary) + Sync,
+        are_enough: impl Fn(&[Failure]) -> bool + Sync,
+    ) -> Summary {
         let (seeds, summary) = (Mutex::new(self.seeds.clone()), Mutex::new(Summary::default()));
         let next_seed = || {
-            let has_failed = summary.lock().unwrap().failures.len() >= self.most_failures;
+            let has_failed = are_enough(&summary.lock().unwrap().failures);
             seeds.lock().unwrap().next().filter(|_| !has_failed)
         };
         let work = || {

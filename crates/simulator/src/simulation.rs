@@ -200,6 +200,12 @@ impl Simulation {
         [&probes.reached, &probes.crash_points].iter().filter_map(|counts| counts.borrow().get(name).copied()).sum()
     }
 
+    /// Calls `hook` whenever a process [shows](weir_runtime::faults::show) a fact of its type.
+    pub fn on_fact<Fact: 'static>(&self, hook: impl Fn(&Fact) + 'static) {
+        let hook = move |fact: &dyn std::any::Any| fact.downcast_ref().into_iter().for_each(&hook);
+        self.world.probes.fact_hooks.borrow_mut().push(Rc::new(hook));
+    }
+
     /// Calls `hook` whenever a process passes any crash point. The hook may cause any fault, and if it kills
     /// that process or cuts its power, the process goes no further.
     pub fn on_crash_point(&self, hook: impl Fn(&'static str, &Process) + 'static) {

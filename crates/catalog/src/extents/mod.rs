@@ -32,7 +32,7 @@ mod writing;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use weir_runtime::faults::{planted, reached};
+use weir_runtime::faults::{planted, reached, show};
 
 pub use balance::{Appetite, CanMove, ClaimMoves, Prospect};
 pub use drain::{Load, LoadOf};
@@ -43,7 +43,7 @@ pub use reading::{Census, Health, ListCopies, Locate, Location, Replica};
 pub use repair::{AbandonRepair, CanRepair, ClaimRepairs, FinishRepair, Repair, ReportDamage};
 pub use span::{BLOCK_BYTES, CopyId, ExtentId, Span};
 pub use stores::{GiveUpOnStore, JoinAsStore, StoreId, StoreReady};
-pub use writing::{AllocateExtent, ConfirmSpan, DropHold, TooFewStores};
+pub use writing::{AllocateExtent, ConfirmSpan, Confirmed, DropHold, TooFewStores};
 
 use crate::sessions::SessionId;
 use crate::{Catalog, Context, Event};
@@ -148,6 +148,10 @@ impl Extents {
         let extent = self.extent_mut(span.extent);
         let before = extent.confirmed_bytes;
         extent.confirmed_bytes = before.max(span.end());
+        if span.end() > before {
+            let written = extent.copies.iter().filter(|copy| copy.state != CopyState::Wanted);
+            show(|| Confirmed { span, copies: written.map(|copy| copy.id).collect() });
+        }
         for copy in &self.extents[&span.extent].copies {
             let placed_bytes = &mut self.stores[copy.store.index()].placed_bytes;
             *placed_bytes = placed_bytes.saturating_add(span.end().saturating_sub(before));

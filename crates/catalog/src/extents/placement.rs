@@ -4,6 +4,7 @@ use std::hash::Hasher;
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
+use weir_runtime::faults::planted;
 
 use super::{Extents, StoreId};
 use crate::plan::Duty;
@@ -23,7 +24,7 @@ pub struct Layout {
 impl Layout {
     /// How many copies a whole extent has.
     pub fn copies(self) -> usize {
-        self.machines.clamp(1, COPIES)
+        self.machines.clamp(1, if planted("catalog-keeps-two-copies") { 2 } else { COPIES })
     }
 
     /// With fewer copies than this, nothing is written.

@@ -73,6 +73,11 @@ impl Extents {
         self.each_store().filter(|(_, store)| !store.is_given_up && !store.is_ready(sessions)).map(|(id, _)| id)
     }
 
+    /// Whether any store has ever joined.
+    pub fn has_stores(&self) -> bool {
+        !self.stores.is_empty()
+    }
+
     /// The machines, apart from `machines`, whose stores the cluster counts on, and in how many zones they lie.
     pub fn stores_other_than(&self, machines: &BTreeSet<String>) -> (Vec<&str>, usize) {
         let counted = self.each_store().filter(|(_, store)| !store.is_given_up && store.duty != Duty::Removed);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{CopyState, Extent, ExtentId, Location, Refusal, Span, StoreId};
+use super::{CopyId, CopyState, Extent, ExtentId, Location, Refusal, Span, StoreId};
 use crate::{Catalog, Command, Context};
 
 /// Opens an extent, which the sender's session then holds.
@@ -75,6 +75,15 @@ impl Command for ConfirmSpan {
         catalog.extents.confirm(self.0);
         Ok(())
     }
+}
+
+/// What tests are [shown](weir_runtime::faults::show) when more bytes begin to count as durable.
+#[derive(Clone, Debug)]
+pub struct Confirmed {
+    /// The bytes.
+    pub span: Span,
+    /// The copies that are believed to hold them.
+    pub copies: Vec<CopyId>,
 }
 
 /// Seals extents that the sender wrote, and leaves them to whatever references them.

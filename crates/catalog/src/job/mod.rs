@@ -9,6 +9,8 @@ mod import;
 mod program;
 mod savepoints;
 mod sinks;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 

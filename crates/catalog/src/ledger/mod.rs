@@ -12,6 +12,8 @@ mod reading;
 mod refusal;
 mod runs;
 mod schema;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -1,3 +1,4 @@
+mod sequencer;
 mod users;
 
 use weir_runtime::Address;

@@ -39,15 +39,14 @@ impl Folder {
             format!("{} is in use by a running machine: stop that one, or choose another folder", dir.display())
         })??;
 
+        // A synced file is lost in a power cut all the same, unless the names of the folders above it are synced.
+        crate::sync_parent(&path)?;
         owner.claim(&path)?;
         let folder = Folder { path, lock, owner };
         private::make_folder(&folder.path.join("logs"))?;
         for node in machine.nodes() {
             folder.home_of(node)?;
         }
-        // A synced file is lost in a power cut all the same, unless the names of the folders above it are synced.
-        File::open(&folder.path)?.sync_all()?;
-        crate::sync_parent(&folder.path)?;
         Ok(folder)
     }
 
@@ -55,6 +54,7 @@ impl Folder {
     pub fn home_of(&self, node: Node) -> Result<PathBuf> {
         let home = self.path.join(node.name());
         private::make_folder(&home).with_context(|| format!("cannot create {}", home.display()))?;
+        crate::sync_parent(&home)?;
         if node.role == Role::Store {
             self.owner.claim_store(&home)?;
         }

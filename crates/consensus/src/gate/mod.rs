@@ -16,6 +16,8 @@
 
 #[cfg(test)]
 mod model;
+#[cfg(test)]
+mod tests;
 
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,8 @@
 mod pace;
 mod receive;
 mod settle;
+#[cfg(test)]
+mod tests;
 mod tick;
 
 use std::collections::VecDeque;

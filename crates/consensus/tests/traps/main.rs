@@ -106,6 +106,33 @@ fn a_voter_that_forgot_its_vote_does_not_vote_again_in_that_term() {
     });
 }
 
+/// No floor helps here, since nobody but the first leader has any entry of its term.
+#[test]
+fn a_voter_that_forgot_its_vote_elects_no_rival_while_the_leader_is_away() {
+    let mut cluster = Cluster::founded(5);
+    let before = cluster.journals[B].clone();
+    cluster.tick(A);
+    for _round in ["would you vote", "vote"] {
+        let answers = [cluster.ask(A, B), cluster.ask(A, D)].concat();
+        cluster.deliver(A, answers);
+    }
+    assert_eq!(cluster.leaders[&1], A);
+    cluster.exchange(&[]);
+
+    cluster.boot(B, before);
+    for _ in 0..2 {
+        cluster.tick(B);
+        let reports = [C, D, E].map(|reporter| cluster.ask(B, reporter)).concat();
+        cluster.deliver(B, reports);
+    }
+    for _ in 0..50 {
+        cluster.tick(C);
+        cluster.exchange(&[B, C, E]);
+    }
+    assert_eq!(cluster.replicas[C].leading(), Some(2));
+    cluster.recover();
+}
+
 /// Only B acknowledges an entry. It is wiped, and passes the gate on the word of the three that lack the entry.
 fn pass_the_gate_behind_the_leaders_back(is_acknowledgement_late: bool) {
     let mut cluster = Cluster::led(5);

@@ -8,7 +8,7 @@ use weir_kafka::{
     BatchReader, Client, Compression, Consumer, ConsumerSettings, Position, Producer, ProducerSettings, Receipt,
 };
 use weir_log::{LogLimits, LogPolicy, Retention, Settings};
-use weir_simulator::{Campaign, DiskFaults, NetworkFaults, Simulation, check_seeds};
+use weir_simulator::{DiskFaults, NetworkFaults, PlantedBug, Simulation, check_seeds};
 
 use crate::world::*;
 
@@ -41,13 +41,12 @@ fn every_acknowledged_record_is_at_its_offset_once_and_in_order() {
 
 #[test]
 fn planted_bugs_are_caught() {
-    for bug in ["log-skips-deduplication", "log-allows-sequence-gap", "log-acknowledges-early", "log-ignores-holds"] {
-        let summary = Campaign::new(0..500).run(async move |simulation| {
-            simulation.plant(bug);
-            story(simulation).await
-        });
-        let failure = summary.failures.first().unwrap_or_else(|| panic!("{bug} went unnoticed"));
-        println!("{bug}: seed {}: {}", failure.seed, failure.message.lines().next().unwrap_or_default());
+    for (bug, symptom) in [
+        ("log-skips-deduplication", "differs from what was acknowledged"),
+        ("log-allows-sequence-gap", "differs from what was acknowledged"),
+        ("log-ignores-holds", "OffsetOutOfRange"),
+    ] {
+        PlantedBug::new(bug, symptom).assert_caught(0..500, story);
     }
 }
 

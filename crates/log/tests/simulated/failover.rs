@@ -1,6 +1,6 @@
 use weir_catalog::settings::{ChangeSettings, ReadSettings};
 use weir_kafka::{Consumer, ConsumerSettings, ErrorCode, Position, Producer, ProducerSettings, Sequence};
-use weir_simulator::{Simulation, check_seeds, try_simulate};
+use weir_simulator::{PlantedBug, Simulation, check_seeds};
 
 use crate::world::*;
 
@@ -93,18 +93,18 @@ async fn ask_a_former_leader(simulation: Simulation) {
     simulation.sleep(seconds(6)).await;
     assert_eq!(write(&mut world.connect().await, produce(batch("later", 0, None))).await, Ok(0));
     if let Ok(response) = stale.call(&fetch(1)).await {
-        assert_ne!(response.responses[0].partitions[0].error_code, ErrorCode::OffsetOutOfRange.code());
+        assert_ne!(
+            response.responses[0].partitions[0].error_code,
+            ErrorCode::OffsetOutOfRange.code(),
+            "a good offset was refused"
+        );
     }
 }
 
 #[test]
 fn a_former_leader_never_says_that_a_good_offset_is_out_of_range() {
     check_seeds(0..10, ask_a_former_leader);
-    let planted = try_simulate(0, async |simulation| {
-        simulation.plant("log-trusts-stale-view");
-        ask_a_former_leader(simulation).await
-    });
-    assert!(planted.is_err());
+    PlantedBug::new("log-trusts-stale-view", "a good offset was refused").assert_caught(0..1, ask_a_former_leader);
 }
 
 #[test]
@@ -149,4 +149,18 @@ fn a_retry_that_a_lowered_limit_refuses_is_not_reported_as_never_stored() {
         assert_eq!(world.values().await.len(), 1);
         assert!(matches!(outcome, Err(weir_kafka::Error::Unanswered(_))), "{outcome:?}");
     });
+}
+
+#[test]
+fn an_acknowledged_record_outlives_the_broker_that_took_it() {
+    let story = async |simulation: Simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let leader = world.leader().await;
+        assert_eq!(write(&mut world.connect().await, produce(batch("kept", 0, None))).await, Ok(0));
+        leader.cut_power();
+        simulation.sleep(seconds(10)).await;
+        assert_eq!(world.offset(Position::Latest).await, 1, "an acknowledged record was lost");
+    };
+    check_seeds(0..10, story);
+    PlantedBug::new("log-acknowledges-early", "was lost").assert_caught(0..10, story);
 }

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use weir_kafka::{Consumer, ConsumerSettings, Error, Position};
 use weir_log::{LogLimits, LogPolicy, Retention, Settings};
-use weir_simulator::{Simulation, check_seeds, try_simulate};
+use weir_simulator::{PlantedBug, Simulation, check_seeds};
 
 use crate::world::*;
 
@@ -112,11 +112,7 @@ async fn hold_retention_back(simulation: Simulation) {
 #[test]
 fn retention_deletes_old_records_but_never_passes_a_hold() {
     check_seeds(0..10, hold_retention_back);
-    let planted = try_simulate(0, async |simulation| {
-        simulation.plant("log-ignores-holds");
-        hold_retention_back(simulation).await
-    });
-    assert!(planted.is_err());
+    PlantedBug::new("log-ignores-holds", "the log starts at").assert_caught(0..1, hold_retention_back);
 }
 
 #[test]

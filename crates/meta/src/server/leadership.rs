@@ -1,10 +1,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use weir_catalog::AnyQuery;
 use weir_catalog::changes::{Change, Outcome};
-use weir_catalog::sessions::{NodeId, Role, SessionId};
 use weir_catalog::timelines::{Position, VoterRuns};
-use weir_catalog::{AnyQuery, Catalog};
 use weir_consensus::{LogId, TICK};
 use weir_runtime::faults::{planted, reached};
 
@@ -32,7 +31,7 @@ pub(super) struct Leadership {
     next_reads: Vec<Read>,
     watches: BTreeMap<ConnectionId, VecDeque<Watch>>,
     presence: Presence,
-    /// While there is one, nothing is answered and nothing is proposed.
+    /// While there is one, only what it takes to start the stores is answered.
     vouching: Option<Vouching>,
     /// Those of the timeline that was last begun.
     runs: VoterRuns,
@@ -104,9 +103,9 @@ impl Leadership {
         if state.catalog.history.timelines.check(caller.seen).is_err() {
             return self.next_reads.push(Read::Doubt(caller.seen, responder));
         }
-        if let Some(vouching) = &mut self.vouching {
-            let store = sender(&state.catalog, caller.session, &payload).filter(|node| node.role == Role::Store);
-            store.into_iter().for_each(|store| vouching.note(store.machine));
+        if let Some(vouching) = &mut self.vouching
+            && !vouching.hear(&state.catalog, caller.session, ask, &payload)
+        {
             self.keep_timeline(state);
             return drop(responder.send(Reply::Retry(state.replica.leader())));
         }
@@ -249,15 +248,6 @@ impl Watch {
             return Some(Watch { checked_at_index: state.applied, check_from_tick, ..self });
         }
         None
-    }
-}
-
-/// Who sent a request: the owner of its session, or else the process that asks for one.
-fn sender(catalog: &Catalog, session: Option<SessionId>, payload: &[u8]) -> Option<NodeId> {
-    match (session, postcard::from_bytes(payload)) {
-        (Some(session), _) => Some(catalog.sessions.get(session)?.node.clone()),
-        (None, Ok(Change::Register(registration))) => Some(registration.node),
-        (None, _) => None,
     }
 }
 

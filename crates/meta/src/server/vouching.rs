@@ -6,8 +6,12 @@
 
 use std::collections::BTreeSet;
 
-use weir_catalog::Catalog;
+use weir_catalog::changes::Change;
+use weir_catalog::sessions::{NodeId, Role, SessionId};
 use weir_catalog::timelines::VoterRuns;
+use weir_catalog::{AnyQuery, Catalog};
+
+use crate::protocol::Ask;
 
 /// For this long the leader waits for all stores. Then it does without those of one zone, which may never return.
 const PATIENCE_TICKS: u64 = 30;
@@ -29,8 +33,21 @@ impl Vouching {
         (is_needed && !vouching.is_done(catalog)).then_some(vouching)
     }
 
-    pub fn note(&mut self, machine: String) {
-        self.vouched.insert(machine);
+    /// Notes a request whose sender knows of nothing that the catalog lacks, and says whether it may be answered.
+    ///
+    /// A machine needs the plan in order to start its store, and a new cluster needs a tool to give it a plan.
+    pub fn hear(&mut self, catalog: &Catalog, session: Option<SessionId>, ask: Ask, payload: &[u8]) -> bool {
+        match sender(catalog, session, ask, payload) {
+            Some(NodeId { role: Role::Store, machine, .. }) => {
+                self.vouched.insert(machine);
+                false
+            }
+            None | Some(NodeId { role: Role::Tool, .. }) if !catalog.extents.has_stores() => true,
+            _ => {
+                matches!(ask, Ask::Query | Ask::Watch { .. })
+                    && matches!(postcard::from_bytes(payload), Ok(AnyQuery::ReadPlan(_) | AnyQuery::PlanRevision(_)))
+            }
+        }
     }
 
     pub fn tick(&mut self, catalog: &Catalog) {
@@ -48,5 +65,17 @@ impl Vouching {
         let have_all = awaited.is_empty() && count >= self.founding_stores;
         let have_enough = zones <= 1 && count > 0 && count + 1 >= self.founding_stores;
         have_all || have_enough && self.ticks >= PATIENCE_TICKS
+    }
+}
+
+/// Who sent a request: the owner of its session, or else the process that asks for one.
+fn sender(catalog: &Catalog, session: Option<SessionId>, ask: Ask, payload: &[u8]) -> Option<NodeId> {
+    match (session, ask) {
+        (Some(session), _) => Some(catalog.sessions.get(session)?.node.clone()),
+        (None, Ask::Change(_)) => match postcard::from_bytes(payload) {
+            Ok(Change::Register(registration)) => Some(registration.node),
+            _ => None,
+        },
+        (None, _) => None,
     }
 }

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::extents::Span;
-use weir_catalog::job::{CurrentCoordinator, JobState};
-use weir_engine::report::{JobReport, inspect};
+use weir_catalog::job::JobState;
 use weir_meta::Meta;
 use weir_simulation::{Shape, Trial, story_with_bucket};
-use weir_simulator::{Campaign, Machine, Simulation, check_seeds};
+use weir_simulator::{Machine, PlantedBug, Simulation, check_seeds};
 use weir_state::Bucket;
 use weir_store::Store;
 
@@ -25,12 +24,12 @@ fn seeds_with_a_bucket_pass() {
 
 #[test]
 fn bugs_planted_in_the_use_of_a_bucket_are_caught() {
-    for bug in ["sweep-ignores-holds", "bucket-skips-checksum", "checkpoint-references-no-state"] {
-        let flawed = async move |simulation: Simulation| {
-            simulation.plant(bug);
-            story_with_bucket(simulation).await;
-        };
-        assert!(!Campaign::new(0..250).run(flawed).failures.is_empty(), "no seed caught {bug}");
+    for (bug, symptom) in [
+        ("sweep-ignores-holds", "an object that the bucket lacks"),
+        ("bucket-skips-checksum", "wrote wrong rows"),
+        ("checkpoint-references-no-state", "cannot restore"),
+    ] {
+        PlantedBug::new(bug, symptom).assert_caught(0..250, story_with_bucket);
     }
 }
 
@@ -39,16 +38,16 @@ fn an_outage_is_reported_and_waited_out_with_no_recovery() {
     check_seeds(0..4, async |simulation| {
         let trial = running(&simulation, true).await;
         simulation.sleep(SECOND * 10).await;
-        let generation = report(&simulation, &trial).await.generation;
+        let generation = trial.cluster.report().await.unwrap().generation;
         trial.cluster.bucket.set_away(true);
         simulation.sleep(SECOND * 120).await;
-        let problem = report(&simulation, &trial).await.bucket_problem.unwrap();
+        let problem = trial.cluster.report().await.unwrap().bucket_problem.unwrap();
         assert!(problem.contains("the simulated bucket: SlowDown"), "{problem}");
 
         trial.cluster.bucket.set_away(false);
         simulation.sleep(SECOND * 10).await;
         trial.expect_progress().await;
-        let report = report(&simulation, &trial).await;
+        let report = trial.cluster.report().await.unwrap();
         assert_eq!((report.generation, report.bucket_problem), (generation, None));
         trial.finish().await;
     });
@@ -201,12 +200,7 @@ async fn expect_refusal(simulation: &Simulation, trial: &Trial, reason: &str) {
     simulation.sleep(SECOND * 30).await;
     let latest = trial.cluster.query(JobState).await.latest;
     simulation.sleep(SECOND * 30).await;
-    let problem = report(simulation, trial).await.problem.unwrap();
+    let problem = trial.cluster.report().await.unwrap().problem.unwrap();
     assert!(problem.contains(reason), "{problem}");
     assert_eq!(trial.cluster.query(JobState).await.latest, latest);
-}
-
-async fn report(simulation: &Simulation, trial: &Trial) -> JobReport {
-    let address = trial.cluster.query(CurrentCoordinator).await.unwrap().address.unwrap();
-    inspect(&simulation.host(), trial.cluster.tool().cluster.realm(), address, SECOND).await.unwrap()
 }

@@ -3,7 +3,7 @@
 use weir_catalog::job::{CurrentCoordinator, JobState};
 use weir_catalog::ledger::Head;
 use weir_ledger::Epoch;
-use weir_simulator::{Machine, check_seeds, try_simulate};
+use weir_simulator::{Machine, PlantedBug, check_seeds};
 
 use super::*;
 
@@ -77,11 +77,7 @@ fn a_decision_whose_reply_is_lost_stands() {
 fn a_decision_that_arrives_in_the_midst_of_its_successors_recovery_is_refused() {
     let summary = check_seeds(0..6, late_decision);
     assert!(summary.reached.contains_key("stale-decision-is-refused"));
-    let flawed = async |simulation: Simulation| {
-        simulation.plant("decision-skips-fence");
-        late_decision(simulation).await;
-    };
-    assert!((0..6).any(|seed| try_simulate(seed, flawed).is_err()), "the story does not spring the trap");
+    PlantedBug::new("decision-skips-fence", "it was aborted").assert_caught(0..6, late_decision);
 }
 
 async fn late_decision(simulation: Simulation) {

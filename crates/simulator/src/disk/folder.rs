@@ -95,6 +95,7 @@ impl Disk for Folder {
     async fn sync_names(&self) -> io::Result<()> {
         let sync = |disk: &DiskState| {
             disk.sync_names();
+            disk.note_durable(|_| true);
             Ok(())
         };
         self.begin(self.latency(SYNC), sync).await
@@ -151,9 +152,9 @@ impl File for OpenFile {
         self.write(self.folder.latency(CACHED), end - rest.len(), rest).await?;
         if durability == Durability::Synced {
             let inode = self.inode.clone();
-            let sync = move |_: &DiskState| {
-                let contents = &mut *inode.borrow_mut();
-                contents.synced_length = contents.bytes.len();
+            let sync = move |disk: &DiskState| {
+                inode.borrow_mut().sync();
+                disk.note_durable(|other| Rc::ptr_eq(other, &inode));
                 Ok(())
             };
             self.folder.begin(self.folder.latency(SYNC), sync).await?;

@@ -42,6 +42,7 @@ pub(crate) struct DiskState {
     /// The changes that lead from `durable_names` to `names`.
     unsynced_changes: RefCell<Vec<NameChange>>,
     faults: Cell<DiskFaults>,
+    most_ever_durable: RefCell<BTreeMap<String, u64>>,
 }
 
 type Names = BTreeMap<String, Inode>;
@@ -51,6 +52,9 @@ type Inode = Rc<RefCell<Contents>>;
 struct Contents {
     bytes: Vec<u8>,
     synced_length: usize,
+    /// How far the process has written, and how much of that it has synced. Damage changes neither.
+    written_by_process: usize,
+    synced_by_process: usize,
 }
 
 /// A creation, a removal or, with both names, a renaming.
@@ -69,6 +73,11 @@ impl SimulatedDisk {
     /// The bytes of a file, synced or not.
     pub fn contents(&self, name: &str) -> Option<Vec<u8>> {
         Some(self.state.names.borrow().get(name)?.borrow().bytes.clone())
+    }
+
+    /// The most bytes under `name` that its process has ever made safe from a power cut, whatever became of them.
+    pub fn most_ever_durable(&self, name: &str) -> u64 {
+        self.state.most_ever_durable.borrow().get(name).copied().unwrap_or(0)
     }
 
     /// Changes a file behind the process's back, durably. Panics if there is no such file.
@@ -102,7 +111,9 @@ impl SimulatedDisk {
 
     /// Replaces the folder. Its process should be down.
     pub fn restore(&self, image: &DiskImage) {
-        let inode = |bytes: &Vec<u8>| Inode::new(Contents { bytes: bytes.clone(), synced_length: bytes.len() }.into());
+        let inode = |bytes: &Vec<u8>| {
+            Inode::new(Contents { bytes: bytes.clone(), synced_length: bytes.len(), ..Contents::default() }.into())
+        };
         self.state.names.replace(image.0.iter().map(|(name, bytes)| (name.clone(), inode(bytes))).collect());
         self.state.sync_names();
     }
@@ -145,6 +156,15 @@ impl DiskState {
         self.unsynced_changes.take();
     }
 
+    /// Follows a sync by the process. What a power cut happens to spare does not count.
+    fn note_durable(&self, is_affected: impl Fn(&Inode) -> bool) {
+        let mut records = self.most_ever_durable.borrow_mut();
+        for (name, inode) in self.durable_names.borrow().iter().filter(|(_, inode)| is_affected(inode)) {
+            let most = records.entry(name.clone()).or_default();
+            *most = (inode.borrow().synced_by_process as u64).max(*most);
+        }
+    }
+
     fn free_bytes(&self) -> u64 {
         let Some(capacity) = self.faults.get().capacity else { return 1 << 40 };
         capacity.saturating_sub(self.names.borrow().values().map(|inode| inode.borrow().bytes.len() as u64).sum())
@@ -167,6 +187,11 @@ impl Contents {
     fn write(&mut self, position: usize, bytes: &[u8]) {
         self.bytes.resize(self.bytes.len().max(position + bytes.len()), 0);
         self.bytes[position..][..bytes.len()].copy_from_slice(bytes);
+        self.written_by_process = position + bytes.len();
+    }
+
+    fn sync(&mut self) {
+        (self.synced_length, self.synced_by_process) = (self.bytes.len(), self.written_by_process);
     }
 
     /// Keeps none, some or all of the unsynced tail, perhaps with sectors of it never written.

@@ -18,17 +18,17 @@ fn archives_agree_with_a_map() {
 
 #[test]
 fn a_stale_fetch_is_caught() {
-    assert_caught("archive-put-skips-pins", story);
+    assert_caught("archive-put-skips-pins", "at slot", story);
 }
 
 #[test]
 fn a_snapshot_that_holds_nothing_is_caught() {
-    assert_caught("archive-snapshot-holds-nothing", story);
+    assert_caught("archive-snapshot-holds-nothing", "bytes were freed", story);
 }
 
 #[test]
 fn a_value_that_expiry_uncovers_is_caught() {
-    assert_caught("archive-expires-in-any-merge", story);
+    assert_caught("archive-expires-in-any-merge", "at slot", story);
 }
 
 #[test]

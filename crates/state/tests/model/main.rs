@@ -10,7 +10,7 @@ mod table_costs;
 use std::time::Duration;
 
 use weir_catalog::{Key, TokenRange, Tokenizer};
-use weir_simulator::{Campaign, Simulation, Summary};
+use weir_simulator::{PlantedBug, Simulation, Summary};
 use weir_state::{MemoryFiles, Storage};
 
 struct World {
@@ -54,10 +54,6 @@ fn assert_reached(summary: &Summary, states: &[&str]) {
     }
 }
 
-fn assert_caught(bug: &'static str, story: impl AsyncFn(Simulation) + Clone + Sync + 'static) {
-    let summary = Campaign::new(0..400).run(async move |simulation| {
-        simulation.plant(bug);
-        story(simulation).await;
-    });
-    assert!(!summary.failures.is_empty(), "{bug} went unnoticed");
+fn assert_caught(bug: &'static str, symptom: &'static str, story: impl AsyncFn(Simulation) + Clone + Sync + 'static) {
+    PlantedBug::new(bug, symptom).assert_caught(0..400, story);
 }

@@ -14,7 +14,7 @@ fn tables_agree_with_a_map() {
 
 #[test]
 fn a_dropped_tombstone_is_caught() {
-    assert_caught("table-drops-tombstones", story);
+    assert_caught("table-drops-tombstones", "a restore differs", story);
 }
 
 #[test]

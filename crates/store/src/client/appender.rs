@@ -229,9 +229,10 @@ impl OpenExtent {
         let sources = &self.copies.sources;
         let sends = blocks::pieces(self.blocks..end).map(|piece| {
             let stored = blocks::encode(extent, piece.start, piece.end - piece.start, &mut data);
-            let calls = sources.iter().map(|source| {
+            let calls = sources.iter().enumerate().map(|(number, source)| {
                 let (session, copy) = (source.session, source.copy);
-                let append = Append { session, extent, copy, first_block: piece.start, sync: piece.end == end };
+                let sync = piece.end == end && !(number == 2 && planted("writer-leaves-third-copy-unsynced"));
+                let append = Append { session, extent, copy, first_block: piece.start, sync };
                 let request = Request::Append { append, signature: append.signature(cluster) };
                 (&source.peer, request, vec![stored.clone()])
             });

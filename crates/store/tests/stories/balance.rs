@@ -126,7 +126,7 @@ const FAULTS: u64 = 4;
 #[test]
 fn a_crash_or_a_power_cut_at_any_step_of_a_move_leaves_three_copies() {
     check_seeds(0..STEPS.len() as u64 * FAULTS * 4, interrupted_move);
-    assert_caught("catalog-drops-copy-before-move", interrupted_move);
+    assert_caught("catalog-drops-copy-before-move", "copies of bytes", interrupted_move);
 }
 
 async fn interrupted_move(simulation: Simulation) {

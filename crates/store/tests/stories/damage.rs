@@ -37,7 +37,7 @@ fn the_copies_of_a_lost_machine_are_replaced_unasked() {
 #[test]
 fn a_store_that_returns_with_an_old_disk_is_made_whole() {
     check_seeds(0..20, old_disk);
-    assert_caught("store-skips-inventory", old_disk);
+    assert_caught("store-skips-inventory", "differ", old_disk);
 }
 
 async fn old_disk(simulation: Simulation) {
@@ -56,8 +56,8 @@ async fn old_disk(simulation: Simulation) {
 #[test]
 fn three_corrupt_copies_together_make_sound_ones() {
     check_seeds(0..20, all_copies_corrupt);
-    assert_caught("reader-skips-checksum", all_copies_corrupt);
-    assert_caught("catalog-drops-copy-before-replacement", all_copies_corrupt);
+    assert_caught("reader-skips-checksum", "wrong bytes were read", all_copies_corrupt);
+    assert_caught("catalog-drops-copy-before-replacement", "in vain for repair", all_copies_corrupt);
 }
 
 async fn all_copies_corrupt(simulation: Simulation) {
@@ -66,7 +66,7 @@ async fn all_copies_corrupt(simulation: Simulation) {
     for (replica, block) in replicas(&cluster, written.span.extent).await.iter().zip([3, 4, 20]) {
         corrupt(&simulation, replica, block);
     }
-    assert!(cluster.store.read(written.span).await.unwrap() == pattern(1, 100_000));
+    assert!(cluster.store.read(written.span).await.unwrap() == pattern(1, 100_000), "wrong bytes were read");
     simulation.within(15 * SECOND, "repair", cluster.whole()).await;
     assert_copies_alike(&simulation, &cluster, &written).await;
     assert!(cluster.store.read(written.span).await.unwrap() == pattern(1, 100_000));

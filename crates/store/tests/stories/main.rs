@@ -15,7 +15,7 @@ use bytes::Bytes;
 use weir_catalog::extents::{Locate, Replica};
 use weir_catalog::sessions::Role;
 use weir_meta::Meta;
-use weir_simulator::{Campaign, Machine, Simulation};
+use weir_simulator::{Machine, PlantedBug, Simulation};
 use weir_store::{AppenderOptions, ExtentId, SimulatedCluster, Store, Written};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -54,12 +54,7 @@ async fn assert_copies_alike(simulation: &Simulation, cluster: &SimulatedCluster
     assert!(copies.iter().all(|copy| copy.is_some() && *copy == copies[0]), "the copies of {} differ", written.span);
 }
 
-/// Fails unless `story` fails under some seed once `bug` is planted.
-fn assert_caught(bug: &'static str, story: impl AsyncFn(Simulation) + Clone + Sync + 'static) {
-    let summary = Campaign::new(0..50).run(async move |simulation| {
-        simulation.plant(bug);
-        story(simulation).await;
-    });
-    let failure = summary.failures.first().unwrap_or_else(|| panic!("`{bug}` went unnoticed"));
-    println!("`{bug}` was caught by seed {}: {}", failure.seed, failure.message);
+/// Fails unless `story` fails with `symptom` under some seed once `bug` is planted.
+fn assert_caught(bug: &'static str, symptom: &'static str, story: impl AsyncFn(Simulation) + Clone + Sync + 'static) {
+    PlantedBug::new(bug, symptom).assert_caught(0..50, story);
 }

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use weir_catalog::counter::{Count, Increment};
-use weir_meta::{Meta, Voters};
+use weir_catalog::plan::ReadPlan;
+use weir_catalog::sessions::Role;
+use weir_meta::{Identity, Meta, Voters};
 use weir_simulator::{DiskImage, Machine, Simulation, check_seeds};
 use weir_store::SimulatedCluster;
 
@@ -16,7 +18,7 @@ struct Outage {
     /// The disks of each machine's voter and store, from before it counted.
     voters: Vec<DiskImage>,
     stores: Vec<DiskImage>,
-    identity: weir_meta::Identity,
+    identity: Identity,
 }
 
 impl Outage {
@@ -47,11 +49,13 @@ impl Outage {
         self.machines[machines].iter().for_each(Machine::start);
     }
 
+    fn client(&self) -> Voters {
+        Voters::new(&self.simulation.host(), self.identity.cluster, &self.identity.voters)
+    }
+
     /// What a new client is told within a minute: the count, or that the cluster has stopped.
     async fn count(&self) -> Option<Result<u64, Stopped>> {
-        let (host, identity) = (self.simulation.host(), &self.identity);
-        let client = Voters::new(&host, identity.cluster, &identity.voters);
-        Some(host.timeout(MINUTE, client.query(Count)).await.ok()?.map_err(|_| Stopped))
+        Some(self.simulation.host().timeout(MINUTE, self.client().query(Count)).await.ok()?.map_err(|_| Stopped))
     }
 }
 
@@ -77,6 +81,9 @@ fn voters_wait_for_the_stores_that_may_know_more_however_long_they_take() {
         outage.roll_back("store", 0..5);
         outage.start(0..5);
         assert_eq!(outage.count().await, None);
+        let plan =
+            simulation.within(5 * SECOND, "the plan, which a machine needs", outage.client().query(ReadPlan)).await;
+        assert!(plan.is_ok());
         outage.start(6..7);
         assert_eq!(outage.count().await, Some(Err(Stopped)));
     });
@@ -121,12 +128,17 @@ fn voters_from_before_any_store_had_joined_wait_for_the_stores_too() {
         let outage = Outage::after_counting(&simulation, 5).await;
         for (slot, machine) in outage.machines.iter().enumerate() {
             let disk = machine.process("meta").disk();
-            let weir_meta::Identity { cluster, voters, .. } = outage.identity.clone();
+            let Identity { cluster, voters, .. } = outage.identity.clone();
             let founder = simulation.machine("elsewhere").client(machine.name());
             weir_meta::format(&founder.host(), &weir_meta::Settings::new(cluster, voters, slot)).await.unwrap();
             disk.restore(&founder.disk().image());
         }
         outage.start(0..5);
+        outage.machines.iter().for_each(|machine| machine.process("store").pause());
+        let (host, ledger) = (simulation.host(), Identity { role: Role::Ledger, ..outage.identity.clone() });
+        assert!(host.timeout(MINUTE, Meta::join(&host, ledger)).await.is_err());
+        outage.machines.iter().for_each(Machine::resume);
+        simulation.sleep(5 * SECOND).await;
         assert_eq!(outage.count().await, Some(Err(Stopped)));
     });
 }

@@ -9,8 +9,8 @@ use super::*;
 #[test]
 fn a_power_cut_everywhere_just_after_an_acknowledgement_loses_nothing() {
     check_seeds(0..50, power_cut);
-    assert_caught("store-skips-sync", power_cut);
-    assert_caught("store-skips-name-sync", power_cut);
+    assert_caught("store-skips-sync", "had not been durable", power_cut);
+    assert_caught("store-skips-name-sync", "had not been durable", power_cut);
 }
 
 async fn power_cut(simulation: Simulation) {
@@ -27,8 +27,8 @@ async fn power_cut(simulation: Simulation) {
 #[test]
 fn a_copy_wiped_between_its_acknowledgement_and_the_confirmation_is_not_counted() {
     check_seeds(0..20, wiped_before_confirmation);
-    assert_caught("catalog-trusts-restarted-store", wiped_before_confirmation);
-    assert_caught("catalog-confirms-sealed-extent", wiped_before_confirmation);
+    assert_caught("catalog-trusts-restarted-store", "a wiped copy was counted", wiped_before_confirmation);
+    assert_caught("catalog-confirms-sealed-extent", "a wiped copy was counted", wiped_before_confirmation);
 }
 
 async fn wiped_before_confirmation(simulation: Simulation) {
@@ -39,7 +39,8 @@ async fn wiped_before_confirmation(simulation: Simulation) {
     victim.wipe();
     victim.start();
     cluster.whole().await;
-    assert_eq!(cluster.meta.execute(ConfirmSpan(staged.span)).await, Err(Refusal::Unconfirmed(staged.span)));
+    let confirmed = cluster.meta.execute(ConfirmSpan(staged.span)).await;
+    assert_eq!(confirmed, Err(Refusal::Unconfirmed(staged.span)), "a wiped copy was counted");
 
     appender.abandon(staged.span.extent);
     assert_copies_alike(&simulation, &cluster, &appender.write(pattern(1, 9000)).await).await;
@@ -48,7 +49,7 @@ async fn wiped_before_confirmation(simulation: Simulation) {
 #[test]
 fn a_writer_that_wakes_after_its_extent_was_sealed_writes_again_elsewhere() {
     check_seeds(0..20, paused_writer);
-    assert_caught("writer-ignores-seal", paused_writer);
+    assert_caught("writer-ignores-seal", "a sealed extent was written", paused_writer);
 }
 
 async fn paused_writer(simulation: Simulation) {
@@ -67,7 +68,7 @@ async fn paused_writer(simulation: Simulation) {
     machine.resume();
 
     let second = second.await;
-    assert_ne!(second.span.extent, first.span.extent);
+    assert_ne!(second.span.extent, first.span.extent, "a sealed extent was written");
     assert!(cluster.store.read(second.span).await.unwrap() == pattern(2, 4092));
     let unconfirmed = weir_store::Span { offset: 4092, ..first.span };
     assert_eq!(cluster.store.read(unconfirmed).await, Err(ReadError::Unconfirmed(unconfirmed)));
@@ -100,9 +101,9 @@ fn a_file_that_arrives_before_its_store_hears_of_it_is_not_deleted() {
     // A hundred writes catch the bug in only one seed of fifteen, so fifty seeds can miss it by chance.
     let busier_collector = async |simulation| busy_collector(simulation, 1000).await;
     check_seeds(0..30, busier_collector);
-    assert_caught("store-deletes-live-file", busier_collector);
+    assert_caught("store-deletes-live-file", "differ", busier_collector);
     check_seeds(0..30, stale_duties);
-    assert_caught("store-deletes-live-file", stale_duties);
+    assert_caught("store-deletes-live-file", "differ", stale_duties);
 }
 
 /// The catalog's answers to one store are held up again and again, while a writer's blocks get through.

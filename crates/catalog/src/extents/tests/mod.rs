@@ -1,58 +1,13 @@
 mod balance;
 mod plan;
 
-use weir_runtime::Address;
-
 use super::*;
-use crate::changes::{Change, Outcome, Registration};
-use crate::sessions::{NodeId, Role};
-use crate::{Command, Query};
-
-struct Fixture {
-    catalog: Catalog,
-    index: u64,
-    /// Indexed by [`StoreId`].
-    stores: Vec<SessionId>,
-}
+use crate::Query;
+use crate::changes::Change;
+use crate::fixture::Fixture;
+use crate::sessions::Role;
 
 impl Fixture {
-    fn new(machines: usize, zones: usize) -> Fixture {
-        let mut fixture = Fixture { catalog: Catalog::default(), index: 0, stores: Vec::new() };
-        for machine in 0..machines {
-            let session = fixture.register(machine, machine % zones, Role::Store, 0);
-            fixture.execute(session, JoinAsStore { layout: Layout { machines, zones } });
-            fixture.execute(session, StoreReady { is_full: false });
-            fixture.stores.push(session);
-        }
-        fixture
-    }
-
-    fn register(&mut self, machine: usize, zone: usize, role: Role, index: u32) -> SessionId {
-        let (node, address) = (NodeId { machine: machine.to_string(), role, index }, Some(Address::new("host", 1)));
-        let registration = Registration { node, zone: zone.to_string(), address, nonce: 0, replaces: None };
-        match self.change(Change::Register(registration)) {
-            Outcome::Registered(session) => session,
-            outcome => panic!("{outcome:?}"),
-        }
-    }
-
-    fn change(&mut self, change: Change) -> Outcome {
-        self.index += 1;
-        self.catalog.apply(self.index, 0, change)
-    }
-
-    fn execute<C: Command>(&mut self, session: SessionId, command: C) -> C::Reply {
-        self.index += 1;
-        command.apply(&mut self.catalog, &Context { session, index: self.index, now_ms: 0, running_ms: 0 })
-    }
-
-    fn write(&mut self, writer: SessionId) -> Span {
-        let extent = self.execute(writer, AllocateExtent::default()).unwrap().extent;
-        let span = Span { extent, offset: 0, length: 1000 };
-        self.execute(writer, ConfirmSpan(span)).unwrap();
-        span
-    }
-
     fn lose(&mut self, store: usize) {
         self.change(Change::End(self.stores[store]));
         self.execute(self.stores[0], GiveUpOnStore(StoreId(store as u32)));

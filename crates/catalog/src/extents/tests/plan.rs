@@ -116,8 +116,9 @@ fn a_draining_store_takes_a_copy_rather_than_leave_it_unmade_and_keeps_all_if_un
 fn a_drain_that_would_leave_too_little_changes_nothing() {
     assert_eq!(Fixture::new(3, 3).drain(0), Err(Refusal::TooFewStores { left: 2, needed: 3 }));
     let mut fixture = Fixture::new(4, 3);
+    let founded = fixture.ask(plan::Change::CancelRestart).unwrap();
     assert_eq!(fixture.drain(1), Err(Refusal::TooFewZones { left: 2, needed: 3 }));
-    assert_eq!(fixture.catalog.plan, Plan::default());
+    assert_eq!(fixture.catalog.plan, founded);
     fixture.drain(0).unwrap();
     assert_eq!(fixture.drain(3), Err(Refusal::TooFewStores { left: 2, needed: 3 }));
     assert_eq!(fixture.remove(0), Err(Refusal::Voter("0".into())));

@@ -51,6 +51,20 @@ fn a_flood_of_producers_slows_only_its_own_user_and_lets_no_retry_in_twice() {
 }
 
 #[test]
+fn a_user_with_many_producers_begins_one_every_350_ms_and_saves_up_only_so_many() {
+    let mut log = Fixture::new(1000);
+    let mut begin_all_at = |clock_ms| {
+        log.catalog.log.clock_ms = clock_ms;
+        let before = Survey.answer(&log.catalog).1.iter().map(|bounds| bounds.end).sum::<i64>();
+        (0..300).all(|_| start(&mut log, "mallory", 1000));
+        (Survey.answer(&log.catalog).1.iter().map(|bounds| bounds.end).sum::<i64>() - before) / 10
+    };
+    assert_eq!([0, 349, 350, 1400].map(&mut begin_all_at), [250_000, 0, 1, 3]);
+    let hourly = Vec::from_iter((1..=26).map(|hour| begin_all_at(hour * HOUR_MS as u64)));
+    assert_eq!((hourly[0], hourly[25], hourly.iter().sum::<i64>()), (10_000, 0, 250_000 - 4));
+}
+
+#[test]
 fn a_user_cannot_pass_off_anothers_batch_as_a_repeat() {
     let mut log = Fixture::new(1);
     let producer = log.apply(NewProducer);

@@ -1,0 +1,79 @@
+use super::*;
+use crate::changes::Change;
+use crate::extents::DropHold;
+use crate::fixture::Fixture;
+use crate::references::Miscounted;
+use crate::sessions::Role;
+
+const RELEASE: ClaimJob = ClaimJob(ReleaseId(0));
+
+/// A cluster with two coordinators, of which the first has begun generation 2.
+fn running() -> (Fixture, [SessionId; 2]) {
+    let mut fixture = Fixture::new(3, 3);
+    let coordinators = [0, 1].map(|machine| fixture.register(machine, machine, Role::Coordinator, 0));
+    assert_eq!(fixture.execute(coordinators[0], RELEASE), Ok(Generation(1)));
+    assert_eq!(fixture.execute(coordinators[0], BeginGeneration), Ok((Generation(2), None)));
+    (fixture, coordinators)
+}
+
+fn decision(generation: u64, epoch: u64, manifest: Span, state: &[Span]) -> CompleteCheckpoint {
+    let checkpoint = Checkpoint { epoch: Epoch(epoch), manifest };
+    CompleteCheckpoint {
+        generation: Generation(generation),
+        checkpoint,
+        extents: state.iter().map(|it| it.extent).collect(),
+    }
+}
+
+#[test]
+fn one_coordinator_at_a_time_has_the_job_and_each_claim_fences() {
+    let (mut fixture, [first, second]) = running();
+    let current = |fixture: &Fixture| CurrentCoordinator.answer(&fixture.catalog).map(|session| session.id);
+    assert_eq!(fixture.execute(second, RELEASE), Err(Refusal::NotCoordinator));
+    assert_eq!(fixture.execute(second, BeginGeneration), Err(Refusal::NotCoordinator));
+    assert_eq!(fixture.execute(first, ClaimJob(ReleaseId(1))), Err(Refusal::Superseded));
+    assert_eq!(fixture.execute(first, RELEASE), Ok(Generation(3)));
+    assert_eq!(current(&fixture), Some(first));
+
+    fixture.change(Change::MarkDown(first));
+    assert_eq!(current(&fixture), None);
+    assert_eq!(fixture.execute(second, RELEASE), Ok(Generation(4)));
+    assert_eq!(fixture.execute(first, BeginGeneration), Err(Refusal::NotCoordinator));
+    assert_eq!(JobState.answer(&fixture.catalog).coordinator, Some(second));
+}
+
+#[test]
+fn only_the_running_generation_completes_a_checkpoint_and_only_the_next() {
+    let (mut fixture, [coordinator, _]) = running();
+    let manifest = fixture.write(coordinator);
+    let mut decide = |generation, epoch| {
+        let outcome = fixture.execute(coordinator, decision(generation, epoch, manifest, &[]));
+        outcome.map_err(|refusal| refusal.to_string())
+    };
+    assert_eq!(decide(1, 1), Err("generation 1 is over".into()));
+    assert_eq!(decide(2, 2), Err("epoch 2 does not follow the latest checkpoint".into()));
+    assert_eq!([decide(2, 1), decide(2, 2)], [Ok(()), Ok(())]);
+    assert!(decide(2, 2).is_err());
+    assert!(fixture.catalog.job.is_established());
+
+    let latest = Checkpoint { epoch: Epoch(2), manifest };
+    assert_eq!(fixture.execute(coordinator, BeginGeneration), Ok((Generation(3), Some(latest))));
+    assert_eq!(LatestCheckpoint.answer(&fixture.catalog), Some((latest, Generation(2))));
+    assert!(!fixture.catalog.job.is_established());
+}
+
+#[test]
+fn a_checkpoint_keeps_its_bytes_alive_until_the_next_does_without_them() {
+    let (mut fixture, [coordinator, _]) = running();
+    let [manifest, kept, replaced] = [(); 3].map(|()| fixture.write(coordinator));
+    fixture.execute(coordinator, decision(2, 1, manifest, &[kept, replaced])).unwrap();
+    fixture.execute(coordinator, DropHold(vec![manifest.extent, kept.extent, replaced.extent]));
+    assert!(Miscounted.answer(&fixture.catalog).is_empty());
+
+    fixture.execute(coordinator, decision(2, 2, manifest, &[kept])).unwrap();
+    let gone = Err(extents::Refusal::Gone(replaced.extent).into());
+    assert_eq!(fixture.execute(coordinator, decision(2, 3, manifest, &[kept, replaced])), gone);
+    let unconfirmed = Span { length: manifest.length + 1, ..manifest };
+    let refusal = Err(extents::Refusal::Unconfirmed(unconfirmed).into());
+    assert_eq!(fixture.execute(coordinator, decision(2, 3, unconfirmed, &[kept])), refusal);
+}

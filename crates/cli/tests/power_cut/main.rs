@@ -1,0 +1,82 @@
+//! A power cut on all machines at once, for real processes and the real disk code.
+//!
+//! A killed process loses nothing, because the page cache outlives it, and the simulator has a disk of its own. So this
+//! records the system calls of a cluster, kills it, and takes from its folders all that those calls had not synced.
+
+#[path = "../command/mod.rs"]
+#[allow(dead_code, reason = "no command is meant to fail here")]
+mod command;
+mod disk;
+mod trace;
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use weir_cluster::LocalCluster;
+
+use command::{WEIR, succeed};
+use disk::Disk;
+use trace::Event;
+
+/// A record that is large enough to bypass the page cache, however it is compressed.
+const LARGE_RECORD: &str = r"printf '0\treadings\t1\t0\t%s\n' $(head -c 150000 /dev/urandom | base64 -w 0)";
+
+#[test]
+fn a_power_cut_everywhere_takes_nothing_that_was_acknowledged() {
+    // Not in the usual temporary folder, whose file system may have no direct writes.
+    let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (log, root) = (scratch.path().join("calls"), scratch.path().canonicalize().unwrap().join("disk"));
+    std::fs::create_dir(&root).unwrap();
+
+    // The shell says when `up` has ended, since strace goes on for as long as the machines do.
+    let up = format!("'{WEIR}' up --dir cluster --machines 3 --workers 2 --partitions 2 --interval 1s --secure >&2");
+    let mut strace = trace::traced("sh", &log);
+    strace.args(["-c", &format!("{up}; echo $?")]).current_dir(&root).stdout(Stdio::piped());
+    let mut strace = strace.spawn().expect("cannot run strace: see scripts/install-test-tools");
+    let status = BufReader::new(strace.stdout.take().unwrap()).lines().next().map(Result::unwrap);
+    let cluster = LocalCluster::open(WEIR, &root.join("cluster")).unwrap().stopping_on_drop().unwrap();
+    assert_eq!(status.as_deref(), Some("0"), "the cluster did not start");
+
+    succeed(cluster.dir(), "interval 500ms --dir .");
+    succeed(cluster.dir(), "load --dir . --meters 500 --seconds 40 --speed 20");
+    let [bills, rejects, records, epochs] = verify(&cluster);
+    // It goes last, or the sync of a later record would cover it.
+    let mut load = Command::new(WEIR);
+    assert!(load.args(["load", "--workload", LARGE_RECORD, "--dir"]).arg(cluster.dir()).status().unwrap().success());
+    cluster.machines().for_each(|machine| cluster.kill(machine).unwrap());
+    strace.wait().unwrap();
+
+    let events = trace::events(&std::fs::read_to_string(log).unwrap(), &root);
+    assert!(events.iter().any(|event| matches!(event, Event::Write { is_direct: true, .. })), "no write was direct");
+    let mut disk = Disk::new(&root);
+    for event in &events {
+        // Founding syncs some folders twice over, so only a power cut at this very moment might show one to be missed.
+        if let Event::BeginSync(_, path) = event
+            && is_in_folder(path, &["meta", "store"])
+        {
+            assert_eq!(disk.unsynced_folder_above(path), None, "{} is synced in vain", path.display());
+        }
+        disk.apply(event);
+    }
+    let mut harmed = disk.cut_power();
+    // Voters and stores were cut off in the middle of writing. Whether they lost too much shows below.
+    harmed.retain(|path| !is_in_folder(path, &["meta", "store", "logs"]));
+    assert!(harmed.is_empty(), "these were never synced: {harmed:?}");
+
+    cluster.up().unwrap();
+    let after = verify(&cluster);
+    assert_eq!(after[..3], [bills, rejects + 1, records + 1], "acknowledged records were lost");
+    assert!(bills > 0 && after[3] > epochs);
+}
+
+/// Checks every bill, and counts the bills, rejects, records and epochs.
+fn verify(cluster: &LocalCluster) -> [u64; 4] {
+    let verdict = succeed(cluster.dir(), "verify --dir .");
+    let counts: Vec<u64> = verdict.split(' ').filter_map(|word| word.parse().ok()).collect();
+    counts.try_into().unwrap_or_else(|_| panic!("{verdict}"))
+}
+
+fn is_in_folder(path: &Path, names: &[&str]) -> bool {
+    path.parent().is_some_and(|folder| names.iter().any(|name| folder.ends_with(name)))
+}

@@ -1,0 +1,93 @@
+//! What one voter does with single envelopes. `tests/traps` has whole clusters.
+
+use protobuf::Message as _;
+use raft::eraftpb::{Message, MessageType};
+
+use super::*;
+use crate::founding_journal;
+use crate::gate::{Incarnation, Report};
+
+const REPORT: Letter = Letter::Report(Report { term: 0, last: LogId::START });
+
+/// Voter 0 of three, in its first incarnation, at the gate.
+fn gated() -> Replica {
+    let owner = Owner { cluster: 1, voters: 3, slot: 0 };
+    Replica::boot(owner, &founding_journal(owner), 0).unwrap()
+}
+
+fn open() -> Replica {
+    let mut replica = gated();
+    [1, 2].into_iter().for_each(|from| replica.receive(envelope(from, [1, 1, 1], REPORT)));
+    assert!(replica.gate.is_open() && sent(&mut replica).is_empty());
+    replica
+}
+
+fn envelope(from: usize, counts: impl IntoIterator<Item = u64>, letter: Letter) -> Envelope {
+    let stamp = counts.into_iter().map(|count| Incarnation { count, nonce: 0 }).collect();
+    Envelope { from, stamp, letters: vec![letter] }
+}
+
+fn raft_letter(from: usize, msg_type: MessageType, term: u64) -> Letter {
+    Letter::raft(&Message { msg_type, from: raft_id(from), to: raft_id(0), term, ..Message::default() })
+}
+
+/// The letters that leave once all is written, each with its addressee.
+fn sent(replica: &mut Replica) -> Vec<(usize, Letter)> {
+    replica.settle();
+    while replica.take_write().is_some() {
+        replica.written();
+        replica.settle();
+    }
+    let envelopes = replica.take_envelopes().into_iter();
+    envelopes.flat_map(|(to, envelope)| envelope.letters.into_iter().map(move |letter| (to, letter))).collect()
+}
+
+#[test]
+fn an_envelope_that_no_other_voter_could_send_is_ignored() {
+    let mut replica = open();
+    for (from, counts) in [(1, &[1, 2][..]), (3, &[1, 2, 1]), (0, &[1, 2, 1])] {
+        replica.receive(envelope(from, counts.to_vec(), Letter::Probe));
+        assert!(sent(&mut replica).is_empty() && replica.gate.memory().incarnations[1].count == 1);
+    }
+}
+
+#[test]
+fn an_old_incarnation_is_shown_the_stamp_and_told_nothing_else() {
+    let mut replica = open();
+    replica.receive(envelope(1, [1, 0, 1], Letter::Probe));
+    assert!(matches!(sent(&mut replica)[..], [(1, Letter::Notice)]));
+    replica.receive(envelope(1, [1, 0, 1], Letter::Notice));
+    assert!(sent(&mut replica).is_empty(), "two voters would send notices to and fro");
+}
+
+#[test]
+fn reports_that_were_meant_for_an_earlier_incarnation_do_not_open_the_gate() {
+    let mut replica = gated();
+    [1, 2].into_iter().for_each(|from| replica.receive(envelope(from, [0, 1, 1], REPORT)));
+    assert!(!replica.gate.is_open());
+}
+
+#[test]
+fn answers_that_have_not_left_are_dropped_when_their_addressee_restarts() {
+    let questions: [fn(usize) -> Letter; 2] =
+        [|_| Letter::Probe, |from| raft_letter(from, MessageType::MsgRequestPreVote, 1)];
+    for question in questions {
+        let mut replica = open();
+        [1, 2].into_iter().for_each(|from| replica.receive(envelope(from, [1, 1, 1], question(from))));
+        replica.receive(envelope(1, [1, 2, 1], Letter::Notice));
+        assert!(matches!(sent(&mut replica)[..], [(2, _)]));
+    }
+}
+
+#[test]
+fn a_leader_first_asks_a_restarted_follower_whether_it_has_the_whole_log() {
+    let mut replica = open();
+    replica.tick(0);
+    for grant in [MessageType::MsgRequestPreVoteResponse, MessageType::MsgRequestVoteResponse] {
+        replica.receive(envelope(1, [1, 1, 1], raft_letter(1, grant, 1)));
+        sent(&mut replica);
+    }
+    replica.receive(envelope(1, [1, 2, 1], raft_letter(1, MessageType::MsgHeartbeatResponse, 1)));
+    let [(1, Letter::Raft(append))] = &sent(&mut replica)[..] else { panic!("one append is due") };
+    assert_eq!(Message::parse_from_bytes(append).unwrap().index, replica.last().index);
+}

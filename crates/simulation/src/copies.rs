@@ -1,0 +1,98 @@
+//! Looks at the disks whenever the catalog takes bytes for durable.
+//!
+//! Every acknowledgement, complete checkpoint and visible epoch rests on that step, and comes after it. Waiting for a
+//! loss would not do: the storm spares all disks but one zone's, which two copies survive as well as three.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_catalog::extents::{Confirmed, ExtentId, ListCopies, Locate};
+use weir_runtime::faults::reached;
+use weir_simulator::{Machine, Simulation};
+use weir_store::{blocks, file_name};
+
+use crate::Cluster;
+
+/// What `docs/guarantees.md` promises. The catalog's own numbers would change along with its bugs.
+const PROMISED_COPIES: usize = 3;
+const COPIES_WITHOUT_A_THIRD: usize = 2;
+/// How long after a fault a writer may still be avoiding a store that failed it.
+const WARINESS: Duration = Duration::from_secs(20);
+
+/// Panics when bytes are confirmed that have been synced in too few zones.
+pub(crate) struct CopyCheck {
+    simulation: Simulation,
+    /// Each machine, with its zone.
+    machines: Vec<(Machine, usize)>,
+    /// Every voter applies a change, and again after a restart. Only the first time counts.
+    checked_bytes: RefCell<BTreeMap<ExtentId, u64>>,
+    /// From this time on, a third store is to be had.
+    third_from: Cell<Option<Duration>>,
+}
+
+impl CopyCheck {
+    pub(crate) fn start(simulation: &Simulation, cluster: &Cluster) -> Rc<CopyCheck> {
+        let machines = cluster.machines.iter().map(|machine| (machine.clone(), cluster.zone_of(machine))).collect();
+        let (checked_bytes, third_from) = Default::default();
+        let check = Rc::new(CopyCheck { simulation: simulation.clone(), machines, checked_bytes, third_from });
+        let weak = Rc::downgrade(&check);
+        simulation.on_fact(move |confirmed| weak.upgrade().iter().for_each(|check| check.check(confirmed)));
+        check
+    }
+
+    /// Says that from now on three zones work, or all of a smaller cluster.
+    pub(crate) fn expect_all_copies(&self) {
+        self.third_from.set(Some(self.simulation.elapsed() + WARINESS));
+    }
+
+    fn check(&self, Confirmed { span, copies }: &Confirmed) {
+        let mut checked_bytes = self.checked_bytes.borrow_mut();
+        let checked = checked_bytes.entry(span.extent).or_default();
+        if span.end() <= *checked {
+            return;
+        }
+        *checked = span.end();
+
+        // A disk that was lost since its sync has done its part.
+        let length = blocks::stored_bytes(span.blocks().end);
+        let has_synced = |machine: &Machine| {
+            let disk = machine.process("store").disk();
+            copies.iter().any(|copy| disk.most_ever_durable(&file_name(*copy)) >= length)
+        };
+        let zones = self.machines.iter().filter(|(machine, _)| has_synced(machine)).map(|(_, zone)| zone);
+        let synced = zones.collect::<BTreeSet<_>>().len();
+        assert!(
+            synced >= copies.len(),
+            "{span} count as durable with {} copies, but only {synced} are synced",
+            copies.len()
+        );
+
+        let has_third = self.third_from.get().is_some_and(|from| self.simulation.elapsed() >= from);
+        if has_third {
+            reached("three-copies-are-demanded");
+        }
+        let due = self.machines.len().min(if has_third { PROMISED_COPIES } else { COPIES_WITHOUT_A_THIRD });
+        assert!(synced >= due, "{span} count as durable with too few copies: {synced}, where {due} could be had");
+    }
+}
+
+/// Panics if a cluster that calls itself whole counts on a copy that has no file. No fault removes single files.
+pub(crate) async fn check_present(cluster: &Cluster) {
+    for machine in &cluster.machines {
+        let listed = cluster.query(ListCopies { machine: machine.name().to_owned() }).await;
+        let locate = || cluster.query(Locate(listed.iter().map(|(_, extent)| *extent).collect()));
+        let trusted = async || {
+            let written = locate().await.into_iter().flatten().filter(|location| location.sealed_bytes > Some(0));
+            let replicas = written.flat_map(|location| location.replicas);
+            BTreeSet::from_iter(replicas.filter(|it| it.machine == machine.name() && !it.is_doubtful).map(|it| it.copy))
+        };
+        let mut absent = trusted().await;
+        let files = machine.process("store").disk().files();
+        absent.retain(|copy| files.iter().all(|(name, _)| *name != file_name(*copy)));
+        // It may have been dropped and deleted meanwhile.
+        let absent = &absent & &trusted().await;
+        assert!(absent.is_empty(), "the cluster seems whole, but {} lacks {absent:?}", machine.name());
+    }
+}
