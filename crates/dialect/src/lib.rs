@@ -8,7 +8,6 @@ mod aggregate;
 mod binder;
 mod error;
 mod float;
-mod hidden_constants;
 mod integer;
 mod kernel;
 mod numeric;

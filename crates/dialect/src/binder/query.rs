@@ -22,6 +22,9 @@ use crate::resolve::common_type;
 use crate::typed::Typed;
 use crate::types::Type;
 
+/// More rows than any query gives, and few enough for DataFusion to add up and double.
+const ALL_ROWS: usize = 1 << 56;
+
 /// One query of a `WITH`.
 pub(super) struct CommonTable {
     pub name: String,
@@ -71,6 +74,8 @@ impl Binder<'_> {
             Body::Other(relation) => *relation,
         };
         if let (skip @ 1.., fetch) | (skip, fetch @ Some(_)) = query.limits {
+            // DataFusion may drop the sort below an OFFSET that has no LIMIT.
+            let fetch = fetch.or(Some(ALL_ROWS));
             relation.plan = LogicalPlanBuilder::from(relation.plan).limit(skip, fetch)?.build()?;
         }
         Ok(relation)
@@ -111,15 +116,13 @@ impl Binder<'_> {
     }
 
     fn row_count(&mut self, count: Option<&Expr>) -> Result<Option<usize>> {
-        /// More rows than any query gives, and few enough for DataFusion to add up and double.
-        const ALL: i64 = 1 << 56;
         let Some(count) = count else { return Ok(None) };
         let count = self.lone_constant(count)?;
         common_type([count.kind(), Some(Type::BigInt)].into_iter())?;
         let count = count.cast(Type::BigInt)?;
         count.check_constant()?;
         let negative = |_| SqlState::INVALID_LIMIT.error("LIMIT and OFFSET must not be negative");
-        count.value::<i64>().map(|count| usize::try_from(count.min(ALL)).map_err(negative)).transpose()
+        count.value::<i64>().map(|count| usize::try_from(count.min(ALL_ROWS as i64)).map_err(negative)).transpose()
     }
 
     fn with(&mut self, query: &ast::Query) -> Result<()> {

@@ -4,12 +4,13 @@
 
 use std::rc::Rc;
 
-use datafusion::logical_expr::{Expr as Planned, LogicalPlan, lit, scalar_subquery};
+use datafusion::logical_expr::{Expr as Planned, LogicalPlan, lit, scalar_subquery, try_cast};
 use datafusion::sql::sqlparser::ast::{self, Expr};
 
 use super::aggregate::AggregateCall;
 use super::condition::{Quantifier, equality, test};
 use super::dependent::Dependent;
+use super::plan::{named, projection};
 use super::query::{Body, OpenQuery};
 use super::select::Block;
 use super::shared::share;
@@ -55,7 +56,10 @@ impl Binder<'_> {
     /// The value of a subquery that stands alone. DataFusion runs it once, before the query.
     fn only_value(&mut self, relation: Relation) -> Result<Typed> {
         let Relation { plan, values, .. } = self.finish(relation)?;
-        Ok(Typed::new(scalar_subquery(plan.into()), only(values)?.data_type))
+        // It is NULL if there is no row, but DataFusion would believe a column that is never NULL.
+        let value = only(values)?;
+        let nullable = named(try_cast(value.expr.clone(), value.data_type.clone()), &value);
+        Ok(Typed::new(scalar_subquery(projection(plan, vec![nullable])?.into()), value.data_type))
     }
 
     /// `(SELECT sum(…) FROM … WHERE …)`, which has one row unless `HAVING` takes it away.

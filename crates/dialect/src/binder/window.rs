@@ -194,7 +194,7 @@ impl Binder<'_> {
         };
         refuse_if(is_backwards, "a frame that ends before it starts")?;
         if let Some(kind) = measured {
-            order[0].value = measure(order[0].value.clone(), kind)?;
+            order[0].value = measure(order[0].value.clone(), kind, matches!(end, Bound::Preceding(_)))?;
         }
         // Without an offset, a RANGE is the same as GROUPS, which needs no arithmetic.
         let units = if units == Rows {
@@ -283,11 +283,19 @@ fn constant_count(count: &Typed, least: i32, state: SqlState) -> Result<Typed> {
 }
 
 /// An integer as it is, and a time in microseconds.
-fn measure(value: Typed, kind: Type) -> Result<Typed> {
-    match kind {
+///
+/// The frame of a `NULL` includes all the other `NULL`s. If a frame `ends_early`, before its row, DataFusion does not wait
+/// for them. It would also reverse a frame to reuse a sort, but cannot see the order of a computed column.
+fn measure(value: Typed, kind: Type, ends_early: bool) -> Result<Typed> {
+    let value = match kind {
         Type::Date | Type::Timestamp | Type::TimestampTz => {
-            Ok(Typed::compute("micros", |time: Timestamp| Ok(time.0), vec![value.cast(Type::Timestamp)?]))
+            Typed::compute("micros", |time: Timestamp| Ok(time.0), vec![value.cast(Type::Timestamp)?])
         }
-        _ => value.cast(Type::BigInt),
-    }
+        _ => value.cast(Type::BigInt)?,
+    };
+    let check = |value: Option<i64>, ends_early: bool| {
+        refuse_if(ends_early && value.is_none(), "ordering by NULL, in a RANGE that ends with PRECEDING,")?;
+        Ok(value)
+    };
+    Ok(Typed::compute("measure", check, vec![value, Typed::constant(ends_early)]))
 }

@@ -4,5 +4,7 @@
 
 mod aggregates;
 mod expressions;
+mod grammar;
 mod pair;
+mod queries;
 mod values;

@@ -2,22 +2,35 @@
 //!
 //! Only its rules that move or drop work are admitted. Those that rewrite expressions follow its own semantics.
 
+mod conditions;
+mod opaque;
+
 use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::execution::SessionStateBuilder;
 use datafusion::logical_expr::utils::split_conjunction_owned;
-use datafusion::logical_expr::{BinaryExpr, Case, Expr, LogicalPlan, Operator, lit};
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, Join, LogicalPlan, Operator, lit};
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
+use datafusion::optimizer::eliminate_limit::EliminateLimit;
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
-use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::push_down_limit::PushDownLimit;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::combine_partial_final_agg::CombinePartialFinalAggregate;
+use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
+use datafusion::physical_optimizer::ensure_requirements::EnsureRequirements;
+use datafusion::physical_optimizer::join_selection::JoinSelection;
+use datafusion::physical_optimizer::limit_pushdown::LimitPushdown;
+use datafusion::physical_optimizer::output_requirements::OutputRequirements;
+use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
+use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
 use datafusion::prelude::SessionConfig;
 
-use crate::hidden_constants::Constants;
+use self::conditions::PushConditions;
+use self::opaque::HideFacts;
 
 /// A session that runs the plans of [`bind`](crate::bind) as they are meant.
 pub fn session(mut config: SessionConfig) -> SessionStateBuilder {
@@ -25,17 +38,43 @@ pub fn session(mut config: SessionConfig) -> SessionStateBuilder {
     options.optimizer.max_passes = 1;
     // The plan and its operators may differ on whether a column can be NULL.
     options.execution.skip_physical_aggregate_schema_check = true;
-    SessionStateBuilder::new().with_config(config).with_analyzer_rules(Vec::new()).with_optimizer_rules(vec![
+    options.optimizer.enable_dynamic_filter_pushdown = false;
+    SessionStateBuilder::new()
+        .with_config(config)
+        .with_analyzer_rules(Vec::new())
+        .with_optimizer_rules(logical_rules())
+        .with_physical_optimizer_rules(physical_rules())
+}
+
+fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
+    vec![
         Arc::new(ExtractEquijoinPredicate::new()),
         Arc::new(EliminateCrossJoin::new()),
+        // A sort that is to keep no rows would panic.
+        Arc::new(EliminateLimit::new()),
         Arc::new(PushDownLimit::new()),
-        Arc::new(Constants::Hide),
-        Arc::new(PushDownFilter::new()),
-        Arc::new(Constants::Reveal),
+        Arc::new(PushConditions),
         Arc::new(ExtractEquijoinPredicate::new()),
         Arc::new(OptimizeProjections::new()),
         Arc::new(GuardCalls),
-    ])
+    ]
+}
+
+/// Without the shortcuts: one answers `count(DISTINCT x)` of no rows from an estimate, and another takes memory for
+/// as many rows as a `LIMIT` allows.
+fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+    vec![
+        Arc::new(OutputRequirements::new_add_mode()),
+        Arc::new(JoinSelection::new()),
+        Arc::new(HideFacts),
+        Arc::new(EnsureRequirements::new()),
+        Arc::new(CombinePartialFinalAggregate::new()),
+        Arc::new(OutputRequirements::new_remove_mode()),
+        Arc::new(LimitPushdown::new()),
+        Arc::new(ProjectionPushdown::new()),
+        Arc::new(EnsureCooperative::new()),
+        Arc::new(SanityCheckPlan::new()),
+    ]
 }
 
 /// Lets `x <> 0 AND 1 / x > 2` skip the division where `x` is 0. DataFusion would evaluate both sides for all rows.
@@ -53,7 +92,11 @@ impl OptimizerRule for GuardCalls {
 
     fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         match plan {
-            LogicalPlan::Filter(_) => plan.map_expressions(|condition| Ok(Transformed::yes(guarded(condition)))),
+            // `IS TRUE` hides `x = 1` from DataFusion, which would leave out sorts by `x` that it later turns out to need.
+            LogicalPlan::Filter(_) => plan.map_expressions(|it| Ok(Transformed::yes(guarded(it).is_true()))),
+            LogicalPlan::Join(join) => {
+                Ok(Transformed::yes(LogicalPlan::Join(Join { filter: join.filter.map(guarded), ..join })))
+            }
             _ => Ok(Transformed::no(plan)),
         }
     }

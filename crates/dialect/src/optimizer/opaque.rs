@@ -1,0 +1,103 @@
+//! Keeps DataFusion from leaving out sorts that are needed.
+//!
+//! It knows that the keys of groups are unique, and so sorts by nothing after them. But it remembers them by position,
+//! and after a projection believes this of whichever column has taken their place. It also loses track of constant
+//! columns between choosing a sort and checking it. So neither fact may leave the operator that knows it.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, PlanProperties};
+
+type Plan = Arc<dyn ExecutionPlan>;
+
+#[derive(Debug)]
+pub(super) struct HideFacts;
+
+impl PhysicalOptimizerRule for HideFacts {
+    fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
+        let hide = |plan: Plan| {
+            Ok(if knows_facts(&plan)? { Transformed::yes(Opaque::wrap(plan)) } else { Transformed::no(plan) })
+        };
+        Ok(plan.transform_up(hide)?.data)
+    }
+
+    fn name(&self) -> &str {
+        "hide_facts"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+}
+
+fn knows_facts(plan: &Plan) -> Result<bool> {
+    if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
+        return Ok(*aggregate.mode() != AggregateMode::Partial);
+    }
+    let has_constants = plan.is::<ProjectionExec>() && !plan.equivalence_properties().constants().is_empty();
+    // The order of rows that are already sorted must stay known.
+    Ok(has_constants && !plan.exists(|below| Ok(below.is::<SortExec>()))?)
+}
+
+/// Passes its input's rows on, and tells only how they are partitioned.
+#[derive(Debug)]
+struct Opaque {
+    input: Plan,
+    properties: Arc<PlanProperties>,
+}
+
+impl Opaque {
+    fn wrap(input: Plan) -> Plan {
+        let properties = (**input.properties()).clone().with_eq_properties(EquivalenceProperties::new(input.schema()));
+        Arc::new(Opaque { input, properties: properties.into() })
+    }
+}
+
+impl ExecutionPlan for Opaque {
+    fn name(&self) -> &str {
+        "Opaque"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Plan> {
+        vec![&self.input]
+    }
+
+    fn benefits_from_input_partitioning(&self) -> Vec<bool> {
+        vec![false]
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
+        Ok(Opaque::wrap(children.remove(0)))
+    }
+
+    fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        self.input.execute(partition, context)
+    }
+}
+
+impl DisplayAs for Opaque {
+    fn fmt_as(&self, _: DisplayFormatType, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(self.name())
+    }
+}

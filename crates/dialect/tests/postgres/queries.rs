@@ -1,0 +1,81 @@
+//! Whole queries: written by hand, and drawn from grammars.
+
+use super::grammar::Grammar;
+use super::pair::{Pair, Tally, Verdict, random, rounds};
+
+/// Two small tables with repeats, `NULL`s and edge values, and one that is empty.
+fn pair_with_tables() -> Pair {
+    let pair = Pair::start();
+    pair.add_table(
+        "a",
+        "SELECT id::bigint, k::bigint, n::numeric(38, 2), f::float8, s, b, t::timestamptz FROM (VALUES
+            (1, 1, 1.5, '0', 'a', true, '2027-01-31 23:30'),
+            (2, 1, 1, '-0', 'b', false, '2027-02-28 00:00'),
+            (3, NULL, NULL, NULL, NULL, NULL, NULL),
+            (4, 0, -2.25, 'NaN', '', true, '2027-03-28 01:00'),
+            (5, 2, 10, '1.5', 'a', false, '2027-03-01 12:00:00.5'),
+            (6, -3, 0, '-Infinity', 'Abc', NULL, '2026-12-31 23:59:59.999999'),
+            (7, 1, 1.5, '1', 'a', true, '2027-10-31 00:30'),
+            (8, NULL, 2, '2.5', 'b', true, '2027-01-31 23:30'),
+            (10, 5, NULL, '1.5', NULL, false, '2028-02-29 06:00')
+        ) rows (id, k, n, f, s, b, t)",
+    );
+    pair.add_table(
+        "c",
+        "SELECT id::bigint, k::bigint, n::numeric(38, 4), s FROM (VALUES
+            (1, 1, 1.5, 'a'), (2, 1, 1, 'a'), (3, 2, 0.0001, 'b'), (4, NULL, NULL, 'b'), (5, 3, 2, NULL), (9, 0, 1.5, 'c')
+        ) rows (id, k, n, s)",
+    );
+    pair.add_table("e", "SELECT id, k, n, s FROM a WHERE false");
+    pair
+}
+
+#[test]
+fn traps_get_the_same_answer() {
+    let (pair, mut tally) = (pair_with_tables(), Tally::default());
+    for sql in std::fs::read_to_string(std::env::var("Q").unwrap_or("tests/postgres/traps.sql".into()))
+        .unwrap()
+        .lines()
+        .filter(|line| !line.is_empty() && !line.starts_with("--"))
+    {
+        let verdict = pair.compare(&if is_ordered(sql) { format!("{sql} -- ordered") } else { sql.into() });
+        let verdict = match (verdict, sql.ends_with("-- refused")) {
+            (Verdict::Refused(why), false) => Verdict::Failed(why),
+            (Verdict::Failed(why), true) => Verdict::Refused(why),
+            (verdict, _) => verdict,
+        };
+        if let Verdict::Failed(_) | Verdict::Wrong(_) = &verdict {
+            println!("@@ {sql} => {verdict:?}");
+        }
+        tally.note(sql, sql, verdict);
+    }
+    tally.finish();
+}
+
+/// Whether it has an `ORDER BY` outside all parentheses.
+fn is_ordered(sql: &str) -> bool {
+    sql.match_indices("ORDER BY").any(|(at, _)| sql[..at].matches('(').count() == sql[..at].matches(')').count())
+}
+
+#[test]
+fn drawn_queries_get_the_same_answer() {
+    compare_drawn(&pair_with_tables(), include_str!("queries.grammar"), 600, 7);
+}
+
+#[test]
+fn drawn_patterns_get_the_same_answer() {
+    compare_drawn(&Pair::start(), include_str!("patterns.grammar"), 3000, 9);
+}
+
+fn compare_drawn(pair: &Pair, grammar: &'static str, count: usize, most_depth: usize) {
+    let (grammar, mut random, mut tally) = (Grammar::parse(grammar), random(), Tally::default());
+    for round in 0..rounds(count) {
+        let sql = grammar.expand("query", most_depth - round % 3, &mut random);
+        let verdict = pair.compare(&sql);
+        if let Verdict::Failed(_) | Verdict::Wrong(_) | Verdict::Refused(_) = &verdict {
+            println!("@@ {sql} => {verdict:?}");
+        }
+        tally.note("drawn", &sql, verdict);
+    }
+    tally.finish();
+}
