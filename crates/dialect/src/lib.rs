@@ -1,6 +1,6 @@
 //! PostgreSQL's meaning of SQL, as DataFusion plans. A query gets PostgreSQL's answer or an error, never another answer.
 //!
-//! [`bind`] turns a parsed query into a plan, a [`session`] runs it, and [`to_text`] writes its results. The plan calls
+//! [`bind`] makes a plan of what [`parse`] has read, a [`session`] runs it, and [`to_text`] writes its results. The plan calls
 //! only what is in the table of [`Signatures`], each of which the tests compare with a real PostgreSQL. DataFusion scans,
 //! joins, groups and sorts; what a value means is decided here.
 
@@ -13,6 +13,7 @@ mod kernel;
 mod numeric;
 mod optimizer;
 mod order;
+mod parse;
 mod plain;
 mod resolve;
 mod signatures;
@@ -26,6 +27,7 @@ pub use self::error::{Result, SqlError, SqlState};
 pub use self::kernel::{Argument, Input, IntoKernel, Kernel, MAX_TEXT_BYTES, Output};
 pub use self::numeric::Numeric;
 pub use self::optimizer::session;
+pub use self::parse::parse;
 pub use self::signatures::{Coercion, Form, Signature, Signatures};
 pub use self::typed::{fold_constants, to_text};
 pub use self::types::{Date, Interval, Time, Timestamp, TimestampTz, Type};

@@ -11,7 +11,7 @@ use sqlparser::ast::{Expr, Statement};
 use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, Tokenizer};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 const FREE_STEPS: usize = 2000;
 const STEPS_PER_TOKEN: usize = 100;
@@ -26,7 +26,11 @@ const STEPS_PER_TOKEN: usize = 100;
 /// assert_eq!(weir_parser::parse(&dear), Err(ParserError::RecursionLimitExceeded));
 /// ```
 pub fn parse(text: &str) -> Result<Vec<Statement>, ParserError> {
-    let mut tokens = Tokenizer::new(&POSTGRES, text).tokenize_with_location()?;
+    parse_tokens(Tokenizer::new(&POSTGRES, text).tokenize_with_location()?)
+}
+
+/// The same, for a text that has already been split into tokens.
+pub fn parse_tokens(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>, ParserError> {
     // Each look ahead would walk over these again, however many there are.
     tokens.dedup_by(|next, first| matches!((&first.token, &next.token), (Token::Whitespace(_), Token::Whitespace(_))));
     let dialect = Metered { steps_left: Cell::new(FREE_STEPS + STEPS_PER_TOKEN * tokens.len()) };

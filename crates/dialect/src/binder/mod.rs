@@ -32,6 +32,7 @@ use datafusion::sql::sqlparser::ast;
 use self::aggregate::AggregateCall;
 use self::dependent::Dependent;
 use self::names::Scope;
+pub(crate) use self::precedence::takes_too_much;
 use self::query::CommonTable;
 use self::window::WindowCall;
 use crate::error::Result;

@@ -1,6 +1,7 @@
 //! Refuses an expression that the parser has grouped otherwise than PostgreSQL would.
 //!
 //! The parser reads `-2 ^ 2` as `-(2 ^ 2)`, and `a IS DISTINCT FROM b AND c` as `a IS DISTINCT FROM (b AND c)`.
+//! [`parse`](crate::parse) mends the common cases, and this checks all.
 
 use datafusion::sql::sqlparser::ast::{BinaryOperator, CastKind, Expr, UnaryOperator};
 
@@ -45,6 +46,12 @@ pub(super) fn check(expression: &Expr) -> Result<()> {
     }
     Err(SqlState::NOT_SUPPORTED
         .error(format!("add parentheses to show what is meant by: {:.200}", expression.to_string())))
+}
+
+/// Whether the outermost operator of its last operand should have been applied after its own.
+pub(crate) fn takes_too_much(expression: &Expr) -> bool {
+    let Some(Shape { precedence, right: Some(right), .. }) = shape(expression) else { return false };
+    shape(right).is_some_and(|it| it.precedence <= precedence)
 }
 
 fn shape(expression: &Expr) -> Option<Shape<'_>> {

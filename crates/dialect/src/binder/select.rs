@@ -38,7 +38,7 @@ pub(super) struct Block {
 impl Binder<'_> {
     pub(super) fn block(&mut self, select: &ast::Select, order: &[OrderByExpr]) -> Result<Block> {
         refuse_if(has_foreign_clause(select), "this form of SELECT")?;
-        refuse_if(select.projection.is_empty(), "a SELECT without columns")?;
+        refuse_if(select.projection.is_empty(), "a SELECT without columns (write SELECT 1)")?;
         let (input, scope) = self.sources(&select.from)?;
         self.within(scope, |binder| {
             binder.level.named_windows = select.named_window.clone();

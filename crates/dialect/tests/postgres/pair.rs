@@ -13,8 +13,6 @@ use datafusion::execution::SessionState;
 use datafusion::physical_plan::collect;
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::Statement;
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::Parser;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::runtime::Runtime;
@@ -90,7 +88,7 @@ impl Pair {
     }
 
     pub fn bind(&self, sql: &str) -> Result<Bound> {
-        let [Statement::Query(query)] = &Parser::parse_sql(&PostgreSqlDialect {}, sql)?[..] else {
+        let [Statement::Query(query)] = &weir_dialect::parse(sql)?[..] else {
             return Err(SqlState::NOT_SUPPORTED.error("not a query"));
         };
         weir_dialect::bind(query, &Context { tables: &self.tables, now: TimestampTz(0), facts: &[] })

@@ -33,20 +33,13 @@ fn pair_with_tables() -> Pair {
 #[test]
 fn traps_get_the_same_answer() {
     let (pair, mut tally) = (pair_with_tables(), Tally::default());
-    for sql in std::fs::read_to_string(std::env::var("Q").unwrap_or("tests/postgres/traps.sql".into()))
-        .unwrap()
-        .lines()
-        .filter(|line| !line.is_empty() && !line.starts_with("--"))
-    {
+    for sql in include_str!("traps.sql").lines().filter(|line| !line.is_empty() && !line.starts_with("--")) {
         let verdict = pair.compare(&if is_ordered(sql) { format!("{sql} -- ordered") } else { sql.into() });
         let verdict = match (verdict, sql.ends_with("-- refused")) {
             (Verdict::Refused(why), false) => Verdict::Failed(why),
             (Verdict::Failed(why), true) => Verdict::Refused(why),
             (verdict, _) => verdict,
         };
-        if let Verdict::Failed(_) | Verdict::Wrong(_) = &verdict {
-            println!("@@ {sql} => {verdict:?}");
-        }
         tally.note(sql, sql, verdict);
     }
     tally.finish();
@@ -59,7 +52,12 @@ fn is_ordered(sql: &str) -> bool {
 
 #[test]
 fn drawn_queries_get_the_same_answer() {
-    compare_drawn(&pair_with_tables(), include_str!("queries.grammar"), 600, 7);
+    compare_drawn(&pair_with_tables(), include_str!("queries.grammar"), 1000, 7);
+}
+
+#[test]
+fn drawn_operators_bind_as_they_do_in_postgresql() {
+    compare_drawn(&Pair::start(), include_str!("operators.grammar"), 2000, 6);
 }
 
 #[test]
@@ -71,11 +69,7 @@ fn compare_drawn(pair: &Pair, grammar: &'static str, count: usize, most_depth: u
     let (grammar, mut random, mut tally) = (Grammar::parse(grammar), random(), Tally::default());
     for round in 0..rounds(count) {
         let sql = grammar.expand("query", most_depth - round % 3, &mut random);
-        let verdict = pair.compare(&sql);
-        if let Verdict::Failed(_) | Verdict::Wrong(_) | Verdict::Refused(_) = &verdict {
-            println!("@@ {sql} => {verdict:?}");
-        }
-        tally.note("drawn", &sql, verdict);
+        tally.note("drawn", &sql, pair.compare(&sql));
     }
     tally.finish();
 }

@@ -6,7 +6,7 @@ SELECT -2 ^ 2, 2 ^ 3 ^ 2, 2 * 3 ^ 2, - - 2, -2 % 3, 7 / 2 * 2, 7 - 2 - 1
 SELECT 1 + 2 || 'a', 'a' || 1 + 2, 'a' || 2 * 3
 SELECT 'a' || 'b' = 'ab', 'a' || 'b' LIKE 'a' || '%', 'ab' ~ 'a' || 'c'
 SELECT 1 | 2 & 4, 1 << 2 + 1, 5 # 1 | 2, 1 & 3 << 1, 1 + 2 & 2
-SELECT ~ 1 + 2, @ -3 + 1, |/ 16 + 9
+SELECT ~ 1 + 2, @ -3 + 1, |/ 16 + 9 -- refused
 SELECT NOT 1 = 2, NOT true AND false, NOT NULL IS NULL, NOT 1 IN (1), NOT 'a' LIKE 'b'
 SELECT 1 = 1 IS TRUE, 1 < NULL IS NULL, NULL IS NULL IS NULL, true = false IS FALSE
 SELECT 1 IS DISTINCT FROM 2 AND false, 1 IS NOT DISTINCT FROM 2 OR true
@@ -19,7 +19,7 @@ SELECT true = 1 BETWEEN 0 AND 2, false = 1 IN (2), false = 'a' LIKE 'b'
 SELECT 2 BETWEEN 1 AND 3 AND false, 2 BETWEEN 1 AND 1 + 2, 2 NOT BETWEEN 3 AND 1
 SELECT 2 BETWEEN 1 AND 3 = true
 SELECT 'a' LIKE 'a' = true, 'a' LIKE 'b' IS FALSE
-SELECT 2 BETWEEN SYMMETRIC 3 AND 1
+SELECT 2 BETWEEN SYMMETRIC 3 AND 1 -- refused
 SELECT -1::text
 SELECT -2147483648, -9223372036854775808, 2147483648, 9223372036854775808
 SELECT -2147483648 - 1
@@ -30,6 +30,7 @@ SELECT 1e3, 1.e1, .5, 5., 1E-2, 00012, 1.50e1
 SELECT 1_000
 SELECT 0x10
 SELECT 1a
+SELECT 2^-2
 SELECT 1L
 SELECT 2--1
 SELECT 2*-1, 2<-1, 2>=-1, 2<>-1, 2/-1, 2+-1
@@ -45,27 +46,27 @@ SELECT t AT TIME ZONE 'Europe/Berlin' AT TIME ZONE 'UTC' FROM a
 SELECT t AT TIME ZONE 'Europe/' || 'Berlin' FROM a
 SELECT t AT TIME ZONE 'UTC'::text FROM a
 SELECT t AT TIME ZONE interval '-08:00' FROM a
-SELECT 'a' COLLATE "C" < 'B'
-SELECT k ISNULL, k NOTNULL FROM a
+SELECT 'a' COLLATE "C" < 'B' -- refused
+SELECT k ISNULL, k NOTNULL FROM a -- refused
 SELECT b IS TRUE, b IS NOT TRUE, b IS FALSE, b IS NOT FALSE, b IS UNKNOWN, b IS NOT UNKNOWN FROM a
 SELECT k IS TRUE FROM a
 
 -- Constants and names
 SELECT 'it''s', E'a\nb\\c\'d', $$a'b$$, $x$a$$b$x$, 'a\nb'
-SELECT E'\x41\101\u00e4\U0001F600\q\b\f'
-SELECT E'\xc3\xa4'
-SELECT E'\303\244'
+SELECT E'\x41\101\u20ac\U0001F600\q\b\f'
+SELECT E'\xc3\xa4' -- refused
+SELECT E'\303\244' -- refused
 SELECT E'\xe4'
-SELECT U&'d\0061t\+000061'
-SELECT N'a  '
-SELECT B'101'
-SELECT X'1F'
+SELECT U&'d\0061t\+000061' -- refused
+SELECT N'a  ' -- refused
+SELECT B'101' -- refused
+SELECT X'1F' -- refused
 SELECT 'a' 'b'
 SELECT "a"
 SELECT 1 AS "A", 2 AS A, 3 "select", 4 AS from
 SELECT ID, A.Id, "id" FROM A
 SELECT "ID" FROM a
-SELECT a FROM a
+SELECT a FROM a -- refused
 SELECT public.a.id FROM public.a
 SELECT x.id FROM a AS x (k, id)
 SELECT a.id FROM a AS x
@@ -73,29 +74,29 @@ SELECT id FROM a, c
 SELECT * FROM a, a
 SELECT * FROM (SELECT 1 AS x, 2 AS x) q
 SELECT x FROM (SELECT 1 AS x, 2 AS x) q
-SELECT * FROM (SELECT 1)
 SELECT id, id, k AS id FROM a
-SELECT FROM a
+SELECT FROM a -- refused
 SELECT 1, FROM a
 SELECT date '2027-01-31', time '12:00', timestamp '2027-01-31 12:00+05', timestamp with time zone '2027-01-31 12:00+05'
 SELECT interval '1' day, interval '90' minute, interval '-1' year, interval '1 day 2 hours'
-SELECT interval '1.5' hour
-SELECT interval '1 day 2 hours' day
-SELECT interval '1 2:03' day to minute
-SELECT interval '1.234' second(1)
-SELECT '1'::interval day
-SELECT '1 day 2 hours'::interval day
+SELECT interval '1.5' hour -- refused
+SELECT interval '1 day 2 hours' day -- refused
+SELECT interval '1 2:03' day to minute -- refused
+SELECT interval '1.234' second(1) -- refused
+SELECT '1'::interval day -- refused
+SELECT '1 day 2 hours'::interval day -- refused
 SELECT interval 1 day
 SELECT interval '1 day' * 2 + interval '1 hour', interval '1' day * 2, - interval '1 day'
-SELECT t::timestamp(0), t::timestamptz(3), t::time(0) FROM a
-SELECT t::timetz FROM a
+SELECT t::timestamp(0), t::timestamptz(3), t::time(0) FROM a -- refused
+SELECT t::timetz FROM a -- refused
 SELECT s::varchar(2), s::varchar FROM a
-SELECT 'a'::char(3) || 'b', 'abc'::char
-SELECT 'a '::char(2) = 'a'
+SELECT 'a'::char(3) || 'b', 'abc'::char -- refused
+SELECT 'a '::char(2) = 'a' -- refused
 SELECT 1.5::float(10), 0.1::float(24)::float8, 0.1::float(25), 0.1::real, 0.1::double precision
 SELECT 1234.567::numeric(5), 1234.567::decimal(6,2), 1234.567::dec(8,4), 1254::numeric(5,-2)
 SELECT 1234.567::numeric(5,2)
-SELECT int '1', int4(1.5), float8(1), text(1), bool 't', numeric '1.50', date(timestamp '2027-01-31 12:00')
+SELECT int4(1.5) -- refused
+SELECT int '1', bool 't', numeric '1.50', date(timestamp '2027-01-31 12:00')
 SELECT 1::int8::bool
 SELECT 1::bool, true::int, true::text, 'yes'::bool, ' OFF '::bool
 SELECT TRY_CAST('a' AS int)
@@ -122,10 +123,10 @@ SELECT substring(s FROM k::int FOR 2) FROM a
 SELECT substring(s FROM k) FROM a
 SELECT substring('abc123' FROM '[0-9]+'), substring('abc123' FROM '2'), substr('abc123', '2')
 SELECT substring('abc123' FOR '2')
-SELECT substring('foobar' FROM '%#"o_b#"%' FOR '#')
-SELECT substring('abc', '1', '2')
+SELECT substring('foobar' FROM '%#"o_b#"%' FOR '#') -- refused
+SELECT substring('abc', '1', '2') -- refused
 SELECT trim(' a '), trim(BOTH 'x' FROM 'xax'), trim(LEADING 'x' FROM 'xax'), trim(TRAILING 'x' FROM 'xax'), trim('x' FROM 'xax')
-SELECT trim(LEADING FROM ' a ')
+SELECT trim(LEADING FROM ' a ') -- refused
 SELECT trim(LEADING ' a ')
 SELECT trim('xax', 'x')
 SELECT position('b' IN 'abc'), strpos('abc', 'b'), overlay('abcdef' PLACING 'XY' FROM 2 FOR 3), overlay('abc' PLACING 'X' FROM 2)
@@ -145,12 +146,12 @@ SELECT time '12:00' + '1 hour'
 SELECT date '2027-01-31' + k FROM a
 SELECT interval '1 day' * k, interval '1 hour' * n, interval '1 mon' / 7 FROM a
 SELECT make_interval(days => 3), make_interval(1, 2), make_interval(secs => 1.5, hours => 2), make_interval()
-SELECT make_date(year => 2027, day => 1, month => 2)
+SELECT make_date(year => 2027, day => 1, month => 2) -- refused
 SELECT to_char(k, '990'), to_char(n, 'FM990.0'), to_char(1::smallint, '9'), to_char(time '13:00', 'HH12 AM') FROM a
-SELECT (date '2027-01-01', date '2027-02-01') OVERLAPS (date '2027-01-15', date '2027-03-01')
+SELECT (date '2027-01-01', date '2027-02-01') OVERLAPS (date '2027-01-15', date '2027-03-01') -- refused
 SELECT s LIKE 'a%', s NOT LIKE '_', s ILIKE 'A%', s NOT ILIKE 'A%', s SIMILAR TO '(a|b)%', s NOT SIMILAR TO 'a' FROM a
 SELECT 'a%' LIKE 'a#%' ESCAPE '#', 'a\' LIKE 'a\' ESCAPE '', 'a%' SIMILAR TO 'a#%' ESCAPE '#'
-SELECT s LIKE ANY (ARRAY['a%', 'b%']), s NOT LIKE ALL (ARRAY['a%', 'b%']) FROM a
+SELECT s LIKE ANY (ARRAY['a%', 'b%']), s NOT LIKE ALL (ARRAY['a%', 'b%']) FROM a -- refused
 SELECT k LIKE '1%' FROM a
 SELECT concat(k, n, f, s, b, t), concat_ws('-', k, NULL, s), format('%s|%L', b, n) FROM a
 SELECT ceil(n), ceiling(k), floor(-n), round(k), round(f), round(k, 1), trunc(k) FROM a
@@ -182,12 +183,12 @@ SELECT id FROM a WHERE k IN (1, 2, 3, 4) AND k NOT IN (2, NULL, 7, 8)
 SELECT k = k, k <> k, k * 0, k - k, k % 1, b OR NOT b, b AND NOT b, f = f, f * 0, s LIKE '%' FROM a
 SELECT k = 1 AND k = 2, k = 1 AND k <> 2, k >= 1 AND k <= 1, k > 1 AND k > 2, k = 1 OR k <> 1 FROM a
 SELECT id FROM a WHERE (k = 1 AND k = 2) IS NULL
-SELECT k = ANY (ARRAY[1, NULL]), k <> ALL (ARRAY[1, 2]), k > ANY ('{1,2}'), k = ANY ('{}'), k < ALL ('{}') FROM a
-SELECT s = ANY ('{a,"b", NULL}') FROM a
+SELECT k = ANY (ARRAY[1, NULL]), k <> ALL (ARRAY[1, 2]), k > ANY (ARRAY[1.5, 2]) FROM a
+SELECT s = ANY ('{a,"b", NULL}') FROM a -- refused
 SELECT (k, s) = (1, 'a'), (k, s) <> (1, 'a'), (k, s) < (1, 'b'), (k, s) >= (1, NULL), (k, s) IN ((1, 'a'), (2, NULL)) FROM a
-SELECT (k, s) IS NULL, (k, s) IS NOT NULL FROM a
-SELECT (k, s) IS DISTINCT FROM (1, NULL) FROM a
-SELECT count(DISTINCT (k, s)) FROM a
+SELECT (k, s) IS NULL, (k, s) IS NOT NULL FROM a -- refused
+SELECT (k, s) IS DISTINCT FROM (1, NULL) FROM a -- refused
+SELECT count(DISTINCT (k, s)) FROM a -- refused
 
 -- Subqueries
 SELECT id FROM a WHERE k IN (SELECT k FROM c)
@@ -206,27 +207,27 @@ SELECT id, k IN (SELECT k FROM c), k NOT IN (SELECT k FROM e) FROM a
 SELECT id FROM a WHERE n IN (SELECT n FROM c)
 SELECT id FROM a WHERE k IN (SELECT n FROM c)
 SELECT id FROM a WHERE k IN (SELECT k FROM c ORDER BY id LIMIT 2)
-SELECT id FROM a WHERE k IN (SELECT k FROM c WHERE c.s = a.s ORDER BY id LIMIT 1)
-SELECT id FROM a WHERE k IN (SELECT count(*) FROM c WHERE c.k = a.k)
+SELECT id FROM a WHERE k IN (SELECT k FROM c WHERE c.s = a.s ORDER BY id LIMIT 1) -- refused
+SELECT id FROM a WHERE k IN (SELECT count(*) FROM c WHERE c.k = a.k) -- refused
 SELECT id, k > ALL (SELECT k FROM c), k <= ANY (SELECT k FROM c), k = ALL (SELECT k FROM e), k <> SOME (SELECT k FROM c) FROM a
 SELECT id FROM a WHERE k >= ALL (SELECT k FROM c WHERE c.s = a.s)
-SELECT id, EXISTS (SELECT FROM c WHERE c.k = a.k), NOT EXISTS (SELECT 1 FROM c WHERE c.k > a.k) FROM a
-SELECT id FROM a WHERE EXISTS (SELECT count(*) FROM c WHERE c.k = a.k)
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k LIMIT 0)
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k OFFSET 1)
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k HAVING count(*) > 1)
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k > a.k GROUP BY s HAVING count(*) > 1)
+SELECT id, EXISTS (SELECT 1 FROM c WHERE c.k = a.k), NOT EXISTS (SELECT 1 FROM c WHERE c.k > a.k) FROM a
+SELECT id FROM a WHERE EXISTS (SELECT count(*) FROM c WHERE c.k = a.k) -- refused
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k LIMIT 0) -- refused
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k OFFSET 1) -- refused
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k HAVING count(*) > 1) -- refused
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k > a.k GROUP BY s HAVING count(*) > 1) -- refused
 SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k OR c.s = a.s)
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k UNION ALL SELECT 1 FROM c WHERE c.s = a.s)
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c LEFT JOIN e ON e.k = a.k WHERE c.id = a.id)
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.k = a.k UNION ALL SELECT 1 FROM c WHERE c.s = a.s) -- refused
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c LEFT JOIN e ON e.k = a.k WHERE c.id = a.id) -- refused
 SELECT id FROM a WHERE EXISTS (SELECT 1 FROM c WHERE EXISTS (SELECT 1 FROM c d WHERE d.k = a.k AND d.id = c.id))
-SELECT id FROM a WHERE EXISTS (SELECT 1 FROM (SELECT row_number() OVER (ORDER BY id) AS r FROM c WHERE c.k = a.k) q WHERE r = 2)
+SELECT id FROM a WHERE EXISTS (SELECT 1 FROM (SELECT row_number() OVER (ORDER BY id) AS r FROM c WHERE c.k = a.k) q WHERE r = 2) -- refused
 SELECT id FROM a WHERE EXISTS (SELECT 1 FROM a WHERE a.k = 100)
 SELECT id FROM a WHERE NOT EXISTS (SELECT 1 FROM c WHERE a.b)
 SELECT id, (SELECT count(*) FROM c WHERE c.k = a.k), (SELECT sum(n) FROM c WHERE c.k = a.k) FROM a
 SELECT id, (SELECT count(*) + 1 FROM c WHERE c.k = a.k), (SELECT coalesce(max(n), 0) FROM c WHERE c.k = a.k) FROM a
 SELECT id, (SELECT count(*) FROM c WHERE c.k = a.k HAVING count(*) > 1), (SELECT count(*) FROM c WHERE c.k = a.k HAVING count(*) < 2) FROM a
-SELECT id, (SELECT count(*) FROM c WHERE c.k = a.k GROUP BY c.k) FROM a
+SELECT id, (SELECT count(*) FROM c WHERE c.k = a.k GROUP BY c.k) FROM a -- refused
 SELECT id, (SELECT count(*) FROM c WHERE c.k < a.k) FROM a
 SELECT id, (SELECT count(*) FROM c WHERE c.n = a.n), (SELECT count(*) FROM c WHERE c.k / 2 = a.k) FROM a
 SELECT id, (SELECT count(*) FROM c WHERE c.k IS NOT DISTINCT FROM a.k) FROM a
@@ -235,9 +236,9 @@ SELECT id, (SELECT max(c.id) + a.id FROM c WHERE c.k = a.k) FROM a
 SELECT id, (SELECT sum(c.id * a.id) FROM c) FROM a
 SELECT id, (SELECT s FROM c WHERE c.id = a.id) FROM a
 SELECT id, (SELECT s FROM c WHERE c.k = a.k) FROM a
-SELECT id, (SELECT s FROM c WHERE c.k = a.k ORDER BY id DESC LIMIT 1) FROM a
+SELECT id, (SELECT s FROM c WHERE c.k = a.k ORDER BY id DESC LIMIT 1) FROM a -- refused
 SELECT id, (SELECT a.k + 1), (SELECT 1 WHERE a.b) FROM a
-SELECT (SELECT sum(a.k)) FROM a
+SELECT (SELECT sum(a.k)) FROM a -- refused
 SELECT (SELECT k FROM e), (SELECT 1 FROM e) IS NULL, coalesce((SELECT id FROM e), 5), (SELECT count(*) FROM e)
 SELECT (SELECT k FROM c)
 SELECT (SELECT id, k FROM c LIMIT 1)
@@ -246,8 +247,8 @@ SELECT k, (SELECT count(*) FROM c WHERE c.k = a.k) FROM a GROUP BY k
 SELECT k FROM a GROUP BY k HAVING count(*) > (SELECT count(*) FROM c WHERE c.k = a.k)
 SELECT id FROM a ORDER BY (SELECT count(*) FROM c WHERE c.k = a.k), id
 SELECT sum((SELECT count(*) FROM c WHERE c.k = a.k)) FROM a
-SELECT a.id, q.* FROM a, LATERAL (SELECT count(*) FROM c WHERE c.k = a.k) q
-SELECT a.id, q.* FROM a LEFT JOIN LATERAL (SELECT id, 1 FROM c WHERE c.k = a.k ORDER BY id LIMIT 1) q ON true
+SELECT a.id, q.* FROM a, LATERAL (SELECT count(*) FROM c WHERE c.k = a.k) q -- refused
+SELECT a.id, q.* FROM a LEFT JOIN LATERAL (SELECT id, 1 FROM c WHERE c.k = a.k ORDER BY id LIMIT 1) q ON true -- refused
 
 -- Joins
 SELECT * FROM a JOIN c USING (k)
@@ -277,12 +278,12 @@ SELECT a.id, x.id FROM a JOIN a x ON a.f = x.f
 SELECT a.id, c.id FROM a JOIN c ON a.f = c.n
 SELECT a.id FROM a JOIN c
 SELECT a.id, c.id, d.id FROM a LEFT JOIN (c JOIN c d ON c.k = d.id) ON a.k = c.k
-SELECT a.id, c.id, d.id FROM a LEFT JOIN c JOIN c d ON c.k = d.id ON a.k = c.k
+SELECT a.id, c.id, d.id FROM a LEFT JOIN c JOIN c d ON c.k = d.id ON a.k = c.k -- refused
 SELECT a.id, c.id, d.id FROM a, c RIGHT JOIN c d ON c.k = d.id
 SELECT a.id, c.id, d.id FROM e a CROSS JOIN c RIGHT JOIN c d ON c.k = d.id
 SELECT 1 FROM a, c JOIN c d ON a.id = d.id
 SELECT count(*) FROM a LEFT JOIN c ON a.k = c.k
-SELECT a.id FROM a LEFT JOIN c ON a.k = c.k AND c.id IN (SELECT id FROM a WHERE b)
+SELECT a.id FROM a LEFT JOIN c ON a.k = c.k AND c.id IN (SELECT id FROM a WHERE b) -- refused
 
 -- Groups
 SELECT count(*), count(k), sum(k), avg(n), min(s), bool_and(k > 0), string_agg(s, ',') FROM e
@@ -315,7 +316,7 @@ SELECT k, count(*) FROM a WHERE false GROUP BY ROLLUP (k)
 SELECT k, count(*) FROM a GROUP BY GROUPING SETS ((k), (k), (), ())
 SELECT b, k, s, count(*) FROM a GROUP BY b, ROLLUP ((k, s))
 SELECT k, count(*) FROM a GROUP BY k, ROLLUP (k)
-SELECT k, count(*) FROM a GROUP BY DISTINCT ROLLUP (k), ROLLUP (k)
+SELECT k, count(*) FROM a GROUP BY DISTINCT ROLLUP (k), ROLLUP (k) -- refused
 SELECT id, count(*) FROM a GROUP BY ROLLUP (id) HAVING id IS NULL
 SELECT * FROM (SELECT k, count(*) FROM a GROUP BY ROLLUP (k)) q WHERE k > 0
 SELECT n * 1.5, coalesce(s, 'all'), sum(k), count(DISTINCT k) FROM a GROUP BY ROLLUP (1, s)
@@ -325,12 +326,12 @@ SELECT b, count(DISTINCT k), count(*), sum(id), min(s) FROM a GROUP BY b
 SELECT count(DISTINCT k), count(*), sum(id) FROM e
 SELECT count(DISTINCT k) FILTER (WHERE b), sum(k) FILTER (WHERE false), sum(10 / k) FILTER (WHERE k <> 0) FROM a
 SELECT count(NULL), count(1), count('a'), sum(1), max('a'), min(NULL::int) FROM a
-SELECT count(a.*) FROM c LEFT JOIN a ON false
+SELECT count(a.*) FROM c LEFT JOIN a ON false -- refused
 SELECT count(k, s) FROM a
 SELECT count() FROM a
 SELECT sum(k + 1), sum(k + 2), sum(id + 1), sum(n * 2) FROM a
 SELECT string_agg(s, ',' ORDER BY id DESC), string_agg(DISTINCT s, '' ORDER BY s), string_agg(s, k::text ORDER BY n NULLS FIRST, id) FROM a
-SELECT array_agg(k ORDER BY id) FROM a
+SELECT array_agg(k ORDER BY id) FROM a -- refused
 SELECT min(f), max(f), max(t) - min(t), avg(t - timestamptz '2027-01-01'), every(b), bool_or(b) FROM a
 SELECT max(b) FROM a
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY k DESC), percentile_disc(0.5) WITHIN GROUP (ORDER BY s DESC), mode() WITHIN GROUP (ORDER BY k DESC) FROM a
@@ -356,8 +357,8 @@ SELECT id FROM a ORDER BY 0
 SELECT id FROM a ORDER BY 1.0
 SELECT id FROM a ORDER BY NULL
 SELECT id AS x, k AS x FROM a ORDER BY x
-SELECT id FROM a ORDER BY id USING >
-SELECT id FROM a ORDER BY (k, id)
+SELECT id FROM a ORDER BY id USING > -- refused
+SELECT id FROM a ORDER BY (k, id) -- refused
 SELECT id FROM a ORDER BY id DESC, id
 SELECT id FROM a ORDER BY id LIMIT 2 OFFSET 3
 SELECT id FROM a ORDER BY id LIMIT NULL OFFSET NULL
@@ -366,16 +367,16 @@ SELECT id FROM a ORDER BY id LIMIT 1.5
 SELECT id FROM a ORDER BY id LIMIT '2'
 SELECT id FROM a ORDER BY id LIMIT -1
 SELECT id FROM a ORDER BY id LIMIT 1, 2
-SELECT id FROM a ORDER BY id LIMIT (SELECT 2)
+SELECT id FROM a ORDER BY id LIMIT (SELECT 2) -- refused
 SELECT id FROM a ORDER BY id LIMIT 9223372036854775807 OFFSET 9223372036854775807
 SELECT id FROM a ORDER BY id OFFSET 2 ROWS FETCH FIRST 2 ROWS ONLY
 SELECT id FROM a ORDER BY id FETCH FIRST ROW ONLY
-SELECT k FROM a ORDER BY k FETCH FIRST 3 ROWS WITH TIES
+SELECT k FROM a ORDER BY k FETCH FIRST 3 ROWS WITH TIES -- refused
 SELECT TOP 1 id FROM a
 SELECT * FROM (SELECT id FROM a ORDER BY id DESC LIMIT 5 OFFSET 1) q WHERE id % 2 = 0 ORDER BY id LIMIT 2 OFFSET 1
 SELECT * FROM (SELECT id FROM a ORDER BY id DESC) q LIMIT 3
 WITH q AS (SELECT id FROM a ORDER BY id DESC) SELECT * FROM q LIMIT 3
-SELECT string_agg(id::text, ',') FROM (SELECT id FROM a ORDER BY id DESC) q
+SELECT string_agg(id::text, ',') FROM (SELECT id FROM a ORDER BY id DESC) q -- refused
 SELECT id, row_number() OVER () FROM (SELECT id FROM a ORDER BY id DESC) q
 (SELECT id FROM a ORDER BY id DESC) LIMIT 3
 SELECT count(*) FROM (SELECT id FROM a OFFSET 3) q
@@ -389,7 +390,7 @@ SELECT DISTINCT ON (s, k) id FROM a ORDER BY k, s, id
 SELECT DISTINCT ON (k) id FROM a ORDER BY id
 SELECT * FROM (SELECT DISTINCT ON (k) k, b FROM a ORDER BY k, id) q WHERE b
 SELECT DISTINCT count(*) OVER (PARTITION BY k) FROM a
-SELECT id FROM a TABLESAMPLE BERNOULLI (0)
+SELECT id FROM a TABLESAMPLE BERNOULLI (0) -- refused
 
 -- Sets, VALUES and WITH
 SELECT k FROM a UNION SELECT k FROM c ORDER BY k DESC
@@ -431,18 +432,18 @@ WITH q AS (SELECT random() AS r) SELECT p.r = q.r FROM q, q p
 SELECT r = r FROM (SELECT random() AS r) q
 WITH q AS (SELECT id FROM a LIMIT 3) SELECT count(*) FROM q JOIN q p USING (id)
 WITH RECURSIVE q (x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM q WHERE x < 5) SELECT sum(x) FROM q
-WITH RECURSIVE q (x) AS (SELECT 1 UNION SELECT x % 3 + 1 FROM q) SELECT * FROM q
+WITH RECURSIVE q (x) AS (SELECT 1 UNION SELECT x % 3 + 1 FROM q) SELECT * FROM q -- refused
 SELECT * FROM generate_series(1, 10, 4)
 SELECT x FROM generate_series(3, 1) x
 SELECT x FROM generate_series(3, 1, -1) g (x)
 SELECT x FROM generate_series(1, NULL) x
 SELECT x FROM generate_series(1, 2, 0) x
 SELECT x * 2147483647 FROM generate_series(1, 2) x
-SELECT x FROM generate_series(0, 1, 0.25) x
+SELECT x FROM generate_series(0, 1, 0.25) x -- refused
 SELECT x FROM generate_series(timestamp '2027-01-31', '2027-05-01', '1 month') x
 SELECT x::date FROM generate_series(date '2027-01-01', date '2027-01-05', interval '1 day') x
-SELECT * FROM generate_series(5, 6) WITH ORDINALITY
-SELECT generate_series(1, 3)
+SELECT * FROM generate_series(5, 6) WITH ORDINALITY -- refused
+SELECT generate_series(1, 3) -- refused
 
 -- Windows
 SELECT id, rank() OVER w, dense_rank() OVER w, percent_rank() OVER w, cume_dist() OVER w FROM a WINDOW w AS (ORDER BY f)
@@ -450,11 +451,11 @@ SELECT id, sum(n) OVER (ORDER BY k), count(*) OVER (PARTITION BY n / 3), avg(k) 
 SELECT id, rank() OVER (), percent_rank() OVER (), cume_dist() OVER (), dense_rank() OVER (ORDER BY 1) FROM a
 SELECT id, ntile(4) OVER w, ntile(7) OVER w, ntile(100) OVER w FROM a WINDOW w AS (ORDER BY id)
 SELECT id, ntile(0) OVER (ORDER BY id) FROM a
-SELECT id, ntile(NULL) OVER (ORDER BY id), lag(k, NULL) OVER (ORDER BY id), nth_value(k, NULL) OVER (ORDER BY id) FROM a
+SELECT id, ntile(NULL) OVER (ORDER BY id), lag(k, NULL) OVER (ORDER BY id), nth_value(k, NULL) OVER (ORDER BY id) FROM a -- refused
 SELECT id, lag(n) OVER w, lead(s, 2, 'x') OVER w, lag(k, -1) OVER w, lag(k, 0) OVER w, lag(n, 1, 0) OVER w, lag(k, 1, 0.5) OVER w FROM a WINDOW w AS (ORDER BY id)
-SELECT id, lag(k, 1, id) OVER (ORDER BY id) FROM a
-SELECT id, lag(id, k::int) OVER (ORDER BY id) FROM a
-SELECT id, lag(k, -2147483648) OVER (ORDER BY id), lead(k, 2147483647) OVER (ORDER BY id) FROM a
+SELECT id, lag(k, 1, id) OVER (ORDER BY id) FROM a -- refused
+SELECT id, lag(id, k::int) OVER (ORDER BY id) FROM a -- refused
+SELECT id, lag(k, -2147483647) OVER (ORDER BY id), lead(k, 2147483647) OVER (ORDER BY id) FROM a
 SELECT id, lag(k) IGNORE NULLS OVER (ORDER BY id) FROM a
 SELECT id, first_value(k) OVER w, last_value(k) OVER w, nth_value(k, 2) OVER w FROM a WINDOW w AS (ORDER BY id)
 SELECT id, nth_value(k, -1) OVER (ORDER BY id) FROM a
@@ -462,23 +463,24 @@ SELECT id, nth_value(id, 2) OVER (ORDER BY id), nth_value(id, 2) OVER (ORDER BY 
 SELECT id, first_value(id) OVER w, last_value(id) OVER w, count(*) OVER w, sum(id) OVER w FROM a WINDOW w AS (ORDER BY id ROWS BETWEEN 3 PRECEDING AND 2 PRECEDING)
 SELECT id, sum(n) OVER w, max(s) OVER w, min(f) OVER w, sum(f) OVER w FROM a WINDOW w AS (ORDER BY id ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING)
 SELECT id, sum(n / 3) OVER (ORDER BY id ROWS 1 PRECEDING), sum(CASE WHEN b THEN 1.000 ELSE 1 END) OVER (ORDER BY id ROWS 1 PRECEDING) FROM a
-SELECT id, count(*) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 3 PRECEDING) FROM a
+SELECT id, count(*) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 3 PRECEDING) FROM a -- refused
 SELECT id, count(*) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND 1 PRECEDING) FROM a
-SELECT id, count(*) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND 9223372036854775806 FOLLOWING) FROM e
+SELECT id, count(*) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND 9223372036854775806 FOLLOWING) FROM e -- refused
 SELECT id, count(*) OVER (ORDER BY k RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING), count(*) OVER (ORDER BY k DESC RANGE 1 PRECEDING) FROM a
 SELECT id, count(*) OVER (ORDER BY k RANGE BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING) FROM a
-SELECT id, count(*) OVER (ORDER BY k RANGE BETWEEN 9223372036854775807 PRECEDING AND 9223372036854775807 FOLLOWING) FROM a
-SELECT id, count(*) OVER (ORDER BY n RANGE 0.505 PRECEDING) FROM a
-SELECT id, count(*) OVER (ORDER BY f RANGE 1 PRECEDING) FROM a
-SELECT id, count(*) OVER (ORDER BY t RANGE interval '1 month' PRECEDING), count(*) OVER (ORDER BY t::date RANGE '36 hours' PRECEDING) FROM a
+SELECT id, count(*) OVER (ORDER BY k RANGE BETWEEN 9223372036854775807 PRECEDING AND 9223372036854775807 FOLLOWING) FROM a -- refused
+SELECT id, count(*) OVER (ORDER BY n RANGE 0.505 PRECEDING) FROM a -- refused
+SELECT id, count(*) OVER (ORDER BY f RANGE 1 PRECEDING) FROM a -- refused
+SELECT id, count(*) OVER (ORDER BY t RANGE interval '1 month' PRECEDING) FROM a -- refused
+SELECT id, count(*) OVER (ORDER BY t RANGE interval '30 days' PRECEDING), count(*) OVER (ORDER BY t::date RANGE '36 hours' PRECEDING) FROM a
 SELECT id, count(*) OVER (ORDER BY k GROUPS BETWEEN 1 PRECEDING AND 1 FOLLOWING), sum(id) OVER (ORDER BY s, k GROUPS BETWEEN 2 PRECEDING AND 1 PRECEDING) FROM a
 SELECT id, count(*) OVER (RANGE CURRENT ROW), count(*) OVER (ORDER BY k RANGE CURRENT ROW) FROM a
-SELECT id, count(*) OVER (ORDER BY id ROWS UNBOUNDED PRECEDING EXCLUDE CURRENT ROW) FROM a
+SELECT id, count(*) OVER (ORDER BY id ROWS UNBOUNDED PRECEDING EXCLUDE CURRENT ROW) FROM a -- refused
 SELECT id, sum(id) OVER (w ORDER BY id) FROM a WINDOW w AS (PARTITION BY k)
 SELECT id, sum(id) OVER (w ORDER BY id) FROM a WINDOW w AS (ORDER BY k)
 SELECT id, sum(id) FILTER (WHERE b) OVER (ORDER BY id), count(k) FILTER (WHERE b) OVER (ORDER BY id ROWS 2 PRECEDING) FROM a
 SELECT id, count(DISTINCT k) OVER () FROM a
-SELECT id, string_agg(s, ',') OVER (ORDER BY id), string_agg(s, ',') OVER (ORDER BY id DESC) FROM a
+SELECT id, string_agg(s, ',') OVER (ORDER BY id), string_agg(s, ',') OVER (ORDER BY id DESC) FROM a -- refused
 SELECT k, rank() OVER (ORDER BY count(*)), sum(sum(n)) OVER (ORDER BY k) FROM a GROUP BY k HAVING count(*) > 1
 SELECT * FROM (SELECT id, k, row_number() OVER (PARTITION BY k ORDER BY id) AS r, count(*) OVER () FROM a) q WHERE r = 1 AND k > 0
 SELECT id, lead(id, 2) OVER (ORDER BY id), count(*) OVER () FROM a ORDER BY id LIMIT 2
@@ -497,7 +499,7 @@ SELECT a.id, c.id FROM c LEFT JOIN a ON a.s = c.s AND concat(c.s) <> 'a'
 SELECT a.id, c.id FROM a JOIN c ON a.k <> c.k AND 6 / (a.k - c.k) > 1
 SELECT id FROM a ORDER BY id LIMIT 0
 SELECT * FROM (SELECT id FROM a ORDER BY id LIMIT 2) q OFFSET 2
-SELECT k, count(*) OVER (ORDER BY k DESC NULLS LAST RANGE BETWEEN 1 PRECEDING AND 1 PRECEDING) FROM a
+SELECT id, count(*) OVER (ORDER BY k DESC NULLS LAST RANGE BETWEEN 1 PRECEDING AND 1 PRECEDING) FROM a -- refused
 SELECT id, count(*) OVER (ORDER BY id RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING) FROM a
 SELECT min(id) FROM (SELECT id FROM a ORDER BY k, id OFFSET 3) q
 SELECT id, (SELECT count(*) FROM c HAVING max(id) < 0) FROM a

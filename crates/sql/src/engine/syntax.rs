@@ -21,7 +21,7 @@ const MAX_DEPTH: usize = 100;
 
 /// Parses one statement, whatever it does.
 pub(super) fn parse(text: &str) -> Result<Statement> {
-    only(weir_parser::parse(text)?)
+    only(weir_dialect::parse(text)?)
 }
 
 pub(super) fn only(statements: Vec<Statement>) -> Result<Statement> {

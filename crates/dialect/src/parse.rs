@@ -1,0 +1,79 @@
+//! Parses statements, and corrects the parser where it reads them otherwise than PostgreSQL does.
+
+use std::mem::replace;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{Expr, Statement, visit_expressions_mut};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+
+use crate::binder::takes_too_much;
+use crate::error::{Result, SqlError, SqlState};
+
+/// The statements in `text`.
+pub fn parse(text: &str) -> Result<Vec<Statement>> {
+    let mut tokens: Vec<TokenWithSpan> = Vec::new();
+    for next in tokenize(text)? {
+        match (tokens.last().map(|last| &last.token), &next.token) {
+            (_, Token::DoubleEq) => return Err(syntax_error("there is no operator ==; write =")),
+            (Some(Token::Caret), Token::Minus | Token::Plus) => return Err(syntax_error("put a space after ^")),
+            (Some(Token::Number(..)), Token::Word(word)) if word.quote_style.is_none() => {
+                return Err(syntax_error("trailing junk after numeric literal"));
+            }
+            // In `x>=-1`, the sign belongs to the number.
+            (_, Token::CustomBinaryOperator(symbols))
+                if let Some(comparison @ ("<" | ">" | "=" | "<=" | ">=" | "<>")) = symbols.strip_suffix(['+', '-']) =>
+            {
+                let parts = [tokenize(comparison)?, tokenize(&symbols[comparison.len()..])?].concat();
+                tokens.extend(parts.into_iter().map(|part| TokenWithSpan { span: next.span, ..part }));
+            }
+            _ => tokens.push(next),
+        }
+    }
+    let mut statements = weir_parser::parse_tokens(tokens)?;
+    let outcome = visit_expressions_mut(&mut statements, |expression| match expression {
+        // The parser takes it for a plain call, whose arguments would be the other way round.
+        Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("position") => {
+            ControlFlow::Break(syntax_error("write position(part IN text)"))
+        }
+        _ => {
+            regroup(expression);
+            ControlFlow::Continue(())
+        }
+    });
+    outcome.break_value().map_or(Ok(statements), Err)
+}
+
+fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+    Tokenizer::new(&PostgreSqlDialect {}, text)
+        .tokenize_with_location()
+        .map_err(|error| syntax_error(&error.to_string()))
+}
+
+/// Turns `a IS DISTINCT FROM (b AND c)`, written without the parentheses, into `(a IS DISTINCT FROM b) AND c`.
+fn regroup(mut expression: &mut Expr) {
+    let hole = || Expr::Tuple(Vec::new());
+    while takes_too_much(expression)
+        && let Some(right @ Expr::BinaryOp { .. }) = last_operand(expression)
+    {
+        let Expr::BinaryOp { left, op, right: rest } = replace(right, hole()) else { unreachable!("it just matched") };
+        *right = *left;
+        *expression = Expr::BinaryOp { left: replace(expression, hole()).into(), op, right: rest };
+        let Expr::BinaryOp { left, .. } = expression else { unreachable!("it was just made") };
+        expression = left;
+    }
+}
+
+fn last_operand(expression: &mut Expr) -> Option<&mut Expr> {
+    match expression {
+        Expr::UnaryOp { expr: last, .. }
+        | Expr::BinaryOp { right: last, .. }
+        | Expr::IsDistinctFrom(_, last)
+        | Expr::IsNotDistinctFrom(_, last) => Some(last),
+        _ => None,
+    }
+}
+
+fn syntax_error(reason: &str) -> SqlError {
+    SqlState::SYNTAX.error(format!("syntax error: {reason}"))
+}
