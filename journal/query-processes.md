@@ -33,7 +33,19 @@ and our own crates were built at `opt-level = 1` for the second column only, so 
 | memory of its own, when idle afterwards | 5.1 MB | 1.1 + 3.2 MB |
 | resident, with the program's pages counted in each process | 69 MB | 21 + 66 MB |
 
-A poll that hits the cache still wakes nothing. Large scans now copy their files and rows through a socket, and were not measured.
+A poll that hits the cache still wakes nothing. Large scans now copy their files and rows through a socket. One run of the
+benchmark in [sql.md](sql.md), at a load of 43 and again at `opt-level = 1`, beside the figures there:
+
+| CPU | threads | processes |
+| --- | --- | --- |
+| poll | 0.38 ms | 0.30 ms |
+| one key | 6.0 ms | 6.2 ms |
+| eleven subqueries over all tables | 3.4 s | 3.5 s |
+| sums by epoch over 21 million changes | 3.0 s | 3.3 s |
+| a chunk of 375,000 bills | 1.0 s | 1.1 s |
+
+No backend passed 139 MB in it. The old account left out most of that, so some fifteen such scans at once on one node now
+reach a limit that they did not before.
 
 ## What else it took
 
