@@ -179,9 +179,8 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
         self.latest_read.0 = stretch.index;
         self.latest_read.1.clear();
         let (partition, next_offset) = &mut self.offsets[stretch.index];
-        let mut work = 0;
-        while let Some(batch) = stretch.batches.front().filter(|_| records.len() < ENOUGH_RECORDS && work < ENOUGH_WORK)
-        {
+        let (mut work, enough) = (0, records.len() + ENOUGH_RECORDS);
+        while let Some(batch) = stretch.batches.front().filter(|_| records.len() < enough && work < ENOUGH_WORK) {
             let unreadable =
                 || format!("cannot read the batch at offset {} of partition {partition}", batch.base_offset());
             let work_before = if stretch.is_begun { self.batches.work() } else { 0 };

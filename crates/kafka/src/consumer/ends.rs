@@ -34,8 +34,8 @@ struct Known {
     /// Whether that answer had more than the one before it. Only a leader has news.
     has_grown: Cell<bool>,
     confirmed: Cell<Option<(End, Moment)>>,
-    /// The end whose leader could not be confirmed at the last attempt.
-    doubted: Cell<Option<End>>,
+    /// Whether its leader could not be confirmed. Only an answer ends that, so that there is news to wake a reader with.
+    is_doubted: Cell<bool>,
 }
 
 impl Ends {
@@ -47,6 +47,9 @@ impl Ends {
         let known = &self.partitions[index];
         let before = known.heard.replace(Some((end, asked_at)));
         known.has_grown.set(before.is_some_and(|(before, _)| before.epoch == end.epoch && before.offset < end.offset));
+        if before.is_none_or(|(before, _)| before != end) || known.confirmed.get().is_some() {
+            known.is_doubted.set(false);
+        }
     }
 
     /// What was last heard of each partition, however long ago.
@@ -58,7 +61,7 @@ impl Ends {
     pub fn confirm(&self, index: usize, end: End, leader: Option<LeaderEpoch>, asked_at: Moment) {
         let (known, is_confirmed) = (&self.partitions[index], leader == end.epoch);
         known.confirmed.set(is_confirmed.then_some((end, asked_at)));
-        known.doubted.set((!is_confirmed).then_some(end));
+        known.is_doubted.update(|is_doubted| is_doubted || !is_confirmed);
     }
 
     /// Where a partition ends, if a broker that is known to lead has just now said so.
@@ -70,9 +73,10 @@ impl Ends {
         leads.then_some(end.offset)
     }
 
-    /// Whether some partition's broker is silent, or may have been replaced.
-    pub fn are_in_doubt(&self) -> bool {
-        self.partitions.iter().any(|known| self.recent(known).is_none_or(|end| known.doubted.get() == Some(end)))
+    /// Whether a partition's broker is silent, or may have been replaced.
+    pub fn is_in_doubt(&self, index: usize) -> bool {
+        let known = &self.partitions[index];
+        self.recent(known).is_none() || known.is_doubted.get()
     }
 
     fn recent(&self, known: &Known) -> Option<End> {

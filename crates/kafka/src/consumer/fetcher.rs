@@ -240,8 +240,11 @@ impl Fetcher {
             let name = by_id.map_or(topic.topic.as_str(), |(name, _)| name);
             for data in topic.partitions {
                 let Some(&index) = indexes.get(&(name, data.partition_index)) else { continue };
+                let was_in_doubt = self.ends.is_in_doubt(index);
                 match self.read_partition(index, data, asked) {
-                    Ok(new) if (new.next_offset, Some(new.high_watermark)) == self.cursors[index].get() => {}
+                    Ok(new)
+                        if !was_in_doubt
+                            && (new.next_offset, Some(new.high_watermark)) == self.cursors[index].get() => {}
                     Ok(new) => stretches.push(new),
                     Err(error) => outcome = Err(error),
                 }

@@ -21,6 +21,7 @@ use crate::client::topic_name;
 use crate::{Client, Consumer, ConsumerSettings, Error, ErrorCode, Position, TopicId, TopicPartition};
 
 const ID: TopicId = TopicId::from_u128(1);
+const FETCH_TIME: Duration = Duration::from_millis(10);
 const ENDS: [i64; 2] = [3, 6];
 
 #[test]
@@ -86,6 +87,22 @@ fn a_leader_is_believed_once_its_replicas_agree() {
 }
 
 #[test]
+fn a_backlog_of_nothing_is_unknown_while_the_broker_is_silent_and_its_return_wakes_the_reader() {
+    with_brokers(2, async |host, cluster| {
+        let mut consumer = cluster.consumer(host, 3);
+        consumer.next().await.unwrap();
+        cluster.fetch_time.set(Duration::from_secs(60));
+        while consumer.backlog().is_some() {
+            host.sleep(Duration::from_millis(10)).await;
+        }
+        cluster.fetch_time.set(FETCH_TIME);
+        while consumer.backlog() != Some(0) {
+            consumer.next().await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn a_partition_ends_where_its_true_leader_says() {
     with_brokers(2, async |host, cluster| {
         cluster.depose_unnoticed();
@@ -137,13 +154,22 @@ struct Cluster {
     /// Whether broker 0 has lost its controller, and so stays in epoch 0.
     is_first_cut_off: Cell<bool>,
     descriptions: Cell<u32>,
+    fetch_time: Cell<Duration>,
     host: Host,
 }
 
 impl Cluster {
     fn at(host: &Host, addresses: [Address; 2]) -> Cluster {
         let (epoch, stale_answers, is_first_cut_off, descriptions) = Default::default();
-        Cluster { addresses, epoch, stale_answers, is_first_cut_off, descriptions, host: host.clone() }
+        Cluster {
+            addresses,
+            epoch,
+            stale_answers,
+            is_first_cut_off,
+            descriptions,
+            fetch_time: Cell::new(FETCH_TIME),
+            host: host.clone(),
+        }
     }
 
     fn depose_unnoticed(&self) {
@@ -170,7 +196,7 @@ impl Cluster {
             response.encode(&mut answer, if is_listing { 0 } else { 1 }).unwrap();
             if header.request_api_key == FetchRequest::KEY {
                 let request = FetchRequest::decode(&mut frame, version).unwrap();
-                self.host.sleep(Duration::from_millis(10)).await;
+                self.host.sleep(self.fetch_time.get()).await;
                 self.fetch(broker, &request).encode(&mut answer, version).unwrap();
             } else if is_listing {
                 let end = ListOffsetsPartitionResponse::default().with_offset(ENDS[broker]);

@@ -123,9 +123,10 @@ impl Consumer {
     }
 
     /// How many records the log had beyond those handed out, when last heard. `None` until all partitions were heard,
-    /// and in place of 0 while a broker is silent or may have been replaced.
+    /// and in place of 0 while a broker is silent or may have been replaced. An empty stretch tells of its return.
     pub fn backlog(&self) -> Option<u64> {
-        self.last_backlog().filter(|&backlog| backlog > 0 || !self.ends.are_in_doubt())
+        let is_in_doubt = || (0..self.progress.len()).any(|index| self.ends.is_in_doubt(index));
+        self.last_backlog().filter(|&backlog| backlog > 0 || !is_in_doubt())
     }
 
     /// Whether all that the log had, when last heard, was handed out.
