@@ -56,6 +56,10 @@ With 200 connections sending bombs, a broker whose user had 512 MiB reached 1,31
 asks for, it reached 472 MB, so windows were probably given pages that earlier ones had touched. Meanwhile another user's slowest
 write took 0.3 s, and a worker that was killed in the middle came back and kept up. (One machine, one run each, in a lightly optimised build.)
 
+**Another.** A request that waits for its turn was charged 2 KiB, and took about 8: its future had room for the state of any
+request. A thousand connections, each with a thousand requests of 15 bytes behind a long poll, took 2.1 GB. That state is now made
+only when the turn comes, the same attack takes 102 MB, and an assertion compares each request's size with its charge.
+
 ## No producer is forgotten to make room
 
 An id is now only a counter. Room is taken by the first batch to each partition, and for each user apart.
@@ -74,5 +78,5 @@ What remains: a retry that comes more than a day after its batch can be appended
 
 ## Fuzzing
 
-Four minutes each found nothing: 11 million batches, 550,000 requests and 570,000 replies. Every fault above was found by
+About seven minutes each found nothing: 17 million batches, 950,000 requests and a million replies. Every fault above was found by
 reading or by attack. Most need megabytes of input or many connections, which these targets do not reach.

@@ -63,7 +63,7 @@ impl Allowance {
     /// A user's connections wait here in line, and not in the thread's queue. So however many they are, heartbeats and
     /// other users wait for only one slice.
     pub async fn take_turn(&self) {
-        if self.work.get() >= SLICE_WORK {
+        if self.work.get() >= SLICE_WORK || self.turns.try_lock().is_err() {
             let _first_in_line = self.turns.lock().await;
             if self.work.get() >= SLICE_WORK {
                 self.host.yield_now().await;

@@ -63,6 +63,7 @@ async fn read<'a>(
         guest.allowance.charge(REQUEST_OVERHEAD);
         let rights = guest.caller.rights().context("the user was removed, or has a new password")?;
         let answer = api::begin(broker, guest, pace, rights, frame).await?;
+        assert!(size_of_val(&*answer) <= REQUEST_OVERHEAD, "a waiting request takes more than it is charged");
         queue.send((answer, room)).await.ok().context("the connection has closed")?;
     }
 }

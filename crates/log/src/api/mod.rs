@@ -73,7 +73,8 @@ pub(crate) async fn begin<'a>(
         return produce::begin(broker, guest, pace, rights, call, frame).await;
     }
     ensure!(frame.len() <= LARGEST_OTHER_REQUEST, "a request of {} bytes is too large", frame.len());
-    Ok(respond(broker, key, Asked { guest, call, frame, rights }).boxed_local())
+    // The work's state takes kilobytes, which the many requests that wait for their turn should not.
+    Ok(async move { Box::pin(respond(broker, key, Asked { guest, call, frame, rights })).await }.boxed_local())
 }
 
 async fn respond(broker: &Broker, key: ApiKey, asked: Asked<'_>) -> Result<Option<Bytes>> {
