@@ -26,11 +26,29 @@ fn seeds_with_a_bucket_pass() {
 fn bugs_planted_in_the_use_of_a_bucket_are_caught() {
     for (bug, symptom) in [
         ("sweep-ignores-holds", "an object that the bucket lacks"),
-        ("bucket-skips-checksum", "wrote wrong rows"),
         ("checkpoint-references-no-state", "cannot restore"),
     ] {
         PlantedBug::new(bug, symptom).assert_caught(0..250, story_with_bucket);
     }
+}
+
+/// The seeds restore from a faulty bucket too seldom to be sure of catching this.
+#[test]
+fn bytes_that_the_bucket_damages_never_reach_the_state() {
+    let story = async |simulation: Simulation| {
+        let trial = running(&simulation, true).await;
+        for _ in 0..5 {
+            simulation.sleep(SECOND * 3).await;
+            trial.cluster.bucket.set_mishaps(0.2);
+            trial.cluster.machines[0].process("worker0").crash();
+            simulation.sleep(SECOND * 20).await;
+            trial.cluster.bucket.set_mishaps(0.0);
+            trial.expect_progress().await;
+        }
+        trial.finish().await;
+    };
+    check_seeds(0..4, story);
+    PlantedBug::new("bucket-skips-checksum", "wrote wrong rows").assert_caught(0..250, story);
 }
 
 #[test]
