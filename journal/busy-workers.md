@@ -37,6 +37,9 @@ inside the operator's call, and holds back the other tasks of that one thread. S
 while the watchdog names it. Such calls nest, so one that overlaps another may last longer than it asked. The seeds of the whole
 system do not draw them.
 
+On real processes, run once, a `map` that slept for 75 s cost no recovery, and the status named it throughout. That worker's watchdog
+used 76 ms of CPU in 104 s, for most of which it was speaking.
+
 ## A long restore
 
 A planned change waited 30 s for a checkpoint, and then went ahead without one. In a rolling restart each zone's turn begins

@@ -51,4 +51,11 @@ wrong: it may end before the offset, and the job would stop for nothing. So the 
 reach up to the offset. The test cuts a real broker's segment file short, writes other records, and reads on from both sides of
 the cut.
 
-Stand-ins play the two brokers in the tests of leaders, since three real ones and a controller are too slow for every run.
+## Tests, and a slip
+
+Stand-ins play the two brokers in the tests of leaders, since three real ones and a controller are too slow for every run. The
+review's own scripts ran once each against real brokers. Billing had all 1,200 records 10 s after the last was acknowledged, with no
+recovery. All 14 windows were full, and no record was late. An open transaction showed as 47 s of lag.
+
+A reader's backlog is now unknown, and not 0, while its broker is in doubt. At first it went back to 0 without a word, so a caller
+that waited for the next record to look again would have waited for ever. The end of a doubt is now an empty stretch.

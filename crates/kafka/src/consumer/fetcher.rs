@@ -241,10 +241,11 @@ impl Fetcher {
             for data in topic.partitions {
                 let Some(&index) = indexes.get(&(name, data.partition_index)) else { continue };
                 let was_in_doubt = self.ends.is_in_doubt(index);
-                match self.read_partition(index, data, asked) {
-                    Ok(new)
-                        if !was_in_doubt
-                            && (new.next_offset, Some(new.high_watermark)) == self.cursors[index].get() => {}
+                let read = self.read_partition(index, data, asked);
+                let is_back = was_in_doubt && !self.ends.is_in_doubt(index);
+                let has_news = |new: &Fetched| (new.next_offset, Some(new.high_watermark)) != self.cursors[index].get();
+                match read {
+                    Ok(new) if !is_back && !has_news(&new) => {}
                     Ok(new) => stretches.push(new),
                     Err(error) => outcome = Err(error),
                 }
