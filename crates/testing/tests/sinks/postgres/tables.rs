@@ -155,7 +155,7 @@ fn a_sink_that_an_upgrade_adds_takes_later_epochs_and_still_trims_its_changes() 
             job.write_epoch(epoch, |rows| set(rows, "a", epoch as i64)).await;
         }
         assert_eq!(server.query("SELECT min(epoch) FROM epochs"), "101");
-        assert_eq!(server.query("SELECT epoch FROM order_changes"), "103");
+        assert_eq!(server.query("SELECT epoch FROM public_weir.order_changes"), "103");
 
         let stranger = Process::with(&host, Realm::new(2, 0), &connection(&server), &settings, stock());
         assert_fails(stranger.sink.check().await, "belongs to another cluster");
