@@ -13,3 +13,4 @@ mod fixture;
 #[path = "../jars/mod.rs"]
 mod jars;
 mod limits;
+mod wire_values;

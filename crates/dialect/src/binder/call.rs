@@ -83,7 +83,7 @@ impl Binder<'_> {
             ("greatest", [_, ..]) => extreme(">", arguments),
             ("least", [_, ..]) => extreme("<", arguments),
             ("date", [_]) => arguments.remove(0).cast(Type::Date),
-            ("now" | "transaction_timestamp" | "statement_timestamp", []) => self.clock("current_timestamp"),
+            ("now" | "transaction_timestamp", []) => self.clock("current_timestamp"),
             // PostgreSQL also has one for network addresses.
             ("trunc", [value]) if value.kind().is_none() => {
                 Err(SqlState::AMBIGUOUS_FUNCTION.error("trunc(unknown) is not unique; add a cast"))

@@ -36,7 +36,8 @@ pub fn run_backend(threads: usize) -> io::Result<()> {
     });
     let engine = Engine::new(threads);
     for (work, contents) in starts {
-        let outcome = block_on(perform(&engine, work, Arc::new(LedgerTables::new(contents, node.clone())), &node));
+        let tables = Tables { now: contents.now, schema: Arc::new(LedgerTables::new(contents, node.clone())) };
+        let outcome = block_on(perform(&engine, work, tables, &node));
         let is_idle = soon(|| engine.is_idle() && lock(&node.errands).awaited.is_empty());
         node.send(&Report::End { outcome, is_idle, panic: FIRST_PANIC.get().cloned() });
     }

@@ -48,7 +48,7 @@ pub(super) fn is_read_by(statement: &Statement, tables: &Tables) -> bool {
         _ => ControlFlow::Continue(()),
     });
     (has_table.is_break() || has_function.is_break())
-        && !syntax::reads_table(statement, |name| tables.table_exist(name))
+        && !syntax::reads_table(statement, |name| tables.schema.table_exist(name))
 }
 
 fn is_own_function(name: &str) -> bool {
@@ -113,8 +113,8 @@ impl SystemCatalog {
 
 async fn schemas(tables: &Tables) -> Result<Schemas> {
     let mut schemas = Schemas::new();
-    for name in tables.table_names() {
-        schemas.extend(tables.table(&name).await?.map(|table| (name, table.schema())));
+    for name in tables.schema.table_names() {
+        schemas.extend(tables.schema.table(&name).await?.map(|table| (name, table.schema())));
     }
     Ok(schemas)
 }

@@ -12,6 +12,7 @@ mod tests;
 
 use std::cell::OnceCell;
 use std::sync::{Arc, LazyLock};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use datafusion::catalog::SchemaProvider;
@@ -32,7 +33,11 @@ const PIECES_AHEAD: usize = 2;
 pub(crate) const STACK_BYTES: usize = 64 << 20;
 
 /// The ledger's tables at one epoch.
-pub(crate) type Tables = Arc<dyn SchemaProvider>;
+pub(crate) struct Tables {
+    pub schema: Arc<dyn SchemaProvider>,
+    /// The time at which they are read.
+    pub now: SystemTime,
+}
 
 type LazyPlanner = LazyLock<Planner, Box<dyn FnOnce() -> Planner + Send>>;
 

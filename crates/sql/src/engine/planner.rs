@@ -1,7 +1,7 @@
 //! From a statement's text to its stream of batches.
 
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use datafusion::arrow::datatypes::Schema;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
@@ -139,8 +139,8 @@ fn bind(statement: &Statement, tables: &Tables) -> Result<Bound> {
                 ("current_catalog", DATABASE),
                 ("current_schema", "public"),
             ];
-            let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64;
-            weir_dialect::bind(query, &Context { tables: &**tables, now: TimestampTz(now), facts: &facts })
+            let now = TimestampTz(tables.now.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64);
+            weir_dialect::bind(query, &Context { tables: &*tables.schema, now, facts: &facts })
         }
         Statement::Explain { analyze, verbose, statement, options: None, format: None, .. } => {
             let bound = bind(statement, tables)?;

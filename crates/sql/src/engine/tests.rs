@@ -29,7 +29,10 @@ async fn count_rows(engine: &Engine, text: &str, partitions: usize) -> Result<us
     let partitions = (0..partitions).map(|_| Arc::new(Broken(schema.clone())) as _).collect();
     let tables = MemorySchemaProvider::new();
     tables.register_table("broken".into(), Arc::new(StreamingTable::try_new(schema, partitions)?))?;
-    let mut running = engine.run(Request { text: text.into(), ..Request::default() }, Arc::new(tables));
+    let mut running = engine.run(
+        Request { text: text.into(), ..Request::default() },
+        Tables { schema: Arc::new(tables), now: SystemTime::now() },
+    );
     let mut count = 0;
     loop {
         if let Event::Rows { rows, last } = running.next().await? {

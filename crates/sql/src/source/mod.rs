@@ -9,7 +9,7 @@ mod table;
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,7 @@ pub(crate) struct View {
     host: Host,
     snapshot: Snapshot,
     skips_expired: bool,
+    taken_at: SystemTime,
 }
 
 /// Views of equal versions give equal answers.
@@ -60,7 +61,12 @@ impl Source {
             Some(epoch) => newest.as_of(Epoch(epoch)).map_err(read_failed)?,
             None => newest,
         };
-        Ok(View { host: self.host.clone(), snapshot, skips_expired: reading.skips_expired })
+        Ok(View {
+            host: self.host.clone(),
+            snapshot,
+            skips_expired: reading.skips_expired,
+            taken_at: SystemTime::now(),
+        })
     }
 }
 
@@ -71,7 +77,12 @@ impl View {
 
     pub fn contents(&self) -> Contents {
         let relations = self.snapshot.relations().clone();
-        Contents { relations, expired: self.snapshot.latest_expired(), skips_expired: self.skips_expired }
+        Contents {
+            relations,
+            expired: self.snapshot.latest_expired(),
+            skips_expired: self.skips_expired,
+            now: self.taken_at,
+        }
     }
 
     pub async fn fetch(&self, errand: Errand) -> Result<Fetched> {
@@ -99,6 +110,8 @@ pub(crate) struct Contents {
     /// The latest epoch whose changes are gone.
     expired: Epoch,
     skips_expired: bool,
+    /// What `now()` gives: when the view was taken, so it stands still for a transaction.
+    pub now: SystemTime,
 }
 
 /// What a query asks of its [`View`].

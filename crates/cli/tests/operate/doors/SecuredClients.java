@@ -38,7 +38,7 @@ public class SecuredClients {
             check(row.next() && row.getLong(1) == 42, "the ledger answers");
             // The driver cancels over a connection of its own, in plain text.
             statement.setQueryTimeout(1);
-            var endless = "SELECT max(value) FROM generate_series(1, 1000000000000)";
+            var endless = "SELECT max(value) FROM generate_series(1, 1000000000000) value";
             var error = refused(SQLException.class, () -> statement.executeQuery(endless));
             check(error.getSQLState().equals("57014"), "the query is cancelled");
         }

@@ -72,7 +72,7 @@ async fn cancels(cluster: &Secured, reader: &Client) {
             token.cancel_query(tls(cluster)).await.unwrap();
         }
     };
-    let endless = reader.simple_query("SELECT max(value) FROM generate_series(1, 1000000000000)");
+    let endless = reader.simple_query("SELECT max(value) FROM generate_series(1, 1000000000000) value");
     let outcome =
         tokio::select! { outcome = timeout(PATIENCE, endless) => outcome.unwrap(), () = cancelling => unreachable!() };
     assert_eq!(outcome.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));

@@ -93,7 +93,7 @@ fn one_user_cannot_take_every_turn_at_the_sql_box() {
     let (sender, statuses) = std::sync::mpsc::channel();
     for _ in 0..5 {
         let (endless, sender) =
-            (query("reader", "SELECT max(value) FROM generate_series(1, 9000000000000)"), sender.clone());
+            (query("reader", "SELECT max(value) FROM generate_series(1, 9000000000000) value"), sender.clone());
         std::thread::spawn(move || try_send(endless).map(|answer| sender.send(answer.status)));
     }
     assert_eq!(statuses.recv().unwrap(), 429);
