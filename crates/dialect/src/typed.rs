@@ -8,7 +8,7 @@ use std::{fmt, iter};
 use datafusion::arrow::array::{ArrayRef, new_empty_array};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{
     self as logical, Case, ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Volatility, lit,
 };
@@ -144,13 +144,8 @@ impl Typed {
         Ok(read)
     }
 
-    /// Reports the error that kept a call on constants from becoming a constant.
     pub fn check_constant(&self) -> Result<()> {
-        self.expr.apply(|expr| {
-            evaluate_call(expr).transpose()?;
-            Ok(datafusion::common::tree_node::TreeNodeRecursion::Continue)
-        })?;
-        Ok(())
+        check_constants(&self.expr)
     }
 
     /// What is still open becomes text.
@@ -258,6 +253,15 @@ fn boolean_output(value: bool) -> Result<String> {
 pub fn fold_constants(expr: Expr) -> Expr {
     let fold = |expr: Expr| Ok(value_of_call(&expr).map_or(Transformed::no(expr), |it| Transformed::yes(lit(it))));
     expr.transform_up(fold).expect("folding does not fail").data
+}
+
+/// Reports the error that kept a call on constants from becoming a constant, unless a `CASE` may skip that call.
+pub(crate) fn check_constants(expr: &Expr) -> Result<()> {
+    expr.apply(|part| {
+        evaluate_call(part).transpose()?;
+        Ok(if matches!(part, Expr::Case(_)) { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
+    })?;
+    Ok(())
 }
 
 fn value_of_call(expr: &Expr) -> Option<ScalarValue> {

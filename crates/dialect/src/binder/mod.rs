@@ -26,6 +26,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use datafusion::catalog::SchemaProvider;
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 
@@ -36,7 +37,7 @@ pub(crate) use self::precedence::takes_too_much;
 use self::query::CommonTable;
 use self::window::WindowCall;
 use crate::error::Result;
-use crate::typed::Typed;
+use crate::typed::{Typed, check_constants};
 use crate::types::{TimestampTz, Type};
 
 /// What a query is bound against.
@@ -75,6 +76,10 @@ pub fn bind(query: &ast::Query, context: &Context) -> Result<Bound> {
     };
     let relation = binder.query(query)?;
     let Relation { plan, names, .. } = binder.finish(relation)?;
+    // As in PostgreSQL, `1 / 0` is an error even if there are no rows.
+    plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|it| Ok(check_constants(it).map(|()| TreeNodeRecursion::Continue)?))
+    })?;
     let parameters = binder.parameters.iter().map(|kind| kind.get()).collect();
     Ok(Bound { plan, names, parameters, repeatable: binder.repeatable })
 }

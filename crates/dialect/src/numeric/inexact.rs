@@ -2,8 +2,6 @@
 //!
 //! They are worked out in fixed point, with digits to spare, and then rounded.
 
-use std::f64::consts::LOG10_E;
-
 use num_bigint::BigInt;
 use num_traits::Zero;
 
@@ -12,6 +10,9 @@ use crate::error::{Result, division_by_zero};
 use crate::float::{negative_root, no_logarithm, no_power};
 
 const SPARE_DIGITS: u32 = 30;
+
+#[allow(clippy::approx_constant, reason = "PostgreSQL's own digits decide its scales")]
+const LOG10_E: f64 = 0.434294481903252;
 
 pub(super) fn square_root(value: Numeric) -> Result<Numeric> {
     if value.is_negative() {
@@ -68,7 +69,10 @@ pub(super) fn power(base: Numeric, exponent: Numeric) -> Result<Numeric> {
         return Ok(Numeric::new(0, SIGNIFICANT_DIGITS as u32));
     }
     let product = |scale: u32| &ln(&base, scale + SPARE_DIGITS + exponent.digits().len() as u32) * &exponent;
-    let whole_digits = result_digits(product(0).to_f64())?;
+    // PostgreSQL estimates with eight digits, which decides the scale where the result is near a power of ten.
+    let rough = (8 - logarithm_digits(&base)?).max(0);
+    let estimate = (&ln(&base, rough as u32 + SPARE_DIGITS).round(rough) * &exponent).round(rough);
+    let whole_digits = result_digits(estimate.to_f64())?;
     let scale = inexact_scale(SIGNIFICANT_DIGITS - whole_digits, &[&base, &exponent]);
     Ok(exp(&product(scale + whole_digits.unsigned_abs()), whole_digits, scale))
 }

@@ -13,7 +13,7 @@ use num_traits::Signed;
 
 pub use self::value::Numeric;
 use self::value::power_of_ten;
-use crate::error::{Result, SqlState};
+use crate::error::{Result, SqlState, unsupported};
 use crate::float::no_buckets;
 use crate::integer::fits;
 use crate::signatures::Coercion::Explicit;
@@ -87,6 +87,14 @@ fn width_bucket(value: Numeric, first: Numeric, last: Numeric, count: i32) -> Re
     if offset.is_negative() {
         return Ok(0);
     }
-    let below = (&offset.min(width.clone()) * &i64::from(count).into()).divide_whole(&width)?.0;
+    if offset >= width {
+        return fits(count.checked_add(1));
+    }
+    let scaled = &offset * &count.into();
+    let below = scaled.divide_whole(&width)?.0;
+    // PostgreSQL 15 rounds the quotient first, which later releases mend.
+    if scaled.divide(&width)?.truncate(0) != below {
+        return Err(unsupported("width_bucket of a value within 16 digits of a bucket's end"));
+    }
     fits((&below + &1.into()).to_integer())
 }

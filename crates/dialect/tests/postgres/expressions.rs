@@ -111,14 +111,16 @@ fn nested_expressions_give_the_same_answers() {
         // Neither promises which parts of an expression it can do without, so with errors about only the answers count.
         let verdict = match pair.compare(&sql) {
             Verdict::Failed(why) if why.starts_with("22") => Verdict::Refused(why),
-            Verdict::Wrong(why) if why.starts_with("PostgreSQL: error 22") && can_skip(&expression) => {
-                Verdict::BothFail
-            }
+            Verdict::Wrong(why) if is_about_a_value(&why) && can_skip(&expression) => Verdict::BothFail,
             verdict => verdict,
         };
         tally.note(kind.short_name(), &sql, verdict);
     }
     tally.finish();
+}
+
+fn is_about_a_value(why: &str) -> bool {
+    why.strip_prefix("PostgreSQL: error ").is_some_and(|code| code.starts_with("22") || code.starts_with("0A"))
 }
 
 /// Whether a part that fails may go unevaluated. PostgreSQL evaluates constant parts beforehand, wherever they are.
@@ -215,4 +217,37 @@ fn operators_without_parentheses_group_alike() {
         }
     }
     tally.finish();
+}
+
+/// Where a rule turns on a value, draws seldom hit it.
+#[test]
+fn chosen_values_give_the_same_answers() {
+    let (pair, mut tally) = (Pair::start(), Tally::default());
+    for expression in [
+        "1 / 0 WHERE false",
+        "CASE WHEN false THEN 1 / 0 END",
+        "power(100, 0.5), power(1000, 1 / 3.0), power(1e26, -0.5), 10 ^ 2.5, 1.05 ^ 30, 2.0 ^ -3",
+        "log(100.0), log(2, 1024), ln(1.0), ln(2.718281828459045), exp(1.0), exp(2.302585092994046), sqrt(1e-7)",
+        "1 / 3.0, 10000 / 9999.0, 9999 / 10000.0, 1e20 / 3, 1e-20 / 3, 0 / 7.00, 1.000000000000000000001 / 1",
+        "2.5::int, 2.5::float8::int, (-2.5)::int, round(2.5), round(2.5::float8), -2147483648, - 9223372036854775808",
+        "0.1::float4::float8, 0.1::float4::numeric, 1234567.89::float, 1e23::float8, 33554450::float4",
+        "0.1::float4 = 0.1, 0.1::float4 IN (0.1), 0.1::float4 IN (0.1, 0.2), 16777217 = 16777216::float4",
+        "999.995::numeric(5,2)",
+        "0.00994::numeric(2,4), 1250::numeric(2,-2), 'abc'::varchar(2)",
+    ] {
+        let sql = format!("SELECT {expression}");
+        tally.note(expression, &sql, pair.compare(&sql));
+    }
+    tally.finish();
+}
+
+#[test]
+fn every_admitted_function_is_in_the_manual() {
+    let manual =
+        [include_str!("../../../../docs/sql.md"), include_str!("../../../../docs/sql-times-and-text.md")].concat();
+    let words: BTreeSet<_> =
+        manual.split(|it: char| !it.is_alphanumeric() && it != '_').map(str::to_lowercase).collect();
+    let named = Signatures::admitted().iter().filter(|it| !matches!(it.form, Form::Operator | Form::Cast(_)));
+    let missing: BTreeSet<_> = named.map(|it| it.name).filter(|name| !words.contains(*name)).collect();
+    assert_eq!(missing, BTreeSet::new());
 }
