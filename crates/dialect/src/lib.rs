@@ -6,6 +6,7 @@
 
 mod aggregate;
 mod binder;
+mod call;
 mod error;
 mod float;
 mod integer;
@@ -22,12 +23,13 @@ mod time;
 mod typed;
 mod types;
 
-pub use self::binder::{Bound, Context, bind};
+pub use self::binder::{Bound, Context, bind, split_array};
+pub use self::call::fold_constants;
 pub use self::error::{Result, SqlError, SqlState};
 pub use self::kernel::{Argument, Input, IntoKernel, Kernel, MAX_TEXT_BYTES, Output};
 pub use self::numeric::Numeric;
 pub use self::optimizer::session;
 pub use self::parse::parse;
 pub use self::signatures::{Coercion, Form, Signature, Signatures};
-pub use self::typed::{fold_constants, to_text};
+pub use self::typed::to_text;
 pub use self::types::{Date, Interval, Time, Timestamp, TimestampTz, Type};

@@ -1,18 +1,15 @@
 //! Expressions with their SQL types, and calls on them.
 
 use std::cell::Cell;
-use std::hash::{Hash, Hasher};
+use std::iter;
 use std::rc::Rc;
-use std::{fmt, iter};
 
-use datafusion::arrow::array::{ArrayRef, new_empty_array};
+use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{
-    self as logical, Case, ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Volatility, lit,
-};
+use datafusion::logical_expr::{Case, Expr, lit};
 
+use crate::call::{call, check_constants};
 use crate::error::{Result, SqlState, unsupported};
 use crate::kernel::{Argument, IntoKernel, Kernel};
 use crate::numeric::Numeric;
@@ -99,14 +96,8 @@ impl Typed {
     }
 
     pub fn compute_as(name: &'static str, kernel: Kernel, result: DataType, arguments: Vec<Typed>) -> Typed {
-        let volatility = if name == "random" { Volatility::Volatile } else { Volatility::Immutable };
-        let signature = match arguments.len() {
-            0 => logical::Signature::nullary(volatility),
-            count => logical::Signature::any(count, volatility),
-        };
-        let function = ScalarUDF::new_from_impl(Call { name, kernel, result: result.clone(), signature });
-        let call = function.call(arguments.into_iter().map(|argument| argument.expr).collect());
-        Self::new(value_of_call(&call).map_or(call, lit), result)
+        let arguments = arguments.into_iter().map(|argument| argument.expr).collect();
+        Self::new(call(name, kernel, result.clone(), arguments), result)
     }
 
     /// A constant `numeric` has a known scale, so it can go the quick way.
@@ -247,90 +238,4 @@ pub fn to_text(values: &ArrayRef) -> Result<ArrayRef> {
 
 fn boolean_output(value: bool) -> Result<String> {
     Ok(String::from(if value { "t" } else { "f" }))
-}
-
-/// Replaces the calls on constants in `expr` with their values. One that fails stays, since no row may need it.
-pub fn fold_constants(expr: Expr) -> Expr {
-    let fold = |expr: Expr| Ok(value_of_call(&expr).map_or(Transformed::no(expr), |it| Transformed::yes(lit(it))));
-    expr.transform_up(fold).expect("folding does not fail").data
-}
-
-/// Reports the error that kept a call on constants from becoming a constant, unless a `CASE` may skip that call.
-pub(crate) fn check_constants(expr: &Expr) -> Result<()> {
-    expr.apply(|part| {
-        evaluate_call(part).transpose()?;
-        Ok(if matches!(part, Expr::Case(_)) { TreeNodeRecursion::Jump } else { TreeNodeRecursion::Continue })
-    })?;
-    Ok(())
-}
-
-fn value_of_call(expr: &Expr) -> Option<ScalarValue> {
-    evaluate_call(expr)?.ok()
-}
-
-fn evaluate_call(expr: &Expr) -> Option<Result<ScalarValue>> {
-    let Expr::ScalarFunction(function) = expr else { return None };
-    let call = function.func.inner().downcast_ref::<Call>().filter(|call| !call.is_volatile())?;
-    let arguments = function.args.iter().map(|argument| argument.as_literal()?.to_array().ok());
-    let result = (call.kernel)(&arguments.collect::<Option<Vec<_>>>()?, 1, &call.result);
-    Some(result.and_then(|array| Ok(ScalarValue::try_from_array(&array, 0)?)))
-}
-
-/// A kernel, as one of DataFusion's functions.
-struct Call {
-    name: &'static str,
-    kernel: Kernel,
-    result: DataType,
-    signature: logical::Signature,
-}
-
-impl Call {
-    fn is_volatile(&self) -> bool {
-        self.signature.volatility == Volatility::Volatile
-    }
-}
-
-impl ScalarUDFImpl for Call {
-    fn name(&self) -> &str {
-        self.name
-    }
-
-    fn signature(&self) -> &logical::Signature {
-        &self.signature
-    }
-
-    fn return_type(&self, _: &[DataType]) -> datafusion::common::Result<DataType> {
-        Ok(self.result.clone())
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> datafusion::common::Result<ColumnarValue> {
-        if call.number_rows == 0 {
-            return Ok(ColumnarValue::Array(new_empty_array(&self.result)));
-        }
-        let once = !self.is_volatile() && call.args.iter().all(|argument| matches!(argument, ColumnarValue::Scalar(_)));
-        let inputs = call.args.into_iter().map(|argument| argument.into_array(1)).collect::<Result<Vec<_>, _>>()?;
-        let array = (self.kernel)(&inputs, if once { 1 } else { call.number_rows }, &self.result)?;
-        Ok(if once { ScalarValue::try_from_array(&array, 0)?.into() } else { array.into() })
-    }
-}
-
-/// The name and the arguments, which DataFusion compares itself, determine the kernel.
-impl PartialEq for Call {
-    fn eq(&self, other: &Self) -> bool {
-        (self.name, &self.result) == (other.name, &other.result)
-    }
-}
-
-impl Eq for Call {}
-
-impl Hash for Call {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.name.hash(state);
-    }
-}
-
-impl fmt::Debug for Call {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(self.name)
-    }
 }

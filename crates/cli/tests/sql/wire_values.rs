@@ -28,8 +28,9 @@ const VALUES: [(&str, &str); 14] = [
 ];
 
 /// Their parameters get their types from their places.
-const OPEN_PARAMETERS: [&str; 6] = [
+const OPEN_PARAMETERS: [&str; 7] = [
     "SELECT $1",
+    "SELECT 1 = ANY($1::bigint[]), 'a'::text <> ALL($2)",
     "SELECT $1 + 1, 1.5 * $2, $3 || 'x', NOT $4 LIMIT $5 OFFSET $6",
     "SELECT round(1.5, $1), now() > $2, current_date - $3::int, coalesce($4, 1::int8)",
     "SELECT 1::int8 = ANY($1), 'a'::text IN ($2, $3), 1 BETWEEN $4 AND $5",

@@ -11,6 +11,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::condition::test;
 use super::names::{identifier, name_in};
 use super::{Binder, refuse_if};
+use crate::call::RANDOM;
 use crate::error::{Result, SqlState, unsupported};
 use crate::signatures::{Form, Signatures};
 use crate::typed::Typed;
@@ -92,7 +93,7 @@ impl Binder<'_> {
             ("random", []) => {
                 self.repeatable = false;
                 let draw = || Ok((RandomState::new().hash_one(()) >> 11) as f64 / (1u64 << 53) as f64);
-                Ok(Typed::compute("random", draw, arguments))
+                Ok(Typed::compute(RANDOM, draw, arguments))
             }
             (name, _) => Typed::call(name, Form::Function, arguments),
         }

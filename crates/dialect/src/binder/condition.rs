@@ -58,11 +58,7 @@ impl Binder<'_> {
         let comparison = comparison.to_string();
         match set {
             Expr::Subquery(query) => self.quantified_subquery(value, &comparison, quantifier, query),
-            Expr::Array(array) if array.named => {
-                let (value, items) = (self.expression(value)?, Typed::unify(self.expressions(&array.elem)?)?);
-                compare_each(&value, &comparison, quantifier, items)
-            }
-            _ => Err(unsupported("ANY or ALL of anything but a subquery, ARRAY[…] or a parameter")),
+            _ => compare_each(&self.expression(value)?, &comparison, quantifier, self.elements(set)?),
         }
     }
 

@@ -4,6 +4,7 @@
 //! name that no other has, so an expression means the same wherever it is moved to.
 
 mod aggregate;
+mod array;
 mod call;
 mod condition;
 mod constant;
@@ -31,13 +32,15 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
 
 use self::aggregate::AggregateCall;
+pub use self::array::split_array;
 use self::dependent::Dependent;
 use self::names::Scope;
 pub(crate) use self::precedence::takes_too_much;
 use self::query::CommonTable;
 use self::window::WindowCall;
+use crate::call::check_constants;
 use crate::error::Result;
-use crate::typed::{Typed, check_constants};
+use crate::typed::Typed;
 use crate::types::{TimestampTz, Type};
 
 /// What a query is bound against.

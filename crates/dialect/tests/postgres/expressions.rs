@@ -1,7 +1,9 @@
 //! Every scalar signature of the table: alone, on arguments of other types, and nested in others.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use datafusion::arrow::array::{RecordBatch, TimestampMicrosecondArray};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -214,6 +216,47 @@ fn operators_without_parentheses_group_alike() {
                     tally.note(first, &sql, pair.compare(&sql));
                 }
             }
+        }
+    }
+    tally.finish();
+}
+
+/// A job can store any 64 bits as a time.
+#[test]
+fn times_that_no_query_can_make_get_no_other_answer() {
+    let (pair, mut random, mut tally) = (Pair::start(), random(), Tally::default());
+    let times = [
+        (1 << 60, "to_timestamp(0) + '1152921504606 s' + '846976 us'"),
+        (-100_000_000_000_000_000, "to_timestamp(-1e11)"),
+        (0, "to_timestamp(0)"),
+    ];
+    // PostgreSQL cannot hold these, so only a panic counts as wrong.
+    let beyond = [i64::MIN, i64::MAX].map(|micros| (micros, "NULL::timestamptz"));
+    let mut calls = Vec::new();
+    for signature in scalars() {
+        for position in (0..signature.parameters.len()).filter(|at| signature.parameters[*at] == Type::TimestampTz) {
+            for round in 0..3 {
+                let mut arguments: Vec<_> =
+                    (0..signature.parameters.len()).map(|at| argument(&mut random, signature, at, round)).collect();
+                arguments[position] = "t".into();
+                calls.push((subject(signature), format!("SELECT {} FROM far", call(signature, &arguments))));
+            }
+        }
+    }
+    for (micros, same) in times.into_iter().chain(beyond) {
+        let is_beyond = same.starts_with("NULL");
+        let column = TimestampMicrosecondArray::from(vec![micros]).with_timezone("+00:00");
+        pair.add_rows(
+            "far",
+            &format!("SELECT {same} AS t"),
+            RecordBatch::try_from_iter([("t", Arc::new(column) as _)]).unwrap(),
+        );
+        for (subject, sql) in calls.iter().chain([&("t".into(), "SELECT t FROM far".into())]) {
+            match pair.compare(sql) {
+                Verdict::Wrong(why) if is_beyond && !why.contains("panic") => continue,
+                Verdict::Refused(_) | Verdict::Failed(_) => continue,
+                verdict => tally.note(subject, sql, verdict),
+            };
         }
     }
     tally.finish();

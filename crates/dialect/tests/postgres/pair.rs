@@ -64,9 +64,13 @@ impl Pair {
     /// Makes a table of the rows of `query` in both. Weir reads it in two partitions.
     pub fn add_table(&self, name: &str, query: &str) {
         assert_eq!(self.compare(query), Verdict::Same, "{query}");
+        self.add_rows(name, query, self.run(self.bind(query).unwrap()).unwrap());
+    }
+
+    /// The same, where Weir cannot compute the rows of `query`, but could find them in a table.
+    pub fn add_rows(&self, name: &str, query: &str, batch: RecordBatch) {
         let create = format!("DROP TABLE IF EXISTS {name}; CREATE TABLE {name} AS {query}");
         self.runtime.block_on(self.client.batch_execute(&create)).unwrap();
-        let batch = self.run(self.bind(query).unwrap()).unwrap();
         let half = batch.num_rows() / 2;
         let halves = vec![vec![batch.slice(0, half)], vec![batch.slice(half, batch.num_rows() - half)]];
         self.tables.deregister_table(name).unwrap();

@@ -184,7 +184,13 @@ SELECT k = k, k <> k, k * 0, k - k, k % 1, b OR NOT b, b AND NOT b, f = f, f * 0
 SELECT k = 1 AND k = 2, k = 1 AND k <> 2, k >= 1 AND k <= 1, k > 1 AND k > 2, k = 1 OR k <> 1 FROM a
 SELECT id FROM a WHERE (k = 1 AND k = 2) IS NULL
 SELECT k = ANY (ARRAY[1, NULL]), k <> ALL (ARRAY[1, 2]), k > ANY (ARRAY[1.5, 2]) FROM a
-SELECT s = ANY ('{a,"b", NULL}') FROM a -- refused
+SELECT s = ANY ('{a,"b", NULL}') FROM a
+SELECT k = ANY ('{1, 2}'::bigint[]), k <> ALL (('{1,NULL}')::int[]), k = ANY (ARRAY['1', '2']::int2[]), k > ALL ('{}'), k = ANY (NULL) FROM a
+SELECT 'x, "y"' = ANY ('{ "x, \"y\"" , b c }'), 'b c' = ANY ('{ b c }'), 'null' = ANY ('{"null"}'), 'null' = ANY ('{null}'), '' = ANY ('{""}')
+SELECT 2 = ANY ('{1.5}'::numeric[]::int[]), 2 = ANY (ARRAY[1.5]::int[]), 1.5 = ANY ('{1.50}')
+SELECT 1 = ANY ('{1,}')
+SELECT 1 = ANY ('{1.5}')
+SELECT 'a' = ANY ('{a"b"}')
 SELECT (k, s) = (1, 'a'), (k, s) <> (1, 'a'), (k, s) < (1, 'b'), (k, s) >= (1, NULL), (k, s) IN ((1, 'a'), (2, NULL)) FROM a
 SELECT (k, s) IS NULL, (k, s) IS NOT NULL FROM a -- refused
 SELECT (k, s) IS DISTINCT FROM (1, NULL) FROM a -- refused

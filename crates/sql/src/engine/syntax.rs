@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, Expr, Ident, ObjectName, Select, SelectItem, SetExpr, Statement, Value, Visit, Visitor,
-    visit_expressions, visit_expressions_mut, visit_relations,
+    self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, Ident, ObjectName, Select, SelectItem, SetExpr, Statement,
+    Value, Visit, Visitor, visit_expressions, visit_expressions_mut, visit_relations,
 };
 
 use crate::error::{Result, SqlError, SqlState};
@@ -113,15 +113,25 @@ fn parameter_number(expression: &Expr) -> Option<usize> {
     name.strip_prefix('$')?.parse().ok().filter(|number| (1..=MAX_PARAMETERS).contains(number))
 }
 
-/// Turns each `x = ANY($n)` into `x = $n`, whose type can be inferred, and returns the numbers.
+/// Turns each `x = ANY($n)` or `x = ANY($n::type[])` into `x = $n` or `x = $n::type`, whose type can be inferred, and returns the numbers.
 pub(super) fn unwrap_array_parameters(statement: &mut Statement) -> Vec<usize> {
     let mut numbers = Vec::new();
     let _ = visit_expressions_mut(statement, |expression| {
-        if let Expr::AnyOp { left, compare_op, right, .. } = expression
-            && let Some(number) = parameter_number(right)
-        {
-            numbers.push(number);
-            *expression = Expr::BinaryOp { left: left.clone(), op: compare_op.clone(), right: right.clone() };
+        if let Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right } = expression {
+            let mut element = right.clone();
+            let number = match &mut *element {
+                Expr::Cast { expr, data_type, .. }
+                    if let DataType::Array(ArrayElemTypeDef::SquareBracket(kind, _)) = data_type.clone() =>
+                {
+                    *data_type = *kind;
+                    parameter_number(expr)
+                }
+                other => parameter_number(other),
+            };
+            if let Some(number) = number {
+                numbers.push(number);
+                *expression = Expr::BinaryOp { left: left.clone(), op: compare_op.clone(), right: element };
+            }
         }
         ControlFlow::<()>::Continue(())
     });

@@ -7,7 +7,7 @@ use datafusion::arrow::temporal_conversions::{date32_to_datetime, timestamp_us_t
 use datafusion::sql::sqlparser::ast::{Array, CastKind, DataType, ExactNumberInfo, Expr, TimezoneInfo, Value};
 use pgwire::api::Type;
 use serde::{Deserialize, Serialize};
-use weir_dialect::Time;
+use weir_dialect::{Time, split_array};
 
 use super::{DAYS_FROM_1970_TO_2000, Format, MICROS_FROM_1970_TO_2000, numeric};
 use crate::error::{Result, SqlError, SqlState};
@@ -25,11 +25,14 @@ impl Parameter {
     pub fn to_constant(&self, kind: &Type) -> Result<Expr> {
         match (element_type(kind), self.value.as_deref()) {
             (Some(element), Some(bytes)) => {
+                let texts;
                 let elements = match self.format {
-                    Format::Text => split_text_array(bytes),
-                    Format::Binary => split_binary_array(bytes),
+                    Format::Text => {
+                        texts = split_array(str::from_utf8(bytes).map_err(|_| invalid(kind, self.format))?)?;
+                        texts.iter().map(|text| text.as_deref().map(str::as_bytes)).collect()
+                    }
+                    Format::Binary => split_binary_array(bytes).ok_or_else(|| invalid(kind, self.format))?,
                 };
-                let elements = elements.ok_or_else(|| invalid(kind, self.format))?;
                 let constants = elements.into_iter().map(|value| constant(&element, self.format, value));
                 Ok(Expr::Array(Array { elem: constants.collect::<Result<_>>()?, named: true }))
             }
@@ -127,19 +130,6 @@ fn binary_to_text(kind: &Type, bytes: &[u8]) -> Option<String> {
         }
         _ => String::from_utf8(bytes.to_vec()).ok()?,
     })
-}
-
-/// Splits `{a,"b",NULL}`. Elements with escapes or commas in them are refused, not guessed at.
-fn split_text_array(bytes: &[u8]) -> Option<Vec<Option<&[u8]>>> {
-    let inside = bytes.strip_prefix(b"{")?.strip_suffix(b"}")?;
-    if inside.is_empty() {
-        return Some(Vec::new());
-    }
-    let elements = inside.split(|byte| *byte == b',').map(|element| match element.trim_ascii() {
-        null if null.eq_ignore_ascii_case(b"null") => Some(None),
-        [b'"', text @ .., b'"'] | text => (!text.iter().any(|byte| b"\"\\{}".contains(byte))).then_some(Some(text)),
-    });
-    elements.collect()
 }
 
 fn split_binary_array(mut bytes: &[u8]) -> Option<Vec<Option<&[u8]>>> {
