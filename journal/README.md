@@ -38,6 +38,7 @@ ones to quote.
 | [verifier](verifier.md) | a second checker, which shares no code with the job |
 | [checks-that-can-fail](checks-that-can-fail.md) | deleted syncs, missing copies, planted bugs and mutants |
 | [simulator](simulator.md) | seeded faults on the real code, and the bugs that they found |
+| [fuzzing](fuzzing.md) | targets that are tests, and that count time and memory |
 | [real-faults](real-faults.md) | `weir chaos`, and the bugs that it found |
 | [slow-links](slow-links.md) | four ways in which one slightly slow machine set the log's pace |
 | [traps](traps.md) | other systems' bugs, as our tests |

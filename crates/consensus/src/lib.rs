@@ -8,6 +8,7 @@
 pub mod gate;
 mod journal;
 mod log;
+mod message;
 mod outbox;
 mod replica;
 mod writes;

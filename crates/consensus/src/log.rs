@@ -49,6 +49,15 @@ impl Log {
         self.entries.range(self.position(self.snapshot_id.index + 1)..)
     }
 
+    /// `data` as raft-rs has a snapshot that was taken at `id`. The members never change.
+    pub fn as_snapshot(&self, id: LogId, data: Bytes) -> Snapshot {
+        let mut snapshot = Snapshot { data, ..Snapshot::default() };
+        let metadata = snapshot.mut_metadata();
+        (metadata.term, metadata.index) = (id.term, id.index);
+        metadata.set_conf_state(self.members.clone());
+        snapshot
+    }
+
     fn end(&self) -> u64 {
         self.base.index + self.entries.len() as u64
     }
@@ -100,10 +109,6 @@ impl Storage for Log {
     }
 
     fn snapshot(&self, _at_least: u64, _to: u64) -> raft::Result<Snapshot> {
-        let mut snapshot = Snapshot { data: self.snapshot.clone(), ..Snapshot::default() };
-        let metadata = snapshot.mut_metadata();
-        (metadata.term, metadata.index) = (self.snapshot_id.term, self.snapshot_id.index);
-        metadata.set_conf_state(self.members.clone());
-        Ok(snapshot)
+        Ok(self.as_snapshot(self.snapshot_id, self.snapshot.clone()))
     }
 }

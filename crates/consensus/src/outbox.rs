@@ -4,14 +4,13 @@
 //! leader writes at once to just enough followers, the *eager* ones, and to the others once a tick. A follower
 //! that falls behind, or that a lazy one overtakes, loses its place. Raft sees only a slow network.
 
-use bytes::Bytes;
-use protobuf::Message as _;
 use raft::eraftpb::Message;
 use raft::{ProgressState, Raft};
 use serde::{Deserialize, Serialize};
 
 use crate::gate::{Incarnation, Report};
 use crate::log::Log;
+use crate::message::RaftMessage;
 use crate::raft_id;
 
 /// A follower that has said nothing for this many ticks has missed a heartbeat.
@@ -31,12 +30,12 @@ pub(crate) enum Letter {
     Report(Report),
     /// Says nothing, to a voter that needs to see the stamp.
     Notice,
-    Raft(Bytes),
+    Raft(Box<RaftMessage>),
 }
 
 impl Letter {
     pub fn raft(message: &Message) -> Letter {
-        Letter::Raft(message.write_to_bytes().expect("a message can always be encoded").into())
+        Letter::Raft(Box::new(RaftMessage::new(message)))
     }
 }
 

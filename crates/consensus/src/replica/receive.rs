@@ -1,19 +1,23 @@
 //! Every message passes the gate before raft-rs sees it.
 
-use protobuf::Message as _;
-use raft::eraftpb::{Message, MessageType};
+use raft::eraftpb::MessageType;
 use raft::{Progress, StateRole};
 use weir_runtime::faults::{planted, reached};
 
 use super::{MOST_APPENDS_IN_FLIGHT, Replica};
 use crate::gate::Report;
+use crate::message::RaftMessage;
 use crate::outbox::Letter;
 use crate::{Envelope, LogId, raft_id};
+
+/// No voter starts this often. A higher count, once on the disk, could not be raised at the next start.
+const MOST_STARTS: u64 = 1 << 62;
 
 impl Replica {
     /// Takes in what another voter sent.
     pub fn receive(&mut self, Envelope { from, stamp, letters }: Envelope) {
-        if stamp.len() != self.owner.voters || from >= self.owner.voters || from == self.owner.slot {
+        let is_possible = stamp.len() == self.owner.voters && stamp.iter().all(|start| start.count < MOST_STARTS);
+        if !is_possible || from >= self.owner.voters || from == self.owner.slot {
             return;
         }
         let heard = self.gate.hear(from, &stamp);
@@ -33,7 +37,7 @@ impl Replica {
             match letter {
                 Letter::Probe if heard.is_from_newest => self.answer_probe(from),
                 Letter::Report(report) if heard.is_current => self.take_report(from, report),
-                Letter::Raft(bytes) if heard.is_current && self.gate.is_open() => self.step(from, &bytes),
+                Letter::Raft(message) if heard.is_current && self.gate.is_open() => self.step(from, *message),
                 _ => {}
             }
         }
@@ -82,15 +86,13 @@ impl Replica {
         }
     }
 
-    fn step(&mut self, from: usize, bytes: &[u8]) {
-        let Ok(message) = Message::parse_from_bytes(bytes) else { return };
+    fn step(&mut self, from: usize, message: RaftMessage) {
+        let Some(message) = message.open(raft_id(from), self.node.raft.id, self.node.store()) else { return };
         let asks_support = matches!(message.msg_type, MessageType::MsgRequestVote | MessageType::MsgRequestPreVote);
         if asks_support && !self.gate.allows(LogId { term: message.log_term, index: message.index }) {
             return reached("voter-refuses-below-floor");
         }
-        if message.from == raft_id(from) {
-            // It fails only for kinds of message that no voter sends.
-            let _ = self.node.step(message);
-        }
+        // It fails only for kinds of message that no voter sends.
+        let _ = self.node.step(message);
     }
 }

@@ -1,6 +1,5 @@
 //! What one voter does with single envelopes. `tests/traps` has whole clusters.
 
-use protobuf::Message as _;
 use raft::eraftpb::{Message, MessageType};
 
 use super::*;
@@ -89,5 +88,5 @@ fn a_leader_first_asks_a_restarted_follower_whether_it_has_the_whole_log() {
     }
     replica.receive(envelope(1, [1, 2, 1], raft_letter(1, MessageType::MsgHeartbeatResponse, 1)));
     let [(1, Letter::Raft(append))] = &sent(&mut replica)[..] else { panic!("one append is due") };
-    assert_eq!(Message::parse_from_bytes(append).unwrap().index, replica.last().index);
+    assert_eq!(append.clone().open(raft_id(0), raft_id(1), replica.node.store()).unwrap().index, replica.last().index);
 }

@@ -1,7 +1,8 @@
 //! Fuzz targets for what the cluster's processes say to each other, once the handshake has let them in.
 //!
-//! Instrument: `weir-simulation`, `weir-catalog`, `weir-meta`, `weir-store`, `weir-engine`.
+//! Instrument: `weir-fuzz`, `weir-catalog`, `weir-meta`, `weir-store`, `weir-engine`.
 
+#[path = "../../crates/simulation/tests/recording/mod.rs"]
 mod recording;
 
 use std::collections::BTreeMap;
