@@ -22,6 +22,7 @@ ones to quote.
 | [query-processes](query-processes.md) | a process for each query, since a thread cannot be stopped or charged |
 | [expired-changes](expired-changes.md) | a scan of changes fails unless it is proved to need none that expired |
 | [sql-times-and-text](sql-times-and-text.md) | zones, locales and regular expressions: where PostgreSQL has no one answer |
+| [sql-optimizer](sql-optimizer.md) | the rewrites of DataFusion that change answers, and how drawn queries found them |
 | **The engine** | |
 | [engine](engine.md) | one thread, one graph, one way back |
 | [alignment](alignment.md) | queues bounded in time. Unaligned barriers lost: they are in `9b12f5d` |

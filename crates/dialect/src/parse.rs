@@ -5,10 +5,11 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{Expr, Statement, visit_expressions_mut};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use crate::binder::takes_too_much;
-use crate::error::{Result, SqlError, SqlState};
+use crate::error::{Result, SqlError, SqlState, unsupported};
 
 /// The statements in `text`.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
@@ -30,6 +31,7 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
             _ => tokens.push(next),
         }
     }
+    refuse_misread(&tokens)?;
     let mut statements = weir_parser::parse_tokens(tokens)?;
     let outcome = visit_expressions_mut(&mut statements, |expression| match expression {
         // The parser takes it for a plain call, whose arguments would be the other way round.
@@ -42,6 +44,32 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
         }
     });
     outcome.break_value().map_or(Ok(statements), Err)
+}
+
+/// The parser drops a part of these forms without a trace.
+fn refuse_misread(tokens: &[TokenWithSpan]) -> Result<()> {
+    let tokens: Vec<_> = tokens.iter().map(|it| &it.token).filter(|it| !matches!(it, Token::Whitespace(_))).collect();
+    let is = |token: &Token, keyword| matches!(token, Token::Word(word) if word.keyword == keyword);
+    // For each open parenthesis, whether it is that of a `trim` with a side.
+    let mut open = Vec::new();
+    for (index, token) in tokens.iter().enumerate() {
+        match token {
+            Token::LParen if index > 0 && is(tokens[index - 1], Keyword::INTERVAL) => {
+                return Err(unsupported("an interval with a precision"));
+            }
+            Token::LParen => {
+                open.push(
+                    tokens.get(index + 1).is_some_and(|it| is(it, Keyword::LEADING) || is(it, Keyword::TRAILING)),
+                );
+            }
+            Token::RParen => drop(open.pop()),
+            Token::Comma if open.last() == Some(&true) => {
+                return Err(unsupported("trim with both a side and a comma (use ltrim or rtrim)"));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::logical_plan::Aggregate;
 use datafusion::logical_expr::{AggregateUDF, Expr as Planned, LogicalPlan};
 use datafusion::sql::sqlparser::ast::Expr;
 
 use super::call::Call;
-use super::plan::{Ordered, named};
+use super::plan::{Ordered, has_sort, named};
 use super::{Allowed, Binder, refuse_if};
 use crate::aggregate::{self, Arrangement, Choice, Reducer};
 use crate::error::{Result, SqlError, SqlState, unsupported};
@@ -177,9 +176,8 @@ impl Binder<'_> {
         }
         let computed = calls.iter_mut().flat_map(|call| &mut call.arguments).filter(|it| !it.is_constant());
         let plan = self.extend(plan, keys.iter_mut().chain(computed))?;
-        let is_sorted = plan.exists(|node| Ok(matches!(node, LogicalPlan::Sort(_))))?;
+        let is_sorted = has_sort(&plan)?;
         let calls = calls.into_iter().map(|call| match call.function {
-            // PostgreSQL would keep the subquery's order, and DataFusion would not.
             Aggregator::Function { needs_order: true, .. } if is_sorted => {
                 Err(unsupported("string_agg of a sorted subquery, without an ORDER BY of its own,"))
             }

@@ -10,13 +10,14 @@ use datafusion::common::{Column, JoinType, NullEquality};
 use datafusion::logical_expr::logical_plan::Aggregate;
 use datafusion::logical_expr::{Expr as Planned, ExprSchemable, LogicalPlan};
 
-use super::Binder;
 use super::aggregate::{AggregateCall, Aggregator};
 use super::condition::equality;
 use super::plan::{columns_of, join, join_by_keys, named, projection};
 use super::shared::share;
+use super::{Binder, refuse_if};
 use crate::error::{Result, SqlError, unsupported};
 use crate::typed::Typed;
+use crate::types::Type;
 
 type KeyPairs = Vec<(Planned, Planned)>;
 
@@ -87,6 +88,7 @@ impl Binder<'_> {
                 let outer = share(outer)?;
                 let columns: Vec<_> = self.outer_columns(dependent).into_iter().map(Planned::Column).collect();
                 let distinct = self.provide(outer.clone(), &columns)?;
+                let distinct = self.without_negative_zeros(distinct, &columns)?;
                 let distinct = Aggregate::try_new(distinct.into(), columns.clone(), Vec::new());
                 let pairs = join(LogicalPlan::Aggregate(distinct?), dependent.input.clone(), JoinType::Inner, None)?;
                 let keys = columns.into_iter().map(|column| (column.clone(), column)).collect();
@@ -113,6 +115,22 @@ impl Binder<'_> {
             Ok(named(value.expr, &wanted.output))
         });
         projection(joined, kept.map(Ok).chain(results).collect::<Result<_>>()?)
+    }
+
+    /// DataFusion would take a float's -0 for 0 here, though the subquery may tell them apart.
+    fn without_negative_zeros(&mut self, plan: LogicalPlan, columns: &[Planned]) -> Result<LogicalPlan> {
+        let check = |value: Option<f64>| {
+            let is_negative_zero = value.is_some_and(|value| value == 0.0 && value.is_sign_negative());
+            refuse_if(is_negative_zero, "a float of -0 from the outer query in this subquery").map(|()| true)
+        };
+        let mut checks = Vec::new();
+        for column in columns {
+            let value = Typed::new(column.clone(), column.get_type(plan.schema())?);
+            if value.data_type.is_floating() {
+                checks.push(Typed::compute("is_not_negative_zero", check, vec![value.cast(Type::Double)?]).expr);
+            }
+        }
+        self.filter(plan, checks)
     }
 
     /// If the outer row only matters through equalities, those as pairs of an outer and an inner key, and the other conditions.

@@ -63,6 +63,10 @@ impl Binder<'_> {
             }
             JoinConstraint::On(_) | JoinConstraint::None => Vec::new(),
         };
+        if let Some(index) = (0..shared.len()).find(|index| shared[..*index].contains(&shared[*index])) {
+            let message = format!("column \"{}\" appears more than once in USING", shared[index]);
+            return Err(SqlState::AMBIGUOUS_COLUMN.error(message));
+        }
         let (mut conditions, mut columns) = (Vec::new(), Vec::new());
         for name in &shared {
             let missing =

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, JoinConstraint, JoinType, NullEquality};
 use datafusion::logical_expr::logical_plan::{Filter, Join, Projection, Sort, Union};
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
@@ -94,6 +95,11 @@ impl Binder<'_> {
         let input = self.extend(plan, &mut keys)?.into();
         Ok(LogicalPlan::Sort(Sort { expr: sort_keys(order, keys), input, fetch: None }))
     }
+}
+
+/// Whether a query may be counting on the order of a subquery, which PostgreSQL would keep and DataFusion would not.
+pub(super) fn has_sort(plan: &LogicalPlan) -> Result<bool> {
+    Ok(plan.exists(|node| Ok(matches!(node, LogicalPlan::Sort(_))))?)
 }
 
 /// A key that comes again decides nothing.

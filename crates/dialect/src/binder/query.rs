@@ -53,6 +53,7 @@ impl Binder<'_> {
     pub(super) fn open_query(&mut self, query: &ast::Query) -> Result<OpenQuery> {
         let is_foreign = query.for_clause.is_some() || query.settings.is_some() || query.format_clause.is_some();
         refuse_if(is_foreign || !query.locks.is_empty() || !query.pipe_operators.is_empty(), "this form of query")?;
+        refuse_if(is_merged_with_inner(query), "ORDER BY, LIMIT or OFFSET both inside and after parentheses")?;
         let order = match &query.order_by {
             None => &[][..],
             Some(ast::OrderBy { kind: OrderByKind::Expressions(order), interpolate: None }) => order,
@@ -217,6 +218,20 @@ impl Binder<'_> {
         let rows = (0..rows.len()).map(|index| columns.iter().map(|column| column[index].clone()).collect());
         self.constant_rows((1..=types.len()).map(|number| format!("column{number}")).collect(), &types, rows.collect())
     }
+}
+
+/// PostgreSQL reads `(SELECT … LIMIT 3) ORDER BY x` as if there were no parentheses, and so sorts first.
+fn is_merged_with_inner(query: &ast::Query) -> bool {
+    let is_limited = |query: &ast::Query| query.limit_clause.is_some() || query.fetch.is_some();
+    let nested = std::iter::successors(Some(query), |query| match &*query.body {
+        SetExpr::Query(inner) => Some(inner),
+        _ => None,
+    });
+    let clashes = |inner: &ast::Query| match query.order_by {
+        Some(_) => is_limited(inner) || inner.order_by.is_some(),
+        None => is_limited(inner) && is_limited(query),
+    };
+    nested.skip(1).any(clashes)
 }
 
 /// How often `syntax` names the table `name`, or another that hides it.

@@ -12,7 +12,7 @@ use super::aggregate::AggregateCall;
 use super::constant::signed_number;
 use super::group::Grouping;
 use super::names::{column_name, identifier, name_in};
-use super::plan::Ordered;
+use super::plan::{Ordered, has_sort};
 use super::window::WindowCall;
 use super::{Allowed, Binder, Relation, refuse_if};
 use crate::error::{Result, SqlState, unsupported};
@@ -33,6 +33,14 @@ pub(super) struct Block {
     pub distinct: bool,
     pub distinct_on: Vec<Typed>,
     pub order: Vec<Ordered>,
+}
+
+impl Block {
+    /// Whether it picks or numbers rows, and does not say in which order.
+    fn takes_order_of_input(&self) -> bool {
+        let picks = !self.distinct_on.is_empty() && self.order.iter().all(|it| self.distinct_on.contains(&it.value));
+        picks || self.windows.iter().any(WindowCall::takes_order_of_input)
+    }
 }
 
 impl Binder<'_> {
@@ -102,6 +110,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn plan_block(&mut self, mut block: Block) -> Result<Relation> {
+        if block.takes_order_of_input() && has_sort(&block.input)? {
+            return Err(unsupported("DISTINCT ON or OVER on a sorted subquery, without an ORDER BY of its own,"));
+        }
         let mut plan = self.filter(block.input.clone(), std::mem::take(&mut block.conditions))?;
         if let Some(grouping) = block.grouping.take() {
             plan = self.plan_grouping(plan, grouping, &mut block)?;

@@ -36,6 +36,13 @@ pub(super) struct WindowCall {
 }
 
 impl WindowCall {
+    /// Whether its result depends on the order of the rows, and it has none of its own.
+    pub fn takes_order_of_input(&self) -> bool {
+        let is_whole = self.frame.start_bound.is_unbounded() && self.frame.end_bound.is_unbounded();
+        let is_total = is_whole && matches!(self.function, WindowFunctionDefinition::AggregateUDF(_));
+        self.order.is_empty() && !is_total
+    }
+
     pub fn values(&mut self) -> impl Iterator<Item = &mut Typed> {
         self.arguments.iter_mut().chain(&mut self.partition).chain(self.order.iter_mut().map(|item| &mut item.value))
     }

@@ -97,9 +97,19 @@ impl OptimizerRule for GuardCalls {
             LogicalPlan::Join(join) => {
                 Ok(Transformed::yes(LogicalPlan::Join(Join { filter: join.filter.map(guarded), ..join })))
             }
+            LogicalPlan::Projection(_) => plan.map_expressions(|value| value.transform_up(guard_branches)),
             _ => Ok(Transformed::no(plan)),
         }
     }
+}
+
+/// For `CASE WHEN x <> 0 AND 1 / x > 2`, and so for an aggregate's `FILTER`.
+fn guard_branches(expression: Expr) -> Result<Transformed<Expr>> {
+    let Expr::Case(Case { expr: None, when_then_expr, else_expr }) = expression else {
+        return Ok(Transformed::no(expression));
+    };
+    let branches = when_then_expr.into_iter().map(|(when, then)| (guarded(*when).into(), then)).collect();
+    Ok(Transformed::yes(Expr::Case(Case::new(None, branches, else_expr))))
 }
 
 /// A condition that is true where `condition` is.

@@ -1,8 +1,13 @@
 //! Keeps DataFusion from leaving out sorts that are needed.
 //!
-//! It knows that the keys of groups are unique, and so sorts by nothing after them. But it remembers them by position,
-//! and after a projection believes this of whichever column has taken their place. It also loses track of constant
-//! columns between choosing a sort and checking it. So neither fact may leave the operator that knows it.
+//! It skips a sort if it can deduce that the rows are in order, and some of its deductions are false:
+//!
+//! - It remembers by position that the keys of groups are unique. After a projection it believes this of whichever
+//!   column has taken their place, and sorts by nothing after that column.
+//! - It takes a running minimum to be sorted, and forgets the `NULL`s at its start.
+//! - It loses track of constant and equal columns between choosing a sort and checking it.
+//!
+//! So such facts may not leave the operator that knows them.
 
 use std::fmt;
 use std::sync::Arc;
@@ -16,6 +21,8 @@ use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::union::UnionExec;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, PlanProperties};
 
 type Plan = Arc<dyn ExecutionPlan>;
@@ -43,6 +50,9 @@ impl PhysicalOptimizerRule for HideFacts {
 fn knows_facts(plan: &Plan) -> Result<bool> {
     if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
         return Ok(*aggregate.mode() != AggregateMode::Partial);
+    }
+    if plan.is::<UnionExec>() || plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>() {
+        return Ok(true);
     }
     let has_constants = plan.is::<ProjectionExec>() && !plan.equivalence_properties().constants().is_empty();
     // The order of rows that are already sorted must stay known.

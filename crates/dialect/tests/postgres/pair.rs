@@ -57,6 +57,11 @@ impl Pair {
         // Small batches on several partitions, so that small tables take the paths of large ones.
         let config =
             SessionConfig::new().with_target_partitions(3).with_batch_size(4).with_round_robin_repartition(false);
+        // Joins and partial groups, too, change their method above a size.
+        let config = config
+            .set_usize("datafusion.optimizer.hash_join_single_partition_threshold", 300)
+            .set_usize("datafusion.optimizer.hash_join_single_partition_threshold_rows", 3)
+            .set_usize("datafusion.execution.skip_partial_aggregation_probe_rows_threshold", 3);
         let session = weir_dialect::session(config).build();
         Pair { runtime, client, session, tables: MemorySchemaProvider::new(), _server: server }
     }

@@ -383,7 +383,7 @@ SELECT * FROM (SELECT id FROM a ORDER BY id DESC LIMIT 5 OFFSET 1) q WHERE id % 
 SELECT * FROM (SELECT id FROM a ORDER BY id DESC) q LIMIT 3
 WITH q AS (SELECT id FROM a ORDER BY id DESC) SELECT * FROM q LIMIT 3
 SELECT string_agg(id::text, ',') FROM (SELECT id FROM a ORDER BY id DESC) q -- refused
-SELECT id, row_number() OVER () FROM (SELECT id FROM a ORDER BY id DESC) q
+SELECT id, row_number() OVER () FROM (SELECT id FROM a ORDER BY id DESC) q -- refused
 (SELECT id FROM a ORDER BY id DESC) LIMIT 3
 SELECT count(*) FROM (SELECT id FROM a OFFSET 3) q
 SELECT DISTINCT k, s FROM a ORDER BY k, s
@@ -513,3 +513,164 @@ SELECT count(DISTINCT k) FROM a WHERE k = 0 AND (k = 2) IS NULL
 SELECT k, min(id) FROM a WHERE k = 1 GROUP BY k ORDER BY 2 LIMIT 1000000000000000
 SELECT n, rank() OVER (ORDER BY k), rank() OVER (ORDER BY k, n DESC) FROM (SELECT count(*) AS k, n FROM a GROUP BY n) q
 SELECT * FROM (SELECT count(*) AS k, id FROM a GROUP BY id ORDER BY 1 LIMIT 100) q ORDER BY k, id DESC
+
+-- What the parser accepts from other databases, more names and types, and the order of subqueries
+SELECT ALL k FROM a
+SELECT count(ALL k) FROM a
+SELECT k FROM a UNION DISTINCT SELECT k FROM c
+SELECT k FROM a MINUS SELECT k FROM c
+SELECT k FROM a UNION BY NAME SELECT k FROM c
+SELECT a.id FROM a NATURAL LEFT OUTER JOIN c
+SELECT a.id FROM a CROSS JOIN c ON true
+SELECT a.id FROM a JOIN c USING (k, k)
+SELECT * FROM (a) q
+SELECT * FROM ((SELECT 1 AS x)) q
+SELECT id FROM a global JOIN c USING (id)
+SELECT id FROM a straight_join JOIN c USING (id)
+SELECT id FROM a 'x'
+SELECT interval '1' hour + interval '1' minute
+SELECT interval '1 day' + '1 hour', interval '1' + '1'
+SELECT interval '1 day' / 2, interval '1 day' > interval '2 hours', interval '1 day'::text
+SELECT interval (2) '1.234' -- refused
+SELECT date '2027-01-31'::text, date '2027-01-31' + 1
+SELECT varchar(2) 'abc'
+SELECT numeric(3,1) '1.55'
+SELECT date 20270131
+SELECT text "s" FROM a
+SELECT date FROM (SELECT 1 AS date) q
+SELECT time, timestamp, interval, position, year FROM (SELECT 1 AS time, 2 AS timestamp, 3 AS interval, 4 AS position, 5 AS year) q
+SELECT "user", "current_date" FROM (SELECT 1 AS "user", 2 AS "current_date") q
+SELECT "true", true FROM (SELECT 1 AS "true") q
+SELECT "null" FROM (SELECT 1 AS "null") q
+SELECT "trim"(' a ')
+SELECT "extract"('year', t) FROM a
+SELECT "substring"(s, 1, 1), "substr"(s, 1, 1) FROM a
+SELECT substring(s) FROM a
+SELECT trim(BOTH 'a' FROM s, 'b') FROM a
+SELECT trim(LEADING s, 'a') FROM a -- refused
+SELECT extract(year, t) FROM a
+SELECT extract("YEAR" FROM t), extract(Epoch FROM t) FROM a
+SELECT extract(week(monday) FROM t) FROM a
+SELECT ceil(n TO day) FROM a
+SELECT convert(s, 'UTF8') FROM a
+SELECT current_date > date '2020-01-01' IS NOT NULL, current_date()
+SELECT id::int::text::numeric::float8 FROM a
+SELECT s::int FROM a
+SELECT s::int FROM a WHERE s ~ '^\d+$'
+SELECT CAST(k AS "int4"), CAST(k AS pg_catalog.int8) FROM a
+SELECT CAST(k AS "integer") FROM a
+SELECT k::tinyint FROM a
+SELECT k::double FROM a
+SELECT k::string FROM a
+SELECT t::datetime FROM a
+SELECT k::int[] FROM a
+SELECT 'abc'::bytea, '\x6162'::bytea || 'c', 'a'::bytea::text, 'ab'::text::bytea, 'a' || '\x62'::bytea, 'a'::text || '\x62'::bytea
+SELECT length('äö'::bytea), length('äö'), 'a'::bytea < 'b', substring('abc'::bytea FROM 2)
+SELECT 'a'::varchar || 1, 'abc'::varchar(2) = 'ab', coalesce('a'::varchar, 'b'), 'ab '::varchar(2)
+SELECT id FROM a WHERE s::varchar IN ('a', 'b')
+SELECT (k) IN ((1), (2)) FROM a
+SELECT k IN () FROM a
+SELECT k IN ((SELECT k FROM c)) FROM a
+SELECT k = ANY ((SELECT k FROM c)) FROM a
+SELECT k IN (VALUES (1), (2)) FROM a
+SELECT k = (SELECT 1) + 1, (SELECT 1), (SELECT k), (SELECT max(k) FROM c), EXISTS (SELECT 1) FROM a
+SELECT k + ANY (ARRAY[1]) FROM a
+SELECT s ~ ANY (ARRAY['a', 'b']), s = ANY (ARRAY['a']), t > ANY (ARRAY[date '2027-02-01']) FROM a
+SELECT k = ANY (ARRAY['1']) FROM a
+SELECT k IN ('1', 2), n IN ('1.5'), t IN ('2027-02-28', '2027-01-01'), k IN (1.5, '2') FROM a
+SELECT f::real IN (1.5, 2.5), 0.1::real IN (0.1), 0.1::real IN (0.1, 0.2), 0.1::real = 0.1 FROM a
+SELECT 9007199254740993 = 9007199254740992::float8, 9007199254740993 = 9007199254740992.0, 16777217 = 16777216::real
+SELECT '5' BETWEEN 1 AND '10', '5' BETWEEN '1' AND '10'
+SELECT NULL BETWEEN 1 AND 2, 1 BETWEEN NULL AND 0, 1 NOT BETWEEN NULL AND 0
+SELECT date '2027-01-31' = timestamp '2027-01-31', date '2027-01-31' < timestamptz '2027-01-31 00:00:01', time '01:00' = interval '1 hour'
+SELECT CASE WHEN b THEN t::date ELSE t END, coalesce(t::timestamp, t), greatest(t::date, t::timestamp) FROM a
+SELECT CASE WHEN b THEN time '01:00' ELSE interval '1 day' END FROM a
+SELECT CASE WHEN b THEN 1::real ELSE 1::bigint END, CASE WHEN b THEN 0.1 ELSE 0.1::real END FROM a
+SELECT CASE WHEN b THEN 'a' END, CASE WHEN b THEN NULL END, CASE WHEN true THEN 1 ELSE 1 / 0 END FROM a
+SELECT CASE WHEN b THEN k ELSE id END::text, (k), -k, k::text, NOT b, 1::int, (SELECT s), CASE WHEN b THEN 1 END FROM a
+SELECT 1 FROM e WHERE 'x'::int = 1
+SELECT count(*) FROM (SELECT 1 / (k - k) FROM a) q
+SELECT id FROM a WHERE k = 0 OR 6 / k > 2
+SELECT CASE WHEN k <> 0 AND 6 / k > 2 THEN 1 END FROM a
+SELECT count(*) FILTER (WHERE k <> 0 AND 6 / k > 2) FROM a
+SELECT k FROM a GROUP BY k HAVING k <> 0 AND sum(id) / k > 2
+SELECT id, CASE WHEN k = 2 THEN (SELECT id FROM c WHERE c.k = a.k) END FROM a
+SELECT id, (SELECT sum(6 / c.k) FROM c WHERE c.id = a.id AND c.k > 0) FROM a
+SELECT id, (SELECT count(*) FROM c WHERE c.k < a.f), (SELECT max(a.f::text || c.s) FROM c) FROM a -- refused
+SELECT id, (SELECT max(x::text || c.s) FROM c) FROM (SELECT id, CASE WHEN b THEN 1.0 ELSE 1.00 END AS x FROM a) q
+SELECT id, (SELECT max(x::text || c.s) FROM c) FROM (SELECT id, CASE WHEN b THEN interval '1 day' ELSE interval '24 hours' END AS x FROM a) q
+SELECT id FROM (SELECT id, f FROM a) q WHERE f::text = '-0'
+SELECT a.id, x.id FROM a JOIN a x ON a.f = x.f WHERE a.f::text = '0'
+SELECT id, (SELECT string_agg(c.s, ',' ORDER BY c.id * a.k, c.id) FROM c) FROM a
+SELECT id, (SELECT count(*) FILTER (WHERE c.k > a.k) FROM c), (SELECT count(DISTINCT s) FROM c WHERE c.k = a.k) FROM a
+SELECT (SELECT count(*) FILTER (WHERE a.b) FROM c) FROM a
+SELECT (SELECT max(a.k) FROM c) FROM a
+SELECT id FROM a WHERE EXISTS (SELECT DISTINCT 1 FROM c WHERE c.k = a.k ORDER BY 1)
+SELECT id, (WITH q AS (SELECT k FROM c) SELECT count(*) FROM q WHERE q.k = a.k) FROM a
+SELECT k, (SELECT s) FROM a GROUP BY k
+SELECT k, (SELECT count(*) FROM c WHERE c.s = a.s) FROM a GROUP BY k
+SELECT (SELECT count(*) FROM c WHERE c.k = a.k) AS x, count(*) FROM a GROUP BY x
+SELECT k + 1, k, count(*) FROM a GROUP BY GROUPING SETS ((k + 1), (k))
+SELECT k, k + 1, sum(k) FROM a GROUP BY ROLLUP (k) ORDER BY grouping(k), k
+SELECT k, rank() OVER (PARTITION BY grouping(k) ORDER BY count(*)) FROM a GROUP BY ROLLUP (k)
+SELECT k, s, count(*) FROM a GROUP BY GROUPING SETS (k, (k, s), ())
+SELECT k, count(*) FROM a GROUP BY k WITH ROLLUP
+SELECT k AS x, k AS y, count(*) FROM a GROUP BY ROLLUP (x, y) -- refused
+SELECT k, count(*) FROM a JOIN c USING (k) GROUP BY a.k
+SELECT * FROM c GROUP BY 1, 2, 3, 4
+SELECT count(*) FROM a ORDER BY k
+SELECT 1 FROM a ORDER BY count(*)
+SELECT count(DISTINCT *) FROM a
+SELECT sum(DISTINCT k ORDER BY id) FROM a
+SELECT string_agg(DISTINCT s, ',') FROM a
+SELECT percentile_cont(2) WITHIN GROUP (ORDER BY k) FROM a
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY k) FILTER (WHERE b) FROM a
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY k) OVER () FROM a
+(SELECT id FROM a ORDER BY id) ORDER BY id DESC
+(SELECT id FROM a ORDER BY id LIMIT 3) LIMIT 2
+(SELECT id FROM a ORDER BY id LIMIT 3) OFFSET 1 -- refused
+(SELECT id FROM a LIMIT 3) ORDER BY id DESC -- refused
+(SELECT id FROM a OFFSET 3) ORDER BY id DESC -- refused
+(SELECT -id AS k FROM a) ORDER BY k
+SELECT id FROM a ORDER BY id OFFSET 1 LIMIT 2
+SELECT id FROM a ORDER BY id LIMIT 2 FETCH FIRST 1 ROW ONLY
+SELECT id FROM a ORDER BY id LIMIT 1 + 1 OFFSET 2 * 2
+SELECT id FROM a ORDER BY id LIMIT true
+SELECT id FROM a ORDER BY id LIMIT id
+SELECT id FROM a ORDER BY ALL
+SELECT id FROM a ORDER BY true, id
+SELECT id FROM a ORDER BY 1::int DESC, id
+SELECT id FROM a ORDER BY - -1 DESC
+SELECT * FROM (SELECT id FROM a ORDER BY id DESC) q -- ordered
+SELECT id + 1, 1 FROM (SELECT id FROM a ORDER BY id DESC) q WHERE id > 2 -- ordered
+WITH q AS (SELECT id FROM a ORDER BY id DESC) SELECT * FROM q -- ordered
+WITH q AS (SELECT id FROM a ORDER BY k, id) SELECT * FROM q OFFSET 2 -- ordered
+SELECT id, lag(id) OVER () FROM (SELECT id FROM a ORDER BY k, id) q -- refused
+SELECT id, sum(id) OVER (ROWS 1 PRECEDING) FROM (SELECT id FROM a ORDER BY k, id) q -- refused
+SELECT id, row_number() OVER (PARTITION BY b) FROM (SELECT id, b FROM a ORDER BY id DESC) q -- refused
+SELECT DISTINCT ON (k) id FROM (SELECT * FROM a ORDER BY k, id DESC) q -- refused
+SELECT id FROM (SELECT id FROM a ORDER BY id DESC) q WHERE id > 2 LIMIT 2 -- ordered
+SELECT x, row_number() OVER () FROM generate_series(20, 1, -1) x
+SELECT x FROM generate_series(20, 1, -1) x ORDER BY x LIMIT 2
+SELECT column1, row_number() OVER () FROM (VALUES (3), (1), (2), (9), (7), (5)) v -- ordered
+VALUES (3), (1), (2), (9), (7), (5) -- ordered
+SELECT x FROM generate_series(timestamptz '2027-01-31', '2026-11-01', '-1 month') x
+SELECT x.x, generate_series FROM generate_series(1, 2) x, generate_series(1, 2)
+SELECT x FROM generate_series(1::smallint, 2::smallint) x
+SELECT x FROM generate_series(2147483646, 2147483647) x
+SELECT x FROM generate_series(1, '3') x
+WITH RECURSIVE q (x, y) AS (SELECT 1, 1.0 UNION ALL SELECT x + 1, y * 1.5 FROM q WHERE x < 5) SELECT * FROM q WHERE x > 2
+WITH RECURSIVE q (x, y) AS (SELECT 1, 2 UNION ALL SELECT y, x + y FROM q WHERE y < 50) SELECT y FROM q
+WITH RECURSIVE q (x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM q WHERE x < 4) SELECT * FROM q, q p WHERE q.x < p.x
+WITH RECURSIVE q (x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM q WHERE x < (SELECT max(k) FROM a)) SELECT * FROM q
+WITH RECURSIVE q (x) AS (SELECT 1::bigint UNION ALL SELECT 2 FROM q WHERE x < 2) SELECT * FROM q
+WITH RECURSIVE q (x) AS (SELECT 1 UNION ALL SELECT NULL FROM q WHERE x < 2) SELECT x IS NULL FROM q
+WITH RECURSIVE q (x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM q WHERE x < 4) SELECT id FROM a WHERE k NOT IN (SELECT x FROM q)
+SELECT 1 AS aaaaaaaaaabbbbbbbbbbccccccccccddddddddddeeeeeeeeeeffffffffffgggggggggg
+SELECT 1 AS Ä, 2 AS "a""b", 3 AS a$1, 4 AS "#1"
+SELECT "id#1" FROM a
+SELECT min(k) OVER (ORDER BY id DESC ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) FROM a ORDER BY 1 DESC NULLS LAST
+SELECT max(n) OVER (ORDER BY id DESC) FROM a ORDER BY 1 DESC
+SELECT min(n) OVER (ORDER BY id DESC) FROM a ORDER BY 1 DESC NULLS LAST
+SELECT id, row_number() OVER () FROM (SELECT id FROM a ORDER BY k, id) q ORDER BY id -- refused
+SELECT k, id FROM (SELECT k AS id, k FROM a UNION ALL SELECT k, k FROM c) q ORDER BY 1 DESC, 2
