@@ -3,8 +3,10 @@
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use clap::Parser;
-use weir_simulation::{PLANTED_BUGS, story, story_with_changes};
+use clap::{Parser, ValueEnum};
+use weir_simulation::{
+    PLANTED_BUGS, story, story_with_bucket, story_with_changes, story_with_import, story_with_import_in_parts,
+};
 use weir_simulator::{Campaign, Counts, Failure, Simulation, Summary, try_simulate};
 
 #[global_allocator]
@@ -27,9 +29,9 @@ enum Command {
         /// Stops after this many have failed.
         #[arg(long, default_value_t = 20)]
         most_failures: usize,
-        /// Has an operator rescale, drain and restart the cluster during the storm.
-        #[arg(long)]
-        changes: bool,
+        /// What happens beside the storm.
+        #[arg(long, default_value = "plain")]
+        story: Story,
     },
     /// Runs one seed. Set WEIR_LOG to `info` or `debug` to watch it.
     Replay {
@@ -39,8 +41,8 @@ enum Command {
         #[arg(long)]
         plant: Option<String>,
         /// As for `run`.
-        #[arg(long)]
-        changes: bool,
+        #[arg(long, default_value = "plain")]
+        story: Story,
     },
     /// Plants bugs one at a time, and shows the first seed that fails for the harm that each does.
     Planted {
@@ -52,12 +54,38 @@ enum Command {
     },
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+enum Story {
+    /// Nothing more.
+    Plain,
+    /// An operator rescales, drains and restarts the cluster.
+    Changes,
+    /// The job's history is imported.
+    Import,
+    /// Several machines each import a part.
+    ImportInParts,
+    /// Snapshots go to a bucket that has a storm of its own.
+    Bucket,
+}
+
+impl Story {
+    async fn tell(self, simulation: Simulation) {
+        match self {
+            Story::Plain => story(simulation).await,
+            Story::Changes => story_with_changes(simulation).await,
+            Story::Import => story_with_import(simulation).await,
+            Story::ImportInParts => story_with_import_in_parts(simulation).await,
+            Story::Bucket => story_with_bucket(simulation).await,
+        }
+    }
+}
+
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
-        Command::Run { seeds, from, threads, most_failures, changes } => {
-            run(Campaign { seeds: from..from + seeds, threads: threads.unwrap_or_else(cores), most_failures }, changes)
+        Command::Run { seeds, from, threads, most_failures, story } => {
+            run(Campaign { seeds: from..from + seeds, threads: threads.unwrap_or_else(cores), most_failures }, story)
         }
-        Command::Replay { seed, plant, changes } => replay(seed, plant, changes),
+        Command::Replay { seed, plant, story } => replay(seed, plant, story),
         Command::Planted { bugs, seeds } => show_planted(&bugs, seeds),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -67,11 +95,7 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-async fn tell_story(simulation: Simulation, has_changes: bool) {
-    if has_changes { story_with_changes(simulation).await } else { story(simulation).await }
-}
-
-fn run(campaign: Campaign, has_changes: bool) -> bool {
+fn run(campaign: Campaign, story: Story) -> bool {
     let told = AtomicUsize::new(0);
     let tell = |Summary { passed, failures, .. }: &Summary| {
         failures[told.swap(failures.len(), Ordering::Relaxed)..].iter().for_each(|failure| println!("{failure}"));
@@ -80,13 +104,14 @@ fn run(campaign: Campaign, has_changes: bool) -> bool {
         }
     };
     let Summary { passed, failures, elapsed, reached, crash_points } =
-        campaign.run_watched(async move |simulation| tell_story(simulation, has_changes).await, tell);
+        campaign.run_watched(async move |simulation| story.tell(simulation).await, tell);
     print_counts("Crash points, by the seeds that passed them:", &crash_points);
     print_counts("Rare states, by the seeds that reached them:", &reached);
     let hours = elapsed.as_secs_f64() / 3600.0;
     println!("{passed} seeds passed, in {hours:.1} simulated hours, and {} failed.", failures.len());
     if let Some(failure) = failures.first() {
-        let (seed, option) = (failure.seed, if has_changes { " --changes" } else { "" });
+        let story = story.to_possible_value().expect("every story has a name");
+        let (seed, option) = (failure.seed, format!(" --story {}", story.get_name()));
         println!("Replay one with: WEIR_LOG=info cargo run --release -p weir-simulation -- replay {seed}{option}");
     }
     failures.is_empty()
@@ -97,10 +122,10 @@ fn print_counts(title: &str, counts: &Counts) {
     counts.iter().for_each(|(name, count)| println!("{count:>9}  {name}"));
 }
 
-fn replay(seed: u64, bug: Option<String>, has_changes: bool) -> bool {
+fn replay(seed: u64, bug: Option<String>, story: Story) -> bool {
     let outcome = try_simulate(seed, async move |simulation: Simulation| {
         bug.iter().for_each(|bug| simulation.plant(bug));
-        tell_story(simulation, has_changes).await;
+        story.tell(simulation).await;
     });
     match &outcome {
         Ok(report) => {
