@@ -34,10 +34,24 @@ pub(crate) struct Position {
 pub(crate) struct Reading {
     /// The lowest watermark of the partitions that are not idle.
     pub(super) slowest: Option<i64>,
-    /// The highest watermark of any partition.
+    /// The highest watermark of any partition that is not in doubt.
     pub(super) fastest: Option<i64>,
+    /// The highest two of those that are, in falling order.
+    pub(super) claims: [Option<Claim>; 2],
     /// The first stage that has left timers that are due for a later epoch.
     pub(super) behind_at: Option<Stage>,
+}
+
+/// What a partition offers on the word of its first record alone. One bad record must not take the watermark away, so
+/// the highest claim counts only once something else has come near it. Until then its partition is as good as empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Claim {
+    pub offer: i64,
+    /// How near is near enough.
+    pub most_ahead: i64,
+    pub is_idle: bool,
+    /// The source and the partition, which tell two claims from one that is heard twice.
+    pub origin: (usize, u32),
 }
 
 impl Default for Position {
@@ -59,11 +73,27 @@ impl Position {
 
 impl Reading {
     pub fn merge(self, other: Reading) -> Reading {
+        let claims = || self.claims.into_iter().chain(other.claims).flatten();
+        let highest = claims().max();
         Reading {
+            claims: [highest, claims().filter(|&claim| Some(claim) != highest).max()],
             slowest: self.slowest.into_iter().chain(other.slowest).min(),
             fastest: self.fastest.max(other.fastest),
             behind_at: self.behind_at.into_iter().chain(other.behind_at).min(),
         }
+    }
+
+    /// How far all partitions together would take a watermark that has `reached` some time.
+    fn offer(self, reached: i64) -> Option<i64> {
+        let [highest, second] = self.claims;
+        let mut fastest = self.fastest.max(second.map(|claim| claim.offer)).unwrap_or(reached).max(reached);
+        match highest {
+            Some(claim) if claim.offer <= fastest + claim.most_ahead => fastest = fastest.max(claim.offer),
+            Some(claim) if !claim.is_idle => return None,
+            _ => {}
+        }
+        // With every partition idle, time goes as far as it would have if the fastest had been the last to fall idle.
+        Some(self.slowest.unwrap_or(fastest))
     }
 }
 
@@ -129,10 +159,9 @@ impl Clock {
     }
 
     fn target(&self) -> i64 {
-        let Reading { slowest, fastest, .. } = self.reading.get();
-        // With every partition idle, time goes as far as it would have if the fastest had been the last to fall idle.
-        let offered = slowest.or(fastest).filter(|_| !self.is_behind());
-        self.position.get().target.max(offered.unwrap_or(i64::MIN))
+        let reached = self.position.get().target;
+        let offered = self.reading.get().offer(reached).filter(|_| !self.is_behind());
+        reached.max(offered.unwrap_or(reached))
     }
 
     pub fn position(&self) -> Position {
@@ -147,6 +176,19 @@ impl Clock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_claim_needs_another_partition_near_it_however_often_it_is_heard() {
+        let claim = |partition, offer| Reading {
+            claims: [Some(Claim { offer, most_ahead: 100, is_idle: true, origin: (0, partition) }), None],
+            ..Reading::default()
+        };
+        let offer = |one: Reading, other| one.merge(other).merge(one).offer(0);
+        assert_eq!(offer(claim(0, 900), claim(0, 900)), Some(0));
+        assert_eq!(offer(claim(0, 900), claim(1, 900)), Some(900));
+        assert_eq!(offer(claim(0, 900), claim(1, 800)), Some(900));
+        assert_eq!(offer(claim(0, 900), claim(1, 799)), Some(799));
+    }
 
     #[test]
     fn a_clock_that_is_behind_follows_its_operators_to_their_new_stages() {

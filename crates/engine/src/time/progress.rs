@@ -8,11 +8,17 @@ use super::FURTHEST;
 /// and one of a year nine hours.
 const LEAP_PER_SPAN: i64 = 1000;
 
+/// So many leaps in a row outweigh a first record, however long they are. It may come from a clock that was never set.
+const OUTWEIGHING_LEAPS: u8 = 10;
+
 /// One partition's progress. No machine's clock has a say in it.
 ///
 /// A record far ahead of those before it is a *leap*. Either time has passed in silence, or its producer's clock is
 /// wrong, and believing that would make all other records late for good. So the partition follows a leap only once
 /// it has had nothing but leaps for a while, as measured by their own times.
+///
+/// Until the job has a watermark, a partition's first record cannot be compared with anything. It stands *alone* until
+/// another bears it out, and the [clock](super::clock::Claim) compares it with the other partitions meanwhile.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Progress {
     /// The highest event time that is believed.
@@ -21,6 +27,10 @@ pub(super) struct Progress {
     timestamp: i64,
     /// The lowest time of the leaps since then.
     leap: Option<i64>,
+    /// How many of those there were.
+    leaps: u8,
+    /// Whether `highest` is that of one record, which came when nothing was known.
+    is_alone: bool,
     /// Whether a record has been believed since the last barrier.
     #[serde(skip)]
     pub is_active: bool,
@@ -37,7 +47,7 @@ pub(super) struct Limits {
 
 impl Default for Progress {
     fn default() -> Progress {
-        Progress { highest: -FURTHEST, timestamp: -FURTHEST, leap: None, is_active: false }
+        Progress { highest: -FURTHEST, timestamp: -FURTHEST, leap: None, leaps: 0, is_alone: false, is_active: false }
     }
 }
 
@@ -45,15 +55,43 @@ impl Progress {
     /// Notes a record that is in time.
     #[inline]
     pub fn note(&mut self, time: i64, timestamp: i64, limits: Limits) {
-        let span = |first: i64| limits.confirmation.max((first - self.known(limits)) / LEAP_PER_SPAN);
-        if let Some(first) = self.leap.filter(|&first| self.is_leap(time, limits) && time - first >= span(first)) {
-            (self.highest, self.leap, self.is_active) = (first, None, true);
+        if self.is_in_doubt() {
+            self.judge_first(time, limits);
+        }
+        if let Some(first) =
+            self.leap.filter(|&first| self.is_leap(time, limits) && time - first >= self.span(first, limits))
+        {
+            *self = Progress { highest: first, timestamp: self.timestamp, is_active: true, ..Progress::default() };
         }
         if self.is_leap(time, limits) {
             self.leap = Some(self.leap.map_or(time, |first| first.min(time)));
+            self.leaps = self.leaps.saturating_add(1);
         } else {
-            *self = Progress { highest: self.highest.max(time), timestamp, leap: None, is_active: true };
+            let (highest, is_alone) = (self.highest.max(time), self.known(limits) == -FURTHEST);
+            *self = Progress { highest, timestamp, leap: None, leaps: 0, is_alone, is_active: true };
         }
+    }
+
+    /// Whether no other record of this partition shows that time has come as far as `highest`.
+    #[inline]
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_alone && self.leap.is_none()
+    }
+
+    /// Makes a leap of the first record if it is far ahead of the watermark, or without one, of the `second`.
+    #[cold]
+    fn judge_first(&mut self, second: i64, limits: Limits) {
+        let known = if limits.watermark > -FURTHEST { limits.watermark } else { second };
+        if self.highest > known + limits.most_ahead {
+            *self = Progress { leap: Some(self.highest), is_active: self.is_active, ..Progress::default() };
+        }
+    }
+
+    /// How much event time the leaps must span, from the `first`, to be believed.
+    fn span(&self, first: i64, limits: Limits) -> i64 {
+        let is_outweighed = self.is_alone && self.leaps >= OUTWEIGHING_LEAPS;
+        let length = if is_outweighed { 0 } else { first - self.known(limits) };
+        limits.confirmation.max(length / LEAP_PER_SPAN)
     }
 
     #[inline]
@@ -88,6 +126,15 @@ mod tests {
         assert_eq!(highest(&[0, 900, 1, 910, 2, 920], None), 2);
         assert_eq!(highest(&[0, 50_000, 50_049], None), 0);
         assert_eq!(highest(&[0, 9000, 500, 510], None), 510);
+    }
+
+    #[test]
+    fn a_first_record_gives_way_to_those_that_contradict_it() {
+        assert_eq!(highest(&[9000, 0, 1], None), 1);
+        assert_eq!(highest(&[9000, 0, 9001], None), 0);
+        let after_unset_clock: Vec<i64> = [0].into_iter().chain(900_000..=900_010).collect();
+        assert_eq!(highest(&after_unset_clock, None), 900_010);
+        assert_eq!(highest(&[&[0], &after_unset_clock[..]].concat(), None), 0);
     }
 
     #[test]

@@ -10,6 +10,7 @@ use weir_catalog::{Token, TokenRange};
 use weir_runtime::{Moment, faults};
 use weir_state::Holds;
 
+use super::clock::Claim;
 use super::progress::{Limits, Progress};
 use super::quiet::Quiet;
 use super::{FURTHEST, Reading, Timed, milliseconds};
@@ -197,7 +198,10 @@ impl SourceTimes {
                 quiet.at_barrier(now, offset, std::mem::take(&mut progress.is_active), self.watermarks.idle_after);
             let is_idle = is_quiet && input.is_at_end(partition, offset);
             let offer = progress.highest - milliseconds(self.watermarks.lateness);
-            Reading { slowest: (!is_idle).then_some(offer), fastest: Some(offer), behind_at: None }
+            let (most_ahead, origin) = (milliseconds(self.watermarks.most_ahead), (self.input, partition));
+            let claim = progress.is_in_doubt().then_some(Claim { offer, most_ahead, is_idle, origin });
+            let (slowest, fastest) = ((!is_idle).then_some(offer), claim.is_none().then_some(offer));
+            Reading { slowest, fastest, claims: [claim, None], behind_at: None }
         });
         offers.fold(Reading::default(), Reading::merge)
     }

@@ -95,7 +95,7 @@ impl Sender {
         Sender { simulation: simulation.clone(), rules, events: events.clone(), producer, partitions, noisy, keys }
     }
 
-    /// Sends a burst, and waits a while. A leap is told from the truth only once the job `has_watermark`.
+    /// Sends a burst, and waits a while. Until the job `has_watermark`, only one leap is told from the truth.
     pub async fn send_some(&self, has_watermark: bool) {
         let simulation = &self.simulation;
         for _ in 0..simulation.number(0..=2 * self.partitions.len() as u64) {
@@ -103,7 +103,9 @@ impl Sender {
             let (timestamp, time) = match simulation.number(0..=19) {
                 0 => (now, None),
                 1 => (now, Some(now + MOST_AHEAD_MS + 1)),
-                2 if has_watermark => (STUCK_CLOCK_MS, Some(STUCK_CLOCK_MS)),
+                2 if has_watermark || !self.events.borrow().sent.iter().any(|it| it.timestamp == STUCK_CLOCK_MS) => {
+                    (STUCK_CLOCK_MS, Some(STUCK_CLOCK_MS))
+                }
                 3..=6 => (now, Some(now - simulation.number(0..=10_000) as i64)),
                 _ => (now, Some(now)),
             };

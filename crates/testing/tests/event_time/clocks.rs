@@ -83,3 +83,49 @@ fn a_burst_from_a_clock_that_is_years_ahead_or_counts_microseconds_moves_nothing
         assert_eq!(cluster.rows("lines").await, [&[format!("1 from {start}")], &rejected[..]].concat());
     });
 }
+
+/// Sends a record for each of the first `seconds`, as they pass, and expects each window but the last to have its own.
+async fn expect_punctual_records_to_count(cluster: &TestCluster, start: i64, seconds: i64, before: &[String]) {
+    let times = (0..seconds).map(|second| start + 1000 * second);
+    for time in times.clone() {
+        send_at(cluster, time).await;
+        cluster.simulation().sleep(SECOND).await;
+    }
+    cluster.simulation().sleep(30 * SECOND).await;
+    let expected: Vec<_> = times.take(seconds as usize - 1).map(|time| format!("1 from {time}")).collect();
+    assert_eq!(cluster.rows("lines").await, [before, &expected].concat());
+}
+
+#[test]
+fn the_jobs_very_first_record_may_be_from_the_far_future() {
+    run_with(settings(), counting(10 * SECOND), async |cluster| {
+        let start = start_of(cluster);
+        send_at(cluster, start + YEAR_MS).await;
+        cluster.simulation().sleep(30 * SECOND).await;
+        cluster.crash_a_machine();
+        cluster.simulation().sleep(60 * SECOND).await;
+        expect_punctual_records_to_count(cluster, start, 3, &[]).await;
+    });
+}
+
+#[test]
+fn so_may_the_only_record_of_another_partition() {
+    run_with(settings(), counting(10 * SECOND), async |cluster| {
+        let start = start_of(cluster);
+        cluster.set_timestamp_ms(start + YEAR_MS);
+        send_times(cluster, &[(1, start + YEAR_MS)]).await;
+        expect_punctual_records_to_count(cluster, start, 3, &[]).await;
+        cluster.set_timestamp_ms(start + YEAR_MS);
+        send_times(cluster, &[(1, start + YEAR_MS + 1)]).await;
+        cluster.simulation().sleep(30 * SECOND).await;
+        assert_eq!(cluster.report().await.unwrap().watermark_ms, Some(start + 2000));
+    });
+}
+
+#[test]
+fn a_first_record_from_a_clock_that_was_never_set_does_not_hold_the_job_for_weeks() {
+    run_with(settings(), counting(10 * SECOND), async |cluster| {
+        send_at(cluster, 1000).await;
+        expect_punctual_records_to_count(cluster, start_of(cluster), 20, &["1 from 1000".to_owned()]).await;
+    });
+}
