@@ -10,7 +10,7 @@ use weir_catalog::job::{Epoch, Generation};
 use weir_runtime::Format;
 
 use crate::Sink;
-use crate::layout::{Layout, sink_part};
+use crate::layout::{Layout, expired_part, sink_part};
 use crate::report::Counts;
 use crate::time::Position;
 
@@ -123,6 +123,11 @@ impl Manifest {
         self.former_sinks.extend(sinks.map(|(sink, _)| (sink, self.epoch)));
     }
 
+    /// How far the source `name` had been read when an upgrade dropped it, if it still has that `identity`.
+    pub fn former_offsets(&self, name: &str, identity: &Option<String>) -> Option<&BTreeMap<u32, i64>> {
+        self.former_sources.get(name).filter(|(former, _)| former == identity).map(|(_, read)| read)
+    }
+
     /// Refuses an input of another `identity` than the offsets of the source `name` point into.
     pub fn check_source(&self, name: &str, identity: Option<&String>) -> anyhow::Result<()> {
         anyhow::ensure!(
@@ -160,6 +165,25 @@ impl Manifest {
         }
         Ok(postcard::from_bytes(lines.next().unwrap_or_default())?)
     }
+}
+
+/// Refuses to bring back a source whose `oldest` records lie beyond what the job had `read` of it.
+pub(crate) fn check_none_expired(
+    name: &str,
+    read: &BTreeMap<u32, i64>,
+    oldest: &BTreeMap<u32, i64>,
+) -> anyhow::Result<()> {
+    for (partition, &oldest) in oldest {
+        let unread = read.get(partition).copied().unwrap_or(0);
+        anyhow::ensure!(
+            unread >= oldest,
+            "offsets {unread} to {} of partition {partition} expired while the job did without the source `{name}`. To \
+             carry on without all such records, use `weir upgrade --drop '{}'`",
+            oldest - 1,
+            expired_part(name)
+        );
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -91,6 +91,11 @@ pub(crate) fn sink_part(name: &str) -> String {
     format!("{SINK}{name}")
 }
 
+/// What an upgrade calls the records that expired while the job did without the source `name`.
+pub(crate) fn expired_part(name: &str) -> String {
+    format!("expired records of {name}")
+}
+
 impl StateLayout {
     pub fn of<K: Key, V: DeserializeOwned>(kind: &str) -> StateLayout {
         let (key, value) = (Shape::of::<K>(), Shape::of::<V>());

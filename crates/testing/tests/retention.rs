@@ -219,3 +219,41 @@ fn a_dropped_source_is_held_for_as_long_as_the_latest_checkpoint_has_it() {
         expect_each_once(cluster, 0..1).await;
     });
 }
+
+#[test]
+fn a_source_is_held_from_when_the_upgrade_that_adds_it_is_accepted() {
+    run_with_retention(settings(), RETENTION, copying, async |cluster| {
+        cluster.commit().await;
+        processes(cluster, "coordinator").iter().for_each(Process::stop);
+        cluster.upgrade(copying_two, &[]).await.unwrap();
+        cluster.send("others", "", "").await;
+        cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+        processes(cluster, "coordinator").iter().for_each(Process::start);
+        expect_each_once(cluster, 0..1).await;
+    });
+}
+
+/// Has the job read one of the `others`, and do without that source until a second one has expired.
+async fn miss_a_record(cluster: &TestCluster) {
+    cluster.send("others", "", "").await;
+    cluster.commit().await;
+    cluster.upgrade(copying, &["others"]).await.unwrap();
+    cluster.simulation().sleep(15 * SECOND).await;
+    cluster.send("others", "", "").await;
+    cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+}
+
+#[test]
+fn a_source_comes_back_past_expired_records_only_if_the_operator_says_so() {
+    run_with_retention(settings(), RETENTION, copying_two, async |cluster| {
+        miss_a_record(cluster).await;
+        let refusal = format!("{:#}", cluster.upgrade(copying_two, &[]).await.unwrap_err());
+        assert!(refusal.contains("offsets 1 to 1 of partition 0"), "{refusal}");
+        assert!(refusal.contains("--drop 'expired records of others'"), "{refusal}");
+
+        cluster.upgrade(copying_two, &["expired records of others"]).await.unwrap();
+        cluster.send("others", "", "").await;
+        cluster.simulation().sleep(15 * SECOND).await;
+        assert_eq!(cluster.rows("numbers").await, ["0", "2"]);
+    });
+}

@@ -24,7 +24,8 @@ pub struct Program {
     pub path: String,
     /// The SHA-256 of the file, in hexadecimal.
     pub digest: String,
-    /// The states, sources, sinks and tables of the checkpoint that it may do without.
+    /// The states, sources, sinks and tables of the checkpoint that it may do without, and the expired records of
+    /// sources that come back.
     pub drops: BTreeSet<String>,
 }
 
@@ -54,6 +55,8 @@ pub struct Upgrade {
     pub fits: Option<Generation>,
     /// The names of its sinks.
     pub sinks: BTreeSet<String>,
+    /// The topics of the sources that it adds. Nothing expires from them until it can hold them itself.
+    pub added_topics: BTreeSet<String>,
 }
 
 impl Command for Upgrade {
@@ -61,7 +64,7 @@ impl Command for Upgrade {
     type Reply = Result<ReleaseId, Refusal>;
 
     fn apply(self, catalog: &mut Catalog, _context: &Context) -> Self::Reply {
-        let Catalog { job, sessions, .. } = catalog;
+        let Catalog { job, log, sessions, .. } = catalog;
         if !job.was_completed_by(self.fits) {
             reached("upgrade-was-checked-too-early");
             return Err(Refusal::CheckedAnother);
@@ -69,6 +72,7 @@ impl Command for Upgrade {
         let id = ReleaseId(job.release.id.0 + 1);
         let reason = self.program.as_reason();
         (job.release.next, job.sinks.next) = (Some(self.program), self.sinks);
+        log.promise_to_job(self.added_topics);
         let is_led = job.coordinator.is_some_and(|coordinator| sessions.is_up(coordinator));
         if !job.sinks_to_close().is_empty() {
             // Whichever coordinator of the old program comes next closes them, and runs no further.
@@ -84,6 +88,11 @@ impl Command for Upgrade {
 }
 
 impl Job {
+    /// Whether a program waits to take over.
+    pub(crate) fn awaits_upgrade(&self) -> bool {
+        self.release.next.is_some()
+    }
+
     /// Whether what fitted a checkpoint of `generation` fits the latest. All checkpoints of one generation hold the
     /// same kinds of state, and point into the same systems. Another generation's may not.
     pub(crate) fn was_completed_by(&self, generation: Option<Generation>) -> bool {

@@ -21,7 +21,7 @@ pub(super) struct Sinks {
 impl Job {
     /// The open sinks that keep a waiting program from taking over.
     pub(super) fn sinks_to_close(&self) -> BTreeSet<String> {
-        let waits = self.release.next.is_some() && !planted("upgrade-abandons-dropped-sink");
+        let waits = self.awaits_upgrade() && !planted("upgrade-abandons-dropped-sink");
         if waits { &self.sinks.open - &self.sinks.next } else { BTreeSet::new() }
     }
 }

@@ -162,6 +162,9 @@ impl Command for DeleteGroup {
     type Reply = bool;
 
     fn apply(self, catalog: &mut Catalog, _: &Context) -> bool {
+        if self.0 == JOB_HOLD {
+            catalog.log.promised_topics.clear();
+        }
         catalog.log.groups.remove(&self.0)
     }
 }

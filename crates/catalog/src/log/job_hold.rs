@@ -4,11 +4,30 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::{Log, PartitionId};
 use crate::job::Generation;
 use crate::{Catalog, Command, Context};
 
 /// The group whose offsets keep retention from passing what the job may still read.
 pub const JOB_HOLD: &str = "hold:job";
+
+impl Log {
+    /// Holds `topics` for a program that cannot do so itself until it runs. They need not exist yet.
+    pub(crate) fn promise_to_job(&mut self, topics: BTreeSet<String>) {
+        self.promised_topics = topics;
+    }
+
+    /// Whether a promised topic would lose a record if `starts` became the partitions' oldest offsets.
+    pub(super) fn would_break_promise(&self, starts: &[i64]) -> bool {
+        let mut places = self.partitions_of(&self.promised_topics).map(|partition| partition.0 as usize);
+        places.any(|place| starts.get(place).is_some_and(|&start| self.partitions[place].bounds.start < start))
+    }
+
+    fn partitions_of(&self, topics: &BTreeSet<String>) -> impl Iterator<Item = PartitionId> {
+        let topics = topics.iter().filter_map(|name| self.layout.topics.get(name));
+        topics.flat_map(|topic| (0..).map_while(|number| topic.partition(number)))
+    }
+}
 
 /// Lets go of every topic but those `kept`. A dropped source cannot do that itself: its code is gone.
 ///
@@ -27,9 +46,11 @@ impl Command for NarrowJobHold {
 
     fn apply(self, Catalog { job, log, .. }: &mut Catalog, _: &Context) {
         if job.generation == self.generation && job.is_established() {
-            let kept = self.kept.iter().filter_map(|name| log.layout.topics.get(name));
-            let kept = kept.flat_map(|topic| (0..).map_while(|number| topic.partition(number)));
-            log.groups.keep_only(JOB_HOLD, &kept.collect());
+            let kept = log.partitions_of(&self.kept).collect();
+            log.groups.keep_only(JOB_HOLD, &kept);
+            if !job.awaits_upgrade() {
+                log.promised_topics.clear();
+            }
         }
     }
 }

@@ -16,7 +16,7 @@ mod spread;
 mod tests;
 mod user;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,8 @@ pub struct Log {
     partitions: Vec<index::Partition>,
     producers: producers::Producers,
     groups: groups::Groups,
+    /// The topics that an upgrade adds to the job. They are kept whole until the new program has a checkpoint.
+    promised_topics: BTreeSet<String>,
     history: retention::History,
     spreading: spread::Spreading,
     /// How long the cluster has run. Things expire by this, so that a wall clock that leaps ahead deletes nothing.

@@ -80,7 +80,7 @@ impl Committer {
             manifest.clock = Default::default();
         }
         self.open_sinks(generation, &mut manifest).await?;
-        self.inputs.resume(&mut manifest).await?;
+        self.inputs.resume(&mut manifest, async || self.drops().await).await?;
         Ok(Event::Recovered(generation, Box::new(manifest)))
     }
 
@@ -169,12 +169,15 @@ impl Committer {
     /// Refuses a program that would misread the checkpoint, or silently drop part of it. Says what it may drop.
     async fn check_fit(&self, manifest: &Manifest) -> anyhow::Result<BTreeSet<String>> {
         let mut changes = manifest.layout.admit(&self.layout, &BTreeSet::new());
-        if changes.is_err()
-            && let Some(program) = self.environment.meta.query(JobRelease).await.program
-        {
-            changes = manifest.layout.admit(&self.layout, &program.drops);
+        if changes.is_err() {
+            changes = manifest.layout.admit(&self.layout, &self.drops().await);
         }
         Ok(changes.with_context(|| misfit(manifest.epoch))?.dropped)
+    }
+
+    /// What the upgrade to this program has allowed it to lose.
+    async fn drops(&self) -> BTreeSet<String> {
+        self.environment.meta.query(JobRelease).await.program.map(|program| program.drops).unwrap_or_default()
     }
 }
 

@@ -11,7 +11,9 @@ use weir_runtime::Host;
 
 use super::machine::Event;
 use crate::Partitions;
-use crate::checkpoint::{Manifest, Offsets};
+use crate::checkpoint::{Manifest, Offsets, check_none_expired};
+use crate::layout::expired_part;
+use crate::pipeline::held_topics;
 
 /// How often the sources are asked for new partitions.
 const WATCH_PERIOD: Duration = Duration::from_secs(5);
@@ -28,8 +30,13 @@ impl Inputs {
         Inputs { host: host.clone(), sources, added: RefCell::default() }
     }
 
-    /// Adds to `checkpoint` the sources and partitions that it lacks. Refuses an input that is not the one it has read.
-    pub async fn resume(&self, checkpoint: &mut Manifest) -> anyhow::Result<()> {
+    /// Adds to `checkpoint` the sources and partitions that it lacks. Refuses an input that is not the one it has read,
+    /// and one that comes back with a gap, unless that is among the upgrade's `drops`.
+    pub async fn resume(
+        &self,
+        checkpoint: &mut Manifest,
+        drops: impl AsyncFn() -> BTreeSet<String>,
+    ) -> anyhow::Result<()> {
         for (name, source) in &self.sources {
             let failure = || format!("cannot open the source `{name}`");
             let identity = source.identity().await.with_context(failure)?;
@@ -41,17 +48,17 @@ impl Inputs {
             } else {
                 self.added.borrow_mut().remove(name);
                 let mut offsets = source.start().await.with_context(failure)?;
-                if let Some((_, read)) = checkpoint.former_sources.remove(name).filter(|(it, _)| *it == identity) {
+                if let Some(read) = checkpoint.former_offsets(name, &identity) {
+                    if let Err(gap) = check_none_expired(name, read, &offsets)
+                        && !drops().await.contains(&expired_part(name))
+                    {
+                        return Err(gap);
+                    }
                     for (partition, offset) in &mut offsets {
-                        match read.get(partition) {
-                            Some(&read) if read >= *offset => *offset = read,
-                            Some(read) => tracing::warn!(
-                                "offsets {read} to {offset} of partition {partition} expired while the job did without the source `{name}`"
-                            ),
-                            None => {}
-                        }
+                        *offset = read.get(partition).map_or(*offset, |&read| read.max(*offset));
                     }
                 }
+                checkpoint.former_sources.remove(name);
                 checkpoint.offsets.insert(name.clone(), offsets);
                 checkpoint.identities.extend(identity.map(|identity| (name.clone(), identity)));
             }
@@ -97,7 +104,7 @@ impl Inputs {
 
     /// Every name under which a source may hold a topic of Weir's own log.
     pub fn held_topics(&self) -> BTreeSet<String> {
-        self.sources.iter().flat_map(|(name, source)| source.held_topic().into_iter().chain([name.clone()])).collect()
+        self.sources.iter().flat_map(|(name, source)| held_topics(name, &**source)).collect()
     }
 
     /// Lets the sources forget what lies before `offsets`, which must be those of a complete checkpoint.

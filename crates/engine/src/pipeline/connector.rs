@@ -64,6 +64,11 @@ pub trait Partitions: 'static {
     }
 }
 
+/// Every name under which the source `name` may hold a topic of Weir's own log.
+pub(crate) fn held_topics(name: &str, source: &dyn Partitions) -> impl Iterator<Item = String> + use<> {
+    source.held_topic().into_iter().chain([name.to_owned()])
+}
+
 /// One worker's side of a [`Source`].
 pub trait Reader<T>: 'static {
     /// Adds the next records, a few thousand at most, in the order of each partition. It must never skip any.

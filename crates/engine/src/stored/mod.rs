@@ -18,11 +18,12 @@ pub use self::export::{Export, Origin};
 pub use self::lookup::{Found, FoundEntry, FoundState, Lookup, look_up};
 pub use self::requests::{change_settings, settings, take_savepoint, upgrade};
 pub use self::systems::{Systems, check_systems};
-use crate::checkpoint::Manifest;
+use crate::checkpoint::{Manifest, check_none_expired};
 pub use crate::dataflow::Entry;
 use crate::dataflow::{Context, Dataflow};
 pub use crate::layout::Changes;
-use crate::layout::Layout;
+use crate::layout::{Layout, expired_part};
+use crate::pipeline::held_topics;
 use crate::protocol::WorkerIndex;
 use crate::{Environment, Job};
 
@@ -39,6 +40,8 @@ pub struct Fit {
     pub changes: Changes,
     /// The names of its sinks.
     pub sinks: BTreeSet<String>,
+    /// The topics that are held for the sources which the checkpoint lacks.
+    pub added_topics: BTreeSet<String>,
 }
 
 /// Fails unless `job` can carry on from the latest checkpoint, losing nothing but what it `drops`.
@@ -52,16 +55,21 @@ pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<St
     });
     let (fit, mut manifest) = fit.await?;
     let outline = &program.dataflow.outline;
-    for (name, source) in outline.sources.iter().filter(|(name, _)| fit.changes.added.contains(*name)) {
+    let mut added_topics = BTreeSet::new();
+    for (name, source) in outline.sources.iter().filter(|(name, _)| !manifest.offsets.contains_key(*name)) {
         let unfit = || format!("Nothing was changed, since this program could not read the source `{name}`");
-        source.identity().await.with_context(unfit)?;
+        let identity = source.identity().await.with_context(unfit)?;
+        if let Some(read) = manifest.former_offsets(name, &identity).filter(|_| !drops.contains(&expired_part(name))) {
+            check_none_expired(name, read, &source.start().await.with_context(unfit)?).with_context(unfit)?;
+        }
+        added_topics.extend(held_topics(name, &**source));
     }
     // A sink also remembers tables that no checkpoint names any more.
     for (name, sink) in &outline.sinks {
         let unfit = || format!("Nothing was changed, since this program could not write to the sink `{name}`");
         systems::check_sink(&mut manifest, name, &**sink).await.with_context(unfit)?;
     }
-    Ok(Fit { sinks: program.layout.sinks, ..fit })
+    Ok(Fit { sinks: program.layout.sinks, added_topics, ..fit })
 }
 
 pub(crate) fn misfit(epoch: Epoch) -> String {

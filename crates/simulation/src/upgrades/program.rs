@@ -79,7 +79,9 @@ impl Program {
 
     /// All that one program has, and another may lack.
     pub fn droppable() -> BTreeSet<String> {
-        let sources = TOPICS.into_iter().flat_map(|topic| [topic.to_owned(), format!("{topic}/watermarks")]);
+        let sources = TOPICS
+            .into_iter()
+            .flat_map(|topic| [topic.to_owned(), format!("{topic}/watermarks"), format!("expired records of {topic}")]);
         let states = [format!("counts/windows of {WINDOW_MS} ms every {WINDOW_MS} ms"), "gauge/timers".to_owned()];
         sources.chain(OPTIONAL_SINKS.map(|sink| format!("sink {sink}"))).chain(states).collect()
     }
