@@ -46,7 +46,7 @@ floor: a seed covers about 35 simulated seconds, and cost 0.25 to 0.3 CPU-second
 | `73f9841`, seeds 1,000,000 to 1,100,799, on 96 idle cores for about 5 minutes | 100,800 | 0 |
 | `1441d34`, the same seeds: 1,020 simulated hours | 100,800 | 0 |
 
-`cargo run --release -p weir-simulation -- planted` shows 25 planted bugs, each with the first seed that catches it.
+`cargo run --release -p weir-simulation -- planted` shows the planted bugs, each with the first seed that fails for [its own harm](checks-that-can-fail.md).
 
 ## Bugs found
 

@@ -28,6 +28,8 @@ pub(crate) const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 /// Long enough for an election.
 pub(crate) const QUORUM_PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) const SLOW_CHECKPOINT: &str = "A checkpoint is slow";
+/// Begins the problem of voters that have a quorum, and refuse to answer. The reason follows, and then the advice.
+pub(crate) const VOTERS_REFUSE: &str = "Nothing can be written or read: ";
 
 /// A report on a cluster. Its `Display` is a table, and its JSON is what `weir status --json` prints.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -112,7 +114,7 @@ impl Status {
         };
         let (catalog, problem) = match answer {
             Some(Ok(catalog)) => (Some(catalog), None),
-            Some(Err(rewound)) => (None, Some(format!("Nothing can be written or read: {rewound}."))),
+            Some(Err(rewound)) => (None, Some(format!("{VOTERS_REFUSE}{rewound}."))),
             None => (None, Some(explain_no_quorum(&votes))),
         };
 

@@ -6,7 +6,7 @@ use weir_engine::report::JobReport;
 use weir_meta::VoterStatus;
 
 use super::catalog::Catalog;
-use super::{SLOW_CHECKPOINT, Status};
+use super::{SLOW_CHECKPOINT, Status, VOTERS_REFUSE};
 use crate::{Machine, Node, Role};
 
 impl Status {
@@ -72,9 +72,10 @@ pub(super) fn explain_waiting(import: &ImportProgress) -> String {
 
 pub(super) fn explain_no_quorum(votes: &[Option<VoterStatus>]) -> String {
     if votes.iter().flatten().any(|vote| vote.awaits_stores) {
-        return "Nothing can be written or read until the stores of all zones but one have confirmed that the voters, \
-                which have restarted, lost nothing. Start the machines that are down, with empty disks if theirs are gone."
-            .into();
+        return format!(
+            "{VOTERS_REFUSE}the voters have restarted, and wait for the stores of all zones but one to confirm that \
+             nothing was lost. Start the machines that are down, with empty disks if theirs are gone."
+        );
     }
     let answering = votes.iter().flatten().count();
     let ready = votes.iter().flatten().filter(|vote| !vote.is_catching_up).count();

@@ -40,6 +40,15 @@ impl Outage {
         outage
     }
 
+    /// The five machines that have voters are back with old disks. The others are still down.
+    async fn ended_by_five_old_machines(simulation: &Simulation, size: usize) -> Outage {
+        let outage = Outage::after_counting(simulation, size).await;
+        outage.roll_back("meta", 0..5);
+        outage.roll_back("store", 0..5);
+        outage.start(0..5);
+        outage
+    }
+
     fn roll_back(&self, role: &str, machines: Range<usize>) {
         let images = if role == "meta" { &self.voters } else { &self.stores };
         machines.for_each(|number| self.machines[number].process(role).disk().restore(&images[number]));
@@ -76,10 +85,7 @@ fn voters_that_all_went_back_give_not_one_old_answer() {
 #[test]
 fn voters_wait_for_the_stores_that_may_know_more_however_long_they_take() {
     check_seeds(0..10, async |simulation| {
-        let outage = Outage::after_counting(&simulation, 7).await;
-        outage.roll_back("meta", 0..5);
-        outage.roll_back("store", 0..5);
-        outage.start(0..5);
+        let outage = Outage::ended_by_five_old_machines(&simulation, 7).await;
         assert_eq!(outage.count().await, None);
         let plan =
             simulation.within(5 * SECOND, "the plan, which a machine needs", outage.client().query(ReadPlan)).await;
@@ -92,10 +98,7 @@ fn voters_wait_for_the_stores_that_may_know_more_however_long_they_take() {
 #[test]
 fn the_last_store_is_waited_for_briefly() {
     check_seeds(0..10, async |simulation| {
-        let outage = Outage::after_counting(&simulation, 6).await;
-        outage.roll_back("meta", 0..5);
-        outage.roll_back("store", 0..5);
-        outage.start(0..5);
+        let outage = Outage::ended_by_five_old_machines(&simulation, 6).await;
         let late = async {
             simulation.sleep(2 * SECOND).await;
             outage.start(5..6);
@@ -108,10 +111,7 @@ fn the_last_store_is_waited_for_briefly() {
 #[test]
 fn a_store_that_comes_late_stops_the_cluster_even_if_the_new_history_is_longer_than_the_lost_one() {
     check_seeds(0..10, async |simulation| {
-        let outage = Outage::after_counting(&simulation, 6).await;
-        outage.roll_back("meta", 0..5);
-        outage.roll_back("store", 0..5);
-        outage.start(0..5);
+        let outage = Outage::ended_by_five_old_machines(&simulation, 6).await;
         let meta = Meta::join(&simulation.host(), outage.identity.clone()).await;
         for _ in 0..100 {
             meta.execute(Increment).await;

@@ -22,6 +22,10 @@ const FREE_SPACE: &str =
 
 pub(super) fn no_quorum(overview: &Overview) -> Option<Finding> {
     (!overview.has_quorum).then_some(())?;
+    let refusal = overview.problems.iter().find_map(|problem| problem.strip_prefix(crate::status::VOTERS_REFUSE));
+    if let Some((reason, _)) = refusal.and_then(|refusal| refusal.split_once(". ")) {
+        return Finding::new(reason.into(), "`weir status` says what to do. See \"Old disks\" in docs/guarantees.md.");
+    }
     let away = names(overview, |machine| machine.roles.contains(&Role::Meta) && !machine.is_up);
     if !away.is_empty() {
         return Finding::new(format!("the voters have no quorum: {}", are_down(&away)), START_MACHINES);

@@ -170,6 +170,11 @@ fn what_stops_the_job_is_said_plainly() {
     };
     let sentence = "Nothing can be written or read, because the voters have no quorum: m1, m2 and m3 are down.";
     check(lose_majority, Level::Critical, None, sentence);
+    let refuse = |overview: &mut Overview| {
+        overview.has_quorum = false;
+        overview.problems.push(format!("{}the voters went back. Stop them.", crate::status::VOTERS_REFUSE));
+    };
+    check(refuse, Level::Critical, None, "Nothing can be written or read, because the voters went back.");
     let sentence = "Output is late (45 s, promised 20 s) because no coordinator leads the job.";
     check(|it| late(it).job = None, Level::Critical, None, sentence);
     let sentence = "The job has not started, because it waits for its first state to be imported.";
