@@ -12,8 +12,9 @@ mod trace;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use weir_cluster::LocalCluster;
+use weir_cluster::{LocalCluster, Role};
 
 use command::{WEIR, succeed};
 use disk::Disk;
@@ -40,6 +41,12 @@ fn a_power_cut_everywhere_takes_nothing_that_was_acknowledged() {
 
     succeed(cluster.dir(), "interval 500ms --dir .");
     succeed(cluster.dir(), "load --dir . --meters 500 --seconds 40 --speed 20");
+    // At a start, so many files are synced into a machine's folder that any sync might stand in for this one's.
+    let broker = cluster.process("m1", Role::Log).unwrap();
+    std::fs::remove_dir(&broker.dir).unwrap();
+    broker.kill();
+    cluster.wait_until("running its broker again", Duration::from_secs(60), |_| broker.dir.exists()).unwrap();
+    cluster.wait_until_whole(Duration::from_secs(60)).unwrap();
     let [bills, rejects, records, epochs] = verify(&cluster);
     // It goes last, or the sync of a later record would cover it.
     let mut load = Command::new(WEIR);
