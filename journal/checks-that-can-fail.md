@@ -21,6 +21,17 @@ Two syncs hide behind others, and needed more. A direct write is covered by the 
 the cut is a large one. And founding syncs some folders twice, so the test also demands, at every sync of a voter or a store, that the folders
 above are already safe. Our first run saw no direct write, because `rustix` calls `open` and we had traced only `openat`.
 
+We then deleted syncs from the source, one at a time:
+
+| deleted | how the test failed |
+| --- | --- |
+| a file's data, or a folder's names, in `runtime/real` | the cluster does not start again |
+| the same, for direct writes only | the large record cannot be read |
+| the cluster's or the machine's folder into its parent | a voter's journal is synced in vain |
+| the data of the owner's notes, the plan, `cluster.toml`, the authority or the users | the cut takes the file |
+| the plan's new name; a process's folder into the machine's | **not at first:** other syncs of the same folder stood in. Now the test makes a folder anew while the machine runs, and minds an unsynced rename |
+| the names of the owner's notes | **not at all:** the same folder is always synced a moment later |
+
 Reading the code for this test showed one real gap: a store's folder that was made again while its machine ran was never synced into its parent.
 
 ## Three copies
@@ -41,3 +52,28 @@ Each now names the failure that it must cause (`PlantedBug`), in every crate's t
 - Three bugs of the commit protocol were caught only as "no epoch within a minute". That failure now quotes the job's problem.
 - `source-offset-off-by-one` was a timeout in all 120 seeds, because the oracle came after the wait. Now it is wrong rows.
 - `store-skips-inventory` failed none of 120 seeds. A cluster that calls itself whole must now have a file for each copy that it trusts.
+
+A catch that hangs on luck breaks the tests whenever a draw changes. So we counted, in 1,000 seeds, for eight bugs that had been caught late. Seven
+showed their symptom in 12 to 91 seeds. `ledger-skips-fence` did in 2, and `bucket-skips-checksum` had been missed outright. Both now have a story of their own.
+
+## Mutants
+
+`scripts/mutants` runs cargo-mutants over the commit protocol, the boot gate and the sequencer, in stages from the crate's own tests to the seeds.
+
+| | mutants that build | missed by the crate's own tests, before | missed by all stages, now |
+| --- | --- | --- | --- |
+| the catalog: job, ledger and sequencer | 176, and 199 since | 128 | 0 |
+| the gate, and the replica's use of it | 72 | 14 | 0 |
+| the coordinator's `commit.rs` | 25 | it has none | 4, explained |
+
+We do not know how many of those 142 the slower tests would have caught. We began to find out, and stopped: each survivor cost a minute of four
+cores at the next stage alone, against two seconds for a test of the state machine. So we wrote those tests instead. The ledger's commands had had none in their crate.
+
+Six in `commit.rs` got past the scripted stories. Two told a sink to skip an empty range of epochs, which the seeds' sinks now refuse. The other four change
+nothing but a warning, or nothing at all: `scripts/mutants-explained` says why.
+
+The tool never deletes a statement, so it would not have found `raft.vote = raft.id`. The test that bore that name passed without the line, because the voter's
+floor refused the rival first. The new one elects a leader whose first entry reaches nobody, and without the line it ends with two leaders in one term.
+
+Two habits of the tool nearly misled us. Its trial run is of the mutated package, and not of the packages that are to test it, so a broken test would have
+"caught" everything: the script makes that run itself, which stopped it twice. And `--re` does not filter mutants that delete a field.

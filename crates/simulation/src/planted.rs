@@ -30,7 +30,6 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     PlantedBug::new("manifest-leaves-out-a-transaction", "is still prepared after"),
     PlantedBug::new("coordinator-commits-before-deciding", "cannot pre-commit"),
     PlantedBug::new("recovery-aborts-decided-transactions", "the ledger lacks"),
-    PlantedBug::new("ledger-skips-fence", "was left behind"),
     PlantedBug::new("ledger-shows-partial-epoch", "wrote wrong rows"),
     PlantedBug::new("ledger-serves-cached-head", "after another saw"),
     PlantedBug::new("ledger-ignores-pins", "has been deleted"),

@@ -195,6 +195,7 @@ impl Sink for OneSink {
     }
 
     async fn skip(&self, Skip { generation, after, through }: Skip) -> Result<()> {
+        assert!(after < through, "the sink `{}` is told to skip nothing", self.name);
         self.writer.travel().await;
         let mut store = self.store(generation)?;
         let last = store.epochs.keys().next_back().copied().unwrap_or_default();

@@ -198,3 +198,22 @@ fn coordinators_that_keep_dying_wait_for_a_checkpoint_that_cannot_be_read_for_a_
         conclude(trial).await;
     });
 }
+
+/// Only two seeds in a thousand hold a pre-commit up for so long.
+#[test]
+fn a_pre_commit_that_arrives_after_the_next_recovery_is_refused() {
+    let story = async |simulation: Simulation| {
+        let trial = running(&simulation, Shape::usual(5)).await;
+        let world = simulation.clone();
+        simulation.at_crash_point("ledger-before-prepare", move |worker| world.isolate(&worker.machine()));
+        let before = simulation.times_reached("ledger-before-prepare");
+        simulation
+            .until(SECOND * 20, "a pre-commit", || simulation.times_reached("ledger-before-prepare") > before)
+            .await;
+        simulation.sleep(simulation.duration(SECOND * 2..SECOND * 15)).await;
+        simulation.heal();
+        conclude(trial).await;
+    };
+    check_seeds(0..6, story);
+    PlantedBug::new("ledger-skips-fence", "is still prepared after").assert_caught(0..200, story);
+}
