@@ -48,7 +48,7 @@ fn the_mark_of_an_open_cluster_does_not_open_its_voter() {
     let cluster = LocalCluster::temporary(WEIR, &one_machine(false)).unwrap();
     let voter = cluster.config().machines[0].address(Role::Meta);
     let (mark, call, status) = (cluster.config().id.realm().mark().to_be_bytes(), [0; 8], [0, 0, 0, 1, 1]);
-    let frame = [&b"WME1"[..], &mark, &call, &status].concat();
+    let frame = [&b"WME2"[..], &mark, &call, &status].concat();
 
     let mut stream = TcpStream::connect((voter.host.as_str(), voter.port)).unwrap();
     stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();

@@ -119,7 +119,7 @@ fn a_savepoint_can_be_looked_into_and_starts_another_cluster() {
         fs::write(path, sound).unwrap();
     };
     spoil("exported/state-1", |bytes| [&bytes[..9], &[!bytes[9]], &bytes[10..]].concat(), "it is damaged");
-    spoil("exported/savepoint.json", |_| br#"{"format": 2}"#.to_vec(), "the exported savepoint has format 2");
+    spoil("exported/savepoint.json", |_| br#"{"format": 1}"#.to_vec(), "the exported savepoint has format 1");
     succeed(new.dir(), &import);
     assert_eq!(states(new.dir(), "aggregate 17"), meter);
 
@@ -138,12 +138,12 @@ fn a_folder_or_a_description_of_another_format_is_left_alone() {
     let dir = tempfile::tempdir().unwrap();
     let dir = dir.path();
     fs::create_dir(dir.join("m1")).unwrap();
-    fs::write(dir.join("m1/format"), "2\n").unwrap();
+    fs::write(dir.join("m1/format"), "1\n").unwrap();
     let config = "id = \"0123456789abcdef0123456789abcdef\"\n[[machine]]\nname = \"m1\"\nhost = \"127.0.0.1\"\n\
                   roles = [\"meta\", \"store\", \"log\", \"ledger\"]\n";
     fs::write(dir.join("cluster.toml"), config).unwrap();
     for command in ["format", "machine"] {
-        fail(dir, &format!("{command} --config cluster.toml --name m1 --dir m1"), "the machine's folder has format 2");
+        fail(dir, &format!("{command} --config cluster.toml --name m1 --dir m1"), "the machine's folder has format 1");
     }
     assert_eq!(fs::read_dir(dir.join("m1")).unwrap().count(), 1);
 
