@@ -127,7 +127,9 @@ impl Sender {
     pub async fn send_last(&self, program: &Program) -> i64 {
         let watermark = self.now() + WINDOW_MS;
         let event = Event { timestamp: self.now(), content: Some((watermark + self.rules.lateness_ms, 0)) };
-        for &partition in self.partitions.iter().filter(|(topic, _)| program.sources.contains(topic)) {
+        let read = Vec::from_iter(self.partitions.iter().filter(|(topic, _)| program.sources.contains(topic)));
+        // It takes two records to start the watermark, so an only partition gets both.
+        for &&partition in read.iter().cycle().take(read.len().max(2)) {
             // A producer that the log has forgotten may be left in doubt of a batch.
             loop {
                 let id = self.send(partition, event).await;

@@ -19,10 +19,10 @@ const LONG_AGO: i64 = -(1 << 60);
 
 /// Panics unless every epoch is right. If records `may_expire`, a source need not have those from before it was added.
 pub(super) fn check(rules: Rules, events: &Events, epochs: &BTreeMap<Epoch, Rc<Written>>, may_expire: bool) {
-    let (next_offsets, highest, open, seen, borne_out) = Default::default();
+    let (next_offsets, highest, open, seen, early) = Default::default();
     let [watermark, furthest, owed] = [LONG_AGO; 3];
     let mut model =
-        Model { rules, events, may_expire, next_offsets, highest, open, seen, borne_out, watermark, furthest, owed };
+        Model { rules, events, may_expire, next_offsets, highest, open, seen, early, watermark, furthest, owed };
     assert!(epochs.keys().map(|epoch| epoch.0).eq(1..=epochs.len() as u64), "an epoch is missing");
     epochs.iter().for_each(|(epoch, written)| model.check_epoch(*epoch, written));
 }
@@ -36,8 +36,8 @@ struct Model<'a> {
     next_offsets: BTreeMap<Partition, i64>,
     /// For the partitions that the last epoch had.
     highest: BTreeMap<Partition, i64>,
-    /// Those of them whose time rests on more than one record.
-    borne_out: BTreeSet<Partition>,
+    /// Their records that were counted before the watermark moved, with their times.
+    early: Vec<(Partition, i64)>,
     /// The count of each window that has not fired, by start and key.
     open: BTreeMap<(i64, u64), u64>,
     seen: BTreeSet<usize>,
@@ -51,7 +51,7 @@ struct Model<'a> {
 impl Model<'_> {
     fn check_epoch(&mut self, epoch: Epoch, written: &Written) {
         self.highest.retain(|(topic, _), _| written.program.sources.contains(topic));
-        self.borne_out.retain(|partition| self.highest.contains_key(partition));
+        self.early.retain(|(partition, _)| self.highest.contains_key(partition));
         let Some(watermark) = written.watermark else {
             assert!(written.program.sources.is_empty() && written.lines.is_empty(), "{epoch} has no watermark");
             return self.open.clear();
@@ -125,9 +125,10 @@ impl Model<'_> {
             let highest = self.highest.get_mut(&(place.topic, place.partition)).expect("the epoch has its offsets");
             if time == STUCK_CLOCK_MS {
                 reached(if self.watermark > LONG_AGO { "event-leaps" } else { "event-leaps-before-any-watermark" });
-            } else if std::mem::replace(highest, time.max(*highest)) > LONG_AGO {
-                self.borne_out.insert((place.topic, place.partition));
+            } else {
+                *highest = time.max(*highest);
             }
+            self.early.extend((self.watermark == LONG_AGO).then_some(((place.topic, place.partition), time)));
         }
     }
 
@@ -135,9 +136,12 @@ impl Model<'_> {
     fn pass_barrier(&mut self, has_records: bool) {
         let offers = || self.highest.values().map(|highest| highest - self.rules.lateness_ms);
         let (slowest, fastest) = (offers().min().unwrap_or(LONG_AGO), offers().max().unwrap_or(LONG_AGO));
-        self.furthest = self.furthest.max(if self.rules.idle_after.is_some() { fastest } else { slowest });
-        let rests_on_one_record = self.watermark == LONG_AGO && self.highest.len() == 1 && self.borne_out.is_empty();
-        if has_records && !rests_on_one_record {
+        // The watermark never begins to move on the word of one record.
+        let has_moved = self.watermark > LONG_AGO;
+        if has_moved || self.early.len() > 1 {
+            self.furthest = self.furthest.max(if self.rules.idle_after.is_some() { fastest } else { slowest });
+        }
+        if has_records && (has_moved || self.early.iter().filter(|(_, time)| *time != STUCK_CLOCK_MS).count() > 1) {
             self.owed = self.owed.max(slowest);
         }
     }
