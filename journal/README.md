@@ -19,6 +19,7 @@ ones to quote.
 | [log](log.md) | a sequencer in the catalog, and an index that leaves it |
 | [ledger](ledger.md) | whole epochs, and what a row costs |
 | [sql](sql.md) | what was taken from libraries, and what could not be |
+| [sql-dialect](sql-dialect.md) | PostgreSQL's answer or an error: a binder of our own, and one table of what is admitted |
 | [query-processes](query-processes.md) | a process for each query, since a thread cannot be stopped or charged |
 | [expired-changes](expired-changes.md) | a scan of changes fails unless it is proved to need none that expired |
 | [sql-times-and-text](sql-times-and-text.md) | zones, locales and regular expressions: where PostgreSQL has no one answer |

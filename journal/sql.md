@@ -6,6 +6,8 @@ ready-made `datafusion-postgres` server was not tried: it only acknowledges `BEG
 
 ## The libraries' defaults give wrong bills
 
+[sql-dialect.md](sql-dialect.md) has since replaced DataFusion's planner and functions, and with them three of these remedies.
+
 The first four were found by reading their source, and the last by the pgjdbc test.
 
 | default | what we do |
