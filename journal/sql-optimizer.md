@@ -18,6 +18,8 @@ about once in 10,000. Each of these gave a wrong answer without an error, unless
 | `count(DISTINCT k) … WHERE k = 0`, of no rows | answered 1, from an estimate | the rule is left out |
 | `ORDER BY 2, 1`, or a window, over groups | took the wrong column to be unique, and sorted by nothing after it | `optimizer/opaque.rs` |
 | `min(n) OVER (ORDER BY id) … ORDER BY 1 DESC NULLS LAST` | took it to be sorted already | the same |
+| `LEFT JOIN (SELECT 1 AS n …) … ORDER BY n` | took `n` to be constant, though the join pads it | the same |
+| `(… LIMIT 1 OFFSET 1) ORDER BY …` | lost rows when it merged the two sorts | the same |
 | `RANGE BETWEEN 1 PRECEDING AND 1 PRECEDING`, by `NULL` | did not wait for the other `NULL`s | refused |
 | `(SELECT count(*) … HAVING …)`, of no row | an error about a column that cannot be `NULL` | `NULL` |
 
@@ -27,9 +29,10 @@ For conditions, we first hid the constants from DataFusion's rule, which mended 
 the rule showed how much else it does. Ours is 160 lines, since every column of our plans has a name of its own, and it
 never rewrites a condition.
 
-For sorts, we could mend each false deduction as it showed, or let none be made. We began with the first, by hiding
-`x = 1` in filters, and the next run found another. Now groups, unions and windows tell nothing about their rows but how
-they are partitioned. The price is a second sort where one would have done, as for a window and an `ORDER BY` on one
+For sorts, we could mend each false deduction as it showed, or let none be made. We began with the first: we hid what
+filters know, then groups, then unions, then windows, and each time a longer run found another. After the last, 100,000
+queries still found eight wrong answers. So we turned it round: a sort, window, group or join is told nothing about its
+input but how it is partitioned. The price is a second sort where one would have done, as for a window and an `ORDER BY` on one
 column. We have not measured it.
 
 ## What failed

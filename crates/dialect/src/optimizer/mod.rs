@@ -92,8 +92,7 @@ impl OptimizerRule for GuardCalls {
 
     fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         match plan {
-            // `IS TRUE` hides `x = 1` from DataFusion, which would leave out sorts by `x` that it later turns out to need.
-            LogicalPlan::Filter(_) => plan.map_expressions(|it| Ok(Transformed::yes(guarded(it).is_true()))),
+            LogicalPlan::Filter(_) => plan.map_expressions(|it| Ok(Transformed::yes(guarded(it)))),
             LogicalPlan::Join(join) => {
                 Ok(Transformed::yes(LogicalPlan::Join(Join { filter: join.filter.map(guarded), ..join })))
             }

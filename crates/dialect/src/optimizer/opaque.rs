@@ -5,9 +5,9 @@
 //! - It remembers by position that the keys of groups are unique. After a projection it believes this of whichever
 //!   column has taken their place, and sorts by nothing after that column.
 //! - It takes a running minimum to be sorted, and forgets the `NULL`s at its start.
-//! - It loses track of constant and equal columns between choosing a sort and checking it.
+//! - It takes a constant column to be constant still after an outer join has padded it with `NULL`s.
 //!
-//! So such facts may not leave the operator that knows them.
+//! So an operator that could use such a fact is told nothing about its input.
 
 use std::fmt;
 use std::sync::Arc;
@@ -18,12 +18,11 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
-use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode};
+use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, PlanProperties};
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -32,8 +31,9 @@ pub(super) struct HideFacts;
 
 impl PhysicalOptimizerRule for HideFacts {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
-        let hide = |plan: Plan| {
-            Ok(if knows_facts(&plan)? { Transformed::yes(Opaque::wrap(plan)) } else { Transformed::no(plan) })
+        let hide = |plan: Plan| match relies_on_facts(&plan) {
+            true => plan.map_children(|input| Ok(Transformed::yes(Opaque::wrap(input)))),
+            false => Ok(Transformed::no(plan)),
         };
         Ok(plan.transform_up(hide)?.data)
     }
@@ -47,16 +47,12 @@ impl PhysicalOptimizerRule for HideFacts {
     }
 }
 
-fn knows_facts(plan: &Plan) -> Result<bool> {
-    if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
-        return Ok(*aggregate.mode() != AggregateMode::Partial);
-    }
-    if plan.is::<UnionExec>() || plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>() {
-        return Ok(true);
-    }
-    let has_constants = plan.is::<ProjectionExec>() && !plan.equivalence_properties().constants().is_empty();
-    // The order of rows that are already sorted must stay known.
-    Ok(has_constants && !plan.exists(|below| Ok(below.is::<SortExec>()))?)
+/// Whether it would do less work if it believed that its input is in order, or that two of its columns are equal.
+fn relies_on_facts(plan: &Plan) -> bool {
+    let is_window = plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>();
+    let groups_rows =
+        plan.downcast_ref::<AggregateExec>().is_some_and(|it| it.mode().input_mode() == AggregateInputMode::Raw);
+    is_window || groups_rows || plan.is::<SortExec>() || plan.is::<HashJoinExec>()
 }
 
 /// Passes its input's rows on, and tells only how they are partitioned.
