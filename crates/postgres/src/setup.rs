@@ -28,34 +28,41 @@ pub(crate) async fn check_server(session: &Session, workers: usize) -> Result<()
 
 /// Creates the sink's own tables, unless they exist. If two race, one fails, and finds them at its next try.
 pub(crate) async fn claim_schema(session: &Session, schema: &str, owner: &Owner) -> Result<()> {
-    let private = private_schema(schema);
-    let found =
-        format!("SELECT to_regclass('{private}.job'), to_regnamespace('\"{schema}\"'), to_regnamespace('{private}')");
-    let found = session.run(&found).await?.remove(0);
-    if found[0].is_empty() {
-        // `IF NOT EXISTS` would need the right to create schemas, even if an administrator has made both.
-        let missing = [schema, &private].into_iter().zip(&found[1..]).filter(|(_, found)| found.is_empty());
-        let schemas: String = missing.map(|(name, _)| format!("CREATE SCHEMA \"{name}\";")).collect();
-        let setup = include_str!("setup.sql").replace("{schema}", schema).replace("{owner}", &owner.to_string());
-        session.run(&(schemas + &setup)).await?;
+    if let Some(claim) = missing_claim(session, schema, owner).await? {
+        session.run(&claim).await?;
     }
     Ok(())
 }
 
-/// Fails if the schema is another cluster's, or if [`declare`] would refuse one of `tables`. Changes nothing.
+/// The statements that create the sink's own tables, unless those exist.
+async fn missing_claim(session: &Session, schema: &str, owner: &Owner) -> Result<Option<String>> {
+    let private = private_schema(schema);
+    let found =
+        format!("SELECT to_regclass('{private}.job'), to_regnamespace('\"{schema}\"'), to_regnamespace('{private}')");
+    let found = session.run(&found).await?.remove(0);
+    // `IF NOT EXISTS` would need the right to create schemas, even if an administrator has made both.
+    let missing = [schema, &private].into_iter().zip(&found[1..]).filter(|(_, found)| found.is_empty());
+    let schemas: String = missing.map(|(name, _)| format!("CREATE SCHEMA \"{name}\";")).collect();
+    let setup = include_str!("setup.sql").replace("{schema}", schema).replace("{owner}", &owner.to_string());
+    Ok(found[0].is_empty().then(|| schemas + &setup))
+}
+
+/// Fails if the schema is another cluster's, or if it or one of `tables` could not be made. Changes nothing.
+///
+/// Only the server knows all its reasons, such as a name that is taken or a missing right. So it makes them on trial.
 pub(crate) async fn check_schema(
     session: &Session,
     schema: &str,
     owner: &Owner,
     tables: &[Arc<TableSchema>],
 ) -> Result<()> {
-    let found = session.run(&format!("SELECT to_regclass('{}.tables')", private_schema(schema))).await?;
-    let mut known = Vec::new();
-    if !found[0][0].is_empty() {
+    let (claim, mut known) = (missing_claim(session, schema, owner).await?, Vec::new());
+    if claim.is_none() {
         session.run(&format!("SELECT check_fence(job, '{owner}', fence) FROM job")).await?;
         known = session.run(KNOWN_TABLES).await?;
     }
-    tables.iter().try_for_each(|table| is_new(table, &known).map(drop))
+    let trial: String = claim.into_iter().chain(declarations(schema, tables, known)?).collect();
+    session.run(&format!("BEGIN; {trial} ROLLBACK")).await.map(drop)
 }
 
 /// The newest epoch that readers see, if the schema has been claimed.
@@ -70,16 +77,24 @@ pub(crate) async fn visible_epoch(session: &Session, schema: &str) -> Result<Opt
 
 /// Creates the tables that are new. It touches no other, since that would wait for readers and prepared transactions.
 pub(crate) async fn declare(session: &Session, schema: &str, tables: &[Arc<TableSchema>]) -> Result<()> {
-    let mut known = session.run(KNOWN_TABLES).await?;
+    for declaration in declarations(schema, tables, session.run(KNOWN_TABLES).await?)? {
+        session.run(&declaration).await?;
+    }
+    Ok(())
+}
+
+/// The statements that create each of `tables` that is not `known`.
+fn declarations(schema: &str, tables: &[Arc<TableSchema>], mut known: Vec<Vec<String>>) -> Result<Vec<String>> {
+    let mut declarations = Vec::new();
     for table in tables {
         if is_new(table, &known)? {
             let (name, definition) = (&table.name, tables::definition(table));
             let entry = format!("INSERT INTO tables VALUES ('{name}', {}, {})", quote(&definition), table.is_keyed());
-            session.run(&format!("{entry}; {}", tables::create(schema, table))).await?;
+            declarations.push(format!("{entry}; {}", tables::create(schema, table)));
             known.push(vec![name.clone(), definition]);
         }
     }
-    Ok(())
+    Ok(declarations)
 }
 
 const KNOWN_TABLES: &str = "SELECT name, definition FROM tables";

@@ -161,3 +161,23 @@ fn a_sink_that_an_upgrade_adds_takes_later_epochs_and_still_trims_its_changes() 
         assert_fails(stranger.sink.check().await, "belongs to another cluster");
     });
 }
+
+#[test]
+fn the_check_before_an_upgrade_refuses_a_table_that_the_server_would_not_make_and_makes_none() {
+    let server = Server::start(SETTINGS);
+    let relations = || server.query("SELECT count(*) FROM pg_class");
+    on_real_host(async |host| {
+        let check = async |table| Process::new(&host, &connection(&server), table).sink.check().await;
+        server.query("CREATE TABLE public.customers ()");
+        // First while the schema is unclaimed, and then beside a job that runs.
+        for _ in 0..2 {
+            let before = relations();
+            check(numbers()).await.unwrap();
+            assert_fails(check(numbers().column("xmin", ColumnType::Text)).await, "conflicts with a system column");
+            let customers = TableSchema::new("customers").column("name", ColumnType::Text);
+            assert_fails(check(customers).await, "already exists");
+            assert_eq!(relations(), before);
+            Process::new(&host, &connection(&server), stock()).fence(1).await.unwrap();
+        }
+    });
+}
