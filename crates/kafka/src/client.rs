@@ -8,7 +8,7 @@ use kafka_protocol::messages::{
     metadata_request::MetadataRequestTopic,
 };
 use kafka_protocol::protocol::StrBytes;
-use weir_runtime::{Address, Host};
+use weir_runtime::{Address, Host, Realm};
 
 use crate::leaders::Leaders;
 use crate::security::Security;
@@ -25,6 +25,8 @@ pub struct Client {
     directory: Option<Rc<Directory>>,
     /// The id of the only Kafka cluster that it may talk to.
     cluster_id: Option<Rc<str>>,
+    /// Whose secret signs its commits of offsets.
+    pub(crate) realm: Option<Realm>,
     /// How many questions in a row have had no answer, since the directory was last asked.
     unanswered: Rc<Cell<usize>>,
     security: Rc<Security>,
@@ -65,6 +67,7 @@ impl Client {
             brokers: Rc::new(RefCell::new(bootstrap)),
             directory: None,
             cluster_id: None,
+            realm: None,
             unanswered: Rc::default(),
             security: Rc::default(),
             setback: Rc::default(),
@@ -86,6 +89,11 @@ impl Client {
     /// Has the client take a broker of any cluster but `id` for one that is down. Another may have been given its port.
     pub fn only_of_cluster(self, id: &str) -> Client {
         Client { cluster_id: Some(id.into()), ..self }
+    }
+
+    /// Has the client sign its commits of offsets, without which an open cluster does not let it move the job's hold.
+    pub fn signing_for(self, realm: Realm) -> Client {
+        Client { realm: Some(realm), ..self }
     }
 
     /// The cluster that it [insists on](Client::only_of_cluster), if any.

@@ -1,8 +1,9 @@
 use bytes::{Bytes, BytesMut};
 use kafka_protocol::messages::{
-    CreatePartitionsRequest, CreateTopicsRequest, FetchRequest, FindCoordinatorRequest, HeartbeatRequest,
-    InitProducerIdRequest, JoinGroupRequest, ListOffsetsRequest, MetadataRequest, OffsetCommitRequest,
-    OffsetFetchRequest, ProduceRequest, RequestHeader, ResponseHeader, SaslAuthenticateRequest, SaslHandshakeRequest,
+    CreatePartitionsRequest, CreateTopicsRequest, DeleteGroupsRequest, FetchRequest, FindCoordinatorRequest,
+    HeartbeatRequest, InitProducerIdRequest, JoinGroupRequest, ListOffsetsRequest, MetadataRequest,
+    OffsetCommitRequest, OffsetFetchRequest, ProduceRequest, RequestHeader, ResponseHeader, SaslAuthenticateRequest,
+    SaslHandshakeRequest,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use weir_runtime::{Address, Host, Tls};
@@ -33,6 +34,7 @@ macro_rules! versions {
 versions! {
     CreatePartitionsRequest => 1,
     CreateTopicsRequest => 4,
+    DeleteGroupsRequest => 1,
     FetchRequest => 11,
     FindCoordinatorRequest => 2,
     HeartbeatRequest => 2,

@@ -15,6 +15,7 @@ mod outside;
 mod producer;
 mod routing;
 mod security;
+mod signature;
 
 use std::fmt;
 
@@ -32,6 +33,7 @@ pub use offsets::Position;
 pub use outside::OutsideKafka;
 pub use producer::{Producer, ProducerSettings, ProducerTopic, Receipt, partition_for_key};
 pub use security::{Mechanism, Sasl};
+pub use signature::is_signed;
 
 /// One partition of one topic.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

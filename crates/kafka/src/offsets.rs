@@ -14,6 +14,7 @@ use weir_runtime::Address;
 
 use crate::client::{broker_address, by_topic};
 use crate::consumer::READ_COMMITTED;
+use crate::signature::sign;
 use crate::{Client, Error, Metadata, TopicPartition, Versioned};
 
 const READ_UNCOMMITTED: i8 = 0;
@@ -70,7 +71,10 @@ impl Client {
         });
         let topics = by_topic(entries)
             .map(|(name, entries)| OffsetCommitRequestTopic::default().with_name(name).with_partitions(entries));
-        let request = OffsetCommitRequest::default().with_group_id(group_id(group)).with_topics(topics.collect());
+        let mut request = OffsetCommitRequest::default().with_group_id(group_id(group)).with_topics(topics.collect());
+        if let Some(realm) = self.realm {
+            request = sign(request, realm);
+        }
         self.retry(async |limit| {
             let response = self.ask_coordinator(group, &request, limit).await?;
             let mut answers = response.topics.iter().flat_map(|topic| &topic.partitions);

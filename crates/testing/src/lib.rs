@@ -131,7 +131,7 @@ impl TestCluster {
         base.found(shared).await;
         let brokers = SimulatedBrokers::start(&simulation, &base.voters, &base.machines, |_| {});
         let cluster = TestCluster {
-            client: Client::new(&simulation.host(), brokers.addresses()),
+            client: Client::new(&simulation.host(), brokers.addresses()).signing_for(base.meta.realm()),
             reader: Reader::new(simulation.host(), base.meta.clone(), base.store.clone()),
             programs: Programs::beginning_with(job),
             settings: settings.clone(),

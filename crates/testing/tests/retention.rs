@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use weir::ledger::Ledger;
 use weir::{Pipeline, Settings};
-use weir_kafka::{Position, TopicPartition, partition_for_key};
+use weir_kafka::{Client, Position, TopicPartition, partition_for_key};
 use weir_log::SimulatedBrokers;
 use weir_simulator::Process;
 use weir_testing::{Retention, TestCluster, run_with_retention};
@@ -166,6 +166,25 @@ fn a_job_whose_hold_was_lifted_by_hand_stops_rather_than_skip_records() {
         assert_eq!(cluster.epoch().await, before);
         let problem = cluster.report().await.unwrap().problem.unwrap();
         assert!(problem.contains("offset 10"), "{problem}");
+    });
+}
+
+/// A consumer that is given the wrong group does just this.
+#[test]
+fn an_ordinary_client_of_an_open_cluster_cannot_move_the_jobs_hold() {
+    run_with_retention(settings(), RETENTION, copying, async |cluster| {
+        cluster.commit().await;
+        processes(cluster, "worker").iter().for_each(Process::stop);
+        send(cluster, 0..10).await;
+        let brokers = cluster.log().metadata(&[]).await.unwrap().brokers;
+        let client = Client::new(&cluster.simulation().host(), brokers);
+        let outcome = client.commit_offsets("hold:job", &[(partition(), 10)]).await;
+        cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+        assert_eq!(oldest_kept(cluster).await, 0, "unread records are gone");
+        assert!(outcome.is_err());
+
+        processes(cluster, "worker").iter().for_each(Process::start);
+        expect_each_once(cluster, 0..10).await;
     });
 }
 

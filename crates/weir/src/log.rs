@@ -65,7 +65,8 @@ pub fn read<T: 'static>(pipeline: &Pipeline, topic: &str, decode: impl Fn(Record
 /// A process is told of the brokers that there were when its machine first started it. The catalog knows the rest.
 fn built_in_client(Environment { host, meta, kafka, .. }: &Environment) -> Client {
     let meta = meta.clone();
-    Client::new(host, kafka.clone()).only_of_cluster(&meta.cluster().log_id()).with_directory(move || {
+    let client = Client::new(host, kafka.clone()).only_of_cluster(&meta.cluster().log_id()).signing_for(meta.realm());
+    client.with_directory(move || {
         let meta = meta.clone();
         Box::pin(async move {
             let brokers = meta.query(ListSessions { role: Some(Role::Log) }).await;

@@ -10,8 +10,8 @@ use kafka_protocol::messages::{
     OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, TopicName,
     delete_groups_response::DeletableGroupResult, offset_commit_request::OffsetCommitRequestPartition,
 };
-use weir_catalog::log::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, PartitionId};
-use weir_kafka::ErrorCode;
+use weir_catalog::log::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, JOB_HOLD, PartitionId};
+use weir_kafka::{ErrorCode, is_signed};
 
 use super::{check_commands, code_of, groups::with_group, text};
 use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, memory::Held};
@@ -72,9 +72,17 @@ pub(super) fn check_group_id(id: &str) -> Result<(), ErrorCode> {
     if (1..=LONGEST_GROUP_ID).contains(&id.len()) { Ok(()) } else { Err(ErrorCode::InvalidGroupId) }
 }
 
+/// An open cluster gives every client all rights. But one that moved the job's hold would lose input, and stop the job.
+fn is_reserved(broker: &Broker, group: &str) -> bool {
+    group == JOB_HOLD && broker.host.credentials().is_none()
+}
+
 /// A consumer that picks its own partitions names no generation, and may always commit.
 fn check_committer(broker: &Broker, request: &OffsetCommitRequest) -> Result<(), ErrorCode> {
     check_group_id(&request.group_id)?;
+    if is_reserved(broker, &request.group_id) && !is_signed(request, broker.meta.realm()) {
+        return Err(ErrorCode::GroupAuthorizationFailed);
+    }
     match request.generation_id_or_member_epoch {
         ..0 => Ok(()),
         generation => {
@@ -151,8 +159,13 @@ pub(super) async fn delete_groups(
     check_commands(request.groups_names.len())?;
     let mut results = Vec::new();
     for group in request.groups_names {
-        let existed = broker.execute_for(guest, DeleteGroup(group.to_string())).await?;
-        let code = if existed { 0 } else { ErrorCode::GroupIdNotFound.code() };
+        let code = if is_reserved(broker, &group) {
+            ErrorCode::GroupAuthorizationFailed.code()
+        } else if broker.execute_for(guest, DeleteGroup(group.to_string())).await? {
+            0
+        } else {
+            ErrorCode::GroupIdNotFound.code()
+        };
         results.push(DeletableGroupResult::default().with_group_id(group).with_error_code(code));
     }
     Ok(DeleteGroupsResponse::default().with_results(results))

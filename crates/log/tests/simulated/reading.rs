@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use kafka_protocol::messages::{DeleteGroupsRequest, GroupId};
 use weir_kafka::{Consumer, ConsumerSettings, Error, Position};
 use weir_log::{LogLimits, LogPolicy, Retention, Settings};
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
@@ -75,6 +76,20 @@ fn a_consumer_without_partitions_waits() {
         let mut consumer = Consumer::new(&world.client, ConsumerSettings::default(), Vec::new());
         assert!(simulation.host().timeout(seconds(5), consumer.next()).await.is_err());
         assert!(consumer.is_caught_up());
+    });
+}
+
+#[test]
+fn no_client_of_an_open_cluster_can_delete_the_jobs_hold() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        for (group, expected) in [("hold:job", Some(0)), ("hold:other", None)] {
+            world.client.commit_offsets(group, &[(world.partitions[0].clone(), 0)]).await.unwrap();
+            let request = DeleteGroupsRequest::default().with_groups_names(vec![GroupId(group.into())]);
+            let response = world.connect().await.call(&request).await.unwrap();
+            assert_eq!(response.results[0].error_code == 0, expected.is_none());
+            assert_eq!(world.client.fetch_offsets(group, &world.partitions).await.unwrap(), [expected]);
+        }
     });
 }
 

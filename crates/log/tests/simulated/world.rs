@@ -39,7 +39,7 @@ impl World {
         let cluster = SimulatedCluster::start(simulation, 5).await;
         cluster.found(weir_catalog::settings::Settings { log, log_limits, ..Default::default() }).await;
         let brokers = SimulatedBrokers::start(simulation, &cluster.voters, &cluster.machines, adjust);
-        let client = Client::new(&simulation.host(), brokers.addresses());
+        let client = Client::new(&simulation.host(), brokers.addresses()).signing_for(cluster.meta.realm());
         client.create_topic(TOPIC, partitions).await.unwrap();
         simulation.sleep(seconds(1)).await;
         let partitions = (0..partitions).map(|number| TopicPartition::new(TOPIC, number)).collect();

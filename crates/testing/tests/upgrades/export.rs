@@ -51,7 +51,8 @@ impl Partitions for Outside {
 
 fn reading(identity: &'static str) -> impl Fn(&Pipeline) {
     move |pipeline| {
-        let client = Client::new(&pipeline.environment().host, pipeline.environment().kafka.clone());
+        let environment = pipeline.environment();
+        let client = Client::new(&environment.host, environment.kafka.clone()).signing_for(environment.meta.realm());
         let numbers = pipeline.source("numbers", Outside(Topic::built_in(client, "numbers", 4, number), identity));
         let rows = count(numbers).into_stream().map(|(number, count)| Counted(number, count, [0; 2]));
         rows.write_to(Ledger::new(pipeline).table());

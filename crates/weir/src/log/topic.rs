@@ -38,6 +38,8 @@ enum Home {
 
 impl<T, Decode: Fn(Record<'_>) -> T> Topic<Decode> {
     /// A topic of Weir's own log. If it does not exist, it is created with `partitions`.
+    ///
+    /// To hold it on an open cluster, `client` must [sign](Client::signing_for) for that cluster.
     pub fn built_in(client: Client, name: &str, partitions: u32, decode: Decode) -> Self {
         Topic::new(client, name, Home::BuiltIn { partitions }, decode)
     }
