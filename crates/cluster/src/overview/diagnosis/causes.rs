@@ -17,6 +17,9 @@ const LEAST_FREE_SHARE: f64 = 0.02;
 const START_MACHINES: &str = "Start the machines that are down. No committed data is lost while they keep their disks.";
 pub(super) const CHECK_RECOVERIES: &str =
     "Look at the machine that the recoveries name, and drain it if it keeps dropping out.";
+const CHECK_MEMORY: &str = "Nothing is lost or counted twice. If this lasts, see how the worker ended, in \
+    logs/machine.log on its machine. Signal 6 or 9 may mean that its state has outgrown the memory: then add \
+    machines or memory, and `weir rescale`. If only one machine keeps dropping out, drain it.";
 const FREE_SPACE: &str =
     "Free some space, shorten `retention`, or add a machine. Delete nothing in a machine's folder.";
 
@@ -93,7 +96,7 @@ pub(super) fn failing_job(overview: &Overview) -> Option<Finding> {
     if let Some(problem) = &job.problem {
         let advice = "It goes back to its last checkpoint and tries again by itself, and nothing is counted twice. If \
                       this lasts, remove the cause.";
-        return Finding::new(format!("the job has not committed since it failed: {problem}"), advice);
+        return Finding::new(format!("the job has not committed since it failed: {problem}"), advise(problem, advice));
     }
     job.workers.is_empty().then_some(())?;
     Finding::new("the job is waiting for workers".into(), "If this lasts, see the workers' logs on their machines.")
@@ -103,7 +106,12 @@ pub(super) fn repeated_failures(overview: &Overview) -> Option<Finding> {
     let failures: Vec<_> = recent_recoveries(overview).filter(|recovery| recovery.is_failure).collect();
     let last = failures.last().filter(|_| failures.len() >= 3)?;
     let clause = format!("the job has failed {} times in a minute, most recently: {}", failures.len(), last.cause);
-    Finding::new(clause, CHECK_RECOVERIES)
+    Finding::new(clause, advise(&last.cause, CHECK_RECOVERIES))
+}
+
+/// A worker that runs out of memory ends without a word, so its loss is all that the coordinator can report.
+fn advise(cause: &str, otherwise: &'static str) -> &'static str {
+    if cause.starts_with("lost worker ") { CHECK_MEMORY } else { otherwise }
 }
 
 pub(super) fn recent_recovery(overview: &Overview) -> Option<Finding> {

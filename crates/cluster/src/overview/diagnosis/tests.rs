@@ -183,6 +183,17 @@ fn what_stops_the_job_is_said_plainly() {
     check(|it| [50, 30, 10].into_iter().for_each(|ago| fail(it, ago)), Level::Warning, None, sentence);
 }
 
+/// A worker that has no memory left is killed, and cannot say so itself.
+#[test]
+fn a_job_that_keeps_losing_workers_is_told_to_look_at_their_memory() {
+    let (mut stopped, mut limping) = (sound(), sound());
+    job(late(&mut stopped)).problem = Some(format!("lost {SLOWED}: the peer closed the connection"));
+    [50, 30, 10].into_iter().for_each(|ago| fail(&mut limping, ago));
+    for advice in [stopped, limping].map(|overview| Diagnosis::of(&overview).advice.unwrap()) {
+        assert!(advice.contains("memory") && advice.contains("logs/machine.log"), "{advice}");
+    }
+}
+
 #[test]
 fn a_lost_machine_is_a_warning_and_its_recovery_explains_lateness() {
     check(|it| it.machines[4].is_up = false, Level::Warning, Some("m5"), "Output is on time, but m5 is down.");
