@@ -13,6 +13,8 @@ const KEPT_BYTES: usize = 256 << 20;
 const OPEN_QUERIES: usize = 200;
 /// Those that wait for their client do not count.
 const QUERIES_AT_ONCE: usize = 32;
+/// Further ones run at a low priority, however short they are, or one user could take most of the CPU from the job.
+const QUERIES_AT_FULL_PRIORITY: usize = 4;
 const QUEUE_PATIENCE: Duration = Duration::from_secs(30);
 /// Each is of a few megabytes.
 const READS_AT_ONCE: usize = 32;
@@ -64,6 +66,11 @@ impl Quota {
         let running = running.map_err(|_| refuse(QUERIES_AT_ONCE, "running"))?.expect(NEVER_CLOSED);
         let open = self.open_queries.try_acquire().map_err(|_| refuse(OPEN_QUERIES, "with rows still to read"))?;
         Ok(QueryTurn { quota: self, _open: open, running: Some(running) })
+    }
+
+    /// Whether the query that has just got its turn is one too many to compete with the job on equal terms.
+    pub fn is_crowded(&self) -> bool {
+        QUERIES_AT_ONCE - self.running_queries.available_permits() > QUERIES_AT_FULL_PRIORITY
     }
 
     /// Waits until one of the user's queries may fetch more from the stores.

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, getpriority_process, kill_process};
 use weir_cluster::Role;
 use weir_meta::{Identity, Meta};
 use weir_store::Store;
@@ -225,4 +225,36 @@ fn a_backend_that_dies_is_an_error_and_none_outlives_its_node() {
         assert!(started.elapsed() < Duration::from_secs(60), "the backend is still there");
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// Otherwise a reader with many short queries takes nearly all of a machine's CPU from the job.
+#[test]
+fn a_query_gives_way_to_the_job_however_short_it_is_if_its_user_runs_several() {
+    let fixture = Fixture::small();
+    let niceness = |pid: u32| getpriority_process(Pid::from_raw(pid as i32)).ok();
+    let mut busy: Vec<_> = (0..4).map(|_| fixture.client()).collect();
+    let endless = b"SELECT max(value) FROM generate_series(1, 9000000000000) value\0";
+    busy.iter_mut().for_each(|client| client.send('Q', endless));
+    let started = Instant::now();
+    while fixture.backends().len() < busy.len() {
+        assert!(started.elapsed() < Duration::from_secs(60), "the queries have not started");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+
+    // A portal with rows to come keeps its process, which uses next to no CPU.
+    let open_portal = || {
+        let (mut client, earlier) = (fixture.client(), fixture.backends());
+        client.rows("BEGIN");
+        client.send('P', b"\0SELECT * FROM generate_series(1, 9000000000000) value\0\0\0");
+        client.send('B', b"\0\0\0\0\0\0\0\0");
+        client.send('S', b"");
+        assert_eq!(client.answer().error, None);
+        let backend = fixture.backends().into_iter().find(|backend| !earlier.contains(backend));
+        (niceness(backend.unwrap()).unwrap(), client)
+    };
+    let (among_many, _client) = open_portal();
+    assert!(among_many >= 10, "{among_many}");
+    drop(busy);
+    fixture.wait_until_idle();
+    assert_eq!(Some(open_portal().0), niceness(fixture.node()));
 }

@@ -94,7 +94,7 @@ impl Query<'_> {
         };
         match end.panic {
             Some(panic) => pool.log_panic(&panic),
-            None if end.is_idle && !has_low_priority => pool.give_back(backend),
+            None if end.is_idle => pool.give_back(backend, has_low_priority),
             None => {}
         }
         end.outcome

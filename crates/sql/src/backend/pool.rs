@@ -32,6 +32,8 @@ pub(crate) struct Pool {
 
 struct Spare {
     backend: Backend,
+    /// That cannot be undone, so it serves only queries that would get one anyway.
+    has_low_priority: bool,
     memory_bytes: usize,
     since: Instant,
 }
@@ -54,17 +56,25 @@ impl Pool {
     }
 
     pub(super) fn take(&self, quota: Rc<Quota>) -> Result<(Backend, Rc<Watched>)> {
-        let mut spares = std::iter::from_fn(|| self.spares.borrow_mut().pop());
+        let has_low_priority = quota.is_crowded();
+        let mut spares = std::iter::from_fn(|| {
+            let mut spares = self.spares.borrow_mut();
+            let latest = spares.iter().rposition(|spare| spare.has_low_priority == has_low_priority)?;
+            Some(spares.remove(latest))
+        });
         let spare = spares.find_map(|mut spare| spare.backend.is_alive().then_some(spare.backend));
         let backend = spare.map_or_else(|| Backend::start(&self.settings), Ok).map_err(|error| {
             SqlState::UNAVAILABLE.error(format!("this node cannot start a process ({error}); try another node"))
         })?;
+        if has_low_priority {
+            backend.id.lower_priority();
+        }
         let watched = Rc::new(Watched {
             backend: backend.id,
             quota,
             earlier_cpu_time: OnceCell::new(),
             is_planning: Cell::new(true),
-            has_low_priority: Cell::new(false),
+            has_low_priority: Cell::new(has_low_priority),
             stop: Default::default(),
         });
         self.watched.borrow_mut().push(Rc::downgrade(&watched));
@@ -72,11 +82,11 @@ impl Pool {
         Ok((backend, watched))
     }
 
-    pub(super) fn give_back(&self, backend: Backend) {
+    pub(super) fn give_back(&self, backend: Backend, has_low_priority: bool) {
         let (memory_bytes, mut spares) = (backend.id.memory_bytes(), self.spares.borrow_mut());
         let total = memory_bytes + spares.iter().map(|spare| spare.memory_bytes).sum::<usize>();
         if memory_bytes <= MOST_BYTES_OF_A_SPARE && total <= MOST_BYTES_OF_ALL_SPARES {
-            spares.push(Spare { backend, memory_bytes, since: Instant::now() });
+            spares.push(Spare { backend, has_low_priority, memory_bytes, since: Instant::now() });
         }
     }
 
