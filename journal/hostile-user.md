@@ -1,0 +1,65 @@
+# A hostile user, a second time
+
+Somebody who had not written the limits attacked small clusters on loopback, as a stranger, a reader and a producer, mostly with billing
+under `weir load` and checked by `weir verify`. The computer's load was 60 to 90 on 32 cores, and each attack ran once, so times are rough.
+
+## The old attacks
+
+| attack | outcome |
+| --- | --- |
+| eight queries that are slow to parse | refused at once, `54001` |
+| a query that takes memory in a function | refused, `54000`. Its twin now fails on a column's name, and so shows nothing |
+| `OffsetFetch` with one topic 7,000 times | 17 kB of answer, and the broker peaks at 21 MB |
+| 8,000 members with subscriptions of 250 kB | no process passed 150 MB |
+| 209,000 producer ids | another user still gets one |
+| eight requests of 4 MB, whose batches each expand to 31 MiB | the job stays on time |
+| 600 records with 16 million headers each | refused as too large |
+| another user of the computer asks for an upgrade | refused in all ten forms |
+| a Java producer that was idle for a day | its records are stored, once each |
+
+## What broke
+
+**One key's periods, from the last to the first.** Two million valid prices for one tariff made billing late, and it fell behind by nearly a
+second each second for the two minutes that we watched. Each was put at the front of a sorted vector, on every worker. Contracts use the same type.
+A tree for every meter would cost far more memory than one or two periods do. So the vector becomes a tree when one insertion shifts over 256 entries. The
+type is no larger, and is saved as before. The same prices now leave the job on time.
+
+**Any client of an open cluster could lose the job's input.** It only had to commit offsets as the group `hold:job`. While the workers were down, retention
+then deleted unread records, and a job stops for good at such a gap. The job could have moved its hold by a command to the catalog, but
+a source would then need a second client. Instead it signs its commits with the cluster's secret, and a broker without logins refuses all others, and deletion.
+The price is that nobody can lift that hold by hand on an open cluster.
+
+**Many short queries starved the job.** Only queries that had used a second of CPU were given a lower priority. A reader with 64 connections and
+queries of 0.14 s made a machine of two cores late, and the status blamed the input. Now a user's fifth query, and each after it, starts at the low priority.
+We did not give that to all queries, since a lone poll would then wait on every busy machine. A priority cannot be raised again, so spare processes are of two kinds.
+
+| 100,000 readings a second, and 4 s promised | before | after |
+| --- | --- | --- |
+| the worst lag seen | 7 s | 2.9 s |
+| another user's query | 1.5 to 3.9 s | 0.1 to 0.4 s |
+| the attacker's queries in 35 s | 804 | 778 |
+
+**A producer can still make more state than fits. This is not mended.** Twelve million readings of made-up meters aborted a worker that could have
+2 GB, and again at each replay. `worker_memory_mib` bounds only archives. Nothing was lost: on eight workers the job went on, and was verified. But the
+status spoke only of a lost connection, and no document named the limit. The advice now points to memory, and [deploying.md](../docs/deploying.md) has the
+limit. A real cure is hot state that spills to disk, since billing's rules do not let it refuse a meter. More workers would not help against made-up prices, which
+each of them keeps (read, not run).
+
+## What held
+
+- **Records,** with a worker killed afterwards and every bill verified: JSON of 1 MB that is 500,000 deep, or one number, or one name; 1,920 records with
+  500,000 headers each; the extreme ids, amounts, times and timestamps, also with deltas that overflow; 4.7 million contracts for one meter; 2 million held
+  intervals for one meter; 40 million rejects. Control batches and unknown codecs were refused.
+- **The catalog,** with the three topics grown to 16,384 partitions each and others made up to the limit. The job stayed on time. `weir verify` cannot judge
+  a topic that has grown, as [kafka.md](../docs/kafka.md) says.
+- **The PostgreSQL port:** 150 clients that read neither huge rows nor huge errors, names of 900 kB, 200 open portals, endless recursion, reading and
+  writing files. Of 24 queries that tried for expired changes, 22 were refused, and the other two could match no expired epoch.
+- **The console:** a reader who asks for rows of 60 MB, or endless queries, from 24 threads, while holding 200 of the ledger's connections. Another user got every answer.
+- **All seven ports** of a machine, open and secured, with up to 2,200 silent or garbled connections on each, and a worker killed meanwhile.
+
+One small thing is left: `SELECT repeat('x', 30000000) FROM bills` panics in its own process, and gets `XX000` where `54000` would be right.
+
+## Not checked
+
+Cancel keys and the hashing of keys were only read. Nobody tried to starve the ledger's merges or the stores with large scans, to flood codecs other
+than zstd, or to abuse consumer groups beyond the old attacks.
