@@ -22,7 +22,8 @@ under `weir load` and checked by `weir verify`. The computer's load was 60 to 90
 **One key's periods, from the last to the first.** Two million valid prices for one tariff made billing late, and it fell behind by nearly a
 second each second for the two minutes that we watched. Each was put at the front of a sorted vector, on every worker. Contracts use the same type.
 A tree for every meter would cost far more memory than one or two periods do. So the vector becomes a tree when one insertion shifts over 256 entries. The
-type is no larger, and is saved as before. The same prices now leave the job on time.
+type is no larger, and is saved as before. The same prices now leave the job on time. `weir verify` has such a vector too, and did not get through them in
+40 s. We left that, and verified 60,000 prices and as many contracts for one key, in random order, with two workers killed.
 
 **Any client of an open cluster could lose the job's input.** It only had to commit offsets as the group `hold:job`. While the workers were down, retention
 then deleted unread records, and a job stops for good at such a gap. The job could have moved its hold by a command to the catalog, but
