@@ -24,7 +24,8 @@ rejects readings. A time far ahead of its partition is counted, and is believed 
 wrong clock still ticks, so the leaps' own times measure how long the punctual producers have been silent.
 
 What we gave up: a producer with a wrong clock that is alone in its partition is now believed, where a right clock on the worker
-used to stop it. From the input alone, that case and a quiet night are the same.
+used to stop it. From the input alone, that case and a quiet night are the same. A partition's first record was believed too, until
+[a later check](check-of-upgrades.md#one-bad-first-record).
 
 ## What went wrong on the way
 

@@ -25,15 +25,37 @@ pub(super) struct Progress {
     pub highest: i64,
     /// The timestamp of the last record that was believed. Records about times before it are history, and never leap.
     timestamp: i64,
-    /// The lowest time of the leaps since then.
-    leap: Option<i64>,
-    /// How many of those there were.
-    leaps: u8,
-    /// Whether `highest` is that of one record, which came when nothing was known.
+    /// The leaps since then.
+    leaps: Option<Leaps>,
+    /// Whether it has had only leaps since a record that came when nothing was known.
     is_alone: bool,
     /// Whether a record has been believed since the last barrier.
     #[serde(skip)]
     pub is_active: bool,
+}
+
+/// Leaps in a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Leaps {
+    lowest: i64,
+    /// How far they lead from there without leaping again.
+    reach: i64,
+    count: u8,
+}
+
+impl Leaps {
+    fn of(time: i64) -> Leaps {
+        Leaps { lowest: time, reach: time, count: 1 }
+    }
+
+    fn and(self, time: i64, most_ahead: i64) -> Leaps {
+        let reach = match time {
+            _ if time + most_ahead < self.lowest => time,
+            _ if time > self.reach + most_ahead => self.reach,
+            _ => self.reach.max(time),
+        };
+        Leaps { lowest: self.lowest.min(time), reach, count: self.count.saturating_add(1) }
+    }
 }
 
 /// What a record is judged by, in milliseconds.
@@ -47,7 +69,7 @@ pub(super) struct Limits {
 
 impl Default for Progress {
     fn default() -> Progress {
-        Progress { highest: -FURTHEST, timestamp: -FURTHEST, leap: None, leaps: 0, is_alone: false, is_active: false }
+        Progress { highest: -FURTHEST, timestamp: -FURTHEST, leaps: None, is_alone: false, is_active: false }
     }
 }
 
@@ -58,24 +80,25 @@ impl Progress {
         if self.is_in_doubt() {
             self.judge_first(time, limits);
         }
-        if let Some(first) =
-            self.leap.filter(|&first| self.is_leap(time, limits) && time - first >= self.span(first, limits))
+        if let Some(leaps) = self.leaps
+            && self.is_leap(time, limits)
+            && time - leaps.lowest >= self.span(leaps, limits)
         {
-            *self = Progress { highest: first, timestamp: self.timestamp, is_active: true, ..Progress::default() };
+            *self =
+                Progress { highest: leaps.reach, timestamp: self.timestamp, is_active: true, ..Progress::default() };
         }
         if self.is_leap(time, limits) {
-            self.leap = Some(self.leap.map_or(time, |first| first.min(time)));
-            self.leaps = self.leaps.saturating_add(1);
+            self.leaps = Some(self.leaps.map_or(Leaps::of(time), |leaps| leaps.and(time, limits.most_ahead)));
         } else {
             let (highest, is_alone) = (self.highest.max(time), self.known(limits) == -FURTHEST);
-            *self = Progress { highest, timestamp, leap: None, leaps: 0, is_alone, is_active: true };
+            *self = Progress { highest, timestamp, leaps: None, is_alone, is_active: true };
         }
     }
 
     /// Whether no other record of this partition shows that time has come as far as `highest`.
     #[inline]
     pub fn is_in_doubt(&self) -> bool {
-        self.is_alone && self.leap.is_none()
+        self.is_alone && self.leaps.is_none()
     }
 
     /// Makes a leap of the first record if it is far ahead of the watermark, or without one, of the `second`.
@@ -83,14 +106,14 @@ impl Progress {
     fn judge_first(&mut self, second: i64, limits: Limits) {
         let known = if limits.watermark > -FURTHEST { limits.watermark } else { second };
         if self.highest > known + limits.most_ahead {
-            *self = Progress { leap: Some(self.highest), is_active: self.is_active, ..Progress::default() };
+            (self.leaps, self.highest, self.timestamp) = (Some(Leaps::of(self.highest)), -FURTHEST, -FURTHEST);
         }
     }
 
-    /// How much event time the leaps must span, from the `first`, to be believed.
-    fn span(&self, first: i64, limits: Limits) -> i64 {
-        let is_outweighed = self.is_alone && self.leaps >= OUTWEIGHING_LEAPS;
-        let length = if is_outweighed { 0 } else { first - self.known(limits) };
+    /// How much event time `leaps` must span to be believed.
+    fn span(&self, leaps: Leaps, limits: Limits) -> i64 {
+        let is_outweighed = self.is_alone && leaps.count >= OUTWEIGHING_LEAPS;
+        let length = if is_outweighed { 0 } else { leaps.lowest - self.known(limits) };
         limits.confirmation.max(length / LEAP_PER_SPAN)
     }
 
@@ -135,6 +158,13 @@ mod tests {
         let after_unset_clock: Vec<i64> = [0].into_iter().chain(900_000..=900_010).collect();
         assert_eq!(highest(&after_unset_clock, None), 900_010);
         assert_eq!(highest(&[&[0], &after_unset_clock[..]].concat(), None), 0);
+    }
+
+    #[test]
+    fn a_partition_catches_up_even_if_believing_a_leap_takes_as_long_as_a_leap() {
+        let (mut progress, limits) = (Progress::default(), Limits { watermark: 0, most_ahead: 100, confirmation: 100 });
+        (0..50).map(|step| 1000 + 7 * step).for_each(|time| progress.note(time, time, limits));
+        assert_eq!(progress.highest, 1343);
     }
 
     #[test]

@@ -129,3 +129,18 @@ fn a_first_record_from_a_clock_that_was_never_set_does_not_hold_the_job_for_week
         expect_punctual_records_to_count(cluster, start_of(cluster), 20, &["1 from 1000".to_owned()]).await;
     });
 }
+
+#[test]
+fn nor_does_it_make_the_other_partitions_wait_that_long() {
+    run_with(settings(), counting(Duration::MAX), async |cluster| {
+        let start = start_of(cluster);
+        send_times(cluster, &[(0, 1000), (1, start), (2, start), (3, start)]).await;
+        cluster.commit().await;
+        let end = start + 2 * HOUR_MS;
+        for time in (start..=end).step_by(600_000) {
+            cluster.set_timestamp_ms(time);
+            advance(cluster, "events", time).await;
+        }
+        assert_eq!(cluster.rows("lines").await, ["1 from 1000".to_owned(), format!("3 from {start}")]);
+    });
+}
