@@ -222,3 +222,28 @@ async fn expect_refusal(simulation: &Simulation, trial: &Trial, reason: &str) {
     assert!(problem.contains(reason), "{problem}");
     assert_eq!(trial.cluster.query(JobState).await.latest, latest);
 }
+
+/// Workers have their tables in memory, so no read would notice before the next recovery.
+#[test]
+fn objects_that_vanish_under_a_running_job_are_reported_until_they_are_back() {
+    check_seeds(0..4, async |simulation| {
+        let trial = running(&simulation, false).await;
+        let (host, objects) = (simulation.host(), &trial.cluster.bucket);
+        let meta = Meta::join(&host, trial.cluster.tool()).await;
+        let bucket = Bucket::new(host.clone(), meta.clone(), Store::new(host.clone(), meta), Rc::new(objects.clone()));
+        let written = bucket.write_parts(&[Bytes::from_static(b"history")]).await;
+        let _sweeping = host.spawn(bucket.clone().keep_sweeping(SECOND * 60));
+        simulation.sleep(SECOND).await;
+
+        let name = bucket.name_of(written.span.extent);
+        let bytes = objects.with_contents(|contents| contents.remove(&name)).unwrap();
+        simulation.sleep(SECOND * 60).await;
+        for _ in 0..150 {
+            simulation.sleep(SECOND).await;
+            assert!(bucket.problem().is_some_and(|problem| problem.contains("is missing")));
+        }
+        objects.with_contents(|contents| contents.insert(name, bytes));
+        simulation.sleep(SECOND * 20).await;
+        assert_eq!(bucket.problem(), None);
+    });
+}

@@ -3,43 +3,75 @@
 //! A sweep lists the bucket, and deletes what the catalog says is dead. That is for ever, so a sweep needs no fence
 //! and no grace period, and a deletion may land at any time. An upload that lands after its object has died is
 //! simply found by a later sweep.
+//!
+//! It also notices objects that somebody else has deleted, which a job may otherwise not read until its next recovery.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use weir_catalog::extents::DeadObjects;
+use weir_catalog::extents::{DeadObjects, ExtentId, Span};
 use weir_runtime::faults::crash_point;
 
 use super::{Bucket, PAGE};
 
 /// However large the bucket is, listing it costs about a request a second at most.
 const REST_PER_PAGE: Duration = Duration::from_secs(1);
+/// How often an object that has vanished is looked for. Each failure is the bucket's problem for somewhat longer.
+const SEARCH_PAUSE: Duration = Duration::from_secs(5);
+
+/// What a sweep has seen.
+pub struct Swept {
+    pages: u32,
+    kept: BTreeSet<ExtentId>,
+}
 
 impl Bucket {
     /// Sweeps about every `period`.
     pub async fn keep_sweeping(self, period: Duration) -> Infallible {
+        let (mut seen, mut vanished) = (BTreeSet::new(), BTreeSet::new());
         loop {
-            let pages = self.sweep().await;
-            self.host.sleep(period.max(REST_PER_PAGE * pages)).await;
+            let Swept { pages, kept } = self.sweep().await;
+            vanished.extend(seen.difference(&kept));
+            seen = kept;
+            let next_sweep = self.host.now() + period.max(REST_PER_PAGE * pages);
+            while self.is_any_lost(&mut vanished).await && self.host.now() + SEARCH_PAUSE < next_sweep {
+                self.host.sleep(SEARCH_PAUSE).await;
+            }
+            self.host.sleep_until(next_sweep).await;
         }
     }
 
-    /// Deletes every object that is dead by now, and says how many pages it listed.
-    pub async fn sweep(&self) -> u32 {
-        let (mut after, mut pages) = (None, 1);
+    /// Deletes every object that is dead by now.
+    pub async fn sweep(&self) -> Swept {
+        let (mut after, mut swept) = (None, Swept { pages: 1, kept: BTreeSet::new() });
         loop {
             let mut names = self.insist("list", 0, || self.objects.list(&self.folder, after.as_deref(), PAGE)).await;
-            let listed = names.iter().filter_map(|name| self.object_called(name)).collect();
-            let dead: Vec<_> = self.meta.query(DeadObjects(listed)).await.iter().map(|it| self.name_of(*it)).collect();
+            let listed: Vec<_> = names.iter().filter_map(|name| self.object_called(name)).collect();
+            let dead = self.meta.query(DeadObjects(listed.clone())).await;
+            swept.kept.extend(listed.into_iter().filter(|object| object.is_object() && !dead.contains(object)));
             if !dead.is_empty() {
+                let dead: Vec<_> = dead.iter().map(|object| self.name_of(*object)).collect();
                 crash_point("bucket-before-delete");
                 self.insist("delete from", 0, || self.objects.delete(&dead)).await;
                 crash_point("bucket-after-delete");
             }
             if names.len() < PAGE {
-                return pages;
+                return swept;
             }
-            (after, pages) = (names.pop(), pages + 1);
+            (after, swept.pages) = (names.pop(), swept.pages + 1);
         }
+    }
+
+    /// Takes out of `vanished` what is dead or can be read after all, up to the first object that is really lost.
+    async fn is_any_lost(&self, vanished: &mut BTreeSet<ExtentId>) -> bool {
+        while let Some(&extent) = vanished.first() {
+            let is_needed = self.meta.query(DeadObjects(vec![extent])).await.is_empty();
+            if is_needed && self.read_many(&[Span { extent, offset: 0, length: 1 }]).await.is_err() {
+                return true;
+            }
+            vanished.remove(&extent);
+        }
+        false
     }
 }
