@@ -147,6 +147,7 @@ impl Sink for PostgresSink {
             setup::claim_schema(session, schema, &self.owner).await?;
             session.run(&format!("SELECT fence('{}', {})", self.owner, generation.0)).await?;
             self.evict_writers_before(session, generation).await?;
+            setup::restore_views(session, schema, &schemas).await?;
             setup::declare(session, schema, &schemas).await
         };
         self.server.call(&self.owner.coordinator(), fence).await

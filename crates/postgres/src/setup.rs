@@ -7,7 +7,7 @@ use weir_ledger::{Epoch, TableSchema};
 
 use crate::names::{Owner, private_schema, quote};
 use crate::session::Session;
-use crate::tables;
+use crate::tables::{self, View};
 
 /// Refuses a server on which the promises could not be kept.
 pub(crate) async fn check_server(session: &Session, workers: usize) -> Result<()> {
@@ -44,7 +44,8 @@ async fn missing_claim(session: &Session, schema: &str, owner: &Owner) -> Result
     let missing = [schema, &private].into_iter().zip(&found[1..]).filter(|(_, found)| found.is_empty());
     let schemas: String = missing.map(|(name, _)| format!("CREATE SCHEMA \"{name}\";")).collect();
     let setup = include_str!("setup.sql").replace("{schema}", schema).replace("{owner}", &owner.to_string());
-    Ok(found[0].is_empty().then(|| schemas + &setup))
+    let views: String = View::of_epochs().iter().map(|view| view.create(schema)).collect();
+    Ok(found[0].is_empty().then(|| schemas + &setup + &views))
 }
 
 /// Fails if the schema is another cluster's, or if it or one of `tables` could not be made. Changes nothing.
@@ -73,6 +74,22 @@ pub(crate) async fn visible_epoch(session: &Session, schema: &str) -> Result<Opt
     }
     let job = session.run("SELECT head FROM job").await?.pop().context("the sink's table `job` is empty")?;
     Ok(Some(Epoch(job[0].parse()?)))
+}
+
+/// Makes again the views that somebody has dropped, and their schema. The tables behind them have lost nothing.
+pub(crate) async fn restore_views(session: &Session, schema: &str, tables: &[Arc<TableSchema>]) -> Result<()> {
+    let namespace = format!("to_regnamespace('\"{schema}\"')");
+    if session.run(&format!("SELECT {namespace}")).await?[0][0].is_empty() {
+        session.run(&format!("CREATE SCHEMA \"{schema}\"")).await?;
+    }
+    let present = session.run(&format!("SELECT relname FROM pg_class WHERE relnamespace = {namespace}")).await?;
+    let known = session.run(KNOWN_TABLES).await?;
+    let made = tables.iter().filter(|table| matches!(is_new(table, &known), Ok(false)));
+    let views = made.flat_map(|table| View::of(table)).chain(View::of_epochs());
+    for view in views.filter(|view| !present.iter().any(|row| row[0] == view.name)) {
+        session.run(&view.create(schema)).await?;
+    }
+    Ok(())
 }
 
 /// Creates the tables that are new. It touches no other, since that would wait for readers and prepared transactions.

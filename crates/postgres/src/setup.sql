@@ -14,8 +14,6 @@ CREATE TABLE epoch_offsets (
     epoch bigint, topic text, log_partition bigint, next_offset bigint NOT NULL,
     PRIMARY KEY (epoch, topic, log_partition)
 );
-CREATE VIEW "{schema}".epochs AS SELECT epoch, committed_at FROM epochs;
-CREATE VIEW "{schema}".epoch_offsets AS SELECT * FROM epoch_offsets;
 
 -- Fails a reader of changes that has got as far as an expired epoch. Its cost puts it after the reader's own conditions.
 CREATE FUNCTION expired(epoch bigint) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE COST 1000 AS $$

@@ -14,20 +14,52 @@ pub(crate) fn definition(table: &TableSchema) -> String {
     format!("{columns}; key: {key}; deletes: {}", table.deletes)
 }
 
+/// What readers see: a name in their schema, and its query.
+pub(crate) struct View {
+    pub name: String,
+    query: String,
+}
+
+impl View {
+    /// Those of the sink's own tables.
+    pub fn of_epochs() -> [View; 2] {
+        [("epochs", "SELECT epoch, committed_at FROM epochs"), ("epoch_offsets", "SELECT * FROM epoch_offsets")]
+            .map(|(name, query)| View { name: name.to_owned(), query: query.to_owned() })
+    }
+
+    pub fn of(table: &TableSchema) -> Vec<View> {
+        let (own, columns) = (&table.name, list(table.columns.iter().map(name)));
+        let deleted = if table.deletes { ", deleted" } else { "" };
+        let changes =
+            format!("SELECT {columns}, epoch{deleted} FROM {own}_changes WHERE epoch <= (SELECT head FROM job)");
+        if !table.is_keyed() {
+            return vec![View { name: own.clone(), query: changes }];
+        }
+        vec![
+            View { name: format!("{own}_changes"), query: format!("{} {changes}", expired_rows(table)) },
+            View { name: own.clone(), query: format!("SELECT * FROM {own}_rows") },
+        ]
+    }
+
+    pub fn create(&self, schema: &str) -> String {
+        format!(r#"CREATE VIEW "{schema}"."{}" AS {};"#, self.name, self.query)
+    }
+}
+
 pub(crate) fn create(schema: &str, table: &TableSchema) -> String {
-    let (own, columns) = (&table.name, list(table.columns.iter().map(name)));
+    let own = &table.name;
     // A deletion has only its key.
     let stored = list(table.columns.iter().map(|column| declaration(column, column.nullable || table.deletes)));
-    let (deleted, flag) = if table.deletes { (", deleted", ", deleted boolean NOT NULL") } else { ("", "") };
-    let (view, expired) =
-        if table.is_keyed() { (format!("{own}_changes"), expired_rows(table)) } else { (own.clone(), String::new()) };
-    let changes = format!(
-        r#"CREATE TABLE {own}_changes ({stored}{flag}, epoch bigint NOT NULL, _order bigint NOT NULL);
-        CREATE INDEX ON {own}_changes (epoch);
-        CREATE VIEW "{schema}"."{view}" AS {expired}
-            SELECT {columns}, epoch{deleted} FROM {own}_changes WHERE epoch <= (SELECT head FROM job);"#
+    let flag = if table.deletes { ", deleted boolean NOT NULL" } else { "" };
+    let mut statements = format!(
+        "CREATE TABLE {own}_changes ({stored}{flag}, epoch bigint NOT NULL, _order bigint NOT NULL);
+        CREATE INDEX ON {own}_changes (epoch);"
     );
-    if table.is_keyed() { changes + &current_rows(schema, table) + &merge_function(table) } else { changes }
+    if table.is_keyed() {
+        statements.extend([current_rows(table), merge_function(table)]);
+    }
+    statements.extend(View::of(table).iter().map(|view| view.create(schema)));
+    statements
 }
 
 /// A row for each expired epoch, of which only `epoch` can be looked at without an error, and which cannot be returned.
@@ -45,7 +77,7 @@ fn expired_rows(table: &TableSchema) -> String {
     )
 }
 
-fn current_rows(schema: &str, table: &TableSchema) -> String {
+fn current_rows(table: &TableSchema) -> String {
     let (own, first, identity) = (&table.name, &table.columns[0], identity(table, ""));
     let columns = list(table.columns.iter().map(|column| declaration(column, column.nullable)));
     // The unique index holds only digests of text, so it cannot serve a reader. This kind takes text of any length.
@@ -55,9 +87,8 @@ fn current_rows(schema: &str, table: &TableSchema) -> String {
     };
     // The room left in each page lets a row be rewritten without touching any index.
     format!(
-        r#"CREATE TABLE {own}_rows ({columns}, epoch bigint NOT NULL) WITH (fillfactor = 70);
-        CREATE UNIQUE INDEX ON {own}_rows ({identity}); {lookup}
-        CREATE VIEW "{schema}"."{own}" AS SELECT * FROM {own}_rows;"#
+        "CREATE TABLE {own}_rows ({columns}, epoch bigint NOT NULL) WITH (fillfactor = 70);
+        CREATE UNIQUE INDEX ON {own}_rows ({identity}); {lookup}"
     )
 }
 

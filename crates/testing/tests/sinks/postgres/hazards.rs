@@ -101,3 +101,18 @@ fn names_are_never_cut_short_confused_or_taken_for_sql() {
         assert!(Postgres { schema, ..connection.clone() }.check().is_err());
     }
 }
+
+#[test]
+fn views_that_were_dropped_come_back_with_the_next_generation() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &Postgres { schema: "shown".into(), ..connection(&server) }, numbers());
+        job.fence(1).await.unwrap();
+        job.write_epoch(1, one_row).await;
+        server.query("DROP SCHEMA shown CASCADE");
+        job.write_epoch(2, one_row).await;
+        job.fence(2).await.unwrap();
+        let all = "shown.numbers JOIN shown.epochs USING (epoch) JOIN shown.epoch_offsets USING (epoch)";
+        assert_eq!(server.query(&format!("SELECT epoch FROM {all} ORDER BY 1")), "1\n2");
+    });
+}
