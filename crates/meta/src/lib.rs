@@ -20,7 +20,7 @@ pub use client::{Ended, Meta};
 pub use crowd::Crowd;
 pub use distance::Comparison;
 pub use identity::Identity;
-pub use protocol::{Urgency, VoterStatus};
+pub use protocol::{Roster, Urgency, VoterStatus};
 pub use server::{ServeError, Settings, format, serve};
 #[cfg(feature = "simulator")]
 pub use simulated::SimulatedVoters;

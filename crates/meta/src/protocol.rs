@@ -22,8 +22,8 @@ impl Service for MetaService {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// The payload is an envelope from another voter. There is no reply.
-    Peer,
+    /// The payload is an envelope from another voter, for the slot `to` of this roster. There is no reply.
+    Peer { roster: Roster, to: usize },
     /// Any voter answers this at once.
     Status,
     /// Only the leader answers this.
@@ -32,6 +32,19 @@ pub(crate) enum Request {
     Distance,
     /// The leader of this term is to let another be elected.
     MakeWay { term: u64 },
+}
+
+/// Stands for the names of a cluster's voters, in the order of their slots.
+///
+/// Voters with different rosters would take each other for somebody else, so they do not listen to each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster(u64);
+
+impl Roster {
+    /// That of the voters with these names.
+    pub fn of<'a>(names: impl IntoIterator<Item = &'a str>) -> Roster {
+        Roster(digest(&encode(&Vec::from_iter(names))) as u64)
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -154,3 +154,19 @@ fn a_leader_whose_disk_stalls_makes_way() {
         simulation.within(seconds(8), "a command", meta.execute(Increment)).await;
     });
 }
+
+#[test]
+fn journals_that_are_deleted_under_running_voters_are_written_again() {
+    check_seeds(0..10, async |simulation| {
+        let (machines, voters, meta) = start(&simulation, 3).await;
+        meta.execute(Increment).await;
+        for process in voters.processes() {
+            process.host().disk().remove("voter.journal").await.unwrap();
+        }
+        simulation.sleep(seconds(10)).await;
+        meta.execute(Increment).await;
+        machines.iter().for_each(Machine::cut_power);
+        machines.iter().for_each(Machine::start);
+        assert_eq!(simulation.within(seconds(30), "an answer", meta.query(Count)).await, 2);
+    });
+}

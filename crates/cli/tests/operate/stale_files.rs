@@ -91,3 +91,37 @@ fn a_file_without_postgres_leads_no_worker_to_the_ledger() {
     let visible = await_commits(&cluster).epoch.unwrap();
     assert!(server.query("SELECT max(epoch) FROM epochs").parse::<u64>().unwrap() >= visible);
 }
+
+#[test]
+fn a_machine_whose_file_lists_the_voters_in_another_order_founds_nothing() {
+    let cluster =
+        LocalCluster::create_temporary(WEIR, &Layout { machines: 5, workers: 1, ..Layout::default() }).unwrap();
+    let (dir, path) = (cluster.dir(), LocalCluster::config_path(cluster.dir()));
+    let founding = |machine: &str| dir.join(machine).join("founding");
+    let right = fs::read_to_string(&path).unwrap();
+    let mut reordered: toml::Table = right.parse().unwrap();
+    reordered["machine"].as_array_mut().unwrap().swap(0, 1);
+    fs::write(&path, reordered.to_string()).unwrap();
+    fs::remove_dir_all(dir.join("m5")).unwrap();
+    succeed(dir, "format --config cluster.toml --name m5 --dir m5");
+    cluster.start("m5").unwrap();
+    cluster.wait_until("m5 is up", PATIENCE, |status| status.processes.iter().any(|it| it.role == Role::Meta)).unwrap();
+
+    // The others hold their proposals back, so that m5 has every chance to be first.
+    fs::write(&path, right).unwrap();
+    let proposal = fs::read(founding("m1")).unwrap();
+    for machine in ["m1", "m2", "m3", "m4"] {
+        fs::remove_file(founding(machine)).unwrap();
+        cluster.start(machine).unwrap();
+    }
+    cluster.wait_until("a quorum", PATIENCE, |status| status.epoch.is_some()).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.kill("m1").unwrap();
+    fs::write(founding("m1"), proposal).unwrap();
+    cluster.start("m1").unwrap();
+    cluster.wait_until("whole", PATIENCE, |status| status.is_whole() && status.epoch > Some(0)).unwrap();
+
+    cluster.down().unwrap();
+    cluster.up().unwrap();
+    cluster.wait_until_whole(PATIENCE).unwrap();
+}

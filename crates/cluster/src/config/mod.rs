@@ -148,8 +148,13 @@ impl Config {
             self.machines_with(Role::Meta).filter(|voter| voter.roles.contains(&Role::Store)).count().max(1);
         Some(weir_meta::Settings {
             founding_stores,
+            roster: self.roster(),
             ..weir_meta::Settings::new(self.id, self.addresses(Role::Meta), slot)
         })
+    }
+
+    pub(crate) fn roster(&self) -> weir_meta::Roster {
+        weir_meta::Roster::of(self.machines_with(Role::Meta).map(|voter| voter.name.as_str()))
     }
 
     /// What an import on this computer is told, or a `part` of one.

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use weir_catalog::plan::{Duty, Plan, PlanRevision, ReadPlan, Revision};
-use weir_meta::Voters;
+use weir_catalog::settings::Found;
+use weir_meta::{Roster, Voters};
 use weir_runtime::{Host, Task};
 
 use super::folder::Folder;
@@ -19,10 +20,11 @@ use super::supervisor::Program;
 use super::{Launcher, Site};
 use crate::Role;
 use crate::config::{founding_in, remember_plan};
-use crate::status::QUORUM_PATIENCE;
+use crate::status::{PROBE_PATIENCE, QUORUM_PATIENCE};
 
 /// A catalog that has stopped stays so until it is restarted.
 const HALTED_PAUSE: Duration = Duration::from_secs(5);
+const GATE_PAUSE: Duration = Duration::from_millis(200);
 
 /// Why a machine stops its processes.
 pub(super) enum Ending {
@@ -48,7 +50,7 @@ pub(super) async fn supervise(site: &Site, folder: &Rc<Folder>, launcher: &Launc
             converge(site, folder, launcher, &mut running);
         }
         if let Some(founding) = founding.as_ref().filter(|_| is_fresh && !plan.is_founded()) {
-            _ = site.in_session(async |meta| meta.execute(founding.clone()).map(Ok).await).await;
+            propose(site, founding).await;
             is_fresh = false;
         }
         let restart = plan.restart_due(&name).filter(|_| is_fresh);
@@ -72,7 +74,12 @@ pub(super) async fn supervise(site: &Site, folder: &Rc<Folder>, launcher: &Launc
         } else if plan.is_founded() && plan.wanted.machine(&name).is_none() {
             break Ending::Unknown;
         }
+        let roster = site.config().roster();
         site.follow(launcher, &plan);
+        if site.config().roster() != roster {
+            // Its voter was started from a file that is wrong about the voters, so the others ignore it.
+            running.remove(Role::Meta.name());
+        }
     };
     drop(running);
     loop {
@@ -80,6 +87,19 @@ pub(super) async fn supervise(site: &Site, folder: &Rc<Folder>, launcher: &Launc
         if site.processes().len() <= 1 {
             return ending;
         }
+    }
+}
+
+/// Founds the cluster, if most voters agree with `founding` on who the voters are. That is so if this machine's own
+/// does and has passed the boot gate. Any other plan would give the voters slots that their journals refuse.
+async fn propose(site: &Site, founding: &Found) {
+    let (config, voters) = (site.config(), founding.machines.iter().filter(|machine| machine.is_voter));
+    let own = config.voter(&site.machine()).filter(|own| own.roster == Roster::of(voters.map(|it| it.name.as_str())));
+    match own {
+        Some(own) if site.voters.status(PROBE_PATIENCE).await[own.slot].is_some_and(|it| !it.is_gated) => {
+            _ = site.in_session(async |meta| meta.execute(founding.clone()).map(Ok).await).await;
+        }
+        _ => site.host.sleep(GATE_PAUSE).await,
     }
 }
 

@@ -34,7 +34,7 @@ pub use programs::digest_of;
 pub use site::{DISK_PATH, FILE_PATH, PROCESSES_PATH, Site, USAGE_PATH};
 use supervisor::{Code, Program};
 
-use crate::config::{founding_in, remember_founding, remember_plan, remembered_plan};
+use crate::config::{remember_founding, remember_plan, remembered_plan};
 use crate::{Config, Machine, Node, Role};
 
 const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(60);
@@ -137,10 +137,15 @@ pub fn format(config: &Config, name: &str, dir: &Path) -> Result<()> {
         dir.display()
     );
     let Some(voter) = config.voter(machine) else { return Ok(()) };
-    if founding_in(dir).is_none() {
-        remember_founding(dir, &config.founding()?)?;
-    }
-    real::run(&folder.path.join(Role::Meta.name()), async |host| weir_meta::format(&host, &voter).await)
+    let home = folder.path.join(Role::Meta.name());
+    ensure!(
+        !ownership::holds_data(&home)?,
+        "cannot format {}: the folder already holds a voter, which was formatted or started before. Nothing was changed. \
+         Only if the cluster has never run, empty the folder and format it again",
+        dir.display()
+    );
+    remember_founding(dir, &config.founding()?)?;
+    real::run(&home, async |host| weir_meta::format(&host, &voter).await)
         .with_context(|| format!("cannot format {}", dir.display()))
 }
 

@@ -97,7 +97,7 @@ impl Owner {
 }
 
 /// Whether `folder` has a voter's journal or a store's copies, of any version.
-fn holds_data(folder: &Path) -> Result<bool> {
+pub(super) fn holds_data(folder: &Path) -> Result<bool> {
     let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
     let names = empty_if_missing(folder, fs::read_dir(folder).and_then(|entries| entries.map(name).collect()))?;
     Ok(names.iter().any(|name| name.contains(".journal") || name.contains(".extent")))

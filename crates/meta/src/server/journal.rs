@@ -32,8 +32,17 @@ impl Journal {
             tracing::warn!("this voter's folder is empty, so it will wait for the other voters and catch up from them");
             return Ok(Bytes::new());
         }
-        let file = self.disk.open(NAME).await?;
-        Ok(file.read(std::iter::once(0..file.length()).collect()).await?.remove(0))
+        contents(&*self.disk.open(NAME).await?).await
+    }
+
+    /// A file that was deleted while it was open still takes writes, and is gone at the next start.
+    pub async fn restore_if_deleted(&mut self) -> io::Result<()> {
+        let Some(file) = self.file.clone() else { return Ok(()) };
+        if !self.exists(NAME).await? {
+            tracing::warn!("this voter's journal was deleted, so it is written again");
+            self.replace(contents(&*file).await?).await?;
+        }
+        Ok(())
     }
 
     pub async fn write(&mut self, write: Write) -> io::Result<()> {
@@ -69,4 +78,8 @@ impl Journal {
     async fn exists(&self, name: &str) -> io::Result<bool> {
         Ok(self.disk.list().await?.iter().any(|(listed, _)| listed == name))
     }
+}
+
+async fn contents(file: &dyn File) -> io::Result<Bytes> {
+    Ok(file.read(std::iter::once(0..file.length()).collect()).await?.remove(0))
 }

@@ -22,11 +22,13 @@ use self::journal::Journal;
 use self::presence::ConnectionId;
 use self::voter::{Call, Responder, Voter};
 use crate::Voters;
-use crate::protocol::{GATHERING, MetaService, Reply, Request, encode};
+use crate::protocol::{GATHERING, MetaService, Reply, Request, Roster, encode};
 
 /// How often a link that is in use is tried, and how long that may take besides the bytes that are ahead of it.
 const LINK_CHECK: Duration = Duration::from_secs(2);
 const SLOWEST_LINK_BYTES_PER_MS: u64 = 1000;
+/// How often a voter that writes makes sure that its journal is still in its folder.
+const JOURNAL_CHECK: Duration = Duration::from_secs(5);
 
 /// Which voter of which cluster a process is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +37,8 @@ pub struct Settings {
     pub cluster: ClusterId,
     /// Where all of its voters listen. Neither their number nor their order may ever change.
     pub voters: Vec<Address>,
+    /// Who they are, which unlike their addresses is the same in every voter's settings.
+    pub roster: Roster,
     /// This voter's place in that list.
     pub slot: usize,
     /// How much log may pile up before a snapshot replaces it.
@@ -46,7 +50,7 @@ pub struct Settings {
 impl Settings {
     /// The usual settings for the voter that listens on `voters[slot]`.
     pub fn new(cluster: ClusterId, voters: Vec<Address>, slot: usize) -> Settings {
-        Settings { cluster, voters, slot, compact_after_bytes: 4 << 20, founding_stores: 0 }
+        Settings { cluster, voters, roster: Roster::default(), slot, compact_after_bytes: 4 << 20, founding_stores: 0 }
     }
 
     fn owner(&self) -> Owner {
@@ -104,6 +108,9 @@ pub async fn serve(host: &Host, settings: Settings) -> ServeError {
 
 struct Server {
     host: Host,
+    roster: Roster,
+    slot: usize,
+    has_heard_stranger: Cell<bool>,
     voter: RefCell<Voter>,
     links: Vec<Link>,
     /// Connections on which no envelopes queue, for measuring this voter's distance.
@@ -134,6 +141,9 @@ impl Server {
         let compact_after_bytes = settings.compact_after_bytes / 8 * (8 + settings.slot as u64);
         Ok(Server {
             host: host.clone(),
+            roster: settings.roster,
+            slot: settings.slot,
+            has_heard_stranger: Cell::new(false),
             voter: RefCell::new(Voter::new(replica, compact_after_bytes, settings.founding_stores)),
             links: settings.voters.iter().map(link).collect(),
             peers: Voters::new(host, settings.cluster, &settings.voters),
@@ -147,6 +157,15 @@ impl Server {
     fn feed(&self, input: impl FnOnce(&mut Voter)) {
         input(&mut self.voter.borrow_mut());
         self.has_input.notify_one();
+    }
+
+    fn warn_of_stranger(&self) {
+        if !self.has_heard_stranger.replace(true) {
+            tracing::warn!(
+                "ignoring a voter that takes this one for another: their copies of cluster.toml differ in the voters' \
+                 order, roles or addresses"
+            );
+        }
     }
 
     async fn keep_time(self: Rc<Self>) {
@@ -181,7 +200,7 @@ impl Server {
             for (to, envelope) in envelopes {
                 let (link, bytes) = (&self.links[to], encode(&envelope));
                 link.unchecked_bytes.update(|unchecked| unchecked + bytes.len() as u64);
-                link.client.tell(&Request::Peer, vec![bytes]);
+                link.client.tell(&Request::Peer { roster: self.roster, to }, vec![bytes]);
                 link.is_used.notify_one();
             }
             let is_gathering = self.voter.borrow().is_gathering();
@@ -196,8 +215,15 @@ impl Server {
     }
 
     async fn keep_writing(self: Rc<Self>, mut journal: Journal) -> io::Error {
+        let mut checked_at = self.host.now();
         loop {
             self.has_write.notified().await;
+            if self.host.now() - checked_at >= JOURNAL_CHECK {
+                checked_at = self.host.now();
+                if let Err(error) = journal.restore_if_deleted().await {
+                    return error;
+                }
+            }
             match journal.write(self.write.take().expect("a write was announced")).await {
                 Ok(()) => self.feed(Voter::written),
                 Err(error) => return error,
@@ -234,7 +260,10 @@ impl Visitor {
     fn handle(&self, request: Request, payload: Bytes) -> impl Future<Output = (Reply, Vec<Bytes>)> + use<> {
         let (responder, reply) = oneshot::channel();
         self.server.feed(|voter| match request {
-            Request::Peer => voter.receive(&payload),
+            Request::Peer { roster, to } if (roster, to) == (self.server.roster, self.server.slot) => {
+                voter.receive(&payload)
+            }
+            Request::Peer { .. } => self.server.warn_of_stranger(),
             Request::Status => drop(responder.send(Reply::Status(voter.status()))),
             Request::Distance => {
                 let server = self.server.clone();

@@ -145,6 +145,7 @@ async fn run(host: &Host, meta: &Meta, settings: Settings) -> Result<std::conver
         let _repairer = host.spawn(server.clone().repair());
         let _balancer = host.spawn(server.clone().balance());
         let _scrubber = host.spawn(server.clone().scrub());
+        let _roll_call = host.spawn(server.clone().call_the_roll());
         let _remover = host.spawn(server.clone().remove_doomed());
         server.follow_catalog().await
     };

@@ -127,3 +127,23 @@ fn a_store_with_copies_of_another_format_does_not_start_and_deletes_nothing() {
         assert!(files.len() == 2 && SimulatedCluster::files_on(&store.machine()) == files && store.starts() > 2);
     });
 }
+
+#[test]
+fn copies_that_are_deleted_under_a_running_store_are_made_again_long_before_a_scrub() {
+    check_seeds(0..10, async |simulation| {
+        let settings = Settings { scrub_pause: 60 * MINUTE, ..Settings::new(5, 5) };
+        let cluster = SimulatedCluster::start_with(&simulation, settings).await;
+        let appender = cluster.store.appender(AppenderOptions::default());
+        let (open, sealed) =
+            (appender.write(pattern(1, 9000)).await, write_alone(&cluster.store, pattern(2, 9000)).await);
+        simulation.sleep(SECOND).await;
+        for written in [&open, &sealed] {
+            let victim = simulation.pick(&replicas(&cluster, written.span.extent).await);
+            let store = simulation.machine(&victim.machine).process("store");
+            store.host().disk().remove(&file_name(victim.copy)).await.unwrap();
+        }
+        simulation.sleep(20 * SECOND).await;
+        assert_copies_alike(&simulation, &cluster, &open).await;
+        assert_copies_alike(&simulation, &cluster, &sealed).await;
+    });
+}
