@@ -12,6 +12,7 @@ ones to quote.
 | [metadata](metadata.md) | one Raft group, and commands that apply exactly once |
 | [boot-gate](boot-gate.md) | voters that come back with an old or an empty disk |
 | [old-disks](old-disks.md) | when most of them do: timelines, and stores that vouch for the catalog |
+| [careless-operator](careless-operator.md) | an operator's mistakes, made on purpose: wrong files, deleted files, old disks and absurd settings |
 | [extents](extents.md) | bulk storage, and what a byte costs |
 | [balance](balance.md) | moving copies back to an emptied store |
 | [s3](s3.md) | snapshots in a bucket, and deleting from it with no clock and no fence |

@@ -1,0 +1,44 @@
+# A careless operator
+
+Somebody who had not written the code made an operator's mistakes on purpose, on `90014eb`. The clusters had three or five machines on
+loopback, from `weir up` or from `weir configure`, mostly under `weir load` with 2,000 meters, and `weir verify` checked the bills. Some used
+Apache Kafka, PostgreSQL 15 or an S3 server.
+
+## What broke
+
+| the mistake | what happened | now |
+| --- | --- | --- |
+| The journal and the copies deleted under three running machines, 15 s apart | Open files still take writes, so the status said "All is well" after each. At the next restart the cluster was gone for good | A voter writes its journal again from the open file, and a store lists its folder and reports what is absent |
+| One machine formatted from a file with two voters in the other order | If its proposal came first, the plan gave those two each other's slots, which their journals refused at the next start. By chance it was never first in eight tries; a test makes it so | Voters' messages name their list of voters and the addressee. A machine proposes only once its own voter has passed the boot gate |
+| The bucket's folder emptied under a running job | "All is well" until the next recovery, which could not restore | A sweep reports objects that the sweep before it saw, and that have gone though they are needed |
+| PostgreSQL's schema of views dropped | The job went on, and nothing ever made the views again | They are made again at the job's next restart. The status still does not notice |
+| Three of five machines given old disks | The documents said that the cluster stops, and to put the newest disks back. It went on with the other two voters' catalog, and took writes. Putting the newest disks back then took those writes away, and the job stopped | The documents say to keep the copies of both, which mended both runs in which we tried it after such a loss |
+| Machines started before `weir format` | The format was then refused, with no way out named | The refusal names it |
+
+A voter that finds its journal gone could simply end, and catch up like any with an empty disk. But when all are deleted at once, the open
+files are the only copies left. Comparing the voters' addresses in place of their names would have needed no new setting, but a voter's address may change.
+
+## What held
+
+- **Settings** at their limits, under load: each was taken or refused, and every bill was right. So with six at once, and with some during a
+  rolling restart and a rescale.
+- **Outside systems.** Every attempt to lead a job to another log, database, schema, bucket or prefix was refused. An old copy of
+  PostgreSQL, its schemas dropped, and a Kafka made anew each stopped the job with a true reason. With the right database back it went on.
+- **Edited files** on a running cluster's machine, wiped or not: other orders, hosts and ports, and no other machines. Nothing was lost.
+- All five machines killed and started in a random order, 24 times under load.
+- A copy of a machine run beside the original, drains and removals that go too far, another cluster's file, and one disk that filled
+  to its last byte under all five machines.
+
+## What is left
+
+- The program that a job *began* with is run where it lies. If it is deleted, the status is well until the job next restarts, and the job then waits for the file.
+  If it is overwritten, that restart is an upgrade that nobody asked for, checked only for the shape of its state.
+- A founding machine whose file names it as the only voter founds the cluster alone, and the others follow it. The status says at once that the files disagree.
+- In one of five runs with three old disks, a producer was later told that its sequence was out of order, so the catalog had lost
+  batches that it had acknowledged. We take that for the [last two seconds](old-disks.md), since the two voters that were spared may have been the lazy ones, but did not prove it.
+- `weir set awaits_import false` starts the job with no state even while an import runs. The import says so only at its end.
+- Two machines of one name take the session from each other for ever. The status reports the failures, but not their cause.
+- A machine whose whole folder is deleted while it runs is reported as having a full disk.
+- `weir set --dir` on a copy of a running cluster's folder changes the original, which has the same id and ports.
+
+Not tried: edits of `[security]`, secured real machines, `weir set` during an upgrade, a topic deleted in a Kafka that stays, and large state.
