@@ -70,7 +70,11 @@ On three machines with PostgreSQL 15, and a job with windows over two topics:
 
 ## Campaigns
 
-`weir-simulation run --story` now runs each of the five stories. Seeds 700,000 to 700,799 passed in each, after the change to the story above.
+`weir-simulation run --story` now runs each of the five stories. Seeds 700,000 to 700,799 passed in each, after the change to the story above, and so did
+710,000 to 710,599 after the last change to event time.
+
+The test of crash points then failed for another reason. A change to billing's list of contracts and prices had just given it a `serde(from)`, so billing refused every upgrade.
+Billing now vouches for those three states.
 
 ## Not checked
 

@@ -49,6 +49,11 @@ pub fn billing_with(pipeline: &Pipeline, last_stage: fn(Bills) -> Bills) {
         .combine_by(|(_meter, charge)| charge, |total, more| total.add(&more))
         .process("accumulate", Accumulate::new);
 
+    // `Periods` converts itself from the list that is saved. Unless that is vouched for, no upgrade is accepted.
+    for state in ["accept prices/accepted", "price list", "tariff join/contracts"] {
+        pipeline.declare_version(state, 0);
+    }
+
     let ledger = Ledger::new(pipeline);
     last_stage(bills).into_stream().map(|(_key, bill)| bill).write_to(ledger.table());
     intervals.into_stream().write_to(ledger.table());
