@@ -24,8 +24,16 @@ pub(crate) type LeaderEpochs = BTreeMap<String, BTreeMap<u32, i32>>;
 /// Also, under `sink NAME`, [that](crate::Sink::identity) of each store that holds its transactions.
 pub(crate) type Identities = BTreeMap<String, String>;
 
-/// For each source that an upgrade has dropped, its identity and how far it had been read.
-pub(crate) type FormerSources = BTreeMap<String, (Option<String>, BTreeMap<u32, i64>)>;
+/// The sources that upgrades have dropped, by name.
+pub(crate) type FormerSources = BTreeMap<String, FormerSource>;
+
+/// How far a source had been read when an upgrade dropped it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FormerSource {
+    pub identity: Option<String>,
+    pub offsets: BTreeMap<u32, i64>,
+    pub leader_epochs: BTreeMap<u32, i32>,
+}
 
 /// Names one worker's output to one sink in one epoch. It is never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -114,10 +122,10 @@ impl Manifest {
     /// Leaves out the states of these `names`, and sets such sources and sinks aside.
     pub fn let_go(&mut self, names: &BTreeSet<String>) {
         self.state.retain(|part| !names.contains(&part.name));
-        self.leader_epochs.retain(|source, _| !names.contains(source));
         for (source, offsets) in names.iter().filter_map(|name| self.offsets.remove_entry(name)) {
             let identity = self.identities.remove(&source);
-            self.former_sources.insert(source, (identity, offsets));
+            let leader_epochs = self.leader_epochs.remove(&source).unwrap_or_default();
+            self.former_sources.insert(source, FormerSource { identity, offsets, leader_epochs });
         }
         let sinks = self.transactions.extract_if(.., |sink, _| names.contains(&sink_part(sink)));
         self.former_sinks.extend(sinks.map(|(sink, _)| (sink, self.epoch)));
@@ -125,7 +133,7 @@ impl Manifest {
 
     /// How far the source `name` had been read when an upgrade dropped it, if it still has that `identity`.
     pub fn former_offsets(&self, name: &str, identity: &Option<String>) -> Option<&BTreeMap<u32, i64>> {
-        self.former_sources.get(name).filter(|(former, _)| former == identity).map(|(_, read)| read)
+        self.former_sources.get(name).filter(|former| former.identity == *identity).map(|former| &former.offsets)
     }
 
     /// Refuses an input of another `identity` than the offsets of the source `name` point into.

@@ -58,7 +58,11 @@ impl Inputs {
                         *offset = read.get(partition).map_or(*offset, |&read| read.max(*offset));
                     }
                 }
-                checkpoint.former_sources.remove(name);
+                if let Some(mut former) = checkpoint.former_sources.remove(name).filter(|it| it.identity == identity) {
+                    // An epoch says nothing of any other offset than its own.
+                    former.leader_epochs.retain(|partition, _| offsets.get(partition) == former.offsets.get(partition));
+                    checkpoint.leader_epochs.insert(name.clone(), former.leader_epochs);
+                }
                 checkpoint.offsets.insert(name.clone(), offsets);
                 checkpoint.identities.extend(identity.map(|identity| (name.clone(), identity)));
             }

@@ -18,7 +18,7 @@ impl Import {
         origin.layout.admit(&layout, &BTreeSet::new()).context("this program cannot carry on from the savepoint")?;
         self.start.borrow_mut().clock = origin.clock.restaged(&origin.layout.stages, &layout.stages);
         // Only an identity can show that a source which comes back here is the one that was dropped there.
-        let known = origin.former_sources.clone().into_iter().filter(|(_, (identity, _))| identity.is_some());
+        let known = origin.former_sources.clone().into_iter().filter(|(_, former)| former.identity.is_some());
         self.start.borrow_mut().former_sources = known.collect();
         for (name, offsets) in &origin.offsets {
             let identity = self.dataflow.outline.sources[name].identity().await;
@@ -26,6 +26,7 @@ impl Import {
             if let Some(identity) = identity.filter(|identity| origin.identities.get(name) == Some(identity)) {
                 let mut start = self.start.borrow_mut();
                 start.offsets.insert(name.clone(), offsets.clone());
+                start.leader_epochs.insert(name.clone(), origin.leader_epochs.get(name).cloned().unwrap_or_default());
                 start.identities.insert(name.clone(), identity);
             } else {
                 ensure!(

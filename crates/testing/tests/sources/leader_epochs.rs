@@ -1,35 +1,85 @@
 //! What a reader says of its offsets comes back to whoever reads on from the checkpoint.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use weir::import::Import;
 use weir::ledger::Ledger;
-use weir::{Partitions, Pipeline, Reader, Source};
+use weir::{Job, Partitions, Pipeline, Reader, Settings, Source};
+use weir_engine::import::{build_share, publish};
+use weir_engine::stored::Export;
 
-/// Has no records. It notes each partition's epoch as it is handed back.
-struct Quiet(Rc<RefCell<Vec<(u32, i32)>>>);
+const EPOCHS: [(u32, i32); 3] = [(0, 110), (1, 120), (2, 130)];
+/// By then a new program has taken over, and has completed checkpoints.
+const UPGRADE_TIME: Duration = Duration::from_secs(30);
+
+/// Each partition that is opened, with the epoch that was handed back for it, or else -1.
+type Resumed = Rc<RefCell<Vec<(u32, i32)>>>;
+
+/// Has no records.
+struct Quiet(Resumed, RefCell<BTreeMap<u32, i32>>);
 
 struct QuietReader(BTreeMap<u32, i64>);
 
+fn reading(name: &'static str, resumed: &Resumed) -> impl Fn(&Pipeline) + use<> {
+    let resumed = resumed.clone();
+    move |pipeline| {
+        drop(pipeline.source(name, Quiet(resumed.clone(), RefCell::default())));
+        Ledger::new(pipeline);
+    }
+}
+
+fn distinct(resumed: &Resumed) -> Vec<(u32, i32)> {
+    BTreeSet::from_iter(resumed.take()).into_iter().collect()
+}
+
 #[test]
 fn leader_epochs_come_back_from_the_checkpoint_each_to_the_reader_of_its_partition() {
-    let resumed = Rc::new(RefCell::new(Vec::new()));
-    let noted = resumed.clone();
-    let job = move |pipeline: &Pipeline| {
-        drop(pipeline.source("quiet", Quiet(noted.clone())));
-        Ledger::new(pipeline);
-    };
-    weir_testing::run(job, async move |cluster| {
+    let resumed = Resumed::default();
+    weir_testing::run(reading("quiet", &resumed), async move |cluster| {
         cluster.commit().await;
         resumed.take();
         cluster.machines()[0].cut_power();
         cluster.simulation().until(Duration::from_secs(30), "a recovery", || resumed.borrow().len() >= 3).await;
         resumed.borrow_mut().sort();
-        assert_eq!(resumed.take(), [(0, 110), (1, 120), (2, 130)]);
+        assert_eq!(resumed.take(), EPOCHS);
+    });
+}
+
+#[test]
+fn a_source_that_is_dropped_and_brought_back_keeps_its_leader_epochs() {
+    weir_testing::run(reading("quiet", &Resumed::default()), async move |cluster| {
+        cluster.commit().await;
+        cluster.upgrade(reading("other", &Resumed::default()), &["quiet"]).await.unwrap();
+        cluster.simulation().sleep(UPGRADE_TIME).await;
+        let resumed = Resumed::default();
+        cluster.upgrade(reading("quiet", &resumed), &["other"]).await.unwrap();
+        cluster.simulation().sleep(UPGRADE_TIME).await;
+        assert_eq!(distinct(&resumed), EPOCHS);
+    });
+}
+
+#[test]
+fn an_exported_savepoint_keeps_its_leader_epochs() {
+    let (origin, resumed) = (Rc::new(RefCell::new(None)), Resumed::default());
+    let (slot, job) = (origin.clone(), Job::new(reading("quiet", &resumed)));
+    weir_testing::run(reading("quiet", &Resumed::default()), async move |cluster| {
+        cluster.commit().await;
+        cluster.take_savepoint("moving").await.unwrap();
+        slot.replace(Some(Export::open(&cluster.tool(), &job, "moving").await.unwrap().origin()));
+    });
+    let settings = Settings { awaits_import: true, ..Settings::default() };
+    weir_testing::run_with(settings, reading("quiet", &resumed), async move |cluster| {
+        let (origin, job) = (origin.take().unwrap(), Job::new(reading("quiet", &resumed)));
+        let fill = async |import: &Import| import.carry_on_from(&origin, false).await;
+        let (share, _holds) = build_share(&cluster.tool(), &job, (0, 1), |_| (), fill).await.unwrap();
+        publish(&cluster.tool(), [share]).await.unwrap();
+        cluster.commit().await;
+        assert_eq!(distinct(&resumed), EPOCHS);
     });
 }
 
@@ -42,6 +92,10 @@ impl Partitions for Quiet {
     async fn release(&self, _offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()> {
         Ok(())
     }
+
+    async fn identity(&self) -> anyhow::Result<Option<String>> {
+        Ok(Some("quiet".to_owned()))
+    }
 }
 
 impl Source for Quiet {
@@ -49,10 +103,12 @@ impl Source for Quiet {
     type Reader = QuietReader;
 
     fn resume_after(&self, leader_epochs: BTreeMap<u32, i32>) {
-        self.0.borrow_mut().extend(leader_epochs);
+        self.1.replace(leader_epochs);
     }
 
     fn open(&self, offsets: BTreeMap<u32, i64>) -> QuietReader {
+        let epochs = self.1.take();
+        self.0.borrow_mut().extend(offsets.keys().map(|partition| (*partition, *epochs.get(partition).unwrap_or(&-1))));
         QuietReader(offsets)
     }
 }
