@@ -148,9 +148,12 @@ impl Coordinator {
         };
         if assignment.handed_over_at.is_some_and(|last| last.0 + 1 == claimed.0) {
             coordinator.change(now, assignment.reason.clone());
+        } else if is_first_start {
+            coordinator.restart(now, "the job is starting".to_owned(), Duration::ZERO);
         } else {
-            let cause = if is_first_start { "the job is starting" } else { "a new coordinator has taken over" };
-            coordinator.restart(now, cause.to_owned(), Duration::ZERO);
+            // Its predecessor died or was cut off, and so could not note that itself.
+            coordinator.restart(now, "a new coordinator has taken over".to_owned(), Duration::ZERO);
+            coordinator.note_failure(None);
         }
         coordinator.handle(now, Event::Planned(assignment));
         coordinator

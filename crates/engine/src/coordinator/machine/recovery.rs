@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use weir_catalog::job::ReleaseId;
 use weir_runtime::Moment;
 
 use super::{Coordinator, Effect, Fault, KEPT_RECOVERIES, Phase, Setback, push_bounded, tell_all};
@@ -28,9 +29,13 @@ impl Coordinator {
         let pause = (first * (1 << (self.failures - 1).min(10))).min(LONGEST_PAUSE);
         self.report.problem = Some(setback.cause.clone());
         self.restart(now, setback.cause, pause);
+        self.note_failure((setback.fault == Fault::Job).then_some(self.settings.program.release));
+    }
+
+    /// Puts the latest restart down to a failure.
+    pub(super) fn note_failure(&mut self, failed_release: Option<ReleaseId>) {
         let recovery = self.report.recoveries.back_mut().expect("a restart is noted");
-        recovery.is_failure = true;
-        recovery.failed_release = (setback.fault == Fault::Job).then_some(self.settings.program.release);
+        (recovery.is_failure, recovery.failed_release) = (true, failed_release);
     }
 
     pub(super) fn restart(&mut self, now: Moment, cause: String, pause: Duration) {

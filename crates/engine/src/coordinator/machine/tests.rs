@@ -46,3 +46,16 @@ fn a_change_waits_for_a_long_restore_and_then_for_its_checkpoint() {
 fn a_change_does_not_wait_for_ever_for_a_restore_that_it_may_be_meant_to_cure() {
     assert_eq!(enacted_in(&mut asked_to_change_while_restoring(), 1..1000), Some(601));
 }
+
+#[test]
+fn taking_over_counts_as_a_failure_unless_the_job_is_new_or_was_handed_over() {
+    let is_failure = |claimed, handed_over_at| {
+        let assignment = Assignment { handed_over_at, ..Assignment::default() };
+        let coordinator = Coordinator::new(at(0), 0, Settings::default(), BTreeSet::new(), claimed, assignment);
+        coordinator.report.recoveries[0].is_failure
+    };
+    assert!(!is_failure(Generation(1), None));
+    assert!(!is_failure(Generation(5), Some(Generation(4))));
+    assert!(is_failure(Generation(5), None));
+    assert!(is_failure(Generation(7), Some(Generation(4))));
+}
