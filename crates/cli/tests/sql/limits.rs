@@ -216,7 +216,9 @@ fn a_backend_that_dies_is_an_error_and_none_outlives_its_node() {
     kill(start_endless_query(&mut client));
     client.send('E', b"\0\0\0\0\0");
     client.send('S', b"");
-    assert_eq!(client.answer().messages, "EZ");
+    let answer = client.answer();
+    assert_eq!(answer.messages, "EZ");
+    assert_eq!(answer.state(), "XX000", "the query is not to blame");
 
     client.rows("ROLLBACK; BEGIN");
     let (backend, started) = (start_endless_query(&mut client), Instant::now());

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use futures::executor::block_on;
+use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::sync::oneshot;
 
 use super::message::{self, ErrandId, Order, Report, Work};
@@ -23,6 +24,8 @@ static FIRST_PANIC: OnceLock<String> = OnceLock::new();
 
 /// Runs the queries of the ledger node that started this process, on `threads` threads, and exits when that node does.
 pub fn run_backend(threads: usize) -> io::Result<()> {
+    // Its socket tells it too, but not while it is paused.
+    set_parent_process_death_signal(Some(Signal::KILL))?;
     std::panic::set_hook(Box::new(|panic| {
         FIRST_PANIC.get_or_init(|| panic.to_string().chars().take(MOST_PANIC_CHARACTERS).collect());
     }));

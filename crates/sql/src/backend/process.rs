@@ -2,10 +2,11 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
+use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
 use std::time::Duration;
 
-use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setpriority_pgrp};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, prlimit, setpriority_pgrp};
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
 
@@ -58,11 +59,14 @@ impl Backend {
     pub async fn cause_of_death(mut self) -> SqlError {
         // One that is already ending keeps its own status.
         let _ = self.child.start_kill();
-        match self.child.wait().await.map(|status| status.code()) {
-            // Rust aborts when it is refused memory or stack, and the kernel kills when it has none.
-            Ok(None) => super::watchdog::too_much_memory(),
-            status => SqlState::INTERNAL.error(format!("the query's process ended unasked ({status:?}); try again")),
+        let status = self.child.wait().await;
+        // Rust aborts when it is refused memory or stack. A kill says nothing of the query: the kernel takes any backend
+        // when the machine has no memory left.
+        if status.as_ref().is_ok_and(|status| status.signal() == Some(Signal::ABORT.as_raw())) {
+            return super::watchdog::too_much_memory();
         }
+        let how = status.map_or_else(|error| error.to_string(), |status| status.to_string());
+        SqlState::INTERNAL.error(format!("the query's process ended unasked ({how}); try again"))
     }
 }
 
