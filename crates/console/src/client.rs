@@ -114,22 +114,34 @@ impl Client {
         advice: &str,
         request: impl Fn(&Machine) -> RequestBuilder,
     ) -> Result<T> {
-        self.runtime.block_on(async {
+        // The machine that may have carried the request out without answering. A later try knows nothing of that, so
+        // its error must not be the last word.
+        let mut silent: Option<&str> = None;
+        let outcome = self.runtime.block_on(async {
             loop {
-                let machine = self.choose().await?;
+                let machine = match self.choose().await {
+                    Err(error) if silent.is_none() => return Err(error.context("nothing was done")),
+                    chosen => chosen?,
+                };
                 tries -= 1;
                 let reply = self.exchange(machine, request(machine)).await;
                 let is_passing = match &reply {
                     Ok((status, _)) => *status == StatusCode::SERVICE_UNAVAILABLE,
-                    Err(error) => !error.is_timeout(),
+                    Err(error) => {
+                        silent = Some(&machine.name);
+                        !error.is_timeout()
+                    }
                 };
                 if tries == 0 || !is_passing {
-                    let (status, body) =
-                        reply.with_context(|| format!("machine {} did not answer. {advice}", machine.name))?;
+                    let (status, body) = reply?;
                     return understand(status, &body, machine);
                 }
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
+        });
+        outcome.map_err(|error| match silent {
+            Some(name) => error.context(format!("machine {name} did not answer. {advice}. The last try ended so")),
+            None => error,
         })
     }
 
@@ -149,7 +161,7 @@ impl Client {
             }
         }
         let cause = last_error.map(|error| format!("{:#}", anyhow::Error::new(error))).unwrap_or_default();
-        unready.with_context(|| format!("no machine of the cluster answers, so nothing was done. Is it up? ({cause})"))
+        unready.with_context(|| format!("no machine of the cluster answers. Is it up? ({cause})"))
     }
 
     fn request(&self, machine: &Machine, method: Method, path: &str) -> RequestBuilder {

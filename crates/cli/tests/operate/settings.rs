@@ -1,9 +1,11 @@
 //! `weir set` and `weir settings`.
 
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::process::Command;
 use std::time::Duration;
 
-use weir_cluster::LocalCluster;
+use weir_cluster::{Layout, LocalCluster, Role};
 use weir_servers::postgres::Server;
 use weir_servers::s3::S3Server;
 
@@ -19,6 +21,26 @@ fn setting(cluster: &LocalCluster, name: &str) -> String {
 /// A section of TOML, as one word.
 fn inline(section: &str) -> String {
     format!("{{{}}}", section.lines().skip(1).collect::<Vec<_>>().join(",").replace(' ', ""))
+}
+
+#[test]
+fn a_change_whose_answer_is_lost_is_not_said_to_have_failed() {
+    let cluster = LocalCluster::create_temporary(WEIR, &Layout { machines: 1, ..Layout::default() }).unwrap();
+    let listener = TcpListener::bind(cluster.config().machines[0].address(Role::Machine).to_string()).unwrap();
+    // A machine that is ready, takes the request, and dies.
+    let machine = std::thread::spawn(move || {
+        for mut connection in listener.incoming().map(Result::unwrap) {
+            let mut request = [0; 4096];
+            let length = connection.read(&mut request).unwrap();
+            if request[..length].starts_with(b"POST") {
+                return;
+            }
+            connection.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\nconnection: close\r\n\r\n").unwrap();
+        }
+    });
+    fail(cluster.dir(), "set retention 3days --dir .", "may or may not have happened");
+    machine.join().unwrap();
+    fail(cluster.dir(), "set retention 3days --dir .", "nothing was done");
 }
 
 #[test]
