@@ -44,7 +44,13 @@ pub(super) fn no_quorum(overview: &Overview) -> Option<Finding> {
 
 pub(super) fn unavailable_files(overview: &Overview) -> Option<Finding> {
     let count = Some(overview.unavailable_files).filter(|count| *count > 0)?;
-    Finding::new(format!("{} no copy on a running machine", files_have(count)), START_MACHINES)
+    let advice = match names(overview, |machine| !machine.is_up || !machine.problems.is_empty())[..] {
+        [] => {
+            "Every machine is up. If this lasts, put back the disk of one that had a copy: the stores' logs say more."
+        }
+        _ => START_MACHINES,
+    };
+    Finding::new(format!("{} no copy on a running machine", files_have(count)), advice)
 }
 
 pub(super) fn awaited_import(overview: &Overview) -> Option<Finding> {

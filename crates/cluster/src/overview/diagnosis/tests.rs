@@ -195,6 +195,14 @@ fn a_job_that_keeps_losing_workers_is_told_to_look_at_their_memory() {
 }
 
 #[test]
+fn nobody_is_told_to_start_machines_while_all_are_up() {
+    let mut overview = Overview { unavailable_files: 1, ..sound() };
+    assert!(Diagnosis::of(&overview).advice.unwrap().contains("put back the disk"));
+    overview.machines[0].is_up = false;
+    assert!(Diagnosis::of(&overview).advice.unwrap().starts_with("Start the machines"));
+}
+
+#[test]
 fn a_lost_machine_is_a_warning_and_its_recovery_explains_lateness() {
     check(|it| it.machines[4].is_up = false, Level::Warning, Some("m5"), "Output is on time, but m5 is down.");
     let sentence = "Output is late (45 s, promised 20 s) because the job is catching up after it began again 30 s \
