@@ -46,6 +46,7 @@ ones to quote.
 | [slow-links](slow-links.md) | four ways in which one slightly slow machine set the log's pace |
 | [traps](traps.md) | other systems' bugs, as our tests |
 | [independent-check](independent-check.md) | the promises, checked on separate machines by somebody else |
+| [promises-after-mending](promises-after-mending.md) | the promises checked again from outside, with faults aimed at the newest code |
 | [final-check](final-check.md) | the same for the finished system: every promise, at up to the full load, with changes and logins |
 | [reading](reading.md) | the code as a newcomer found it, and how to find unused public items |
 | **Running it** | |
