@@ -141,11 +141,11 @@ fn as_owner(folder: &Path, program: PathBuf) -> Command {
     command
 }
 
-/// Debian keeps the server's programs off the path.
+/// Debian keeps the server's programs off the path. The ledger's SQL follows version 15, so that one comes first.
 fn program(name: &str) -> PathBuf {
     let versions = fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
     let folders = versions.map(|version| version.path().join("bin")).filter(|it| it.join("postgres").exists());
-    folders.max().unwrap_or_default().join(name)
+    folders.max_by_key(|folder| (folder.ends_with("15/bin"), folder.clone())).unwrap_or_default().join(name)
 }
 
 fn succeed(command: &mut Command) -> String {

@@ -47,6 +47,7 @@ fn bad_statements_get_their_states() {
         ("SET TIME ZONE 'Asia/Tokyo'", "0A000"),
         ("SELECT repeat('x', 2000000000)", "54000"),
         ("SELECT lpad('x', 2000000000)", "54000"),
+        ("SELECT repeat('x', 30000000) FROM bills", "54000"),
         (&format!("SELECT epoch{} FROM epochs", "+1".repeat(990)), "54001"),
         (&format!("SELECT 1{}", "+1".repeat(100_000)), "54001"),
         (&format!("SELECT {}1 FROM pg_class", "position(".repeat(22)), "54001"),

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 
 use super::message::{self, ErrandId, Order, Report, Work};
 use crate::engine::{Engine, Event, Tables};
-use crate::error::Result;
+use crate::error::{Result, SqlError, SqlState};
 use crate::source::{Contents, Errand, Fetched, LedgerTables, Lender};
 
 /// Tasks that a query has left behind end at once, unless they are deep in a computation.
@@ -40,11 +40,20 @@ pub fn run_backend(threads: usize) -> io::Result<()> {
     let engine = Engine::new(threads);
     for (work, contents) in starts {
         let tables = Tables { now: contents.now, schema: Arc::new(LedgerTables::new(contents, node.clone())) };
-        let outcome = block_on(perform(&engine, work, tables, &node));
+        let outcome = block_on(perform(&engine, work, tables, &node)).map_err(explain_long_texts);
         let is_idle = soon(|| engine.is_idle() && lock(&node.errands).awaited.is_empty());
         node.send(&Report::End { outcome, is_idle, panic: FIRST_PANIC.get().cloned() });
     }
     Ok(())
+}
+
+/// Arrow holds 2 GiB of text in one column of a batch of rows. Beyond that, some of its kernels fail and others panic.
+fn explain_long_texts(error: SqlError) -> SqlError {
+    let cause = FIRST_PANIC.get().unwrap_or(&error.message);
+    if error.state != SqlState::INTERNAL || !cause.to_lowercase().contains("offset overflow") {
+        return error;
+    }
+    SqlState::LIMIT_EXCEEDED.error("a few thousand rows have over 2 GiB of text in one column; use shorter texts")
 }
 
 /// Reports all events but the last, which it returns.
