@@ -4,6 +4,7 @@
 
 use std::rc::Rc;
 
+use datafusion::logical_expr::utils::disjunction;
 use datafusion::logical_expr::{Expr as Planned, LogicalPlan, lit, scalar_subquery, try_cast};
 use datafusion::sql::sqlparser::ast::{self, Expr};
 
@@ -134,13 +135,23 @@ impl Binder<'_> {
             let [count] = binder.depend(input.clone(), [conditions.clone(), more].concat(), calls);
             is_positive(count)
         };
+        let may_match = || tests.iter().map(|test| test.clone().is_not_false());
         let is_unknown = match &tests[..] {
             // Then only a NULL on either side leaves it unknown, and the rows need not be paired to find one.
             [test] if let Some((value, item)) = equality(test) => {
                 let has_null = count_where(self, vec![item.clone().is_null()]);
                 has_null.or(value.clone().is_null().and(count_where(self, Vec::new())))
             }
-            _ => count_where(self, tests.iter().map(|test| test.clone().is_not_false()).collect()),
+            // Pairing every row with every other would take hours, so pair only those that have a NULL.
+            [_, _, ..] if let Some(sides) = tests.iter().map(equality).collect::<Option<Vec<_>>>() => {
+                let (values, items): (Vec<_>, Vec<_>) = sides.into_iter().unzip();
+                let [by_value, by_item] = [values, items].map(|row| {
+                    let has_null = disjunction(row.into_iter().map(|field| field.clone().is_null()));
+                    count_where(self, has_null.into_iter().chain(may_match()).collect())
+                });
+                by_value.or(by_item)
+            }
+            _ => count_where(self, may_match().collect()),
         };
         let branches = vec![
             (count_where(self, tests), Typed::constant(quantifier == Quantifier::Any)),

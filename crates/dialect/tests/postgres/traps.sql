@@ -209,6 +209,9 @@ SELECT id FROM a WHERE k NOT IN (SELECT k FROM c WHERE c.s = a.s)
 SELECT id FROM a WHERE k NOT IN (SELECT k FROM c WHERE c.id > a.id)
 SELECT id FROM a WHERE (k, s) IN (SELECT k, s FROM c)
 SELECT id FROM a WHERE (k, s) NOT IN (SELECT k, s FROM c)
+SELECT id, (k, s) IN (SELECT k, s FROM c), (k, s) IN (SELECT k, s FROM c WHERE k IS NOT NULL AND s IS NOT NULL) FROM a
+SELECT id, (k, s) NOT IN (SELECT k, s FROM c WHERE c.k <> a.id), (1, NULL::text) IN (SELECT k, s FROM c) FROM a
+SELECT count(*) FROM generate_series(1, 300000) i WHERE (i, i + 1) IN (SELECT j * 2, j * 2 + 1 FROM generate_series(1, 300000) j)
 SELECT id, k IN (SELECT k FROM c), k NOT IN (SELECT k FROM e) FROM a
 SELECT id FROM a WHERE n IN (SELECT n FROM c)
 SELECT id FROM a WHERE k IN (SELECT n FROM c)
