@@ -37,12 +37,13 @@ type Schemas = BTreeMap<String, SchemaRef>;
 
 /// Whether `statement` names one of the catalog's tables or functions, and none of the ledger's tables.
 pub(super) fn is_read_by(statement: &Statement, tables: &Tables) -> bool {
-    let starts = |name: &ObjectName, words: &[&str]| {
-        let name = name.to_string().to_lowercase().replace('"', "");
-        name.split('.').any(|part| words.iter().any(|word| part.starts_with(word)))
+    let own_names = syntax::with_names(statement);
+    let is_catalog_table = |name: &ObjectName| match &syntax::parts(name)[..] {
+        [name] if own_names.contains(name) => false,
+        parts => parts.iter().any(|part| is_own_name(part)),
     };
     let stop_if = |found| if found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-    let has_table = visit_relations(statement, |name| stop_if(starts(name, &["pg_", "information_schema"])));
+    let has_table = visit_relations(statement, |name| stop_if(is_catalog_table(name)));
     let has_function = visit_expressions(statement, |expression| match expression {
         ast::Expr::Function(call) => stop_if(syntax::last_part(&call.name).is_some_and(|name| is_own_function(&name))),
         _ => ControlFlow::Continue(()),
@@ -51,14 +52,18 @@ pub(super) fn is_read_by(statement: &Statement, tables: &Tables) -> bool {
         && !syntax::reads_table(statement, |name| tables.schema.table_exist(name))
 }
 
+fn is_own_name(name: &str) -> bool {
+    name.starts_with("pg_") || name == "information_schema"
+}
+
 fn is_own_function(name: &str) -> bool {
     name.starts_with("pg_") || matches!(name, "current_schemas" | "format_type")
 }
 
-/// Whether a statement that does not parse may be one that the catalog's own parser mends.
-pub(super) fn is_mentioned(text: &str) -> bool {
-    let text = text.to_lowercase();
-    text.contains("pg_") || text.contains("information_schema")
+/// Like [`is_read_by`], for a statement that does not parse, and that the catalog's own parser may mend.
+pub(super) fn is_mentioned(text: &str, tables: &Tables) -> bool {
+    let words = syntax::words(text);
+    words.iter().any(|word| is_own_name(word)) && !words.iter().any(|word| tables.schema.table_exist(word))
 }
 
 /// The types that DataFusion can infer for the first `count` parameters.

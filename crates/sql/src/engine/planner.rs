@@ -83,7 +83,9 @@ impl Planner {
         let (statement, subject) = match syntax::parse(text) {
             Ok(statement) if !catalog::is_read_by(&statement, &tables) => (statement, Subject::Ledger(tables)),
             // The catalog's parser would only take longer.
-            Err(error) if error.state == SqlState::TOO_COMPLEX || !catalog::is_mentioned(text) => return Err(error),
+            Err(error) if error.state == SqlState::TOO_COMPLEX || !catalog::is_mentioned(text, &tables) => {
+                return Err(error);
+            }
             _ => self.system.parse(text, &tables).await.map(|(it, session)| (it, Subject::Catalog(session.into())))?,
         };
         syntax::check(&statement)?;

@@ -7,6 +7,8 @@ use datafusion::sql::sqlparser::ast::{
     self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, Ident, ObjectName, Select, SelectItem, SetExpr, Statement,
     Value, Visit, Visitor, visit_expressions, visit_expressions_mut, visit_relations,
 };
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::tokenizer::{Span, Token, Tokenizer};
 
 use crate::error::{Result, SqlError, SqlState};
 
@@ -96,6 +98,35 @@ pub(super) fn reads_table(statement: &Statement, is_wanted: impl Fn(&str) -> boo
         false => ControlFlow::Continue(()),
     };
     visit_relations(statement, check).is_break()
+}
+
+/// The names that the statement's `WITH` clauses define, at any depth.
+pub(super) fn with_names(statement: &Statement) -> HashSet<String> {
+    struct Names(HashSet<String>);
+
+    impl Visitor for Names {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+            let tables = query.with.iter().flat_map(|with| &with.cte_tables);
+            self.0.extend(tables.map(|table| normalise(&table.alias.name)));
+            ControlFlow::Continue(())
+        }
+    }
+
+    let mut names = Names(HashSet::new());
+    let _ = statement.visit(&mut names);
+    names.0
+}
+
+/// The names and keywords in `text`, which need not parse. Strings and comments have none.
+pub(super) fn words(text: &str) -> Vec<String> {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().unwrap_or_default();
+    let words = tokens.into_iter().filter_map(|token| match token {
+        Token::Word(word) => Some(normalise(&word.into_ident(Span::empty()))),
+        _ => None,
+    });
+    words.collect()
 }
 
 /// The highest `n` of any `$n`.
@@ -206,6 +237,10 @@ fn column_name(expression: &Expr) -> Option<String> {
         Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => column_name(inner),
         _ => None,
     }
+}
+
+pub(super) fn parts(name: &ObjectName) -> Vec<String> {
+    name.0.iter().filter_map(|part| part.as_ident().map(normalise)).collect()
 }
 
 pub(super) fn last_part(name: &ObjectName) -> Option<String> {

@@ -62,3 +62,19 @@ async fn a_panic_is_an_error_and_never_a_short_answer() {
     }
     assert_eq!(count_rows(&engine, "SELECT 1", 1).await.unwrap(), 1);
 }
+
+/// The catalog's planner truncates casts, and takes a correlated subquery for `NULL`.
+#[tokio::test]
+async fn a_query_that_only_looks_like_one_of_the_catalog_is_not_planned_as_one() {
+    let engine = Engine::new(1);
+    let text = "WITH pg_rates AS (SELECT 2.7 AS rate) SELECT * FROM pg_rates WHERE rate::int = 3";
+    assert_eq!(count_rows(&engine, text, 1).await.unwrap(), 1);
+    for text in [
+        "SELECT 2.7::int WHERE 1 == 1 -- pg_",
+        "SELECT 2.7::int AS mpg_city, 'pg_class' WHERE 1 == 1",
+        "SELECT (SELECT count(*) FROM broken b WHERE b.n = c.relnatts) FROM pg_class c WHERE 1 == 1",
+    ] {
+        let outcome = count_rows(&engine, text, 1).await;
+        assert_eq!(outcome.map_err(|error| error.state), Err(SqlState::SYNTAX), "{text}");
+    }
+}
