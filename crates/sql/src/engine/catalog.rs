@@ -10,9 +10,7 @@ use std::sync::{Arc, LazyLock};
 
 use async_trait::async_trait;
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
-use datafusion::catalog::{
-    CatalogProvider, MemoryCatalogProvider, MemorySchemaProvider, SchemaProvider, Session, TableProvider,
-};
+use datafusion::catalog::{MemoryCatalogProvider, MemorySchemaProvider, SchemaProvider, Session, TableProvider};
 use datafusion::common::ScalarValue;
 use datafusion::datasource::{MemTable, TableType};
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
@@ -125,10 +123,6 @@ async fn schemas(tables: &Tables) -> Result<Schemas> {
 }
 
 async fn build(schemas: &Schemas) -> Result<SessionState> {
-    let public = MemorySchemaProvider::new();
-    for (name, schema) in schemas {
-        public.register_table(name.clone(), Arc::new(Unreadable(schema.clone())))?;
-    }
     let mut config = configuration(1).with_information_schema(true).with_create_default_catalog_and_schema(false);
     config.options_mut().sql_parser.parse_float_as_decimal = true;
     config.options_mut().sql_parser.map_string_types_to_utf8view = false;
@@ -136,15 +130,29 @@ async fn build(schemas: &Schemas) -> Result<SessionState> {
     let state = SessionStateBuilder::new_with_default_features().with_config(config).with_runtime_env(runtime());
     let state = state.with_file_formats(Vec::new()).with_table_factories(Default::default()).build();
     let (context, database) = (SessionContext::new_with_state(state), MemoryCatalogProvider::new());
-    database.register_schema("public", Arc::new(public))?;
     context.register_catalog(DATABASE, Arc::new(database));
     setup_pg_catalog(&context, DATABASE, EmptyContextProvider).map_err(|error| SqlError::from(*error))?;
+    add_tables(&context, schemas).await?;
     correct_tables(&context, schemas).await?;
     let mut state = context.state();
     state.register_udf(constant_function("version", vec![], format!("PostgreSQL {SERVER_VERSION}")))?;
     state.register_udf(constant_function("session_user", vec![], USER.into()))?;
     state.register_udf(constant_function("pg_get_userbyid", vec![DataType::Int32], USER.into()))?;
     Ok(state)
+}
+
+/// Clients carry a table's number from one query to the next, so all backends must agree on it. The library numbers what
+/// is new whenever `pg_class` is read, in the order of a hash map, so it is shown one new thing at a time.
+async fn add_tables(context: &SessionContext, schemas: &Schemas) -> Result<()> {
+    let number_new = async || context.table("pg_catalog.pg_class").await?.collect().await;
+    number_new().await?;
+    let public = Arc::new(MemorySchemaProvider::new());
+    context.catalog(DATABASE).expect("the database was just registered").register_schema("public", public.clone())?;
+    for (name, schema) in schemas {
+        public.register_table(name.clone(), Arc::new(Unreadable(schema.clone())))?;
+        number_new().await?;
+    }
+    Ok(())
 }
 
 fn constant_function(name: &str, arguments: Vec<DataType>, text: String) -> Arc<ScalarUDF> {

@@ -2,6 +2,7 @@ use datafusion::arrow::array::{Int64Array, RecordBatch};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::MemorySchemaProvider;
 use datafusion::catalog::streaming::StreamingTable;
+use datafusion::datasource::empty::EmptyTable;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
@@ -77,4 +78,25 @@ async fn a_query_that_only_looks_like_one_of_the_catalog_is_not_planned_as_one()
         let outcome = count_rows(&engine, text, 1).await;
         assert_eq!(outcome.map_err(|error| error.state), Err(SqlState::SYNTAX), "{text}");
     }
+}
+
+/// `\d` finds a table's number with one query and its columns with the next, which another backend may run.
+#[tokio::test]
+async fn every_backend_gives_a_table_the_same_number() {
+    let text = "SELECT oid, relname, relnamespace FROM pg_class ORDER BY relname";
+    let mut answers = Vec::new();
+    for _ in 0..4 {
+        let tables = MemorySchemaProvider::new();
+        for name in ["bills", "epochs", "held", "intervals", "rejects"] {
+            let schema = Arc::new(Schema::new(vec![Field::new("n", DataType::Int64, false)]));
+            tables.register_table(name.into(), Arc::new(EmptyTable::new(schema))).unwrap();
+        }
+        let (engine, tables) = (Engine::new(1), Tables { schema: Arc::new(tables), now: SystemTime::now() });
+        let mut running = engine.run(Request { text: text.into(), ..Request::default() }, tables);
+        running.next().await.unwrap();
+        let Event::Rows { rows, last: true } = running.next().await.unwrap() else { panic!("the answer is short") };
+        assert!(rows.count > 5);
+        answers.push(rows.messages);
+    }
+    assert!(answers.iter().all(|answer| *answer == answers[0]));
 }
