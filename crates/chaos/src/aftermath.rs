@@ -72,9 +72,12 @@ async fn untidiness(voters: &Voters, cluster: &LocalCluster) -> Result<BTreeSet<
     for machine in cluster.machines() {
         let listed = voters.query(ListCopies { machine: machine.to_owned() }).await?;
         let mut absent: BTreeSet<_> = listed.into_iter().map(|(copy, _)| copy).collect();
+        let mut has_bookmark = false;
         for entry in fs::read_dir(cluster.dir().join(machine).join(Role::Store.name()))? {
             let name = entry?.file_name().to_string_lossy().into_owned();
-            if !weir_meta::is_bookmark(&name) && !copy_of_file(&name).is_some_and(|copy| absent.remove(&copy)) {
+            if !has_bookmark && weir_meta::is_bookmark(&name) {
+                has_bookmark = true;
+            } else if !copy_of_file(&name).is_some_and(|copy| absent.remove(&copy)) {
                 found.insert(format!("{name} on {machine} is an orphan"));
             }
         }

@@ -51,6 +51,9 @@ enum Command {
         /// The most seeds to try for each.
         #[arg(long, default_value_t = 1000)]
         seeds: u64,
+        /// Goes on until this many have caught it, and lists them. A bug that few catch needs a story of its own.
+        #[arg(long, default_value_t = 1)]
+        catches: usize,
     },
 }
 
@@ -86,7 +89,7 @@ fn main() -> ExitCode {
             run(Campaign { seeds: from..from + seeds, threads: threads.unwrap_or_else(cores), most_failures }, story)
         }
         Command::Replay { seed, plant, story } => replay(seed, plant, story),
-        Command::Planted { bugs, seeds } => show_planted(&bugs, seeds),
+        Command::Planted { bugs, seeds, catches } => show_planted(&bugs, seeds, catches),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -136,7 +139,7 @@ fn replay(seed: u64, bug: Option<String>, story: Story) -> bool {
     outcome.is_ok()
 }
 
-fn show_planted(names: &[String], seeds: u64) -> bool {
+fn show_planted(names: &[String], seeds: u64, enough: usize) -> bool {
     if let Some(unknown) = names.iter().find(|name| PLANTED_BUGS.iter().all(|bug| bug.name != *name)) {
         println!("No symptom is known of `{unknown}`. Try it with: replay SEED --plant {unknown}");
         return false;
@@ -146,15 +149,14 @@ fn show_planted(names: &[String], seeds: u64) -> bool {
     let mut caught = 0;
     for bug in &bugs {
         println!("{}", bug.name);
-        match bug.hunt(0..seeds, story) {
-            Ok(failure) => {
-                caught += 1;
-                show(&failure);
-            }
-            Err(others) => {
-                println!("    NOT CAUGHT: none of {seeds} seeds failed with \"{}\"", bug.symptom);
-                others.iter().for_each(show);
-            }
+        let (catches, others) = bug.catches(0..seeds, enough, story);
+        if let Some(first) = catches.first() {
+            caught += 1;
+            show(first);
+            println!("    caught by seeds {:?}", catches.iter().map(|failure| failure.seed).collect::<Vec<_>>());
+        } else {
+            println!("    NOT CAUGHT: none of {seeds} seeds failed with \"{}\"", bug.symptom);
+            others.iter().for_each(show);
         }
     }
     println!("{caught} of {} planted bugs were caught.", bugs.len());

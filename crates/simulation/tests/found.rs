@@ -45,3 +45,21 @@ fn a_voter_starts_from_a_journal_with_a_run_of_ones() {
         trial.finish().await;
     });
 }
+
+/// Damage left a voter's journal beginning with its owner. The voter took that for an old format, and never started.
+#[test]
+fn a_voter_starts_from_a_journal_that_has_lost_its_first_record() {
+    check_seeds(0..2, async |simulation| {
+        let trial = Trial::start(&simulation, Shape::usual(5)).await;
+        trial.expect_progress().await;
+        let voter = trial.cluster.machines[0].process("meta");
+        voter.crash();
+        voter.disk().damage("voter.journal", |bytes| {
+            // A record follows its length and its checksum.
+            let length = u32::from_le_bytes(*bytes.first_chunk().unwrap());
+            bytes.drain(..8 + length as usize);
+        });
+        trial.expect_progress().await;
+        trial.finish().await;
+    });
+}

@@ -27,14 +27,24 @@ impl PlantedBug {
         seeds: Range<u64>,
         story: impl AsyncFn(Simulation) + Clone + Sync + 'static,
     ) -> Result<Failure, Vec<Failure>> {
+        let (caught, others) = self.catches(seeds, 1, story);
+        caught.into_iter().next().ok_or(others)
+    }
+
+    /// The failures that show the symptom, and the others, of `seeds` in order until `enough` have shown it.
+    pub fn catches(
+        self,
+        seeds: Range<u64>,
+        enough: usize,
+        story: impl AsyncFn(Simulation) + Clone + Sync + 'static,
+    ) -> (Vec<Failure>, Vec<Failure>) {
         let flawed = async move |simulation: Simulation| {
             simulation.plant(self.name);
             story(simulation).await;
         };
         let has_symptom = |failure: &Failure| failure.message.contains(self.symptom);
-        let failures =
-            Campaign::new(seeds).run_until(flawed, |_| {}, |failures| failures.iter().any(has_symptom)).failures;
-        failures.iter().find(|failure| has_symptom(failure)).cloned().ok_or(failures)
+        let are_enough = |failures: &[Failure]| failures.iter().filter(|it| has_symptom(it)).count() >= enough;
+        Campaign::new(seeds).run_until(flawed, |_| {}, are_enough).failures.into_iter().partition(has_symptom)
     }
 
     /// Panics unless one of `seeds` shows the symptom.

@@ -85,8 +85,12 @@ impl SimulatedCluster {
 
     /// The names and lengths of the files of a machine's store, apart from its bookmark.
     pub fn files_on(machine: &Machine) -> Vec<(String, u64)> {
-        let files = machine.process("store").disk().files();
-        files.into_iter().filter(|(name, _)| !is_bookmark(name)).collect()
+        let mut files = machine.process("store").disk().files();
+        // A store has one bookmark. Any other is an orphan.
+        if let Some(place) = files.iter().position(|(name, _)| is_bookmark(name)) {
+            files.remove(place);
+        }
+        files
     }
 
     /// The files that stores have, and the catalog does not list. Each should be gone within moments.

@@ -75,19 +75,24 @@ fn a_decision_whose_reply_is_lost_stands() {
 /// Iceberg 3717.
 #[test]
 fn a_decision_that_arrives_in_the_midst_of_its_successors_recovery_is_refused() {
-    let summary = check_seeds(0..6, late_decision);
-    assert!(summary.reached.contains_key("stale-decision-is-refused"));
-    PlantedBug::new("decision-skips-fence", "it was aborted").assert_caught(0..6, late_decision);
+    // A decision that is wrongly taken does no harm if its coordinator lives to commit it.
+    let with_crash = async |simulation| late_decision(simulation, true).await;
+    let without_crash = async |simulation| late_decision(simulation, false).await;
+    for summary in [check_seeds(0..6, without_crash), check_seeds(0..6, with_crash)] {
+        assert!(summary.reached.contains_key("stale-decision-is-refused"));
+    }
+    PlantedBug::new("decision-skips-fence", "it was aborted").assert_caught(0..6, with_crash);
 }
 
-async fn late_decision(simulation: Simulation) {
+async fn late_decision(simulation: Simulation, does_decider_die: bool) {
     let trial = running(&simulation, Shape::usual(5)).await;
     let late = coordinator_apart_from_leader(&simulation, &trial).await;
     let world = simulation.clone();
     strike(&simulation, "coordinator-before-decision", move |_| world.partition(&[late])).await;
     let successor = strike(&simulation, "coordinator-after-fence", Process::pause).await;
-    // A decision that is wrongly taken does no harm if its coordinator lives to commit it.
-    simulation.at_crash_point("coordinator-after-decision", Process::crash);
+    if does_decider_die {
+        simulation.crash_at("coordinator-after-decision");
+    }
     simulation.heal();
     simulation.sleep(SECOND).await;
     successor.resume();
