@@ -44,7 +44,7 @@ fn planted_bugs_are_caught() {
     for (bug, symptom) in [
         ("log-skips-deduplication", "differs from what was acknowledged"),
         ("log-allows-sequence-gap", "differs from what was acknowledged"),
-        ("log-acknowledges-early", "differs from what was acknowledged"),
+        ("log-acknowledges-early", "was given twice"),
         ("log-ignores-holds", "OffsetOutOfRange"),
     ] {
         PlantedBug::new(bug, symptom).assert_caught(0..500, story);

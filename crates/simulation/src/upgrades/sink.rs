@@ -81,6 +81,18 @@ impl Stores {
             assert!(is_clear, "the sink `{name}` was dropped with {:?} pending", store.prepared.keys());
         }
     }
+
+    /// Checks that the sinks which the latest epoch's program lacks hold nothing from before it.
+    ///
+    /// At the end it may be too late to tell, since a sink that comes back clears up after itself.
+    fn check_dropped(&self) {
+        let Some(latest) = self.latest() else { return };
+        let generation = latest.transactions[0].generation;
+        for (name, store) in self.0.borrow().iter().filter(|(name, _)| !latest.program.sinks.contains(*name)) {
+            let left = store.prepared.keys().find(|transaction| transaction.generation <= generation);
+            assert!(left.is_none(), "the sink `{name}` was dropped with {left:?} pending");
+        }
+    }
 }
 
 impl Store {
@@ -185,6 +197,7 @@ impl Sink for OneSink {
     async fn commit(&self, commit: Commit<'_>) -> Result<()> {
         self.writer.travel().await;
         self.writer.stores.get(self.name).commit(self.name, commit);
+        self.writer.stores.check_dropped();
         crash_point("sink-between-commits");
         Ok(())
     }
