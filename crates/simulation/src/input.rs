@@ -148,6 +148,17 @@ impl History {
         }
     }
 
+    /// Panics if a record was acknowledged beyond all that the consumer has read, though it has had its time.
+    pub(crate) fn check_read_back(&self) {
+        for (position, number) in &self.log {
+            let end = self.consumed.get(&(position.topic, position.partition)).copied().unwrap_or_default();
+            assert!(
+                position.offset < end,
+                "record {number} was acknowledged at {position:?}, but lost or unreadable: reading ends at {end}"
+            );
+        }
+    }
+
     /// The offset after the last record that the consumer has read, for each partition.
     pub(crate) fn ends(&self) -> &BTreeMap<(Topic, i32), i64> {
         &self.consumed

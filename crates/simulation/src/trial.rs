@@ -179,8 +179,12 @@ impl Trial {
     pub async fn finish(self) {
         let Trial { simulation, cluster, input, output, .. } = &self;
         input.stop();
-        simulation.until(EVENTUALLY, "every record to be acknowledged and read back", || input.is_settled()).await;
+        let what = "every record to be acknowledged and read back";
+        let settling = simulation.until(EVENTUALLY + SECOND, what, || input.is_settled());
+        let has_settled = simulation.host().timeout(EVENTUALLY, settling).await.is_ok();
         input.history.borrow().check_acknowledged();
+        input.history.borrow().check_read_back();
+        assert!(has_settled, "waited {EVENTUALLY:?} in vain for {what}");
         let is_billed = || input.last_positions().into_iter().all(|position| output.covers(position));
         self.expect_epoch(EVENTUALLY, "an epoch that covers the whole log", is_billed).await;
         self.eventually("every copy and voter to be whole", async || cluster.is_whole().await).await;

@@ -14,9 +14,11 @@ fn slow_down(machines: &[Machine], delay: Duration) {
 }
 
 /// A store whose disk is stuck still answers pings, and writers that had learnt patience waited a minute for it.
+///
+/// About one seed in seven shows that.
 #[test]
 fn commits_resume_with_a_stuck_disk_after_all_disks_were_slow() {
-    check_seeds(0..10, async |simulation| {
+    check_seeds(0..50, async |simulation| {
         let trial = Trial::start(&simulation, Shape::usual(5)).await;
         let machines = &trial.cluster.machines;
         trial.expect_progress().await;

@@ -18,6 +18,7 @@ fn a_thousand_seeds_pass() {
     }
 }
 
+/// It no longer does, since the draws have changed. `found.rs` has a script for that bug.
 #[test]
 fn the_seed_in_which_a_journal_loses_its_beginning_passes() {
     check_seeds(22_356_286..22_356_287, story);
