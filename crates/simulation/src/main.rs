@@ -44,7 +44,7 @@ enum Command {
         #[arg(long, default_value = "plain")]
         story: Story,
     },
-    /// Plants bugs one at a time, and shows the first seed that fails for the harm that each does.
+    /// Plants bugs one at a time, and shows a seed that fails for the harm that each does.
     Planted {
         /// The bugs. The default is all that a thousand seeds are known to catch.
         bugs: Vec<String>,

@@ -21,7 +21,7 @@ impl PlantedBug {
         PlantedBug { name, symptom }
     }
 
-    /// The first of `seeds` that shows the symptom, or else how those failed that failed in other ways.
+    /// One of `seeds` that shows the symptom, or else how those failed that failed in other ways.
     pub fn hunt(
         self,
         seeds: Range<u64>,

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, Once};
 use std::time::Duration;
 
@@ -37,12 +38,21 @@ pub fn try_simulate<T: 'static>(
     seed: u64,
     story: impl AsyncFnOnce(Simulation) -> T + 'static,
 ) -> Result<Report<T>, Failure> {
+    simulate_while(seed, story, || true)
+}
+
+/// Like [`try_simulate`], and fails as soon as the outcome `is_wanted` no more.
+fn simulate_while<T: 'static>(
+    seed: u64,
+    story: impl AsyncFnOnce(Simulation) -> T + 'static,
+    is_wanted: impl Fn() -> bool,
+) -> Result<Report<T>, Failure> {
     catch_panic_messages();
     let world = Rc::new(World::new(seed));
     let logs = logging::start(&world);
     let outer_observer = faults::observe(Some(world.clone()));
     let outer_panic = FIRST_PANIC.replace(Some(String::new()));
-    let outcome = catch_unwind(AssertUnwindSafe(|| tell(&world, story)));
+    let outcome = catch_unwind(AssertUnwindSafe(|| tell(&world, story, is_wanted)));
     drop(logs);
     // Destructors may trip over what a panic left behind, and the first panic is the one to report.
     let _ = catch_unwind(AssertUnwindSafe(|| world.dismantle()));
@@ -52,7 +62,11 @@ pub fn try_simulate<T: 'static>(
     outcome.map_err(|_| Failure { seed, message })
 }
 
-fn tell<T: 'static>(world: &Rc<World>, story: impl AsyncFnOnce(Simulation) -> T + 'static) -> Report<T> {
+fn tell<T: 'static>(
+    world: &Rc<World>,
+    story: impl AsyncFnOnce(Simulation) -> T + 'static,
+    is_wanted: impl Fn() -> bool,
+) -> Report<T> {
     let simulation = Simulation::new(world);
     let ending = Rc::new(Cell::new(None));
     let (host, told, own_world) = (simulation.host(), ending.clone(), world.clone());
@@ -73,6 +87,7 @@ fn tell<T: 'static>(world: &Rc<World>, story: impl AsyncFnOnce(Simulation) -> T 
                 crash_points: world.probes.crash_points.take(),
             };
         }
+        assert!(is_wanted(), "the seed was abandoned");
         world.advance();
     }
 }
@@ -116,7 +131,7 @@ pub struct Campaign {
     pub seeds: Range<u64>,
     /// How many run at once.
     pub threads: usize,
-    /// No more seeds are begun once this many have failed.
+    /// It ends once this many have failed.
     pub most_failures: usize,
 }
 
@@ -156,7 +171,9 @@ impl Campaign {
         self.run_until(story, watch, |failures| failures.len() >= self.most_failures)
     }
 
-    /// Begins no more seeds once the failures so far `are_enough`.
+    /// Begins no more seeds once the failures so far `are_enough`, and abandons those under way.
+    ///
+    /// A bug can make a process spin, so that its seed takes minutes. Nobody should wait for one that is not needed.
     pub(crate) fn run_until(
         &self,
         story: impl AsyncFn(Simulation) + Clone + Sync + 'static,
@@ -164,15 +181,18 @@ impl Campaign {
         are_enough: impl Fn(&[Failure]) -> bool + Sync,
     ) -> Summary {
         let (seeds, summary) = (Mutex::new(self.seeds.clone()), Mutex::new(Summary::default()));
-        let next_seed = || {
-            let has_failed = are_enough(&summary.lock().unwrap().failures);
-            seeds.lock().unwrap().next().filter(|_| !has_failed)
-        };
+        let has_enough = AtomicBool::new(false);
+        let is_wanted = || !has_enough.load(Ordering::Relaxed);
+        let next_seed = || seeds.lock().unwrap().next().filter(|_| is_wanted());
         let work = || {
             while let Some(seed) = next_seed() {
-                let outcome = try_simulate(seed, story.clone());
+                let outcome = simulate_while(seed, story.clone(), is_wanted);
                 let mut summary = summary.lock().unwrap();
+                if !is_wanted() {
+                    return;
+                }
                 summary.add(outcome);
+                has_enough.store(are_enough(&summary.failures), Ordering::Relaxed);
                 watch(&summary);
             }
         };
