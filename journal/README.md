@@ -40,6 +40,7 @@ ones to quote.
 | **Is it right?** | |
 | [verifier](verifier.md) | a second checker, which shares no code with the job |
 | [checks-that-can-fail](checks-that-can-fail.md) | deleted syncs, missing copies, planted bugs and mutants |
+| [review-of-changed-tests](review-of-changed-tests.md) | whether tests were loosened, and how many seeds catch each planted bug |
 | [simulator](simulator.md) | seeded faults on the real code, and the bugs that they found |
 | [fuzzing](fuzzing.md) | targets that are tests, and that count time and memory |
 | [real-faults](real-faults.md) | `weir chaos`, and the bugs that it found |

@@ -1,0 +1,67 @@
+# A review of the tests that were changed
+
+A test that changes together with the code may have been bent to pass. So somebody who wrote none of them read the changes to existing
+tests, checkers and stories from `5705953` to `311126a`, and then broke the code to see the checks fail. Tests that were only added were not reviewed.
+
+## Four had become looser
+
+| change | what it no longer checked | now |
+| --- | --- | --- |
+| orphan checks skipped every `*.bookmark` | a store that leaks bookmarks | one is allowed in a folder, in the seeds, the stores' stories and `chaos` |
+| the trap for a late decision gained a crash | the same story without the crash | both run |
+| `log-acknowledges-early` left the log's own seeds for a script | that those seeds notice it | both run |
+| seed 22,356,286 stayed while the draws changed | its bug: it passes with the fix undone | `found.rs` has a script, which fails with the fix undone |
+
+## The others
+
+- `no_user_can_take_all_memory` and the console's test follow limits that were changed on purpose: 512 MiB in all where unread answers had 256, and
+  512 connections for 64. Another connection is now the one to be closed. Both still pin their limit.
+- "Two records are at" is judged later, by `finish` and `check_seen`, and still for every record.
+- A scan of `_changes` without a lower bound is now refused, and a test demands that. PostgreSQL's test of trimming no longer shows that rows
+  are gone, but the test after it does.
+- `weir meta --config` exists no more. The drain test still demands an unchanged plan. `expect_failures` only opts out of a check that is new.
+- The operator no longer draws intervals, but the administrator does, from the same four values, in every seed that has an operator. It does so less often.
+- `ledger-skips-fence` and `bucket-skips-checksum` are now caught by scripts of the whole system, each for its own harm. Nothing demands any more that the storms catch them.
+- `TestCluster`'s timestamps, and the SQL tests' digits, states and aliases, changed with the behaviour. No assertion became weaker.
+
+## Breaking the code
+
+| broken | what failed |
+| --- | --- |
+| no `sync_data` in `runtime/real` | `power_cut` |
+| no sync of a folder there | `power_cut`: the cluster does not serve again |
+| the catalog places two copies | seed 3: "too few copies" |
+| no `raft.vote = raft.id` | a trap of the voters: "a term has two leaders" |
+| a journal's checksum leaves out the length | its script in `found.rs` |
+| writers wait for a stuck disk | its script, but only in seeds 8 and 9 of its ten, and 9 of the first 60. It now runs 50 |
+
+All but the second and third were in one build, each judged by its own test.
+
+## Planted bugs
+
+For each of the 35, seeds ran until five had caught it, or 300 had run. Most had their five within 60 seeds. These did not:
+
+| bug | first seed | fifth seed | |
+| --- | --- | --- | --- |
+| `log-acknowledges-early` | 36 | two in 300 | **now 3 and 19** |
+| `upgrade-abandons-dropped-sink` | 114 | 259 | **now 16 and 58** |
+| `reader-skips-checksum` | 0 | two in 300 | 14 in 1,000, in a later build |
+| `voter-skips-catch-up` | 41 | two in 300 | 21 in 1,000 |
+| `log-allows-sequence-gap` | 82 | 234 | |
+| `recovery-aborts-decided-transactions` | 21 | 183 | |
+| `catalog-trusts-restarted-store` | 2 | 156 | |
+| `worker-reads-past-barrier` | 56 | 127 | |
+| `log-ignores-holds` | 19 | 92 | |
+| `archive-put-skips-pins` | 20 | 90 | |
+
+The first two were rare because the checker looked too late. A dropped sink was examined only at the end, when it had often come back and
+cleared up, so now it is at every commit. A lost record was reported as a timeout, because the wait for reading came before the check. At 14 in 1,000,
+a thousand fresh seeds miss about once in a million times, so the others stay as they are. `weir-simulation planted --catches 5` repeats the count.
+
+`each_planted_bug_is_caught` had once taken 18 minutes. We could not repeat that, but found a way to it. With `log-shuts-out-forgotten-producer`, 6 of 43 seeds
+take over 6 s where most take under one, and five catches took 66 s. A campaign waited for every seed that it had begun, even with its catch in hand. It now abandons them, so
+the seed that it names need not be the lowest that fails. The test then took 27 s on eight threads of a busy machine, in a lightly optimised build.
+
+## Not checked
+
+The change to `chaos` was compiled, and not run. The planted bugs of other crates' tests were not counted. The tests of real processes were read, and only `power_cut` was run.
