@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use weir::Epoch;
-use weir_simulator::{Campaign, Simulation, check_seeds};
+use weir_simulator::{PlantedBug, Simulation, check_seeds};
 use weir_testing::TestCluster;
 
 use crate::job::{NUMBERS, expect_rounds, send_round, settle, version};
@@ -30,12 +30,7 @@ fn upgrades_and_savepoints_race_with_crashes_and_every_record_counts_once() {
 
 #[test]
 fn the_race_notices_an_old_program_that_is_not_fenced() {
-    let unfenced = async |simulation: Simulation| {
-        simulation.plant("upgrade-skips-fence");
-        story(simulation).await;
-    };
-    let failures = Campaign::new(0..20).run(unfenced).failures;
-    assert!(failures.iter().any(|failure| failure.to_string().contains("an old program went on")), "{failures:?}");
+    PlantedBug::new("upgrade-skips-fence", "an old program went on").assert_caught(0..20, story);
 }
 
 async fn story(simulation: Simulation) {
