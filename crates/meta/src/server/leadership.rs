@@ -103,6 +103,11 @@ impl Leadership {
         if state.catalog.history.timelines.check(caller.seen).is_err() {
             return self.next_reads.push(Read::Doubt(caller.seen, responder));
         }
+        // Even while stores are awaited, since one whose session has ended can vouch only with a new one. It is told of
+        // no later position, which it might bookmark before the catalog has been vouched for.
+        if caller.session.is_some_and(|session| state.catalog.sessions.has_ended(session)) {
+            return respond(responder, caller.seen, Outcome::SessionEnded);
+        }
         if let Some(vouching) = &mut self.vouching
             && !vouching.hear(&state.catalog, caller.session, ask, &payload)
         {
@@ -110,9 +115,6 @@ impl Leadership {
             return drop(responder.send(Reply::Retry(state.replica.leader())));
         }
         if let Some(session) = caller.session {
-            if state.catalog.sessions.has_ended(session) {
-                return respond(responder, state.position(), Outcome::SessionEnded);
-            }
             self.presence.heard(session, connection);
         }
         match ask {

@@ -171,3 +171,21 @@ fn a_cluster_starts_without_one_zone() {
         assert_eq!(outage.count().await, Some(Ok(10)));
     });
 }
+
+/// The catalog no longer knows whose those sessions were, so their stores can vouch only once they have begun new ones.
+#[test]
+fn stores_that_outlived_their_sessions_do_not_keep_restarted_voters_waiting() {
+    check_seeds(0..10, async |simulation| {
+        let SimulatedCluster { machines, voters, meta, .. } = SimulatedCluster::start(&simulation, 5).await;
+        meta.execute(Increment).await;
+        meta.leave().await;
+        machines[..2].iter().for_each(Machine::pause);
+        simulation.sleep(2 * MINUTE).await;
+        machines[2..].iter().for_each(Machine::cut_power);
+        machines[2..].iter().for_each(Machine::start);
+        machines[..2].iter().for_each(Machine::resume);
+        let Identity { cluster, voters, .. } = voters.tool();
+        let client = Voters::new(&simulation.host(), cluster, &voters);
+        assert_eq!(simulation.within(MINUTE, "the count", client.query(Count)).await.ok(), Some(1));
+    });
+}
