@@ -35,6 +35,23 @@ fn changes_that_are_struck_halfway_are_finished_and_cost_no_bill() {
     assert!(succeed(operator.cluster.dir(), "verify --dir .").starts_with("Every bill is right"));
 }
 
+/// The file of a real cluster does not have the machines that were added, and they may be just those that are awaited.
+#[test]
+fn voters_that_wait_for_added_machines_are_reported_with_their_names() {
+    let cluster = LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 0, ..Layout::default() }).unwrap();
+    succeed(cluster.dir(), "add m4 --dir . --timeout 120s");
+    succeed(cluster.dir(), "add m5 --dir . --timeout 120s");
+    cluster.down().unwrap();
+    cluster.machines().for_each(|founder| cluster.start(founder).unwrap());
+
+    let says = |status: &Status, text| status.problems.iter().any(|problem| problem.contains(text));
+    let names_them = |_: &Status| {
+        let status = Status::of(cluster.config());
+        ["wait for the stores", "m4 is down", "m5 is down"].into_iter().all(|text| says(&status, text))
+    };
+    cluster.wait_until("naming the machines that it waits for", PATIENCE, names_them).unwrap();
+}
+
 impl Operator {
     fn rescale_while_the_coordinator_dies_and_an_old_disk_returns(&self) {
         self.strike_leader_during(Role::Coordinator, &Request::Rescale(12));

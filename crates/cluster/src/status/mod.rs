@@ -8,11 +8,13 @@ mod show;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::extents::Health;
 use weir_catalog::job::{Diary, ImportProgress};
+use weir_catalog::plan::ReadPlan;
 use weir_engine::report::{JobReport, inspect};
 use weir_meta::{VoterStatus, Voters};
 use weir_runtime::{Address, Host};
@@ -108,9 +110,13 @@ impl Status {
         let (lists, votes, job) = tokio::join!(lists, voters.status(PROBE_PATIENCE), ask_coordinators(host, config));
         let asked: BTreeMap<_, _> = config.machines.iter().map(|machine| machine.name.clone()).zip(lists).collect();
         let may_have_quorum = votes.iter().flatten().filter(|vote| !vote.is_gated).count() > votes.len() / 2;
-        let answer = match may_have_quorum {
-            true => host.timeout(QUORUM_PATIENCE, read_catalog(&voters)).await.ok(),
-            false => None,
+        // Voters that wait for the stores tell only the plan, and only the plan may know of the machines that they lack.
+        let (answer, plan) = match may_have_quorum {
+            true => tokio::join!(
+                host.timeout(QUORUM_PATIENCE, read_catalog(&voters)).map(Result::ok),
+                host.timeout(QUORUM_PATIENCE, voters.query(ReadPlan)).map(|plan| plan.ok()?.ok())
+            ),
+            false => (None, None),
         };
         let (catalog, problem) = match answer {
             Some(Ok(catalog)) => (Some(catalog), None),
@@ -118,7 +124,8 @@ impl Status {
             None => (None, Some(explain_no_quorum(&votes))),
         };
 
-        let current = catalog.as_ref().map(|catalog| config.following(&catalog.plan));
+        let plan = catalog.as_ref().map(|catalog| &catalog.plan).or(plan.as_ref());
+        let current = plan.map(|plan| config.following(plan));
         let config = current.as_ref().unwrap_or(config);
         // Only machines that were added since `config` was written have yet to be asked.
         let lists = join_all(config.machines.iter().map(async |machine| match asked.get(&machine.name) {
