@@ -42,3 +42,41 @@ files are the only copies left. Comparing the voters' addresses in place of thei
 - `weir set --dir` on a copy of a running cluster's folder changes the original, which has the same id and ports.
 
 Not tried: edits of `[security]`, secured real machines, `weir set` during an upgrade, a topic deleted in a Kafka that stays, and large state.
+
+## A second round
+
+Somebody else began with those, on `986ef79` and `8b463a9`. Most clusters were secured and set up like real machines, on loopback, with five to eleven
+machines. All ran under load, and `weir verify` passed at the end of each. Beside Apache Kafka and PostgreSQL we compared offsets and rejects with the topic instead.
+
+### What broke
+
+- **A cluster with every machine up waited for ever.** Two of five machines were paused for 75 s, so their sessions ended. Two others then restarted,
+  and the first two woke. The leader waited for a fourth store to [vouch](old-disks.md). But it could not tell whose an ended session was, and answered only "try again", so those stores
+  never learned that they had to begin anew. It lasted until one was restarted by hand. Now a session is told that it has ended even during the wait.
+  That answer names no later position, so no bookmark moves. We found this by reading. Our first try missed it, since it paused two machines without
+  voters: they were given up on, and five stores were left.
+- **The status said to start the machines that were down, and showed none.** The voters waited for two machines that had come by `weir add`. Those are in
+  no `cluster.toml`, and the status used the plan only if the whole catalog answered. It also listed a removed machine as down. It now asks for the plan by itself.
+
+### What held
+
+- Every machine was killed 15 times, in clusters with zones of two, and all but one zone came back, or all with one zone wiped. That was just after a drain, its undoing, a removal,
+  a rescale, a rolling restart or the adding of a machine that never started, and once with a removed machine's old disk. Commits resumed within 8 s each time.
+- One machine without `[security]`, with another machine's credentials, the operator's, another authority's, or no users. Credentials
+  deleted under all running machines, a rolling restart without them, half a renewal, and securing a cluster that ran open.
+- 21 upgrades, each with a `weir set` at the same moment.
+- Topics of Apache Kafka grown three times, once with every machine killed. One that was deleted, and then made again, stopped the job with the true reason.
+- 16 changes of `postgres` and `s3`, right and wrong, while the server, the cluster or all were killed. No epoch was missing and no transaction left.
+- `weir up` killed at 24 moments, and some 25 commands with a wrong `--dir` or `--config`.
+
+### What is left
+
+- A drained machine still counts as a witness. If it is switched off, and everything dies in the 15 s before it is given up on, the cluster
+  does not start without it *and* another zone. Starting either is enough. Remove a machine before switching it off.
+- Two of the 21 upgrades failed with "cannot run the job's program", and changed nothing. By reading, the job's restart for the setting had tidied away the candidate's copy. The next upgrade worked.
+- A running machine takes up a certificate that is for another host or of another authority, though it would not start with the former. The status then calls it down, until the files are put right.
+- With the wrong credentials, `weir status` says that the machines are down. Only its log line above that names the cause.
+- Ten of the 24 kills of `weir up` came before `cluster.toml`, and left a folder that the next one refuses.
+- `weir up` and `weir format` accept a folder that lies inside another cluster's, or holds one.
+
+Not tried: expired certificates, fewer than five zones, real partitions of the network, TLS to the outside systems, and large state.
