@@ -31,12 +31,30 @@ A sum, a grouping and a look-up took 14, 23 and 4 ms, in a build at `opt-level =
 - **`(a, b) IN (SELECT …)` compared every row with every other,** to learn whether the answer was false or unknown. It was right, but took 13 s for 376,000 rows
   against 17,000, and grew with their product. Only a row with a `NULL` can make it unknown, so now only those are paired.
 
+## Two more ways to another answer, closed afterwards
+
+**A time zone named at the start of a connection was ignored.** With Java in Berlin, 4 of the 120 JDBC answers differed from PostgreSQL's.
+JDBC always sends the computer's zone, so refusing the connection would shut most Java programs out. Honouring the zone would mean
+handing it to every kernel of times, and comparing them all again in many zones. Instead, only the queries that depend on it are refused.
+
+- The table of signatures decides. A kernel that takes or gives a `timestamptz` depends on the zone unless it is marked, so
+  forgetting a mark costs an error and not an answer. Some marks look at the arguments: a constant with an offset, the field `epoch`, an interval without days.
+- The finished plan cannot be searched for such calls, because those on constants are gone by then. They are noted while the query is bound.
+- The zone is part of the request, and so of the cache's key.
+- Binary parameters became text without an offset, and would have been refused. A `RANGE` of days depends on the zone without calling anything.
+- `DateStyle`, `extra_float_digits` and their like were ignored in the same way. Drivers send only harmless values, so any other now refuses the connection.
+  Also, `options` overrode a parameter of the same name, where PostgreSQL does the opposite.
+
+**A query that called a `pg_` function followed DataFusion's rules,** so `SELECT 2.7::int, pg_backend_pid()` gave 2. Such a query, and any of the catalog,
+is now held to a list of what drivers need. The first list broke two clients: pgjdbc calls `replace`, and the library itself writes `array_contains` for `= ANY` and `parse_ident` for `::regclass`.
+Trying 38 expressions by hand then showed that `\b` in a pattern and a negative subscript differed too, and they are refused.
+
+The tests in `crates/cli/tests/sql/sessions.rs` send the same settings and queries to the ledger and to PostgreSQL. All three failed before.
+
 ## What is left
 
-- A time zone named at the start of a connection is ignored. With Java in Berlin, 4 of the 120 JDBC answers differed from PostgreSQL's, all by converting
-  between times with and without a zone. JDBC always sends the computer's zone, so refusing it would shut most Java programs out. [sql.md](../docs/sql.md) now says so.
-  The cure is a session time zone in the dialect.
-- A query that reads no ledger table and calls a `pg_` function follows DataFusion's rules, as documented. That was the third different answer.
+- Queries of the catalog are still rewritten loosely, since `\d` needs that. [sql.md](../docs/sql.md) lists the known differences.
+  Only planning them with the dialect would end them, and it has no arrays.
 - Grouping 376,000 rows into as many groups, with six aggregates of which three keep their values, passed the limit of 1 GiB. The error is clear.
 
 Not checked: faults during queries, secured clusters, jobs other than billing (so no stored `NULL`s or floats), and tables of millions of rows.

@@ -17,6 +17,7 @@ mod order;
 mod parse;
 mod plain;
 mod resolve;
+mod session_zone;
 mod signatures;
 mod text;
 mod time;

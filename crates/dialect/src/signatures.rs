@@ -11,6 +11,7 @@ use datafusion::logical_expr::{Operator, WindowUDF};
 use crate::aggregate::Choice;
 use crate::error::Result;
 use crate::kernel::{Input, IntoKernel, Kernel, Output, broadcast};
+use crate::session_zone::ZoneTest;
 use crate::types::Type;
 
 /// All admitted functions, operators, casts, aggregates and window functions.
@@ -32,6 +33,8 @@ pub struct Signature {
     /// For some parameters, values that the tests should try, since random ones would only be errors.
     pub samples: Vec<(usize, &'static [&'static str])>,
     pub(crate) implementation: Implementation,
+    /// Asked only of a kernel that takes or gives a `timestamptz`.
+    pub(crate) ignores_zone: ZoneTest,
 }
 
 /// How a signature is written in SQL.
@@ -149,11 +152,29 @@ impl Signatures {
         let overloads = self.by_name.entry(name).or_default();
         let is_new = overloads.iter().all(|other| other.form != form || other.parameters != parameters);
         assert!(is_new, "{name}{parameters:?} is registered twice");
-        overloads.push_mut(Signature { name, form, parameters, result, samples: Vec::new(), implementation })
+        overloads.push_mut(Signature {
+            name,
+            form,
+            parameters,
+            result,
+            samples: Vec::new(),
+            implementation,
+            ignores_zone: |_| false,
+        })
     }
 }
 
 impl Signature {
+    /// Says that the session's time zone makes no difference to it.
+    pub(crate) fn in_any_zone(&mut self) -> &mut Self {
+        self.in_any_zone_if(|_| true)
+    }
+
+    pub(crate) fn in_any_zone_if(&mut self, test: ZoneTest) -> &mut Self {
+        self.ignores_zone = test;
+        self
+    }
+
     /// Has the tests try `values`, each in its text form, for parameter number `parameter`, counted from 0.
     pub(crate) fn samples(&mut self, parameter: usize, values: &'static [&'static str]) -> &mut Self {
         self.samples.push((parameter, values));

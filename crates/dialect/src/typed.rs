@@ -15,6 +15,7 @@ use crate::kernel::{Argument, IntoKernel, Kernel};
 use crate::numeric::Numeric;
 use crate::numeric::fixed::{self, Fixed};
 use crate::resolve::common_type;
+use crate::session_zone;
 use crate::signatures::{Coercion, Form, Implementation, Signature, Signatures};
 use crate::types::Type;
 
@@ -65,6 +66,15 @@ impl Typed {
         T::reader(&array)(0)
     }
 
+    /// Its text, if it is a constant of that type, and not `NULL`.
+    pub fn text(&self) -> Option<&str> {
+        self.expr.as_literal()?.try_as_str()?
+    }
+
+    pub fn is_null(&self) -> bool {
+        self.expr.as_literal().is_some_and(ScalarValue::is_null)
+    }
+
     /// Calls the overload of `name` that PostgreSQL would choose.
     pub fn call(name: &str, form: Form, arguments: Vec<Typed>) -> Result<Typed> {
         let (signature, arguments) = Signatures::admitted().resolve(name, form, arguments)?;
@@ -74,6 +84,7 @@ impl Typed {
     pub fn apply(signature: &'static Signature, arguments: Vec<Typed>) -> Result<Typed> {
         match &signature.implementation {
             Implementation::Kernel(kernel) => {
+                session_zone::note_call(signature, &arguments);
                 let types: Vec<_> = arguments.iter().map(|argument| argument.data_type.clone()).collect();
                 let quick =
                     fixed::shortcut(signature.name, &types).filter(|_| !arguments.iter().all(Self::is_constant));
@@ -157,12 +168,11 @@ impl Typed {
     pub fn unify(values: Vec<Typed>) -> Result<Vec<Typed>> {
         let kind = common_type(values.iter().map(Typed::kind))?;
         let values = values.into_iter().map(|value| value.coerce(kind)).collect::<Result<Vec<_>>>()?;
-        let is_null = |value: &Typed| value.expr.as_literal().is_some_and(ScalarValue::is_null);
-        let mut types = values.iter().filter(|value| !is_null(value)).map(|value| &value.data_type);
+        let mut types = values.iter().filter(|value| !value.is_null()).map(|value| &value.data_type);
         let shared = types.next().filter(|first| types.all(|other| other == *first)).cloned();
         let target = shared.unwrap_or_else(|| kind.data_type());
         let convert = |value: Typed| match value {
-            _ if is_null(&value) => Self::null(&target),
+            _ if value.is_null() => Self::null(&target),
             _ if value.data_type == target => value,
             _ => value.with_own_scale(),
         };

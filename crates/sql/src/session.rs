@@ -149,17 +149,17 @@ impl Session {
 
     /// Sets `name`, or with `None` resets it. A local setting lasts until the transaction ends.
     pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
-        let value = match value {
-            Some(value) => value,
-            None => self.initial.get(name)?,
+        let change = |variables: &mut Variables| match value {
+            Some(value) => variables.set(name, value),
+            None => variables.reset(name, &self.initial),
         };
         let mut scope = self.scope.clone();
-        scope.current.set(name, value)?;
+        change(&mut scope.current)?;
         if local {
             // PostgreSQL only warns, but a reader must not be left thinking that it has picked an epoch.
             self.open_transaction()?;
         } else {
-            scope.lasting.set(name, value)?;
+            change(&mut scope.lasting)?;
         }
         self.replace(scope)
     }

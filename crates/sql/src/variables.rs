@@ -14,35 +14,44 @@ pub(crate) const EPOCH: &str = "weir.epoch";
 /// The setting that says whether a query that may need expired changes is an `error`, or is to `skip` them.
 pub(crate) const EXPIRED_CHANGES: &str = "weir.expired_changes";
 
+const TIME_ZONE: &str = "TimeZone";
+
 /// Values are copied at each savepoint. PostgreSQL cuts an application's name to this too.
 const MOST_VALUE_BYTES: usize = 63;
 
 /// The PostgreSQL version whose catalog and protocol clients should assume.
 pub(crate) const SERVER_VERSION: &str = concat!("15.0 (Weir ", env!("CARGO_PKG_VERSION"), ")");
 
-/// Settings that every client is told when it connects. They cannot change.
+/// Settings that every client is told when it connects. They say how values are written, which cannot change.
 pub(crate) const REPORTED: &[(&str, &str)] = &[
     ("server_version", SERVER_VERSION),
     ("server_encoding", "UTF8"),
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO, MDY"),
     ("IntervalStyle", "postgres"),
-    ("TimeZone", "UTC"),
+    (TIME_ZONE, "UTC"),
     ("integer_datetimes", "on"),
     ("standard_conforming_strings", "on"),
     ("is_superuser", "off"),
 ];
 
+/// Further settings that would change answers, and so cannot change.
+const FIXED: &[(&str, &str)] = &[
+    ("array_nulls", "on"),
+    ("bytea_output", "hex"),
+    ("extra_float_digits", "1"),
+    ("search_path", "public"),
+    ("timezone_abbreviations", "Default"),
+    ("transform_null_equals", "off"),
+];
+
 /// Settings that drivers like to set, and that make no difference here: they stay at these values.
 const IGNORED: &[(&str, &str)] = &[
-    ("bytea_output", "hex"),
     ("client_min_messages", "notice"),
     ("default_transaction_isolation", "serializable"),
     ("default_transaction_read_only", "on"),
-    ("extra_float_digits", "1"),
     ("lock_timeout", "0"),
     ("max_identifier_length", "63"),
-    ("search_path", "public"),
     ("server_version_num", "150000"),
     ("transaction_isolation", "serializable"),
     ("transaction_read_only", "on"),
@@ -66,7 +75,7 @@ pub(crate) struct Reading {
 impl Variables {
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         let Some((name, default)) = find(CHANGEABLE, name) else {
-            return set_fixed(name, value);
+            return self.set_fixed(name, value);
         };
         if value == default {
             self.0.remove(name);
@@ -86,10 +95,48 @@ impl Variables {
                 Err(SqlState::INVALID_SETTING.error("statement_timeout must be like 500, '500ms', '5s' or '2min'"))
             }
             _ => {
-                self.0.insert(name, value[..value.floor_char_boundary(MOST_VALUE_BYTES)].into());
+                self.0.insert(name, shortened(value));
                 Ok(())
             }
         }
+    }
+
+    fn set_fixed(&mut self, name: &str, value: &str) -> Result<()> {
+        let (name, fixed) = known(name)?;
+        if find(IGNORED, name).is_none() && !is_equivalent(name, fixed, value) {
+            return Err(SqlState::NOT_SUPPORTED.error(format!("{name} can only be set to {fixed} in the ledger")));
+        }
+        self.0.remove(name);
+        Ok(())
+    }
+
+    /// Takes a setting that a client sent when it connected. An error refuses the connection.
+    pub fn set_at_start(&mut self, name: &str, value: &str) -> Result<()> {
+        let Err(error) = self.set(name, value) else { return Ok(()) };
+        match known(name) {
+            // JDBC always sends the computer's zone. Only the queries that depend on it are refused.
+            Ok((TIME_ZONE, _)) => drop(self.0.insert(TIME_ZONE, shortened(value))),
+            // `psql` sends the terminal's, and then goes by what is reported to it.
+            Ok(("client_encoding", _)) => {}
+            _ if error.state == SqlState::NOT_SUPPORTED || name.to_lowercase().starts_with("weir.") => {
+                return Err(error);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Gives `name` the value that it has in `initial`.
+    pub fn reset(&mut self, name: &str, initial: &Variables) -> Result<()> {
+        let (name, _) = known(name)?;
+        self.0.remove(name);
+        self.0.extend(initial.0.get(name).map(|value| (name, value.clone())));
+        Ok(())
+    }
+
+    /// The session's time zone, unless that is UTC.
+    pub fn zone(&self) -> Option<&str> {
+        self.0.get(TIME_ZONE).map(String::as_str)
     }
 
     pub fn get(&self, name: &str) -> Result<&str> {
@@ -107,17 +154,39 @@ impl Variables {
     }
 }
 
-fn set_fixed(name: &str, value: &str) -> Result<()> {
-    let (name, fixed) = known(name)?;
-    let plain = |text: &str| text.to_lowercase().replace("etc/", "").replace('-', "");
-    if plain(fixed).starts_with(&plain(value)) || find(IGNORED, name).is_some() {
-        return Ok(());
+/// Whether every query has the same answer with a setting at `value` as at its `fixed` value.
+fn is_equivalent(name: &str, fixed: &str, value: &str) -> bool {
+    let value = value.to_lowercase();
+    let mut items = value.split(',').map(|item| item.trim().trim_matches('"'));
+    match (name, fixed) {
+        (TIME_ZONE, _) => is_utc(&value),
+        ("client_encoding", _) => matches!(value.as_str(), "utf8" | "utf-8" | "unicode"),
+        // Only dates that begin with their year are read, so the order makes no difference.
+        ("DateStyle", _) => items.all(|item| matches!(item, "iso" | "mdy" | "dmy" | "ymd" | "us" | "european")),
+        // All of these ask for the shortest text that is exact.
+        ("extra_float_digits", _) => matches!(value.as_str(), "1" | "2" | "3"),
+        // Schemas that do not exist are skipped.
+        ("search_path", _) => {
+            items.find(|item| matches!(*item, "public" | "pg_catalog" | "information_schema")) == Some("public")
+        }
+        (_, "on") => matches!(value.as_str(), "on" | "true" | "yes" | "1"),
+        (_, "off") => matches!(value.as_str(), "off" | "false" | "no" | "0"),
+        _ => fixed.eq_ignore_ascii_case(&value),
     }
-    Err(SqlState::NOT_SUPPORTED.error(format!("{name} is always {fixed} in the ledger")))
+}
+
+/// Whether `zone`, in lower case, is a name of UTC or an offset of zero, such as `etc/utc` or `gmt+00:00`.
+fn is_utc(zone: &str) -> bool {
+    let name = zone.trim_start_matches("etc/").trim_end_matches(['+', '-', '0', ':']);
+    matches!(name, "utc" | "uct" | "gmt" | "greenwich" | "universal" | "zulu") || name.is_empty() && zone.contains('0')
+}
+
+fn shortened(value: &str) -> String {
+    value[..value.floor_char_boundary(MOST_VALUE_BYTES)].into()
 }
 
 fn known(name: &str) -> Result<(&'static str, &'static str)> {
-    [CHANGEABLE, REPORTED, IGNORED]
+    [CHANGEABLE, REPORTED, FIXED, IGNORED]
         .into_iter()
         .find_map(|list| find(list, name))
         .ok_or_else(|| SqlState::UNKNOWN_SETTING.error(format!("unrecognized configuration parameter \"{name}\"")))

@@ -13,4 +13,5 @@ mod fixture;
 #[path = "../jars/mod.rs"]
 mod jars;
 mod limits;
+mod sessions;
 mod wire_values;

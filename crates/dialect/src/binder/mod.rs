@@ -40,6 +40,7 @@ use self::query::CommonTable;
 use self::window::WindowCall;
 use crate::call::check_constants;
 use crate::error::Result;
+use crate::session_zone;
 use crate::typed::Typed;
 use crate::types::{TimestampTz, Type};
 
@@ -63,6 +64,8 @@ pub struct Bound {
     pub parameters: Vec<Option<Type>>,
     /// False if it reads the clock or draws random numbers.
     pub repeatable: bool,
+    /// Something in it that depends on the session's time zone. The plan is then right only in UTC.
+    pub zone_use: Option<String>,
 }
 
 /// Plans `query`, or says why it cannot be answered as PostgreSQL would.
@@ -77,14 +80,14 @@ pub fn bind(query: &ast::Query, context: &Context) -> Result<Bound> {
         parameters: Vec::new(),
         repeatable: true,
     };
-    let relation = binder.query(query)?;
-    let Relation { plan, names, .. } = binder.finish(relation)?;
+    let (relation, zone_use) = session_zone::watch(|| binder.query(query).and_then(|it| binder.finish(it)));
+    let Relation { plan, names, .. } = relation?;
     // As in PostgreSQL, `1 / 0` is an error even if there are no rows.
     plan.apply_with_subqueries(|node| {
         node.apply_expressions(|it| Ok(check_constants(it).map(|()| TreeNodeRecursion::Continue)?))
     })?;
     let parameters = binder.parameters.iter().map(|kind| kind.get()).collect();
-    Ok(Bound { plan, names, parameters, repeatable: binder.repeatable })
+    Ok(Bound { plan, names, parameters, repeatable: binder.repeatable, zone_use })
 }
 
 struct Binder<'a> {

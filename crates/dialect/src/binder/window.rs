@@ -17,9 +17,10 @@ use super::plan::{Ordered, named, sort_keys};
 use super::{Allowed, Binder, refuse_if};
 use crate::error::{Result, SqlError, SqlState, unsupported};
 use crate::resolve::common_type;
+use crate::session_zone;
 use crate::signatures::{Form, Implementation, Signatures};
 use crate::typed::Typed;
-use crate::types::{Interval, Timestamp, Type};
+use crate::types::{Interval, Timestamp, TimestampTz, Type};
 
 /// Offsets stay so far below the largest `bigint` that DataFusion can add a row's number to them.
 const MAX_OFFSET: i64 = 1 << 60;
@@ -222,6 +223,9 @@ impl Binder<'_> {
             Some(Type::Date | Type::Timestamp | Type::TimestampTz) => {
                 let interval = offset.coerce(Type::Interval)?.value::<Interval>();
                 refuse_if(interval.is_some_and(|it| it.months != 0), "a RANGE of months")?;
+                if measured == Some(Type::TimestampTz) && interval.is_some_and(|it| it.days != 0) {
+                    session_zone::note_use(|| "a RANGE of days".into());
+                }
                 interval.and_then(|it| it.span().try_into().ok())
             }
             Some(kind) => return Err(unsupported(format_args!("a RANGE with an offset over {kind}"))),
@@ -295,7 +299,8 @@ fn constant_count(count: &Typed, least: i32, state: SqlState) -> Result<Typed> {
 /// for them. It would also reverse a frame to reuse a sort, but cannot see the order of a computed column.
 fn measure(value: Typed, kind: Type, ends_early: bool) -> Result<Typed> {
     let value = match kind {
-        Type::Date | Type::Timestamp | Type::TimestampTz => {
+        Type::TimestampTz => Typed::compute("moment_micros", |time: TimestampTz| Ok(time.0), vec![value]),
+        Type::Date | Type::Timestamp => {
             Typed::compute("micros", |time: Timestamp| Ok(time.0), vec![value.cast(Type::Timestamp)?])
         }
         _ => value.cast(Type::BigInt)?,

@@ -45,24 +45,30 @@ impl TimestampTz {
     /// Reads a date, and perhaps a time and a zone. The default zone is UTC.
     pub(super) fn parse(text: &str) -> Result<TimestampTz> {
         let (date, time, zone) = read_timestamp(text, "timestamptz")?;
-        zone.moment_of(date.at(time)?)
+        zone.unwrap_or(Zone::Fixed(0)).moment_of(date.at(time)?)
+    }
+
+    pub(super) fn names_zone(text: &str) -> bool {
+        matches!(read_timestamp(text, "timestamptz"), Ok((.., Some(_))))
     }
 }
 
-fn read_timestamp(text: &str, kind: &str) -> Result<(Date, Time, Zone)> {
+fn read_timestamp(text: &str, kind: &str) -> Result<(Date, Time, Option<Zone>)> {
     const DATE: &str = r"(\d{4})(?:-(\d\d?)-(\d\d?)|/(\d\d?)/(\d\d?)|(\d\d)(\d\d))";
     static FORM: LazyLock<Regex> = LazyLock::new(|| form(&format!("{DATE}(?:(?: +|t){CLOCK}{ZONE}| {ZONE})?")));
     let unreadable = || unreadable(text, kind, if kind == "date" { "2027-01-31" } else { "2027-01-31 23:59:59+01" });
     let text = trim(text).ok_or_else(unreadable)?;
     if text.eq_ignore_ascii_case("epoch") {
-        return Ok((Date(0), Time(0), Zone::Fixed(0)));
+        return Ok((Date(0), Time(0), Some(Zone::Fixed(0))));
     }
     let parts = FORM.captures(text).ok_or_else(unreadable)?;
     // Of each field's alternatives, all but one are zero.
     let either = |groups: &[usize]| groups.iter().map(|group| number(&parts, *group)).sum();
     let date = Date::new(number(&parts, 1), either(&[2, 4, 6]), either(&[3, 5, 7]))?;
     let has_clock = parts.get(8).is_some();
-    let zone = read_zone(&parts, if has_clock { 13 } else { 21 }).ok_or_else(unreadable)?;
+    let first = if has_clock { 13 } else { 21 };
+    let has_zone = (first..first + 8).any(|group| parts.get(group).is_some());
+    let zone = has_zone.then(|| read_zone(&parts, first).ok_or_else(unreadable)).transpose()?;
     Ok((date, read_clock(&parts, 8)?, zone))
 }
 

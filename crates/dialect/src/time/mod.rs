@@ -1,4 +1,4 @@
-//! Dates, times and intervals, in the years 1 to 9999. The session's time zone is always UTC.
+//! Dates, times and intervals, in the years 1 to 9999. The kernels take the session's time zone to be UTC.
 
 mod calendar;
 mod input;
@@ -18,6 +18,7 @@ use self::zone::Zone;
 use crate::error::{Result, SqlError, SqlState, unsupported};
 use crate::signatures::Coercion::{Explicit, Implicit};
 use crate::signatures::{Signature, Signatures};
+use crate::typed::Typed;
 use crate::types::{Date, Interval, Time, Timestamp, TimestampTz};
 
 // In microseconds.
@@ -43,7 +44,7 @@ fn register_casts(table: &mut Signatures) {
     table.cast(Explicit, Date::parse).samples(0, samples::TIMESTAMPS);
     table.cast(Explicit, Time::parse).samples(0, samples::TIMES);
     table.cast(Explicit, Timestamp::parse).samples(0, samples::TIMESTAMPS);
-    table.cast(Explicit, TimestampTz::parse).samples(0, samples::TIMESTAMPS);
+    table.cast(Explicit, TimestampTz::parse).samples(0, samples::TIMESTAMPS).in_any_zone_if(names_zone);
     table.cast(Explicit, Interval::parse).samples(0, samples::INTERVALS);
     table.cast(Explicit, |date: Date| Ok(date.to_string()));
     table.cast(Explicit, |time: Time| Ok(time.to_string()));
@@ -77,18 +78,23 @@ fn register_moment_arithmetic(table: &mut Signatures) {
     add_either_way!(Date, Interval, |date: Date, interval: Interval| date.midnight()?.add(interval));
     add_either_way!(Time, Interval, |time: Time, interval: Interval| Ok(time.add_micros(interval.micros)));
     add_either_way!(Timestamp, Interval, Timestamp::add);
-    add_either_way!(TimestampTz, Interval, TimestampTz::add);
+    table.operator("+", TimestampTz::add).in_any_zone_if(has_fixed_length);
+    table
+        .operator("+", |interval: Interval, moment: TimestampTz| moment.add(interval))
+        .in_any_zone_if(has_fixed_length);
 
     table.operator("-", |date: Date, days: i32| date.add_days(-i64::from(days)));
     table.operator("-", |date: Date, interval: Interval| date.midnight()?.add(interval.negate()?));
     table.operator("-", |time: Time, interval: Interval| Ok(time.add_micros(-(interval.micros % DAY))));
     table.operator("-", |clock: Timestamp, interval: Interval| clock.add(interval.negate()?));
-    table.operator("-", |moment: TimestampTz, interval: Interval| moment.add(interval.negate()?));
+    table
+        .operator("-", |moment: TimestampTz, interval: Interval| moment.add(interval.negate()?))
+        .in_any_zone_if(has_fixed_length);
 
     table.operator("-", Date::days_since);
     table.operator("-", |end: Time, start: Time| Ok(Interval::from_micros(end.0 - start.0)));
     table.operator("-", Timestamp::since);
-    table.operator("-", |end: TimestampTz, start: TimestampTz| end.clock().since(start.clock()));
+    table.operator("-", |end: TimestampTz, start: TimestampTz| end.clock().since(start.clock())).in_any_zone();
     table.function("age", Timestamp::age);
     table.function("age", |end: TimestampTz, start: TimestampTz| end.clock().age(start.clock()));
 }
@@ -110,8 +116,8 @@ fn register_fields(table: &mut Signatures) {
         ($kind:ty, $exact:expr, $inexact:expr) => {
             let extract = |unit: &str, value: $kind| $exact(Unit::parse(unit)?, value).map(Field::numeric);
             let date_part = |unit: &str, value: $kind| $inexact(Unit::parse(unit)?, value).map(|field| field.float);
-            table.function("extract", extract).samples(0, samples::UNITS);
-            table.function("date_part", date_part).samples(0, samples::UNITS);
+            table.function("extract", extract).samples(0, samples::UNITS).in_any_zone_if(asks_for_epoch);
+            table.function("date_part", date_part).samples(0, samples::UNITS).in_any_zone_if(asks_for_epoch);
         };
     }
     fields!(Date, Unit::of_date, |unit: Unit, date: Date| unit.of_timestamp(date.midnight()?));
@@ -135,7 +141,7 @@ fn register_truncation(table: &mut Signatures) {
         moment.clock().bin(stride, origin.clock()).map(Timestamp::in_utc)
     };
     table.function("date_bin", bin_clock).samples(0, STRIDES);
-    table.function("date_bin", bin_moment).samples(0, STRIDES);
+    table.function("date_bin", bin_moment).samples(0, STRIDES).in_any_zone();
 }
 
 fn register_zones(table: &mut Signatures) {
@@ -143,14 +149,15 @@ fn register_zones(table: &mut Signatures) {
     let moment_of = |zone: &str, clock: Timestamp| Zone::parse(zone)?.moment_of(clock);
     let truncate =
         |unit: &str, moment: TimestampTz, zone: &str| Zone::parse(zone)?.truncate(Unit::parse(unit)?, moment);
-    table.function("timezone", clock_at).samples(0, samples::ZONES).samples(1, samples::CHANGES);
-    table.function("timezone", moment_of).samples(0, samples::ZONES).samples(1, samples::CHANGES);
+    table.function("timezone", clock_at).in_any_zone().samples(0, samples::ZONES).samples(1, samples::CHANGES);
+    table.function("timezone", moment_of).in_any_zone().samples(0, samples::ZONES).samples(1, samples::CHANGES);
     let clock_at = |east: Interval, moment: TimestampTz| Zone::from_interval(east)?.clock_at(moment);
     let moment_of = |east: Interval, clock: Timestamp| Zone::from_interval(east)?.moment_of(clock);
-    table.function("timezone", clock_at).samples(0, samples::OFFSETS);
-    table.function("timezone", moment_of).samples(0, samples::OFFSETS);
+    table.function("timezone", clock_at).in_any_zone().samples(0, samples::OFFSETS);
+    table.function("timezone", moment_of).in_any_zone().samples(0, samples::OFFSETS);
     table
         .function("date_trunc", truncate)
+        .in_any_zone()
         .samples(0, samples::UNITS)
         .samples(1, samples::CHANGES)
         .samples(2, samples::ZONES);
@@ -177,10 +184,12 @@ fn register_constructors(table: &mut Signatures) {
     with_samples(table.function("make_date", make_date));
     with_samples(table.function("make_timestamp", make_timestamp));
     with_samples(table.function("make_timestamptz", in_utc));
-    with_samples(table.function("make_timestamptz", in_zone));
+    with_samples(table.function("make_timestamptz", in_zone).in_any_zone());
     table.function("make_time", make_time).samples(0, HOURS).samples(1, HOURS).samples(2, SECONDS);
     table.function("make_interval", make_interval);
-    table.function("to_timestamp", |seconds: f64| Timestamp::from_seconds(seconds).map(Timestamp::in_utc));
+    table
+        .function("to_timestamp", |seconds: f64| Timestamp::from_seconds(seconds).map(Timestamp::in_utc))
+        .in_any_zone();
 }
 
 fn register_templates(table: &mut Signatures) {
@@ -196,6 +205,19 @@ fn register_templates(table: &mut Signatures) {
     let to_timestamp = |text: &str, template: &str| template::read(text, template).map(Timestamp::in_utc);
     table.function("to_date", to_date).samples(0, samples::TEMPLATED).samples(1, samples::READING_TEMPLATES);
     table.function("to_timestamp", to_timestamp).samples(0, samples::TEMPLATED).samples(1, samples::READING_TEMPLATES);
+}
+
+fn names_zone(arguments: &[Typed]) -> bool {
+    arguments[0].is_null() || arguments[0].text().is_some_and(TimestampTz::names_zone)
+}
+
+/// Where clocks change, a day is not always 24 hours.
+fn has_fixed_length(arguments: &[Typed]) -> bool {
+    arguments.iter().filter_map(Typed::value::<Interval>).any(|interval| interval.months == 0 && interval.days == 0)
+}
+
+fn asks_for_epoch(arguments: &[Typed]) -> bool {
+    arguments[0].text().and_then(Unit::find) == Some(Unit::Epoch)
 }
 
 fn make_date(year: i32, month: i32, day: i32) -> Result<Date> {

@@ -2,7 +2,8 @@
 //!
 //! The library makes clients' catalog queries run by rewriting them loosely: a correlated subquery becomes `NULL`, and
 //! others get `LIMIT 1`. That must never happen to a bill, so these queries have a session of their own, in which the
-//! ledger's tables have columns but cannot be read. That session has DataFusion's planner and semantics, not the dialect's.
+//! ledger's tables have columns but cannot be read. That session has DataFusion's planner and semantics, not the dialect's,
+//! so its queries are held to a small [`vocabulary`].
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -26,7 +27,7 @@ use tokio::sync::Mutex;
 use weir_dialect::Bound;
 
 use super::planner::{configuration, runtime};
-use super::{Tables, syntax};
+use super::{Tables, syntax, vocabulary};
 use crate::error::{Result, SqlError, SqlState};
 use crate::values::type_modifier;
 use crate::variables::{DATABASE, SERVER_VERSION, USER};
@@ -77,6 +78,7 @@ pub(super) async fn parameter_types(
 }
 
 pub(super) async fn plan(session: &SessionState, mut statement: Statement) -> Result<Bound> {
+    vocabulary::check(&statement)?;
     let names = syntax::name_columns(&mut statement).unwrap_or_default();
     let plan = session.statement_to_plan(DataFusionStatement::Statement(statement.into())).await?;
     // A second line of defence, behind the check on the syntax.
@@ -84,7 +86,7 @@ pub(super) async fn plan(session: &SessionState, mut statement: Statement) -> Re
     reads_only.verify_plan(&plan).map_err(|_| syntax::read_only())?;
     // The casts that this adds can change the types of the result's columns.
     let plan = session.analyzer().execute_and_check(plan, session.config_options(), |_, _| {})?;
-    Ok(Bound { plan, names, parameters: Vec::new(), repeatable: false })
+    Ok(Bound { plan, names, parameters: Vec::new(), repeatable: false, zone_use: None })
 }
 
 /// Rewrites two things that pgjdbc sends and the library does not know.

@@ -9,6 +9,7 @@ mod subqueries;
 mod syntax;
 #[cfg(test)]
 mod tests;
+mod vocabulary;
 
 use std::cell::OnceCell;
 use std::sync::{Arc, LazyLock};
@@ -56,6 +57,8 @@ pub(crate) struct Request {
     pub parameters: Vec<Parameter>,
     /// The formats of the result's columns.
     pub formats: Vec<Format>,
+    /// The session's time zone, unless that is UTC.
+    pub zone: Option<String>,
 }
 
 /// What a statement takes and gives.

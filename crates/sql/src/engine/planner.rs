@@ -67,7 +67,13 @@ impl Planner {
             let message = format!("the statement has {} parameters, but got {}", types.len(), request.parameters.len());
             return Err(SqlState::UNKNOWN_PARAMETER.error(message));
         }
-        let Bound { plan, names, repeatable, .. } = parsed.plan(&types, &request.parameters).await?;
+        let Bound { plan, names, repeatable, zone_use, .. } = parsed.plan(&types, &request.parameters).await?;
+        if let (Some(what), Some(zone)) = (zone_use, &request.zone) {
+            return Err(SqlState::NOT_SUPPORTED.error(format!(
+                "{what} depends on the session's time zone, which is {zone}, and only UTC is supported; \
+                 run SET TIME ZONE 'UTC' first, or use AT TIME ZONE and write times with their offsets"
+            )));
+        }
         let session = match &parsed.subject {
             Subject::Ledger(_) => &self.session,
             Subject::Catalog(session) => session,

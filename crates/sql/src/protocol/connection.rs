@@ -137,7 +137,8 @@ impl Connection {
         match statement {
             Statement::Query(text) => {
                 let view = self.link.wait(self.session.view(&self.node.source)).await?;
-                let request = Request { text: text.clone(), ..request };
+                let zone = self.session.variables().zone().map(String::from);
+                let request = Request { text: text.clone(), zone, ..request };
                 Ok(Some(self.link.wait(self.node.open(request, view, self.quota.clone())).await?))
             }
             Statement::Show(name) => Ok(Some(self.show(name, &request)?)),

@@ -116,18 +116,30 @@ fn agree_on_version(wire: &mut Wire, startup: &Startup) -> Result<()> {
 }
 
 pub(crate) fn initial_variables(parameters: &BTreeMap<String, String>) -> Result<Variables> {
-    let options = parameters.get("options").into_iter().flat_map(|options| options.split_whitespace());
-    let options = options.filter(|option| *option != "-c").map(|option| {
-        let option = option.trim_start_matches("-c").trim_start_matches("--");
-        option.split_once('=').unwrap_or((option, ""))
-    });
     let mut variables = Variables::default();
-    for (name, value) in parameters.iter().map(|(name, value)| (name.as_str(), value.as_str())).chain(options) {
-        // Drivers send their own time zone and the like, and then go by what is reported to them.
-        match variables.set(name, value) {
-            Err(error) if name.to_lowercase().starts_with("weir.") => return Err(error),
-            _ => {}
-        }
+    // As in PostgreSQL, a parameter of its own overrides one among the options.
+    for option in parameters.get("options").into_iter().flat_map(|options| split_options(options)) {
+        let option = option.trim_start_matches("-c").trim_start_matches("--");
+        let (name, value) = option.split_once('=').unwrap_or((option, ""));
+        variables.set_at_start(&name.replace('-', "_"), value)?;
+    }
+    for (name, value) in parameters {
+        variables.set_at_start(name, value)?;
     }
     Ok(variables)
+}
+
+/// Splits at the spaces that have no backslash before them.
+fn split_options(text: &str) -> Vec<String> {
+    let (mut options, mut option, mut characters) = (Vec::new(), String::new(), text.chars());
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => option.extend(characters.next()),
+            _ if !character.is_ascii_whitespace() => option.push(character),
+            _ if option.is_empty() => {}
+            _ => options.push(std::mem::take(&mut option)),
+        }
+    }
+    options.push(option);
+    options
 }

@@ -121,7 +121,8 @@ fn binary_to_text(kind: &Type, bytes: &[u8]) -> Option<String> {
         }
         Type::TIMESTAMP | Type::TIMESTAMPTZ => {
             let micros = i64::from_be_bytes(bytes.try_into().ok()?).checked_add(MICROS_FROM_1970_TO_2000)?;
-            timestamp_us_to_datetime(micros)?.to_string()
+            // A `timestamp` ignores the offset.
+            format!("{}+00", timestamp_us_to_datetime(micros)?)
         }
         Type::INTERVAL => {
             let mut bytes = bytes;

@@ -1,0 +1,199 @@
+//! Neither a connection's settings nor a mention of the catalog leads to another answer than PostgreSQL's.
+
+use std::time::Duration;
+
+use tokio_postgres::NoTls;
+use weir_servers::postgres::Server;
+
+use super::client::Client;
+use super::fixture::Fixture;
+
+/// Late on the eve of summer time in Berlin, and the morning after.
+const MOMENTS: &str =
+    "(VALUES (timestamptz '2027-03-27 23:30:00+00'), (timestamptz '2027-03-28 09:00:00+00')) AS moments(t)";
+
+const IN_ANY_ZONE: [&str; 12] = [
+    "t > '2027-03-28 01:00+01', t = '2027-03-27T23:30:00Z', t IN ('2027-03-28 11:00 Europe/Berlin', NULL)",
+    "t AT TIME ZONE 'Asia/Tokyo', (t AT TIME ZONE 'UTC')::date, t AT TIME ZONE interval '2 hours'",
+    "extract(epoch FROM t), date_part('epoch', t)",
+    "extract(epoch FROM timestamp '2027-01-01' AT TIME ZONE 'Asia/Tokyo')",
+    "t - to_timestamp(1800000000), t < now() + interval '900000 hours'",
+    "(t + interval '24 hours') - t, (interval '1 hour' + t) - (t - interval '90 minutes')",
+    "date_trunc('day', t, 'Asia/Tokyo') - t, date_bin('1 day', t, '2027-01-01 00:00Z') - t",
+    "t - make_timestamptz(2027, 1, 1, 0, 0, 0, 'Asia/Tokyo')",
+    "max(t) OVER () - coalesce(lag(t) OVER (ORDER BY t), 'epoch'), greatest(t, NULL) = t",
+    "count(*) OVER (ORDER BY t RANGE '10 hours' PRECEDING)",
+    "date '2027-01-01' + interval '1 day', date_trunc('day', timestamp '2027-01-01 12:00')",
+    "NULL::timestamptz",
+];
+
+const BY_THE_ZONE: [&str; 18] = [
+    "date_trunc('day', t) - t",
+    "t::date",
+    "t::time",
+    "t::timestamp",
+    "t::text",
+    "concat(t, '')",
+    "to_char(t, 'HH24')",
+    "extract(hour FROM t)",
+    "t > '2027-03-28'",
+    "t > date '2027-03-28'",
+    "t > timestamp '2027-03-28 00:00'",
+    "t - (t AT TIME ZONE 'UTC')::text::timestamptz",
+    "(t + interval '1 day') - t",
+    "age(t, '2027-01-01 00:00Z')",
+    "t - make_timestamptz(2027, 1, 1, 0, 0, 0)",
+    "t - to_timestamp('2027', 'YYYY')",
+    "count(*) OVER (ORDER BY t RANGE '1 day' PRECEDING)",
+    "current_date - current_date",
+];
+
+struct Pair {
+    ledger: Fixture,
+    postgres: Server,
+}
+
+impl Pair {
+    fn start() -> Pair {
+        Pair { ledger: Fixture::start(1, 0, Duration::from_secs(3600)), postgres: Server::start("timezone = 'UTC'") }
+    }
+
+    /// The ledger's client, and PostgreSQL's.
+    fn connect(&self, settings: &str) -> [Client; 2] {
+        [self.ledger.address(0), format!("127.0.0.1:{}", self.postgres.port)].map(|address| {
+            let (client, answer) = Client::start(&address, &startup(settings));
+            assert_eq!(answer.error, None, "{settings:?}");
+            client
+        })
+    }
+}
+
+fn startup(settings: &str) -> String {
+    format!("user\0weir\0database\0weir\0{settings}\0")
+}
+
+fn of_moments(columns: &str) -> String {
+    format!("SELECT {columns} FROM {MOMENTS} ORDER BY moments.t")
+}
+
+#[track_caller]
+fn assert_alike([ledger, postgres]: &mut [Client; 2], sql: &str) {
+    assert_eq!(ledger.rows(sql), postgres.rows(sql), "{sql}");
+}
+
+#[track_caller]
+fn assert_refused([ledger, postgres]: &mut [Client; 2], sql: &str, advice: &str) {
+    let (expected, answer) = (postgres.rows(sql), ledger.query(sql));
+    let is_refused = answer.error.as_ref().is_some_and(|(state, text)| state == "0A000" && text.contains(advice));
+    assert!(is_refused, "{sql}: PostgreSQL gives {expected:?}, and the ledger {answer:?}");
+}
+
+#[test]
+fn what_depends_on_a_time_zone_other_than_utc_is_refused() {
+    let pair = Pair::start();
+    // These also leave their answers in the cache.
+    for zone in ["UTC", "Etc/UTC", "GMT", "GMT+00:00", "Zulu"] {
+        let mut clients = pair.connect(&format!("TimeZone\0{zone}"));
+        BY_THE_ZONE.iter().for_each(|columns| assert_alike(&mut clients, &of_moments(columns)));
+    }
+    for settings in [
+        "TimeZone\0Europe/Berlin",
+        "timezone\0Europe/London",
+        "options\0-c TimeZone=GMT+3",
+        "options\0--timezone=Asia/Tokyo",
+        "options\0-c TimeZone=UTC\0TimeZone\0Europe/Berlin",
+    ] {
+        let mut clients = pair.connect(settings);
+        IN_ANY_ZONE.iter().for_each(|columns| assert_alike(&mut clients, &of_moments(columns)));
+        BY_THE_ZONE.iter().for_each(|columns| assert_refused(&mut clients, &of_moments(columns), "SET TIME ZONE"));
+        assert_alike(&mut clients, "SHOW timezone");
+        assert_eq!(clients[0].rows(&of_moments("t"))[0], "2027-03-27 23:30:00+00");
+
+        let days = of_moments("t::date");
+        for undo in ["RESET timezone", "SET TIME ZONE DEFAULT", "DISCARD ALL"] {
+            assert_alike(&mut clients, &format!("SET TIME ZONE 'UTC'; {days}"));
+            assert_alike(&mut clients, undo);
+            assert_refused(&mut clients, &days, "SET TIME ZONE");
+        }
+        assert_alike(&mut clients, &format!("BEGIN; SET LOCAL TIME ZONE 'UTC'; {days}; COMMIT"));
+        assert_refused(&mut clients, &days, "SET TIME ZONE");
+    }
+
+    // A binary parameter is a moment, whatever the zone.
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let url = format!("postgresql://weir@{}/weir?options=-cTimeZone%3DAsia/Tokyo", pair.ledger.address(0));
+        let (client, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
+        tokio::spawn(connection);
+        let moment = std::time::UNIX_EPOCH + Duration::from_secs(1_800_000_000);
+        let row = client.query_one("SELECT $1 = to_timestamp(1800000000), $1", &[&moment]).await.unwrap();
+        assert_eq!((row.get(0), row.get(1)), (true, moment));
+        assert!(client.query_one("SELECT $1::timestamptz::date", &[&moment]).await.is_err());
+    });
+}
+
+#[test]
+fn a_setting_is_accepted_only_if_it_changes_no_answer() {
+    const PROBE: &str = r"SELECT date '2027-01-02', interval '-1 day 2 hours', 0.1::float8 + 0.2::float8, 'a\\b',
+                          'a'::bytea, current_schema, 1 = NULL";
+    let pair = Pair::start();
+    let usual = pair.ledger.client().rows(PROBE);
+    for (name, value) in [
+        ("DateStyle", "German"),
+        ("IntervalStyle", "sql_standard"),
+        ("extra_float_digits", "0"),
+        ("standard_conforming_strings", "off"),
+        ("bytea_output", "escape"),
+        ("search_path", "pg_catalog"),
+        ("transform_null_equals", "on"),
+    ] {
+        let set = format!("SET {name} = '{value}'");
+        let mut clients = pair.connect("application_name\0test");
+        assert_refused(&mut clients, &set, name);
+        assert_ne!(clients[1].rows(PROBE), usual, "{set}");
+        for settings in [format!("{name}\0{value}"), format!("options\0--{}={value}", name.replace('_', "-"))] {
+            assert_eq!(Client::start(&pair.ledger.address(0), &startup(&settings)).1.state(), "0A000", "{settings:?}");
+        }
+    }
+    for settings in [
+        "DateStyle\0ISO\0extra_float_digits\x003\0client_encoding\0SQL_ASCII",
+        "options\0-c DateStyle=ISO,\\ DMY -c jit=off -c standard_conforming_strings=true",
+        "search_path\0\"$user\", public\0IntervalStyle\0postgres",
+    ] {
+        assert_alike(&mut pair.connect(settings), PROBE);
+    }
+}
+
+#[test]
+fn a_query_of_the_catalog_may_not_compute_what_would_differ() {
+    let pair = Pair::start();
+    let mut clients = pair.connect("application_name\0test");
+    for value in [
+        "2.7::int",
+        "'2.7'::float8::int",
+        "1 / 3.0",
+        "1e3",
+        "avg(1)",
+        "2 ^ 3",
+        "round(5, -1)",
+        "date '2027-01-02' - date '2027-01-01'",
+        "'2027-01-01'::timestamptz",
+        "interval '36 hours'",
+        "current_date",
+        "'abc'::varchar(2)",
+        "substring('abc', -1, 3)",
+        "upper('é')",
+        "concat(true)",
+        r"'ab' ~ '\bab'",
+        "1 = ANY(ARRAY[2, NULL])",
+        "(ARRAY[1, 2])[-1]",
+    ] {
+        assert_refused(&mut clients, &format!("SELECT {value}, pg_backend_pid()"), "catalog");
+        assert_refused(&mut clients, &format!("SELECT (SELECT {value}) FROM pg_namespace"), "catalog");
+    }
+    clients[0].fails("SELECT 9223372036854775807 + 1, pg_backend_pid()", "0A000");
+    assert_alike(
+        &mut clients,
+        "SELECT upper(nspname) || '!', count(*), CASE WHEN nspname ~ '^pu' THEN -1 END FROM pg_namespace
+         WHERE nspname = ANY(ARRAY['public', 'pg_catalog']) GROUP BY nspname ORDER BY nspname",
+    );
+}
