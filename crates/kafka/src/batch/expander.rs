@@ -6,12 +6,12 @@ use std::hash::Hasher;
 use std::io::{self, BufRead, Read};
 
 use bytes::{Buf, Bytes};
-use flate2::bufread::MultiGzDecoder;
+use flate2::bufread::GzDecoder;
 use twox_hash::XxHash32;
 use zstd::zstd_safe::{DCtx, InBuffer, OutBuffer};
 
 use super::compression::{BLOCK_BYTES, LZ4_MAGIC, LZ4_STORED, lz4_header_checksum};
-use super::{BatchError, Compression};
+use super::{BatchError, Compression, lz4};
 
 const DAMAGED: BatchError = BatchError::Invalid("its records cannot be decompressed");
 /// Starts the 16-byte header of the framing that Java's snappy adds. Other clients send one bare block.
@@ -26,7 +26,7 @@ const TABLE_WORK: usize = 16;
 
 /// What is left to decompress of one batch.
 pub(super) enum Expander {
-    Gzip(Box<MultiGzDecoder<Sips>>),
+    Gzip(Box<GzDecoder<Sips>>),
     Snappy(Bytes),
     JavaSnappy(Bytes),
     Lz4(Bytes, Lz4Frame),
@@ -40,6 +40,8 @@ pub(super) struct Output {
     pub buffer: Vec<u8>,
     pub length: usize,
     pub limit: usize,
+    /// Whether to refuse what Weir could decompress, but other clients could not.
+    pub is_strict: bool,
 }
 
 impl Expander {
@@ -47,7 +49,7 @@ impl Expander {
     pub fn new(compression: Compression, mut input: Bytes) -> Result<Option<Expander>, BatchError> {
         Ok(Some(match compression {
             Compression::None => return Ok(None),
-            Compression::Gzip => Expander::Gzip(Box::new(MultiGzDecoder::new(Sips { input, allowed: 0 }))),
+            Compression::Gzip => Expander::Gzip(Box::new(GzDecoder::new(Sips { input, allowed: 0 }))),
             Compression::Snappy if input.starts_with(JAVA_SNAPPY_MAGIC) => {
                 take(&mut input, 16)?;
                 Expander::JavaSnappy(input)
@@ -78,10 +80,7 @@ impl Expander {
     pub fn expand_block(&mut self, output: &mut Output, work: &mut usize) -> Result<(), BatchError> {
         let before = (self.work_to_read(), output.length);
         let has_more = match self {
-            Expander::Gzip(decoder) => {
-                decoder.get_mut().allowed = SIP_BYTES;
-                output.read_from(decoder)
-            }
+            Expander::Gzip(decoder) => expand_gzip(decoder, output),
             Expander::Zstd(input, context) => expand_zstd(input, context, output),
             Expander::Snappy(input) => expand_snappy(&std::mem::take(input), output).map(|()| false),
             Expander::JavaSnappy(input) => expand_java_snappy(input, output),
@@ -166,6 +165,21 @@ impl Read for Sips {
     }
 }
 
+fn expand_gzip(decoder: &mut GzDecoder<Sips>, output: &mut Output) -> Result<bool, BatchError> {
+    decoder.get_mut().allowed = SIP_BYTES;
+    if output.read_from(decoder)? {
+        return Ok(true);
+    } else if decoder.get_ref().input.is_empty() {
+        return Ok(false);
+    } else if output.is_strict {
+        // librdkafka reads only the first member, and aborts if that is empty.
+        return Err(BatchError::Invalid("bytes follow its first gzip member"));
+    }
+    let input = decoder.get_ref().input.clone();
+    decoder.reset(Sips { input, allowed: 0 });
+    Ok(true)
+}
+
 fn expand_zstd(input: &mut Bytes, context: &mut DCtx<'_>, output: &mut Output) -> Result<bool, BatchError> {
     let (mut sip, mut is_between_frames) = (InBuffer::around(&input[..input.len().min(SIP_BYTES)]), false);
     let added = output.fill(BLOCK_BYTES, |room| {
@@ -234,8 +248,10 @@ impl Lz4Frame {
         require(!block.is_empty() && block.len() <= self.max_block_bytes)?;
         require(!self.has_block_checksums || input.try_get_u32_le() == Ok(XxHash32::oneshot(0, block)))?;
         let content = if word & LZ4_STORED == 0 {
-            let room = self.max_block_bytes.min(HIGHEST_LZ4_RATIO * block.len());
-            output.fill(room, |room| lz4_flex::block::decompress_into(block, room).ok())?
+            let (room, is_strict) = (self.max_block_bytes.min(HIGHEST_LZ4_RATIO * block.len()), output.is_strict);
+            let content = output.fill(room, |room| lz4_flex::block::decompress_into(block, room).ok())?;
+            require(!is_strict || lz4::ends_properly(block, content.len(), self.max_block_bytes))?;
+            content
         } else {
             output.fill(block.len(), |room| block.read(room).ok())?
         };

@@ -3,6 +3,7 @@
 mod builder;
 mod compression;
 mod expander;
+mod lz4;
 mod reader;
 mod records;
 #[cfg(test)]

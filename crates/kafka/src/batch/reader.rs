@@ -1,7 +1,7 @@
 use bytes::Bytes;
 
 use super::expander::{Expander, Output};
-use super::records::{Cursor, MALFORMED, is_cut_short};
+use super::records::{Cursor, Extras, MALFORMED, is_cut_short};
 use super::{Batch, BatchError, HEADER_BYTES, Record, Records};
 
 /// A step ends after about this much [work](BatchReader::work), or with the block or record that passes it.
@@ -113,7 +113,7 @@ impl BatchReader {
     #[inline]
     pub fn step(&mut self, mut visit: impl FnMut(Record<'_>)) -> Result<Progress, BatchError> {
         let from_offset = self.cursor.from_offset;
-        self.step_with_headers(|record, _| {
+        self.step_with_extras(|record, _| {
             if record.offset >= from_offset {
                 visit(record);
             }
@@ -122,9 +122,9 @@ impl BatchReader {
     }
 
     #[inline(always)]
-    pub(super) fn step_with_headers(
+    pub(super) fn step_with_extras(
         &mut self,
-        mut visit: impl FnMut(Record<'_>, &[u8]) -> Result<(), BatchError>,
+        mut visit: impl FnMut(Record<'_>, Extras<'_>) -> Result<(), BatchError>,
     ) -> Result<Progress, BatchError> {
         if self.is_drained {
             self.discard_what_was_read();
@@ -134,12 +134,12 @@ impl BatchReader {
         let (before, last) = (input.len(), cursor.remaining.saturating_sub(STEP_RECORDS));
         let (mut outcome, mut is_drained) = (Ok(()), false);
         while outcome.is_ok() && cursor.remaining > last && before - input.len() < STEP_WORK {
-            let Some((record, headers)) = cursor.parse(&mut input) else {
+            let Some((record, extras)) = cursor.parse(&mut input) else {
                 is_drained = true;
                 outcome = (self.has_more_to_expand() && is_cut_short(input)).then_some(()).ok_or(MALFORMED);
                 break;
             };
-            outcome = visit(record, headers);
+            outcome = visit(record, extras);
         }
         let read = before - input.len();
         (self.cursor, self.position, self.is_drained) =

@@ -17,6 +17,12 @@ pub struct Record<'a> {
     pub value: Option<&'a [u8]>,
 }
 
+/// The parts of a record that only validation looks at.
+pub(super) struct Extras<'a> {
+    pub attributes: u8,
+    pub headers: &'a [u8],
+}
+
 /// The records of one batch, in order. It ends after an error.
 pub struct Records<'a> {
     pub(super) input: &'a [u8],
@@ -64,17 +70,18 @@ impl Cursor {
         })
     }
 
-    /// Takes a record and its headers off `input`, or nothing if it is malformed or [cut short](is_cut_short).
+    /// Takes a record off `input`, or nothing if it is malformed or [cut short](is_cut_short).
     #[inline(always)]
-    pub fn parse<'a>(&mut self, input: &mut &'a [u8]) -> Option<(Record<'a>, &'a [u8])> {
+    pub fn parse<'a>(&mut self, input: &mut &'a [u8]) -> Option<(Record<'a>, Extras<'a>)> {
         let mut rest = *input;
-        let (_attributes, mut body) = nullable_bytes(&mut rest)??.split_first()?;
+        let (&attributes, mut body) = nullable_bytes(&mut rest)??.split_first()?;
         let timestamp = self.base_timestamp.wrapping_add(varint::read(&mut body)?);
         let offset = self.base_offset.wrapping_add(varint::read_short(&mut body)?.into());
         let key = nullable_bytes(&mut body)?;
         let value = nullable_bytes(&mut body)?;
         (*input, self.remaining) = (rest, self.remaining - 1);
-        Some((Record { offset, timestamp: self.append_time.unwrap_or(timestamp), key, value }, body))
+        let record = Record { offset, timestamp: self.append_time.unwrap_or(timestamp), key, value };
+        Some((record, Extras { attributes, headers: body }))
     }
 }
 

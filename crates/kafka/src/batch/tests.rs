@@ -93,6 +93,53 @@ fn whatever_passes_validation_can_be_read() {
     }
 }
 
+/// A batch of one record, which is `body` before it is decompressed.
+fn with_body(compression: Compression, body: &[u8]) -> Batch {
+    altered(&sample(compression, 1), |bytes| drop(bytes.splice(HEADER_BYTES.., body.iter().copied())))
+}
+
+/// Weir can read all of these, and must if Apache Kafka has stored one. But each stops some other client for good.
+#[test]
+fn what_other_clients_cannot_read_is_refused() {
+    let record = |attributes: u8, name: u8| [32, attributes, 0, 0, 1, 12, 7, 7, 7, 7, 7, 7, 2, 2, name, 2, 7];
+    let sound = record(0, b'n');
+    let gzip = |members: &[&[u8]]| {
+        let mut body = Vec::new();
+        members.iter().for_each(|member| Compression::Gzip.compress(member, &mut body));
+        with_body(Compression::Gzip, &body)
+    };
+    let lz4 = |blocks: &[&[u8]]| {
+        let mut body = sample(Compression::Lz4, 1).0[HEADER_BYTES..][..7].to_vec();
+        blocks.iter().for_each(|block| body.extend([&(block.len() as u32).to_le_bytes(), *block].concat()));
+        with_body(Compression::Lz4, &[&body[..], &[0; 4]].concat())
+    };
+    // Seven literals and a match for five more sevens, and then the rest as literals.
+    let (matching, last_five) = ([&[0x71], &sound[..7], &[1, 0]].concat(), [&[0x50], &sound[12..]].concat());
+    let whole = [&matching[..], &last_five].concat();
+
+    let mut reader = BatchReader::default();
+    for batch in [with_body(Compression::None, &sound), gzip(&[&sound]), lz4(&[&whole])] {
+        assert_eq!(reader.validate(&batch, MAX_RECORD_BYTES), Ok(1_000));
+    }
+    let unreadable = [
+        ("gzip in two members", gzip(&[&sound[..5], &sound[5..]])),
+        ("an empty member of gzip", gzip(&[&[], &sound])),
+        ("an empty block of lz4", lz4(&[&[0], &whole])),
+        ("a block of lz4 that ends in a match", lz4(&[&[&matching[..], &[0]].concat(), &last_five])),
+        ("a record's attributes", with_body(Compression::None, &record(0xff, b'n'))),
+        ("a header's name", with_body(Compression::None, &record(0, 0xff))),
+    ];
+    let mut accepted = Vec::new();
+    for (name, batch) in unreadable {
+        if !matches!(reader.validate(&batch, MAX_RECORD_BYTES), Err(BatchError::Invalid(_))) {
+            accepted.push(name);
+        }
+        let values = Vec::from_iter(reader.records(&batch, 0).unwrap().map(|record| record.unwrap().value));
+        assert_eq!(values, [Some(&[7; 6][..])], "{name}");
+    }
+    assert_eq!(accepted, [""; 0]);
+}
+
 /// The sizes of the values that each step gives, and the most that any step cost.
 fn read_in_steps(batch: &Batch, reader: &mut BatchReader) -> (Vec<Vec<usize>>, usize) {
     reader.open(batch, 0).unwrap();

@@ -1,12 +1,13 @@
 //! All that a broker must check before it stores a producer's batch, so that no consumer can choke on it.
 
-use super::records::{MALFORMED, nullable_bytes};
+use super::records::{Extras, nullable_bytes};
 use super::{Batch, BatchError, BatchReader, Progress, Record, varint};
 
 /// A record's length, attributes, timestamp and offset, and the lengths of its key and value, take at most this.
 const FRAMING_BYTES: usize = 32;
 /// The work for each byte of headers, which can be little but lengths.
 const HEADER_WORK: usize = 3;
+const MALFORMED_HEADERS: BatchError = BatchError::Invalid("a record's headers are malformed, or a name is not UTF-8");
 
 /// The check of one batch, in steps like its reading.
 pub struct Validation {
@@ -22,15 +23,16 @@ impl Validation {
         batch.verify_checksum()?;
         check_header(batch)?;
         reader.open(batch, i64::MIN)?;
+        reader.output.is_strict = true;
         Ok(Validation { max_record_bytes, next_offset: batch.base_offset(), max_timestamp: i64::MIN })
     }
 
     /// Checks the next records. The batch is valid once this has finished.
     pub fn step(&mut self, reader: &mut BatchReader) -> Result<Progress, BatchError> {
         let mut header_bytes = 0;
-        let progress = reader.step_with_headers(|record, headers| {
-            header_bytes += headers.len();
-            self.check(record, headers)
+        let progress = reader.step_with_extras(|record, extras| {
+            header_bytes += extras.headers.len();
+            self.check(record, extras)
         });
         reader.work += HEADER_WORK * header_bytes;
         let progress = progress?;
@@ -48,7 +50,10 @@ impl Validation {
     }
 
     #[inline(always)]
-    fn check(&mut self, record: Record<'_>, headers: &[u8]) -> Result<(), BatchError> {
+    fn check(&mut self, record: Record<'_>, Extras { attributes, headers }: Extras<'_>) -> Result<(), BatchError> {
+        if attributes != 0 {
+            return Err(BatchError::Invalid("a record has attributes, of which none is defined"));
+        }
         if record.offset != self.next_offset {
             return Err(BatchError::Invalid("its records' offsets are not consecutive"));
         }
@@ -57,7 +62,7 @@ impl Validation {
             self.check_size(payload_bytes)?;
         } else {
             self.check_size(payload_bytes + headers.len())?;
-            check_headers(headers).ok_or(MALFORMED)?;
+            check_headers(headers).ok_or(MALFORMED_HEADERS)?;
         }
         self.next_offset = self.next_offset.wrapping_add(1);
         self.max_timestamp = self.max_timestamp.max(record.timestamp);
@@ -97,7 +102,7 @@ fn check_header(batch: &Batch) -> Result<(), BatchError> {
 
 fn check_headers(mut input: &[u8]) -> Option<()> {
     for _ in 0..u32::try_from(varint::read_short(&mut input)?).ok()? {
-        let _name = nullable_bytes(&mut input)??;
+        let _name = str::from_utf8(nullable_bytes(&mut input)??).ok()?;
         let _value = nullable_bytes(&mut input)?;
     }
     input.is_empty().then_some(())
