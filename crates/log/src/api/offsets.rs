@@ -22,6 +22,12 @@ const LONGEST_NOTE: usize = 4096;
 const ORDINARY_GROUP_BYTES: usize = 256 << 10;
 /// The work for each byte that a voter sends. It is dearer than a broker's, since all brokers share that voter.
 const VOTER_WORK: usize = 4;
+/// The most that an offset takes in a command, without its note.
+const OFFSET_BYTES: usize = 16;
+/// The offsets of 512 partitions.
+const ORDINARY_COMMIT_BYTES: usize = 8 << 10;
+/// The work for each further byte. Every voter syncs it, and all other commands wait behind it.
+const COMMIT_WORK: usize = 64;
 
 pub(super) fn find_coordinator(broker: &Broker, request: FindCoordinatorRequest) -> FindCoordinatorResponse {
     let response = FindCoordinatorResponse::default().with_error_message(None).with_node_id(BrokerId(-1));
@@ -53,6 +59,11 @@ pub(super) async fn commit(
         group: request.group_id.to_string(),
         offsets: checks.iter().flatten().cloned().collect(),
     };
+    let bytes: usize = command.offsets.iter().map(|(_, committed)| OFFSET_BYTES + committed.note.len()).sum();
+    // On an open cluster, the job would wait in one line with everybody else.
+    if bytes > ORDINARY_COMMIT_BYTES && command.group != JOB_HOLD {
+        guest.allowance.throttle(COMMIT_WORK * (bytes - ORDINARY_COMMIT_BYTES)).await;
+    }
     let outcome = match check_committer(broker, &request) {
         Ok(()) => broker.execute_for(guest, command).await?.map_err(|_| ErrorCode::InvalidCommitOffsetSize),
         refusal => refusal,
@@ -161,6 +172,8 @@ pub(super) async fn delete_groups(
     for group in request.groups_names {
         let code = if is_reserved(broker, &group) {
             ErrorCode::GroupAuthorizationFailed.code()
+        } else if let Err(code) = check_group_id(&group) {
+            code.code()
         } else if broker.execute_for(guest, DeleteGroup(group.to_string())).await? {
             0
         } else {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes};
 use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic};
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::*;
 use weir_kafka::{BatchBuilder, Compression, Connection, ErrorCode, HEADER_BYTES, Position};
@@ -129,6 +130,24 @@ fn a_groups_offset_is_given_once_however_often_it_is_asked_for() {
         let response = world.connect().await.call(&request.with_topics(Some(vec![topic; 7_000]))).await.unwrap();
         let offsets = response.topics.iter().flat_map(|topic| &topic.partitions).map(|it| it.committed_offset);
         assert_eq!((offsets.clone().count(), offsets.max()), (1, Some(7)));
+    });
+}
+
+#[test]
+fn one_user_cannot_flood_the_voters_with_large_commands() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (host, mut connection) = (simulation.host(), world.connect().await);
+        let noted = OffsetCommitRequestPartition::default().with_committed_metadata(Some("n".repeat(4096).into()));
+        let topic = OffsetCommitRequestTopic::default().with_name(topic_name(TOPIC)).with_partitions(vec![noted; 900]);
+        let commit = OffsetCommitRequest::default().with_group_id(GroupId("group".into())).with_topics(vec![topic]);
+        let began = host.now();
+        assert_eq!(connection.call(&commit).await.unwrap().topics[0].partitions[0].error_code, 0);
+        let waited = host.now() - began;
+
+        let delete = DeleteGroupsRequest::default().with_groups_names(vec![GroupId("n".repeat(32_000).into())]);
+        let code = connection.call(&delete).await.unwrap().results[0].error_code;
+        assert_eq!((waited > seconds(3), code), (true, ErrorCode::InvalidGroupId.code()), "after {waited:?}");
     });
 }
 
