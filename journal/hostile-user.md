@@ -62,5 +62,57 @@ One small thing is left: `SELECT repeat('x', 30000000) FROM bills` panics in its
 
 ## Not checked
 
-Cancel keys and the hashing of keys were only read. Nobody tried to starve the ledger's merges or the stores with large scans, to flood codecs other
-than zstd, or to abuse consumer groups beyond the old attacks.
+Cancel keys and the hashing of keys were only read. Large scans, codecs other than zstd and consumer groups were left to the next round.
+
+## The next round
+
+Another person took up what was left, on a secured cluster of three machines with 5,000 to 20,000 readings a second. Each attack ran once, for 10 to 25 s,
+on a computer as busy as before. `weir verify` found every bill right after each of three runs.
+
+### What broke
+
+**A producer could stop other users' consumers for good.** The broker checked that Weir could read a batch, and Weir is more lenient than others. We
+sent 36 odd batches, each followed by an honest one, and read them with four clients. The job was not affected.
+
+| the batch | what happened |
+| --- | --- |
+| gzip whose first member is empty | kcat and librdkafka 2.16 abort on an assertion |
+| gzip in two members | both silently pass over records |
+| an empty block of lz4 | Java throws |
+| a block of lz4 that ends in a match | Java throws, and kcat and librdkafka give an error |
+| a record's attributes of `0xff`, or a header's name that is not UTF-8 | kafka-python throws |
+
+All are now refused, and the four clients read whatever of the 36 is still accepted (kafka-python only without compression, or with gzip). Only validation is strict, since a job must still read what Apache Kafka
+has stored. The end of an lz4 block can only be found from its start, so the broker walks each block once more. In a loop over one block that took 15 ns a reading, which is 0.6% of
+a core at 400,000 a second. Comparing the block's last five bytes with its content's would be free, but a producer can arrange for those to match.
+
+**A reader could make the job late by committing offsets.** A user's room in the catalog was limited, but not how fast it could be rewritten. One commit
+could carry 4 MB of notes, even all for one partition, and every voter synced them. Now what a commit has beyond 8 KiB goes at 1 MiB a second, for each user on each
+broker. The job's hold is exempt. Deleting groups sent ids of up to 32 kB to the voters too. That did no harm that we saw, and such ids are now refused.
+
+| 24 connections, and 4 s promised | before | after |
+| --- | --- | --- |
+| the worst lag seen | 5 s, and the status blamed checkpoints | 2.2 s |
+| an honest producer's worst wait | 2.3 s | under 1 s |
+| the attacker's commits in 25 s | 1,296 | 18 |
+
+Commits just under the threshold, 2,600 a second, left the job on time.
+
+### What held
+
+- **Batches:** transactional and control flags, wrong counts and deltas, empty batches, false checksums and lengths, and lz4 matches of distance 0 or from before their block were
+  refused. Unknown flags, log-append-time with extreme times, extreme base offsets, five million empty blocks, and batches of 32 MiB were counted rightly.
+- **Readers:** 60 connections that fetch old records, among them those batches; 200 that search by time; 32 that scan `bills_changes` while transactions are opened at successive epochs and kept; a
+  group of 1,000 members with 16 long protocols each, and newcomers that come and go.
+- **Rights:** neither a reader, a producer nor a stranger could commit to, join or delete a hold, or create or grow a topic.
+- **Logins and cancelling:** nine crooked SCRAM conversations, 6,700 with mutated frames, and 56,000 guesses at a running query's cancel key.
+- **Billing:** one meter with 2 million held intervals, touched by a price and a reading in every epoch and then released at once, at the highest amounts; a million late
+  readings, newest first.
+
+### Only read, or not checked
+
+- A sum in billing overflows only after 92 billion readings of the largest size for one account and month. The rules say that the job then stops.
+- A replayed signature can only move the job's hold back to offsets that the job once committed, which keeps more records, and only until its next commit.
+- One reader can join, stall or move another's group. [security.md](../docs/security.md) says so.
+- A key with a huge value, such as millions of contracts, is saved again in each epoch that touches it. The work is linear, and we tried only the one meter above.
+- The Kafka port's login has no fuzz target, though SCRAM's messages have. Nobody kept a transaction open for its whole hour, or tried Go's and Node's consumers on the odd batches.
