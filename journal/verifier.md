@@ -98,3 +98,5 @@ Two limits would have broken at scale. Both were found by reading, not by a fail
   a consumer waits 6.5 s, and it exists only while its partition has records to check.
   With 1,000 partitions a topic and `skew` at 400,000 meters, the whole took 0.87 GB, and three parts added up to it.
   That was over loopback: no test has a slow link.
+- One key's periods lay in a vector, so prices in reverse order took quadratic time. They now lie in a double-ended queue, which costs 8 bytes more for each meter.
+  An order that always adds in the middle is still quadratic. A tree would mend that, but gives each meter's one contract a node with room for eleven.

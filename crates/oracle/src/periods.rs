@@ -1,6 +1,6 @@
 //! Stage 3's terms: contracts and prices, which may not overlap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use crate::interleave::{self, Claims, Memory};
@@ -47,12 +47,12 @@ impl Period for Contract {
     }
 }
 
-/// Periods that do not overlap, in order.
-pub(crate) struct Periods<T>(Vec<T>);
+/// Periods that do not overlap, in order. One that comes before all others is as cheap to add as one after them.
+pub(crate) struct Periods<T>(VecDeque<T>);
 
 impl<T> Default for Periods<T> {
     fn default() -> Self {
-        Periods(Vec::new())
+        Periods(VecDeque::new())
     }
 }
 
@@ -73,12 +73,32 @@ impl<T: Period> Memory<T> for Periods<T> {
     }
 
     fn accept(&mut self, record: &T) {
-        // Most meters have one contract, and a vector would make room for four.
+        // Most meters have one contract, and a queue would make room for four.
         self.0.reserve_exact(usize::from(self.0.is_empty()));
         self.0.insert(self.count_ended_by(record.times().start), *record);
     }
 
     fn time_of(record: &T) -> i64 {
         record.times().start
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Period for i64 {
+        fn times(&self) -> Range<i64> {
+            *self..self + 1
+        }
+    }
+
+    /// If each moved all the others, this would take hours.
+    #[test]
+    fn millions_of_periods_can_come_in_reverse_order() {
+        let mut periods = Periods::default();
+        (0..4_000_000).rev().for_each(|start: i64| periods.accept(&(2 * start)));
+        assert_eq!([periods.covering(1234), periods.covering(1235)], [Some(&1234), None]);
+        assert_eq!([periods.reason_to_reject(&0), periods.reason_to_reject(&1)], [Some(Reason::Overlap), None]);
     }
 }
