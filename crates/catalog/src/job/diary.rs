@@ -28,6 +28,8 @@ pub struct Recovery {
     pub is_failure: bool,
     /// The release of the job, if its own code or data failed and not a machine. It is then likely to fail again.
     pub failed_release: Option<ReleaseId>,
+    /// Whether a source or a sink failed, and not a machine.
+    pub is_outside: bool,
     /// Whether an operator asked for it, so that it came right after a commit.
     pub is_planned: bool,
     /// How long it was until all workers ran again, if they did.

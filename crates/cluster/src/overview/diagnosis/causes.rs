@@ -15,8 +15,10 @@ const SLOW_SYNC_SECONDS: f64 = 0.2;
 const LEAST_FREE_SHARE: f64 = 0.02;
 
 const START_MACHINES: &str = "Start the machines that are down. No committed data is lost while they keep their disks.";
-pub(super) const CHECK_RECOVERIES: &str =
-    "Look at the machine that the recoveries name, and drain it if it keeps dropping out.";
+const MEND_JOB: &str = "It went back to its last checkpoint, and nothing is counted twice. But it cannot get \
+    past the cause while that remains. If it is the job's code, mend that and run `weir upgrade`.";
+const CHECK_SYSTEM: &str = "Nothing is lost or counted twice. Look at the source or the sink that the recoveries name.";
+const CHECK_RECOVERIES: &str = "Look at the machine that the recoveries name, and drain it if it keeps dropping out.";
 const CHECK_MEMORY: &str = "Nothing is lost or counted twice. If this lasts, see how the worker ended, in \
     logs/machine.log on its machine. Signal 6 or 9 may mean that its state has outgrown the memory: then add \
     machines or memory, and `weir rescale`. If only one machine keeps dropping out, drain it.";
@@ -112,7 +114,16 @@ pub(super) fn repeated_failures(overview: &Overview) -> Option<Finding> {
     let failures: Vec<_> = recent_recoveries(overview).filter(|recovery| recovery.is_failure).collect();
     let last = failures.last().filter(|_| failures.len() >= 3)?;
     let clause = format!("the job has failed {} times in a minute, most recently: {}", failures.len(), last.cause);
-    Finding::new(clause, advise(&last.cause, CHECK_RECOVERIES))
+    Finding::new(clause, advise(&last.cause, remedy(last)))
+}
+
+/// Where to look if `failure` keeps coming back.
+pub(super) fn remedy(failure: &RecoveryReport) -> &'static str {
+    match failure {
+        RecoveryReport { failed_release: Some(_), .. } => MEND_JOB,
+        RecoveryReport { is_outside: true, .. } => CHECK_SYSTEM,
+        _ => CHECK_RECOVERIES,
+    }
 }
 
 /// A worker that runs out of memory ends without a word, so its loss is all that the coordinator can report.

@@ -6,7 +6,7 @@
 use weir_catalog::job::Epoch;
 use weir_engine::report::JobReport;
 
-use super::causes::{CHECK_RECOVERIES, INCIDENT_MS, names, since};
+use super::causes::{INCIDENT_MS, names, remedy, since};
 use super::{Check, Finding, Overview, list};
 
 pub(super) const REQUIRED: &[Check] =
@@ -26,9 +26,7 @@ fn code_has_held(overview: &Overview) -> Option<Finding> {
     let gap_ms = failures.next().map(|before| last.began_at_ms - before.began_at_ms);
     let probation_ms = PROBATION_MS.max(2 * gap_ms.filter(|gap_ms| *gap_ms <= LONGEST_GAP_OF_CODE_MS).unwrap_or(0));
     (overview.at_ms - last.began_at_ms < probation_ms).then_some(())?;
-    let advice = "It went back to its last checkpoint, and nothing is counted twice. But it cannot get past the cause \
-                  while that remains. If it is the job's code, mend that and run `weir upgrade`.";
-    Finding::new(format!("the job failed {} ago, and may again: {}", since(overview, last), last.cause), advice)
+    Finding::new(format!("the job failed {} ago, and may again: {}", since(overview, last), last.cause), remedy(last))
 }
 
 /// After three incidents, the job must outlast twice the longer time between them.
@@ -40,7 +38,7 @@ fn failures_have_ceased(overview: &Overview) -> Option<Finding> {
     let gap_ms = (last.began_at_ms - middle.began_at_ms).max(middle.began_at_ms - first.began_at_ms);
     (gap_ms <= LONGEST_GAP_OF_MACHINES_MS && overview.at_ms - last.began_at_ms < 2 * gap_ms).then_some(())?;
     let clause = format!("the job has failed 3 times in {}, most recently: {}", since(overview, first), last.cause);
-    Finding::new(clause, CHECK_RECOVERIES)
+    Finding::new(clause, remedy(last))
 }
 
 fn all_workers_run(overview: &Overview) -> Option<Finding> {

@@ -80,6 +80,7 @@ fn fail(overview: &mut Overview, seconds_ago: i64) {
         cause,
         is_failure: true,
         failed_release: None,
+        is_outside: false,
         is_planned: false,
         took: None,
     });
@@ -259,6 +260,27 @@ fn a_job_whose_code_has_failed_is_not_well_until_it_has_outlasted_that_or_is_upg
         job(overview).release = ReleaseId(1);
     };
     assert_eq!(level_after(upgraded), Level::Well);
+}
+
+#[test]
+fn no_machine_is_to_be_drained_for_a_failure_of_the_code_or_of_an_outside_system() {
+    let advises_draining = |fail: fn(&mut Overview, i64), seconds_ago: [i64; 3]| {
+        let mut overview = sound();
+        seconds_ago.into_iter().for_each(|ago| fail(&mut overview, ago));
+        let diagnosis = Diagnosis::of(&overview);
+        assert_eq!(diagnosis.level, Level::Warning);
+        format!("{diagnosis:?}").contains("drain")
+    };
+    for seconds_ago in [[50, 30, 10], [840, 540, 240]] {
+        let failures = [fail, fail_in_its_code, fail_in_its_sink];
+        assert_eq!(failures.map(|fail| advises_draining(fail, seconds_ago)), [true, false, false]);
+    }
+}
+
+fn fail_in_its_sink(overview: &mut Overview, seconds_ago: i64) {
+    fail(overview, seconds_ago);
+    let last = overview.recoveries.back_mut().unwrap();
+    (last.cause, last.is_outside) = ("cannot commit to the sink".into(), true);
 }
 
 #[test]

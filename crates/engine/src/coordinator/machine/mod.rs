@@ -153,7 +153,7 @@ impl Coordinator {
         } else {
             // Its predecessor died or was cut off, and so could not note that itself.
             coordinator.restart(now, "a new coordinator has taken over".to_owned(), Duration::ZERO);
-            coordinator.note_failure(None);
+            coordinator.note_failure(Fault::Cluster);
         }
         coordinator.handle(now, Event::Planned(assignment));
         coordinator

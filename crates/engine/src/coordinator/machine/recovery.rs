@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use weir_catalog::job::ReleaseId;
 use weir_runtime::Moment;
 
 use super::{Coordinator, Effect, Fault, KEPT_RECOVERIES, Phase, Setback, push_bounded, tell_all};
@@ -29,13 +28,14 @@ impl Coordinator {
         let pause = (first * (1 << (self.failures - 1).min(10))).min(LONGEST_PAUSE);
         self.report.problem = Some(setback.cause.clone());
         self.restart(now, setback.cause, pause);
-        self.note_failure((setback.fault == Fault::Job).then_some(self.settings.program.release));
+        self.note_failure(setback.fault);
     }
 
     /// Puts the latest restart down to a failure.
-    pub(super) fn note_failure(&mut self, failed_release: Option<ReleaseId>) {
+    pub(super) fn note_failure(&mut self, fault: Fault) {
         let recovery = self.report.recoveries.back_mut().expect("a restart is noted");
-        (recovery.is_failure, recovery.failed_release) = (true, failed_release);
+        (recovery.is_failure, recovery.is_outside) = (true, fault == Fault::OutsideSystem);
+        recovery.failed_release = (fault == Fault::Job).then_some(self.settings.program.release);
     }
 
     pub(super) fn restart(&mut self, now: Moment, cause: String, pause: Duration) {
@@ -46,6 +46,7 @@ impl Coordinator {
             cause,
             is_failure: false,
             failed_release: None,
+            is_outside: false,
             is_planned: false,
             took: None,
         };

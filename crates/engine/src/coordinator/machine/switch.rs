@@ -101,6 +101,7 @@ impl Coordinator {
             cause,
             is_failure: false,
             failed_release: None,
+            is_outside: false,
             is_planned: true,
             took: None,
         };
