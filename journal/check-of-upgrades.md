@@ -26,6 +26,10 @@ With only this commit's change applied to the old one, seed 322 takes the same c
 If unread records had expired meanwhile, the job skipped them, with a line in its log. Now the upgrade is refused until it has
 `--drop 'expired records of NAME'`. The coordinator checks again, since nothing holds Apache Kafka. That second check has no test of its own.
 
+A topic that came back with another id was read from its beginning without a question, so a mirror of the old one would have been counted twice. That now needs
+`--drop 'former input of NAME'`. It is a name of its own, since giving up records and vouching that none comes twice are different things to agree to. The coordinator checks this again too,
+and both checks have a test. An import of a savepoint had the same hole, for a source that was dropped before the savepoint and that the new cluster's job has. It now needs `--new-input`.
+
 ## One bad first record
 
 Before the job had a watermark, a partition's first record was always believed. One from next year made every later record `Late`, for good. One from
@@ -52,10 +56,18 @@ into, the job had read exactly one record, and the story demanded that the water
 if the job reads only one partition, and demands the same watermark. Its model also demands that one record alone moves nothing, and a stuck clock may now send one event before the
 watermark exists, which the story used to avoid.
 
+In those minutes, at `7a1fe16`, seed 0 of the story with a bucket also "waited in vain for the last windows to close", and nobody looked into it until later. Replayed on that commit, it fails at the same
+simulated moment each time. The job read one partition, and no event had been sent before the last, so that was the job's only record. With the last event sent twice and nothing else changed, the seed passes.
+So it was the story's old demand, and had nothing to do with the bucket.
+
 ## Tables that PostgreSQL will not make
 
 An upgrade that added a table whose name was taken in the schema, or with a column called `xmin`, was accepted. The job then could not start until somebody went back.
 The check now makes the tables in a transaction that it rolls back, sent as one message, so a checker that freezes holds no lock.
+
+## Advice after a failure
+
+After three failures the status advised draining a machine, whatever had failed. A recovery now records whether a source or a sink caused it, as it did for the job's code, and the advice follows that.
 
 ## What held
 
@@ -78,5 +90,4 @@ Billing now vouches for those three states.
 
 ## Not checked
 
-Upgrades beside a real Apache Kafka, machines killed during the steps above, and real clocks that are wrong. By reading: a dropped topic of Apache Kafka that
-comes back with another id is read from its beginning without a question. And after a job has failed because of its own code or its sink, the status still advises draining a machine.
+Upgrades beside a real Apache Kafka, machines killed during the steps above, and real clocks that are wrong.

@@ -10,7 +10,7 @@ use weir_catalog::job::{Epoch, Generation};
 use weir_runtime::Format;
 
 use crate::Sink;
-use crate::layout::{Layout, expired_part, sink_part};
+use crate::layout::{Layout, expired_part, former_part, sink_part};
 use crate::report::Counts;
 use crate::time::Position;
 
@@ -134,6 +134,17 @@ impl Manifest {
     /// How far the source `name` had been read when an upgrade dropped it, if it still has that `identity`.
     pub fn former_offsets(&self, name: &str, identity: &Option<String>) -> Option<&BTreeMap<u32, i64>> {
         self.former_sources.get(name).filter(|former| former.identity == *identity).map(|former| &former.offsets)
+    }
+
+    /// Refuses to bring back the dropped source `name` with another `identity`, which may hold the same records again.
+    pub fn check_former_source(&self, name: &str, identity: &Option<String>) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.former_sources.get(name).is_none_or(|former| former.identity == *identity),
+            "the source `{name}` is not the one that the job read before it was dropped, so the job would read it from \
+             its beginning. If it holds no record that the job has counted, use `weir upgrade --drop '{}'`",
+            former_part(name)
+        );
+        Ok(())
     }
 
     /// Refuses an input of another `identity` than the offsets of the source `name` point into.

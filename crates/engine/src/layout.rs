@@ -96,6 +96,11 @@ pub(crate) fn expired_part(name: &str) -> String {
     format!("expired records of {name}")
 }
 
+/// What an upgrade calls the input that the source `name` had, when another has taken its place.
+pub(crate) fn former_part(name: &str) -> String {
+    format!("former input of {name}")
+}
+
 impl StateLayout {
     pub fn of<K: Key, V: DeserializeOwned>(kind: &str) -> StateLayout {
         let (key, value) = (Shape::of::<K>(), Shape::of::<V>());

@@ -24,8 +24,8 @@ pub struct Program {
     pub path: String,
     /// The SHA-256 of the file, in hexadecimal.
     pub digest: String,
-    /// The states, sources, sinks and tables of the checkpoint that it may do without, and the expired records of
-    /// sources that come back.
+    /// The states, sources, sinks and tables of the checkpoint that it may do without, and the expired records or
+    /// the former input of sources that come back.
     pub drops: BTreeSet<String>,
 }
 

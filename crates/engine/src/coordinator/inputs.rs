@@ -12,7 +12,7 @@ use weir_runtime::Host;
 use super::machine::Event;
 use crate::Partitions;
 use crate::checkpoint::{Manifest, Offsets, check_none_expired};
-use crate::layout::expired_part;
+use crate::layout::{expired_part, former_part};
 use crate::pipeline::held_topics;
 
 /// How often the sources are asked for new partitions.
@@ -31,7 +31,7 @@ impl Inputs {
     }
 
     /// Adds to `checkpoint` the sources and partitions that it lacks. Refuses an input that is not the one it has read,
-    /// and one that comes back with a gap, unless that is among the upgrade's `drops`.
+    /// and one that comes back as another or with a gap, unless that is among the upgrade's `drops`.
     pub async fn resume(
         &self,
         checkpoint: &mut Manifest,
@@ -46,6 +46,11 @@ impl Inputs {
                     offsets.entry(partition).or_insert(beginning);
                 }
             } else {
+                if let Err(other) = checkpoint.check_former_source(name, &identity)
+                    && !drops().await.contains(&former_part(name))
+                {
+                    return Err(other);
+                }
                 self.added.borrow_mut().remove(name);
                 let mut offsets = source.start().await.with_context(failure)?;
                 if let Some(read) = checkpoint.former_offsets(name, &identity) {

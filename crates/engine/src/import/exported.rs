@@ -20,15 +20,19 @@ impl Import {
         // Only an identity can show that a source which comes back here is the one that was dropped there.
         let known = origin.former_sources.clone().into_iter().filter(|(_, former)| former.identity.is_some());
         self.start.borrow_mut().former_sources = known.collect();
-        for (name, offsets) in &origin.offsets {
-            let identity = self.dataflow.outline.sources[name].identity().await;
-            let identity = identity.with_context(|| format!("cannot open the source `{name}`"))?;
+        let was_read = |name: &String| origin.offsets.contains_key(name) || origin.former_sources.contains_key(name);
+        for (name, source) in self.dataflow.outline.sources.iter().filter(|(name, _)| was_read(name)) {
+            let identity = source.identity().await.with_context(|| format!("cannot open the source `{name}`"))?;
+            let mut start = self.start.borrow_mut();
+            if start.former_offsets(name, &identity).is_some() {
+                continue;
+            }
             if let Some(identity) = identity.filter(|identity| origin.identities.get(name) == Some(identity)) {
-                let mut start = self.start.borrow_mut();
-                start.offsets.insert(name.clone(), offsets.clone());
+                start.offsets.insert(name.clone(), origin.offsets[name].clone());
                 start.leader_epochs.insert(name.clone(), origin.leader_epochs.get(name).cloned().unwrap_or_default());
                 start.identities.insert(name.clone(), identity);
             } else {
+                start.former_sources.remove(name);
                 ensure!(
                     is_new_input,
                     "the source `{name}` is not the one that the savepoint has read, so the job would read it from its \

@@ -22,7 +22,7 @@ use crate::checkpoint::{Manifest, check_none_expired};
 pub use crate::dataflow::Entry;
 use crate::dataflow::{Context, Dataflow};
 pub use crate::layout::Changes;
-use crate::layout::{Layout, expired_part};
+use crate::layout::{Layout, expired_part, former_part};
 use crate::pipeline::held_topics;
 use crate::protocol::WorkerIndex;
 use crate::{Environment, Job};
@@ -59,6 +59,9 @@ pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<St
     for (name, source) in outline.sources.iter().filter(|(name, _)| !manifest.offsets.contains_key(*name)) {
         let unfit = || format!("Nothing was changed, since this program could not read the source `{name}`");
         let identity = source.identity().await.with_context(unfit)?;
+        if !drops.contains(&former_part(name)) {
+            manifest.check_former_source(name, &identity).with_context(unfit)?;
+        }
         if let Some(read) = manifest.former_offsets(name, &identity).filter(|_| !drops.contains(&expired_part(name))) {
             check_none_expired(name, read, &source.start().await.with_context(unfit)?).with_context(unfit)?;
         }

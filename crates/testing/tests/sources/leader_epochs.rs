@@ -23,7 +23,7 @@ type Resumed = Rc<RefCell<Vec<(u32, i32)>>>;
 /// Has no records.
 struct Quiet(Resumed, RefCell<BTreeMap<u32, i32>>);
 
-struct QuietReader(BTreeMap<u32, i64>);
+pub struct QuietReader(pub BTreeMap<u32, i64>);
 
 fn reading(name: &'static str, resumed: &Resumed) -> impl Fn(&Pipeline) + use<> {
     let resumed = resumed.clone();

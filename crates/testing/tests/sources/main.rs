@@ -6,6 +6,7 @@ mod leader_epochs;
 #[path = "../number/mod.rs"]
 mod number;
 mod planted;
+mod replaced;
 mod security;
 
 use weir::log::Record;

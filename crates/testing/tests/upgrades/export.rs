@@ -138,3 +138,32 @@ fn a_source_that_was_dropped_before_the_export_is_not_read_twice_when_it_comes_b
         assert_eq!(cluster.rows("counts").await.len() as u64, NUMBERS, "only the second round is new");
     });
 }
+
+#[test]
+fn an_import_refuses_another_input_under_the_name_of_a_dropped_source() {
+    fn job(orders: Option<&'static str>) -> impl Fn(&Pipeline) {
+        move |pipeline| {
+            let environment = pipeline.environment();
+            let source = |name: &str, identity| {
+                let client = Client::new(&environment.host, environment.kafka.clone());
+                let topic: Numbers = Topic::built_in(client.signing_for(environment.meta.realm()), name, 4, number);
+                pipeline.source(name, Outside(topic, identity))
+            };
+            let orders = orders.map(|identity| source("orders", identity));
+            let all = orders.into_iter().fold(source("numbers", "same"), |numbers, orders| numbers.merge(orders));
+            all.map(|number| Counted(number, 0, [0; 2])).write_to(Ledger::new(pipeline).table());
+        }
+    }
+    run(job(Some("old")), async |cluster| {
+        cluster.commit().await;
+        cluster.upgrade(job(None), &["orders"]).await.unwrap();
+        settle(cluster).await;
+        let (origin, _) = export(cluster).await.unwrap();
+        for (identity, is_new_input, is_taken) in [("old", false, true), ("other", false, false), ("other", true, true)]
+        {
+            let fill = async |import: &Import| import.carry_on_from(&origin, is_new_input).await;
+            let built = build_share(&cluster.tool(), &Job::new(job(Some(identity))), (0, 1), |_| (), fill).await;
+            assert_eq!(built.is_ok(), is_taken, "{identity} {is_new_input}");
+        }
+    });
+}
