@@ -82,6 +82,22 @@ fn the_job_is_upgraded_under_load_and_refuses_to_lose_state() {
 }
 
 #[test]
+fn a_first_program_that_is_deleted_or_overwritten_is_reported() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = next_program(folder.path());
+    let settings = Settings { job: Some(program.clone()), ..Settings::default() };
+    let cluster = cluster(Layout { settings, ..Layout::default() });
+    let says = |words: &str| cluster.status().problems.iter().any(|problem| problem.contains(words));
+
+    fs::remove_file(&program).unwrap();
+    wait_until(|| says("the job's program cannot be read"));
+    fs::write(&program, "#!/bin/sh\n").unwrap();
+    wait_until(|| says("the job's program has changed"));
+    next_program(folder.path());
+    wait_until(|| cluster.status().problems.is_empty());
+}
+
+#[test]
 fn a_savepoint_can_be_looked_into_and_starts_another_cluster() {
     let old = cluster(Layout::default());
     let dir = old.dir();

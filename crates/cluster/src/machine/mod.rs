@@ -31,7 +31,7 @@ pub use gauge::Reading;
 use ownership::Owner;
 use programs::Programs;
 pub use programs::digest_of;
-pub use site::{DISK_PATH, FILE_PATH, PROCESSES_PATH, Site, USAGE_PATH};
+pub use site::{DISK_PATH, FILE_PATH, PROCESSES_PATH, PROGRAM_PATH, Site, USAGE_PATH};
 use supervisor::{Code, Program};
 
 use crate::config::{remember_founding, remember_plan, remembered_plan};
@@ -88,6 +88,7 @@ pub fn run(
             outcome = console(site.clone(), listener) => outcome.map(|()| None),
             ending = converge::supervise(&site, &folder, &launcher, plan) => Ok(Some(ending)),
             never = site.programs.follow(&site.voters) => match never {},
+            never = site.keep_checking_program() => match never {},
             () = trim_logs(&folder, &site) => Ok(None),
         }
     });

@@ -2,8 +2,11 @@
 //!
 //! An upgrade names a program by its digest. Each machine keeps a copy of its own in `programs/DIGEST/`, so whatever
 //! later happens to the original changes nothing. A machine that has neither runs no part of the job, and says so.
+//!
+//! The program that the job began with is run where it lies, so that a new build takes over when the cluster is next
+//! started. The machine reports it if that file goes or changes in between.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -29,6 +32,8 @@ pub(crate) struct Programs {
     folder: PathBuf,
     /// The one that the job began with. It is run where it lies.
     pub(super) first: RefCell<PathBuf>,
+    /// The digest that it had when this machine first ran it.
+    first_digest: OnceCell<String>,
     /// As last heard. Until then it is release 0, which the catalog fences if it is out of date.
     release: watch::Sender<Release>,
     expected: Notify,
@@ -41,8 +46,8 @@ type Stamp = (u64, u64, i64, i64, u64);
 
 impl Programs {
     pub fn new(dir: &Path, first: PathBuf) -> Programs {
-        let (release, expected, hashed) = Default::default();
-        Programs { folder: dir.join("programs"), first: first.into(), release, expected, hashed }
+        let (first_digest, release, expected, hashed) = Default::default();
+        Programs { folder: dir.join("programs"), first: first.into(), first_digest, release, expected, hashed }
     }
 
     /// Follows the catalog, and removes the copies that it no longer names.
@@ -105,6 +110,35 @@ impl Programs {
             }
         };
         Ok((path, ProgramId { release: release.id, digest: Some(digest) }))
+    }
+
+    /// Like [`Programs::find`], for one of the job's own processes.
+    pub async fn find_to_run(&self, release: &Release) -> Result<(PathBuf, ProgramId)> {
+        let (path, id) = self.find(release).await?;
+        if let (None, Some(digest)) = (&release.program, &id.digest) {
+            self.first_digest.get_or_init(|| digest.clone());
+        }
+        Ok((path, id))
+    }
+
+    /// Why the job's next restart would not run the program that it began with, unless an upgrade has replaced that.
+    pub async fn problem_of_first(&self) -> Option<String> {
+        self.release().program.is_none().then_some(())?;
+        let path = self.first.borrow().clone();
+        let Ok(digest) = self.digest_of(&path).await else {
+            return Some(format!(
+                "the job's program cannot be read at {}, so the job cannot restart there: put it back, or run \
+                 `weir upgrade`.",
+                path.display()
+            ));
+        };
+        (*self.first_digest.get()? != digest).then(|| {
+            format!(
+                "the job's program has changed at {}, and would take over at the job's next restart: put the old one \
+                 back, or run `weir upgrade` with the new one.",
+                path.display()
+            )
+        })
     }
 
     /// This machine's copy of `program`, which is made if there is no sound one.

@@ -1,8 +1,10 @@
 //! What a running machine offers to its console.
 
 use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use weir_catalog::ledger::{Head, SurveyWaiting, Waiting};
@@ -25,7 +27,10 @@ pub const USAGE_PATH: &str = "/usage.json";
 pub const DISK_PATH: &str = "/disk.json";
 /// Where it tells what its `cluster.toml` says in vain.
 pub const FILE_PATH: &str = "/file.json";
+/// Where it tells what is amiss with the file of the job's program.
+pub const PROGRAM_PATH: &str = "/program.json";
 const MOST_QUESTIONS: usize = 2;
+const PROGRAM_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The machine that this process supervises. It lives on the supervisor's thread, and works only when asked.
 pub struct Site {
@@ -38,6 +43,7 @@ pub struct Site {
     /// The way to other machines.
     pub peers: Peers,
     pub(crate) programs: Rc<Programs>,
+    program_problem: RefCell<Option<String>>,
     /// Bounds the processes that answer questions about the job's state.
     pub(crate) asking: Semaphore,
     pub(super) config_path: PathBuf,
@@ -69,6 +75,7 @@ impl Site {
             voters: Voters::new(host, config.id, &config.addresses(Role::Meta)),
             peers: Peers::new(host, config.id.realm()),
             programs: Rc::new(Programs::new(dir, launcher.first_program(&config))),
+            program_problem: RefCell::default(),
             asking: Semaphore::new(MOST_QUESTIONS),
             config_path,
             plan: RefCell::new(plan.clone()),
@@ -100,6 +107,22 @@ impl Site {
     /// What its `cluster.toml` says in vain just now, in words.
     pub fn stale_parts(&self) -> Vec<String> {
         Config::stale_parts(&self.config_path, &self.plan.borrow())
+    }
+
+    /// What was amiss with the file of the job's program a moment ago, in words.
+    pub fn program_problem(&self) -> Option<String> {
+        self.program_problem.borrow().clone()
+    }
+
+    /// Hashing a program can take longer than a status waits. The billing job is `weir` itself, and follows it.
+    pub(super) async fn keep_checking_program(&self) -> Infallible {
+        loop {
+            self.host.sleep(PROGRAM_CHECK_INTERVAL).await;
+            let runs_job = self.machine().nodes().any(|node| matches!(node.role, Role::Coordinator | Role::Worker));
+            let is_needed = runs_job && self.config().settings.job.is_some();
+            let problem = if is_needed { self.programs.problem_of_first().await } else { None };
+            self.program_problem.replace(problem);
+        }
     }
 
     /// This machine's part of it.

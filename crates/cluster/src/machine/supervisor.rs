@@ -48,7 +48,7 @@ impl Program {
             Code::Job(programs, launch) => loop {
                 let release = programs.release();
                 let run = async || {
-                    let ((path, program), mut launch) = (programs.find(&release).await?, Launch::clone(launch));
+                    let ((path, program), mut launch) = (programs.find_to_run(&release).await?, Launch::clone(launch));
                     launch.program = program;
                     self.run_once(folder, &path, (Launch::VARIABLE, &launch.to_variable())).await
                 };

@@ -1,18 +1,27 @@
-//! The machines whose `cluster.toml` is old, or has been edited.
+//! The machines whose `cluster.toml` is old or has been edited, or whose file of the job's program has changed.
 
 use std::collections::BTreeMap;
 
 /// One problem for each thing that files say in vain. `files` has what each machine says of its own.
-pub(super) fn stale_files(files: &BTreeMap<String, Vec<String>>) -> Vec<String> {
-    let mut machines_by_file = BTreeMap::<_, Vec<_>>::new();
-    for (name, parts) in files.iter().filter(|(_, parts)| !parts.is_empty()) {
-        machines_by_file.entry(parts.join("; it ")).or_default().push(name.as_str());
-    }
-    let describe = |(parts, names): (String, Vec<&str>)| {
+pub(super) fn stale_files(files: &BTreeMap<String, Vec<String>>) -> impl Iterator<Item = String> {
+    let stale = files.iter().filter(|(_, parts)| !parts.is_empty()).map(|(name, parts)| (name, parts.join("; it ")));
+    with_machines(stale).map(|(parts, names)| {
         format!(
-            "The cluster.toml of {} {parts}. That changes nothing: take it out of the file, and see docs/settings.md.",
-            names.join(", ")
+            "The cluster.toml of {names} {parts}. That changes nothing: take it out of the file, and see \
+             docs/settings.md."
         )
-    };
-    machines_by_file.into_iter().map(describe).collect()
+    })
+}
+
+/// One problem for each thing that machines say is amiss with the job's program.
+pub(super) fn unsound_programs(programs: &BTreeMap<String, Option<String>>) -> impl Iterator<Item = String> {
+    let unsound = programs.iter().filter_map(|(name, problem)| Some((name, problem.clone()?)));
+    with_machines(unsound).map(|(problem, names)| format!("On {names}, {problem}"))
+}
+
+/// Each of the machines' `sayings` once, with the names of all that say it.
+fn with_machines<'a>(sayings: impl Iterator<Item = (&'a String, String)>) -> impl Iterator<Item = (String, String)> {
+    let mut machines = BTreeMap::<_, Vec<_>>::new();
+    sayings.for_each(|(name, saying)| machines.entry(saying).or_default().push(name.as_str()));
+    machines.into_iter().map(|(saying, names)| (saying, names.join(", ")))
 }

@@ -20,9 +20,9 @@ use weir_meta::{VoterStatus, Voters};
 use weir_runtime::{Address, Host};
 
 use self::catalog::read_catalog;
-use self::files::stale_files;
+use self::files::{stale_files, unsound_programs};
 use self::problems::{explain_no_quorum, explain_waiting};
-use crate::machine::{DISK_PATH, DiskReading, FILE_PATH, PROCESSES_PATH};
+use crate::machine::{DISK_PATH, DiskReading, FILE_PATH, PROCESSES_PATH, PROGRAM_PATH};
 use crate::{Config, Diagnosis, Machine, Overview, Peers, Process, Role};
 
 /// How long a process may take to say how it is.
@@ -135,8 +135,11 @@ impl Status {
         .await;
         let is_awake = |list: &Vec<Process>| list.first().is_some_and(|process| !process.paused);
         let awake = Vec::from_iter(config.machines.iter().zip(&lists).filter(|(_, it)| is_awake(it)).map(|it| it.0));
-        let (files, disks) =
-            tokio::join!(ask_each(host, &peers, &awake, FILE_PATH), ask_each(host, &peers, &awake, DISK_PATH));
+        let (files, disks, programs) = tokio::join!(
+            ask_each(host, &peers, &awake, FILE_PATH),
+            ask_each(host, &peers, &awake, DISK_PATH),
+            ask_each(host, &peers, &awake, PROGRAM_PATH)
+        );
         let job = job.and_then(|(machine, report)| Some((config.machine(&machine.name).ok()?, report)));
         let job = if job.is_none() && has_new_coordinator(config, &asked) {
             ask_coordinators(host, config).await
@@ -179,6 +182,7 @@ impl Status {
             }
             status.examine_stores(&catalog.stores);
         }
+        status.problems.extend(unsound_programs(&programs));
         status.problems.extend(stale_files(&files));
         if status.awaits_import {
             status.problems.extend(catalog.as_ref().map(|catalog| explain_waiting(&catalog.import)));

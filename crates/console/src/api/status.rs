@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use weir_cluster::machine::{FILE_PATH, PROCESSES_PATH, Reading, USAGE_PATH};
+use weir_cluster::machine::{FILE_PATH, PROCESSES_PATH, PROGRAM_PATH, Reading, USAGE_PATH};
 use weir_cluster::{Process, Status};
 
 use crate::recent::Recent;
@@ -16,7 +16,12 @@ use crate::{Bridge, Failure, Reply, Routes};
 const FRESH_FOR: Duration = Duration::from_millis(250);
 
 pub(super) fn routes(routes: Routes) -> Routes {
-    routes.read("/status.json", status).read(PROCESSES_PATH, processes).read(USAGE_PATH, usage).read(FILE_PATH, file)
+    routes
+        .read("/status.json", status)
+        .read(PROCESSES_PATH, processes)
+        .read(USAGE_PATH, usage)
+        .read(FILE_PATH, file)
+        .read(PROGRAM_PATH, program)
 }
 
 async fn status(State(bridge): State<Bridge>) -> Result<Response, Failure> {
@@ -35,4 +40,8 @@ async fn usage(State(bridge): State<Bridge>) -> Reply<Reading> {
 
 async fn file(State(bridge): State<Bridge>) -> Reply<Vec<String>> {
     bridge.ask(async |site| site.stale_parts()).await.map(Json)
+}
+
+async fn program(State(bridge): State<Bridge>) -> Reply<Option<String>> {
+    bridge.ask(async |site| site.program_problem()).await.map(Json)
 }
