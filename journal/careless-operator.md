@@ -13,10 +13,15 @@ Apache Kafka, PostgreSQL 15 or an S3 server.
 | The bucket's folder emptied under a running job | "All is well" until the next recovery, which could not restore | A sweep reports objects that the sweep before it saw, and that have gone though they are needed |
 | PostgreSQL's schema of views dropped | The job went on, and nothing ever made the views again | They are made again at the job's next restart. The status still does not notice |
 | Three of five machines given old disks | The documents said that the cluster stops, and to put the newest disks back. It went on with the other two voters' catalog, and took writes. Putting the newest disks back then took those writes away, and the job stopped | The documents say to keep the copies of both, which mended both runs in which we tried it after such a loss |
+| `weir set awaits_import false` while an import ran | The job started with no state, and the import said so only at its end | An import tells the catalog when it begins. The command that changes the settings refuses while such a session lives, or parts are staged. After an import is killed, that is 60 s more |
+| The program that the job began with deleted, or overwritten | The status was well until the next restart, which then waited for the file, or was an upgrade that nobody had asked for | Each machine looks at the file every 2 s, and the status reports one that has gone or changed |
 | Machines started before `weir format` | The format was then refused, with no way out named | The refusal names it |
 
 A voter that finds its journal gone could simply end, and catch up like any with an empty disk. But when all are deleted at once, the open
 files are the only copies left. Comparing the voters' addresses in place of their names would have needed no new setting, but a voter's address may change.
+
+The first program could have been named by its digest and copied, as an upgrade's is. But the tutorial deploys a new build with `weir down`, `cargo build` and
+`weir up`, which is just such an overwriting. A machine cannot tell that from an accident, so it only reports the change. It compares digests and not times, so putting the old file back ends the report.
 
 ## What held
 
@@ -31,12 +36,11 @@ files are the only copies left. Comparing the voters' addresses in place of thei
 
 ## What is left
 
-- The program that a job *began* with is run where it lies. If it is deleted, the status is well until the job next restarts, and the job then waits for the file.
-  If it is overwritten, that restart is an upgrade that nobody asked for, checked only for the shape of its state.
+- The program that a job *began* with is run where it lies. The status reports it, but a deleted one still stops the job at its next restart, and one that is overwritten still
+  takes over then, checked only for the shape of its state. A machine that was down when the file changed does not report it.
 - A founding machine whose file names it as the only voter founds the cluster alone, and the others follow it. The status says at once that the files disagree.
 - In one of five runs with three old disks, a producer was later told that its sequence was out of order, so the catalog had lost
   batches that it had acknowledged. We take that for the [last two seconds](old-disks.md), since the two voters that were spared may have been the lazy ones, but did not prove it.
-- `weir set awaits_import false` starts the job with no state even while an import runs. The import says so only at its end.
 - Two machines of one name take the session from each other for ever. The status reports the failures, but not their cause.
 - A machine whose whole folder is deleted while it runs is reported as having a full disk.
 - `weir set --dir` on a copy of a running cluster's folder changes the original, which has the same id and ports.

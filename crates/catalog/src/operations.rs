@@ -138,6 +138,7 @@ commands! {
     job::ClaimJob,
     job::BeginGeneration,
     job::CompleteCheckpoint,
+    job::BeginImport,
     job::ImportCheckpoint,
     job::StagePart,
     job::DiscardParts,

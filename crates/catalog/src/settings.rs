@@ -26,6 +26,8 @@ pub struct Settings {
     pub interval: Duration,
     /// The path of the program that the job began with, unless that is the billing job.
     pub first_program: Option<String>,
+    /// Whether the job waits for an import, rather than starting with no state.
+    pub awaits_import: bool,
     /// What the job's processes read when they start, in the engine's own form. It names the outside systems.
     ///
     /// A change is a new [release](crate::job::Release), so no generation ever mixes two.
@@ -74,20 +76,33 @@ pub struct ChangeSettings {
     pub fits: Option<Generation>,
 }
 
-/// What the new settings were made from, or checked against, has changed since. The sender starts over.
+/// Why the settings were not changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("the cluster changed while the new settings were being checked. Nothing was changed. Try again")]
-pub struct Overtaken;
+pub enum Refusal {
+    /// What the new settings were made from, or checked against, has changed since. The sender starts over.
+    #[error("the cluster changed while the new settings were being checked. Nothing was changed. Try again")]
+    Overtaken,
+    /// They would start the job without the state that is being imported.
+    #[error(
+        "an import is under way, and the job would start without its state. Nothing was changed. Let it finish, and the \
+         job starts by itself. To do without it, stop every `weir import`, run `weir import --discard-parts`, and try \
+         again in a minute"
+    )]
+    Importing,
+}
 
 impl Command for ChangeSettings {
-    type Reply = Result<(), Overtaken>;
+    type Reply = Result<(), Refusal>;
 
     fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
         let ChangeSettings { from, to, fits } = self;
-        let changes_job = from.job != to.job;
+        let (changes_job, ends_waiting) = (from.job != to.job, from.awaits_import && !to.awaits_import);
         if catalog.plan.settings != Some(from) || changes_job && !catalog.job.was_completed_by(fits) {
             reached("settings-were-checked-too-early");
-            return Err(Overtaken);
+            return Err(Refusal::Overtaken);
+        }
+        if ends_waiting && catalog.job.is_being_imported(&catalog.sessions) {
+            return Err(Refusal::Importing);
         }
         catalog.plan.settings = Some(to);
         if changes_job {

@@ -79,6 +79,20 @@ fn parts_outlive_their_tools_and_a_restart_and_the_last_starts_the_job() {
 }
 
 #[test]
+fn the_job_cannot_be_started_without_its_state_while_parts_are_staged() {
+    let cluster = waiting_cluster();
+    let dir = cluster.dir();
+    succeed(dir, &format!("import --dir . --history {HISTORY} --history-meters meters --part 0/2"));
+    fail(dir, "set --dir . awaits_import false", "`weir import --discard-parts`");
+    succeed(dir, "set --dir . worker_memory_mib 512");
+    assert!(cluster.status().awaits_import);
+
+    succeed(dir, "import --dir . --discard-parts");
+    succeed(dir, "set --dir . awaits_import false");
+    assert!(!cluster.status().awaits_import);
+}
+
+#[test]
 fn parts_of_different_imports_are_never_mixed() {
     let cluster = waiting_cluster();
     let (older, newer) = history_files(&cluster);

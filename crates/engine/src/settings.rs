@@ -79,6 +79,7 @@ impl Settings {
         settings::Settings {
             job: serde_json::to_string(&(self, connections)).expect("settings can always be written as JSON"),
             interval: self.interval,
+            awaits_import: self.awaits_import,
             ledger: Retention { duration: self.kept_changes, ..Retention::default() },
             ..settings::Settings::default()
         }

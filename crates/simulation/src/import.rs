@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use weir_billing::history::{PastInterval, import_meters};
 use weir_catalog::job::{DiscardParts, ImportPart, ImportPlan, ImportProgress, ImportState};
 use weir_catalog::sessions::Role;
-use weir_engine::import::{Import, build_share, check_admitted, join_parts, publish, shares_of, stage};
+use weir_engine::import::{Import, announce, build_share, join_parts, publish, shares_of, stage};
 use weir_engine::{Environment, Job};
 use weir_oracle::History;
 use weir_runtime::faults::reached;
@@ -30,7 +30,7 @@ pub(crate) fn start(simulation: &Simulation, cluster: &Cluster, meters: &[i64]) 
         let (environment, meters, shares) = (cluster.environments(), meters.clone(), simulation.pick(&[1, 2, 5]));
         cluster.run(machine, Role::Tool, 0, None, async move |host, meta| {
             let environment = environment(&host, meta);
-            if check_admitted(&environment, None).await.is_err() {
+            if announce(&environment, None).await.is_err() {
                 return std::future::pending().await;
             }
             import(&environment, history, &meters, None, shares).await.inspect_err(|_| reached("import-is-refused"))

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use weir_catalog::job::JobRelease;
 use weir_catalog::log::Survey;
-use weir_catalog::settings::{ChangeSettings, Overtaken, ReadSettings, Settings};
+use weir_catalog::settings::Refusal::Overtaken;
+use weir_catalog::settings::{ChangeSettings, ReadSettings, Settings};
 use weir_engine::Connections;
 use weir_engine::connections::{Kafka, Postgres};
 use weir_meta::Meta;

@@ -11,7 +11,23 @@ use weir_runtime::faults::reached;
 
 use super::{Checkpoint, Epoch, Job, Refusal};
 use crate::extents::{self, ExtentId, Extents, Span};
+use crate::sessions::Sessions;
 use crate::{Catalog, Command, Context, Query};
+
+/// Says that the sender is building a part of this plan, or else an import in one piece, until its session ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BeginImport(pub Option<ImportPlan>);
+
+impl Command for BeginImport {
+    type Reply = Result<(), Refusal>;
+
+    fn apply(self, Catalog { job, sessions, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+        job.import_progress().admits(self.0)?;
+        job.importers.retain(|&importer| !sessions.has_ended(importer));
+        job.importers.insert(context.session);
+        Ok(())
+    }
+}
 
 /// Gives a job that has not begun the state to start from, as the checkpoint of epoch 0.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -204,6 +220,15 @@ impl Job {
         let Some(Staging { plan, parts }) = &self.staging else { return ImportProgress::Nothing };
         let manifests = parts.iter().map(|(index, (manifest, _))| (*index, *manifest)).collect();
         ImportProgress::Staged(StagedParts { plan: *plan, manifests })
+    }
+
+    /// Whether some of the job's first state is staged, or is being built.
+    pub(crate) fn is_being_imported(&self, sessions: &Sessions) -> bool {
+        match self.import_progress() {
+            ImportProgress::Nothing => self.importers.iter().any(|&importer| !sessions.has_ended(importer)),
+            ImportProgress::Staged(_) => true,
+            ImportProgress::Over => false,
+        }
     }
 
     /// Says how many there were.

@@ -19,7 +19,8 @@ use weir_runtime::faults::{planted, reached};
 
 pub use self::diary::{Diary, ReadDiary, Recovery, WriteDiary};
 pub use self::import::{
-    DiscardParts, ImportCheckpoint, ImportPart, ImportPlan, ImportProgress, ImportState, StagePart, StagedParts,
+    BeginImport, DiscardParts, ImportCheckpoint, ImportPart, ImportPlan, ImportProgress, ImportState, StagePart,
+    StagedParts,
 };
 pub use self::program::{JobRelease, Program, Release, ReleaseId, Upgrade};
 pub use self::savepoints::{CheckpointWanted, DeleteSavepoint, ListSavepoints, Savepoint, TakeSavepoint};
@@ -41,6 +42,8 @@ pub struct Job {
     extents: BTreeSet<ExtentId>,
     /// The parts of an import that wait for the rest.
     staging: Option<import::Staging>,
+    /// The sessions that have begun an import. Some may have ended.
+    importers: BTreeSet<SessionId>,
     /// The generation that completed the latest checkpoint. An import counts as generation 0.
     completed_by: Option<Generation>,
     release: Release,

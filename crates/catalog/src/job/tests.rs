@@ -4,6 +4,7 @@ use crate::extents::DropHold;
 use crate::fixture::Fixture;
 use crate::references::Miscounted;
 use crate::sessions::Role;
+use crate::settings::{self, ChangeSettings, Settings};
 
 const RELEASE: ClaimJob = ClaimJob(ReleaseId(0));
 
@@ -76,4 +77,20 @@ fn a_checkpoint_keeps_its_bytes_alive_until_the_next_does_without_them() {
     let unconfirmed = Span { length: manifest.length + 1, ..manifest };
     let refusal = Err(extents::Refusal::Unconfirmed(unconfirmed).into());
     assert_eq!(fixture.execute(coordinator, decision(2, 3, unconfirmed, &[kept])), refusal);
+}
+
+#[test]
+fn the_job_goes_on_waiting_until_the_session_of_every_import_has_ended() {
+    let mut fixture = Fixture::new(3, 3);
+    let [operator, first, second] = [0, 1, 2].map(|machine| fixture.register(machine, machine, Role::Tool, 0));
+    let waiting = Settings { awaits_import: true, ..Settings::default() };
+    fixture.catalog.plan.settings = Some(waiting.clone());
+    let stop_waiting = ChangeSettings { from: waiting, to: Settings::default(), fits: None };
+    assert_eq!([first, second].map(|importer| fixture.execute(importer, BeginImport(None))), [Ok(()), Ok(())]);
+    for importer in [second, first] {
+        fixture.change(Change::MarkDown(importer));
+        assert_eq!(fixture.execute(operator, stop_waiting.clone()), Err(settings::Refusal::Importing));
+        fixture.change(Change::End(importer));
+    }
+    assert_eq!(fixture.execute(operator, stop_waiting), Ok(()));
 }

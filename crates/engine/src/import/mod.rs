@@ -23,7 +23,7 @@ use weir_state::{ArchiveOptions, BulkWriter, Holds};
 use weir_store::AppenderOptions;
 
 pub(crate) use self::publishing::await_import;
-pub use self::publishing::{check_admitted, join_parts, publish, stage};
+pub use self::publishing::{announce, join_parts, publish, stage};
 use crate::checkpoint::Manifest;
 use crate::dataflow::{Cold, Context, Dataflow, Hot, SavedState, save};
 use crate::protocol::WorkerIndex;

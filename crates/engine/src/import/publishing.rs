@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use weir_catalog::job::{ImportCheckpoint, ImportPart, ImportProgress, ImportState, Refusal, StagePart, StagedParts};
+use weir_catalog::job::{
+    BeginImport, ImportCheckpoint, ImportPart, ImportProgress, ImportState, Refusal, StagePart, StagedParts,
+};
 use weir_runtime::faults;
 use weir_store::{AppenderOptions, Written};
 
@@ -14,9 +16,11 @@ use crate::checkpoint::Manifest;
 
 const JOINING_RETRY: Duration = Duration::from_secs(5);
 
-/// Fails if `part`, or else an import in one piece, would be refused, to save building it.
-pub async fn check_admitted(environment: &Environment, part: Option<ImportPart>) -> Result<(), Refusal> {
-    environment.meta.query(ImportState).await.admits(part.map(|part| part.plan))
+/// Keeps the job waiting for `part`, or else for an import in one piece, for as long as this session lives.
+///
+/// Fails if that would be refused, to save building it.
+pub async fn announce(environment: &Environment, part: Option<ImportPart>) -> Result<(), Refusal> {
+    environment.meta.execute(BeginImport(part.map(|part| part.plan))).await
 }
 
 /// Makes all of an import's `shares` the state that the job starts from.

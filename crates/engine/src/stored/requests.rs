@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use weir_catalog::job::{
     Generation, LatestCheckpoint, ListSavepoints, Program, Refusal, ReleaseId, Savepoint, TakeSavepoint, Upgrade,
 };
-use weir_catalog::settings::{ChangeSettings, Overtaken, ReadSettings, Settings};
+use weir_catalog::settings::{self, ChangeSettings, ReadSettings, Settings};
 use weir_meta::Meta;
 
 use super::{ATTEMPTS, Changes, Fit, Systems};
@@ -54,11 +54,12 @@ pub async fn change_settings(
             true => meta.query(LatestCheckpoint).await.map(|(_, generation)| generation),
             false => check(&to, systems).await.context("nothing was changed")?,
         };
-        if meta.execute(ChangeSettings { from: from.clone(), to: to.clone(), fits }).await.is_ok() {
-            return Ok((from, to));
+        match meta.execute(ChangeSettings { from: from.clone(), to: to.clone(), fits }).await {
+            Err(settings::Refusal::Overtaken) => {}
+            outcome => return Ok(outcome.map(|()| (from, to))?),
         }
     }
-    Err(Overtaken.into())
+    Err(settings::Refusal::Overtaken.into())
 }
 
 /// Asks for a savepoint, and waits for its checkpoint.

@@ -41,7 +41,7 @@ use tokio::sync::{mpsc, oneshot};
 use weir_catalog::TokenRange;
 use weir_catalog::job::{DiscardParts, ImportProgress};
 pub use weir_catalog::job::{ImportPart, ImportPlan};
-use weir_engine::import::{BuiltShare, build_share, check_admitted, join_parts, publish, shares_of, stage};
+use weir_engine::import::{BuiltShare, announce, build_share, join_parts, publish, shares_of, stage};
 pub use weir_engine::import::{Import, ImportedArchive, ImportedState};
 use weir_engine::{Environment, Job, Pipeline};
 use weir_meta::Meta;
@@ -82,7 +82,7 @@ pub fn run(
     let builder = &Builder { launch, progress: &progress, lay_out, fill };
     std::thread::scope(|scope| {
         in_session(launch, async |environment| {
-            check_admitted(environment, part).await?;
+            announce(environment, part).await?;
             environment.check_bucket(None).await?;
             // Dropping the senders tells the threads to let go of what they wrote, or to stop writing it.
             let (_endings, ended): (Vec<_>, Vec<_>) = (0..shares).map(|_| oneshot::channel()).unzip();
