@@ -116,3 +116,49 @@ Commits just under the threshold, 2,600 a second, left the job on time.
 - One reader can join, stall or move another's group. [security.md](../docs/security.md) says so.
 - A key with a huge value, such as millions of contracts, is saved again in each epoch that touches it. The work is linear, and we tried only the one meter above.
 - The Kafka port's login has no fuzz target, though SCRAM's messages have. Nobody kept a transaction open for its whole hour, or tried Go's and Node's consumers on the odd batches.
+
+## A third person, after those fixes
+
+This was at `68d4a56`, in a lightly optimised build on a busy computer. An open and a secured cluster of three machines each took 5,000 readings a second for seven minutes,
+and lost a worker meanwhile. `weir verify` found every bill right on both, from 2.2 million records, and no log had a panic. Each attack ran once. Nothing was mended in this round.
+
+### What broke
+
+**A producer can still stop consumers that are written in Go.** Of 30 more odd batches, 27 were stored. Java, librdkafka and kafka-python read them all. The job's topics were not used.
+
+| the batch | what happened |
+| --- | --- |
+| gzip whose header has a file name of 600 bytes | franz-go and sarama give "invalid header", and get no further |
+| a timestamp's delta in ten bytes that overflow 64 bits | sarama gives "varint overflow", and franz-go delivers one record of three, without an error |
+| a record's length in three bytes, where one would do | sarama gives "length field invalid" |
+| a record with 200,000 empty headers | KafkaJS had not read it after a minute |
+
+**On an open cluster, large commits shut out producers whose batches compress very well.** Thirty connections to each broker sent one commit of 3.9 MB each, and then
+did nothing. Commits and such batches wait in the same line, and each commit holds it for 3.7 s. So 900 padded records from librdkafka with zstd, which had taken 0.1 s, all timed out
+after 60 s. The status said that all was well, and the job and ordinary batches were not affected. The line clears when the attacker hangs up. On the secured cluster, other users did not wait.
+
+**Queries of the catalog can still give wrong answers** that [sql.md](../docs/sql.md) does not list. They cannot read the ledger's tables.
+
+| the query | Weir | PostgreSQL 15 |
+| --- | --- | --- |
+| `SELECT count(*) FROM pg_namespace WHERE 1 NOT IN (SELECT NULL::int)`, and another such `NOT IN` under an `OR` | every row | 0 |
+| `SELECT x + 1 FROM (SELECT 9223372036854775807 x FROM pg_namespace LIMIT 1) s` | wraps around | `22003` |
+| `SELECT E'a\nb' ~ 'a.b' FROM pg_namespace LIMIT 1`, and likewise `'a' ~ '[[:<:]]a'` | false | true |
+| `SELECT max(x) FROM (SELECT '9' x FROM pg_namespace UNION ALL SELECT 10) s` | `9`, as text | 10 |
+
+### What held
+
+- **The old attacks,** all nine of the first table, with the same outcomes.
+- **Honest clients.** Java, librdkafka, kafka-python, aiokafka, franz-go and sarama produced with all five codecs, and KafkaJS with its two: all 64,000 records were stored.
+  Of the 99 cases of other people's clients, 52 pass, as many as before.
+- **The job's hold** on the open cluster: commits, also as a member of that group, deletion, similar names, and the requests that delete offsets, records or topics.
+- **Producer ids:** another user's batches under a victim's id, with its next sequence, the highest epoch, or before the id was given out, disturbed nothing.
+- **A broker's memory:** with 2,300 unfinished requests of 480 kB, or 60 large commits, the job stayed on time.
+- **SQL:** 109 new queries, of which 85 were also asked in a Berlin session. Outside the catalog, each was refused or had PostgreSQL's answer. Some 30,000 random binary
+  parameters of 21 types closed no connection and caused no internal error.
+- **The console:** deep, huge and malformed JSON, and crooked paths to files and to the routes that change things.
+
+### Not checked
+
+The new SQL used constants and series, not the ledger's tables. Honest commits were sent only by the 99 cases. The odd batches went only to the open cluster, and we did not try them on Apache Kafka.
+The internal ports, logins and attacks that last for more than a minute or two were left out.

@@ -65,3 +65,22 @@ the seed that it names need not be the lowest that fails. The test then took 27 
 ## Not checked
 
 The change to `chaos` was compiled, and not run. The planted bugs of other crates' tests were not counted. The tests of real processes were read, and only `power_cut` was run.
+
+## A review of this review
+
+A second person read the changes above (up to `39240b6`), the other changes to existing tests from `311126a` to `68d4a56`, and those to the story of event
+time. Nothing was run or broken for it. **No change lets a failure pass that was caught before,** with the two small exceptions at the end.
+
+- **Abandoning seeds hides no failure.** The flag is set only under the summary's lock, after the failures that are enough have been added, and is never cleared. So a
+  campaign that abandons anything has failed already, and one without failures runs every seed. An abandoned seed counts neither as passed nor as a catch. What is lost is a
+  second, different failure that was under way. (`--most-failures 0` stops after one seed. It used to run none.)
+- `finish` still fails after the same wait, and checks more first. The stuck disk's 50 seeds include the former ten. Bookmarks, dropped sinks and the late decision are only stricter.
+- "Was given twice" is a true symptom of `log-acknowledges-early`: two records were acknowledged at one offset.
+- From `39240b6` to `68d4a56`, existing tests changed only in names and visibility, and the simulated import announces itself as the real one does.
+- `391beb4` lets the story's upgrades accept expired records, so the story cannot notice a wrong refusal of them. That refusal is new, and `retention.rs` tests it.
+
+The exceptions:
+
+- `8b39302` and `a8cb594` no longer demand a watermark after a job's only record, which is the change that they were made for. In return the model forbids
+  one, demands one after two records, and meets a leap before any watermark. Once the watermark has moved, its bounds are as before.
+- The hunt for `upgrade-skips-fence` now goes on past seeds that fail in another way, like every hunt. It demands the same symptom of the same 20 seeds.
