@@ -84,3 +84,44 @@ machines. All ran under load, and `weir verify` passed at the end of each. Besid
 - `weir up` and `weir format` accept a folder that lies inside another cluster's, or holds one.
 
 Not tried: expired certificates, fewer than five zones, real partitions of the network, TLS to the outside systems, and large state.
+
+## A third round
+
+A third person tried `68d4a56`, on clusters of one, three and five machines on loopback, most of them under `weir load`. Nothing was mended in this round.
+
+### What broke
+
+- **A job stayed stopped after its program had been put back.** The file that the job began with was replaced by another build, the coordinators were killed, and
+  the old file was put back, as the status advises. The coordinators went on running the other file and the workers the old one, so no worker took part. After 104 s the
+  status still said "waiting for workers", and named no problem. A machine restarts its processes for a new release, but not when their file has changed.
+  `weir restart` mended it, and every bill was right.
+  - If only the standby coordinators had restarted, the status said "All is well" once the file was back, and the job stopped when the leader's machine was killed.
+  - If one worker had, the job stayed on two of its three workers, and the status said so.
+  - The billing job stops in the same way when `weir` itself is replaced, which the status does not report at all.
+- **Records that a savepoint had counted were counted again.** A savepoint of a job that read Apache Kafka was imported into a cluster that had been made without `--connections`.
+  That needs `--new-input`, which was true of the cluster's own empty log. Then `weir set kafka.brokers` led the job to the old Kafka, before its first checkpoint. That was accepted, since
+  an import records no identity for a new input, and the job read the topic from its beginning. Of 110 malformed records, 100 were in the savepoint, and all 110 were
+  rejected. With `weir set` before the import it was the right 10. The status said "All is well".
+
+### What held
+
+- The three mistakes of [settings.md](settings.md), by their first scripts and again with `weir set` and with the sections written into the files. Two of the first scripts no longer bite, as the files
+  have no settings to edit. The third's Kafka could not get its port in three tries, so only its copy on other ports met a live Kafka.
+- Five machines in one, two and three zones, and a single machine that grew to three: rolling restarts, also with a machine down, drains, and everything killed, in the larger ones with a disk wiped.
+- A rolling restart with a machine down and wrong sections in the file, and one during which the file stopped parsing.
+- Rescales, drains, a restart and kills with a `retention` of 1 s. The log was gone, so we compared the 532 bills with those of an undisturbed cluster. All 91,529 records were committed.
+- An import of history while settings changed and a machine was killed. `awaits_import` could not be turned off meanwhile. Between two parts of another, with a `retention` of 2 s: a restart, a rescale,
+  a drain, an upgrade, a savepoint, and everything killed with one disk wiped.
+- Exports with a file missing, or taken from another export, were refused. An import beside the same Kafka carried on at its offsets, even with `--new-input`.
+- Machines paused for 75 s while others restarted, with one, three and five machines, once with a disk wiped and once in two zones. Commits had resumed 20 s after they woke.
+
+### What is left
+
+- `weir set s3` is accepted while an import runs or parts are staged, and leads away from their objects. The error says so. Setting it back was enough, unless parts lay under both prefixes, and then we discarded them.
+  The status went on naming a discarded object as missing for the few seconds that we watched.
+- A first program that has lost its right to execute is not reported until the job restarts.
+- While the job waits for an import, `weir restart`, `rescale`, `drain`, `upgrade` and `savepoint take` wait too. None says that the import is why.
+- With a single zone, a drain of a dead machine did not finish in 20 s while a rolling restart waited for that machine. Commits went on.
+- A cluster with `--workers 0` takes an import, though it can never run a job.
+
+Not tried: a source that comes back as another input (only read), secured clusters, real partitions of the network, and large state.
