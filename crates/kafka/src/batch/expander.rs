@@ -165,9 +165,16 @@ impl Read for Sips {
     }
 }
 
+/// Go's reader refuses one of 512 bytes.
+const LONGEST_GZIP_NOTE: usize = 255;
+
 fn expand_gzip(decoder: &mut GzDecoder<Sips>, output: &mut Output) -> Result<bool, BatchError> {
     decoder.get_mut().allowed = SIP_BYTES;
-    if output.read_from(decoder)? {
+    let has_more = output.read_from(decoder)?;
+    let notes = decoder.header().map_or([None; 2], |header| [header.filename(), header.comment()]);
+    if output.is_strict && notes.iter().flatten().any(|note| note.len() > LONGEST_GZIP_NOTE) {
+        return Err(BatchError::Invalid("its gzip header has a long name or comment"));
+    } else if has_more {
         return Ok(true);
     } else if decoder.get_ref().input.is_empty() {
         return Ok(false);

@@ -21,6 +21,8 @@ pub struct Record<'a> {
 pub(super) struct Extras<'a> {
     pub attributes: u8,
     pub headers: &'a [u8],
+    /// Whether a number before the headers is not in its shortest form.
+    pub is_odd: bool,
 }
 
 /// The records of one batch, in order. It ends after an error.
@@ -73,28 +75,28 @@ impl Cursor {
     /// Takes a record off `input`, or nothing if it is malformed or [cut short](is_cut_short).
     #[inline(always)]
     pub fn parse<'a>(&mut self, input: &mut &'a [u8]) -> Option<(Record<'a>, Extras<'a>)> {
-        let mut rest = *input;
-        let (&attributes, mut body) = nullable_bytes(&mut rest)??.split_first()?;
-        let timestamp = self.base_timestamp.wrapping_add(varint::read(&mut body)?);
-        let offset = self.base_offset.wrapping_add(varint::read_short(&mut body)?.into());
-        let key = nullable_bytes(&mut body)?;
-        let value = nullable_bytes(&mut body)?;
+        let (mut rest, mut is_odd) = (*input, false);
+        let (&attributes, mut body) = nullable_bytes(&mut rest, &mut is_odd)??.split_first()?;
+        let timestamp = self.base_timestamp.wrapping_add(varint::read(&mut body, &mut is_odd)?);
+        let offset = self.base_offset.wrapping_add(varint::read_short(&mut body, &mut is_odd)?.into());
+        let key = nullable_bytes(&mut body, &mut is_odd)?;
+        let value = nullable_bytes(&mut body, &mut is_odd)?;
         (*input, self.remaining) = (rest, self.remaining - 1);
         let record = Record { offset, timestamp: self.append_time.unwrap_or(timestamp), key, value };
-        Some((record, Extras { attributes, headers: body }))
+        Some((record, Extras { attributes, headers: body, is_odd }))
     }
 }
 
 /// Whether `input` is only the beginning of a record.
 pub(super) fn is_cut_short(mut input: &[u8]) -> bool {
     let may_lack_length = input.len() < 5;
-    varint::read_short(&mut input).map_or(may_lack_length, |length| i64::from(length) > input.len() as i64)
+    varint::read_short(&mut input, &mut false).map_or(may_lack_length, |length| i64::from(length) > input.len() as i64)
 }
 
 /// The outer `None` is for malformed input, and the inner for null.
 #[inline(always)]
-pub(super) fn nullable_bytes<'a>(input: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
-    match varint::read_short(input)? {
+pub(super) fn nullable_bytes<'a>(input: &mut &'a [u8], is_odd: &mut bool) -> Option<Option<&'a [u8]>> {
+    match varint::read_short(input, is_odd)? {
         -1 => Some(None),
         length => input.split_off(..usize::try_from(length).ok()?).map(Some),
     }

@@ -117,6 +117,10 @@ fn what_other_clients_cannot_read_is_refused() {
     let (matching, last_five) = ([&[0x71], &sound[..7], &[1, 0]].concat(), [&[0x50], &sound[12..]].concat());
     let whole = [&matching[..], &last_five].concat();
 
+    let mut named = flate2::GzBuilder::new().filename(vec![b'n'; 600]).write(Vec::new(), flate2::Compression::fast());
+    std::io::Write::write_all(&mut named, &sound).unwrap();
+    let named = named.finish().unwrap();
+
     let mut reader = BatchReader::default();
     for batch in [with_body(Compression::None, &sound), gzip(&[&sound]), lz4(&[&whole])] {
         assert_eq!(reader.validate(&batch, MAX_RECORD_BYTES), Ok(1_000));
@@ -128,6 +132,17 @@ fn what_other_clients_cannot_read_is_refused() {
         ("a block of lz4 that ends in a match", lz4(&[&[&matching[..], &[0]].concat(), &last_five])),
         ("a record's attributes", with_body(Compression::None, &record(0xff, b'n'))),
         ("a header's name", with_body(Compression::None, &record(0, 0xff))),
+        ("a long name in gzip's header", with_body(Compression::Gzip, &named)),
+        ("a padded length", with_body(Compression::None, &[&[0xa0, 0], &sound[1..]].concat())),
+        ("a length padded twice", with_body(Compression::None, &[&[0xa0, 0x80, 0], &sound[1..]].concat())),
+        (
+            "a padded count of headers",
+            with_body(Compression::None, &[&[34], &sound[1..12], &[0x82, 0], &sound[13..]].concat()),
+        ),
+        (
+            "a time of over 64 bits",
+            with_body(Compression::None, &[&[50, 0][..], &[0x80; 9], &[0x7e], &sound[3..]].concat()),
+        ),
     ];
     let mut accepted = Vec::new();
     for (name, batch) in unreadable {

@@ -50,9 +50,16 @@ impl Validation {
     }
 
     #[inline(always)]
-    fn check(&mut self, record: Record<'_>, Extras { attributes, headers }: Extras<'_>) -> Result<(), BatchError> {
+    fn check(
+        &mut self,
+        record: Record<'_>,
+        Extras { attributes, headers, is_odd }: Extras<'_>,
+    ) -> Result<(), BatchError> {
         if attributes != 0 {
             return Err(BatchError::Invalid("a record has attributes, of which none is defined"));
+        }
+        if is_odd {
+            return Err(BatchError::Invalid("a number in a record is padded, or has over 64 bits"));
         }
         if record.offset != self.next_offset {
             return Err(BatchError::Invalid("its records' offsets are not consecutive"));
@@ -101,9 +108,10 @@ fn check_header(batch: &Batch) -> Result<(), BatchError> {
 }
 
 fn check_headers(mut input: &[u8]) -> Option<()> {
-    for _ in 0..u32::try_from(varint::read_short(&mut input)?).ok()? {
-        let _name = str::from_utf8(nullable_bytes(&mut input)??).ok()?;
-        let _value = nullable_bytes(&mut input)?;
+    let mut is_odd = false;
+    for _ in 0..u32::try_from(varint::read_short(&mut input, &mut is_odd)?).ok()? {
+        let _name = str::from_utf8(nullable_bytes(&mut input, &mut is_odd)??).ok()?;
+        let _value = nullable_bytes(&mut input, &mut is_odd)?;
     }
-    input.is_empty().then_some(())
+    (input.is_empty() && !is_odd).then_some(())
 }

@@ -1,12 +1,13 @@
 //! The zigzag variable-length integers inside records.
 
+/// Reads a field. Sets `is_odd` if it is padded or has over 64 bits, which stops some clients' consumers for good.
 #[inline(always)]
-pub(super) fn read(input: &mut &[u8]) -> Option<i64> {
+pub(super) fn read(input: &mut &[u8], is_odd: &mut bool) -> Option<i64> {
     // Nearly all lengths and deltas take one byte or two.
     let (raw, rest) = match **input {
         [low, ref rest @ ..] if low < 0x80 => (u64::from(low), rest),
-        [low, high, ref rest @ ..] if high < 0x80 => (u64::from(low & 0x7f) | u64::from(high) << 7, rest),
-        _ => read_long(input)?,
+        [low, high, ref rest @ ..] if (1..0x80).contains(&high) => (u64::from(low & 0x7f) | u64::from(high) << 7, rest),
+        _ => read_long(input, is_odd)?,
     };
     *input = rest;
     Some((raw >> 1) as i64 ^ -((raw & 1) as i64))
@@ -14,17 +15,18 @@ pub(super) fn read(input: &mut &[u8]) -> Option<i64> {
 
 /// Reads a 32-bit field. Java's reader gives up after five bytes, so this one must too.
 #[inline(always)]
-pub(super) fn read_short(input: &mut &[u8]) -> Option<i32> {
+pub(super) fn read_short(input: &mut &[u8], is_odd: &mut bool) -> Option<i32> {
     let before = input.len();
-    let value = read(input)?;
+    let value = read(input, is_odd)?;
     if before.wrapping_sub(input.len()) > 5 { None } else { i32::try_from(value).ok() }
 }
 
-fn read_long(input: &[u8]) -> Option<(u64, &[u8])> {
+fn read_long<'a>(input: &'a [u8], is_odd: &mut bool) -> Option<(u64, &'a [u8])> {
     let mut raw = 0;
     for (index, &byte) in input.iter().take(10).enumerate() {
         raw |= u64::from(byte & 0x7f) << (7 * index);
         if byte < 0x80 {
+            *is_odd |= byte == 0 || index == 9 && byte > 1;
             return Some((raw, &input[index + 1..]));
         }
     }
