@@ -32,9 +32,19 @@ pub(crate) struct Allowance {
     /// Since the thread was last given up on this user's account.
     work: Cell<usize>,
     turns: Mutex<()>,
-    throttle: Mutex<()>,
+    /// One line for each kind of [`Work`].
+    throttles: [Mutex<()>; 2],
     catalog_calls: Semaphore,
     store_read_bytes: Semaphore,
+}
+
+/// What is throttled. Each kind has a line of its own, since on an open cluster all clients share these.
+#[derive(Clone, Copy)]
+pub(crate) enum Work {
+    /// Decompressing batches.
+    Expansion,
+    /// Storing and reading groups' offsets.
+    Offsets,
 }
 
 impl Allowance {
@@ -46,7 +56,7 @@ impl Allowance {
             host: host.clone(),
             work: Cell::new(0),
             turns: Mutex::new(()),
-            throttle: Mutex::new(()),
+            throttles: Default::default(),
             catalog_calls: Semaphore::new(CATALOG_CALLS),
             store_read_bytes: Semaphore::new(STORE_READ_BYTES),
         }
@@ -77,9 +87,9 @@ impl Allowance {
     }
 
     /// Pays in time for `work` that was not paid for in bytes. Only others who do the same wait for it.
-    pub async fn throttle(&self, work: usize) {
+    pub async fn throttle(&self, kind: Work, work: usize) {
         reached("log-throttles");
-        let _first_in_line = self.throttle.lock().await;
+        let _first_in_line = self.throttles[kind as usize].lock().await;
         self.host.sleep(Duration::from_secs_f64(work as f64 / THROTTLED_WORK_PER_SECOND)).await;
     }
 

@@ -2,6 +2,7 @@
 
 use weir_kafka::{Batch, BatchError, BatchReader, Progress};
 
+use crate::allowance::Work;
 use crate::{broker::Broker, door::Guest};
 
 /// Each byte of a batch pays for this much work. Ordinary records stay well below it, with any codec.
@@ -37,7 +38,7 @@ impl<'a> Expansion<'a> {
             allowance.charge(work - std::mem::replace(&mut self.charged_work, work));
             let _held = memory.hold(self.reader.memory_bytes());
             if work > self.paid_work {
-                allowance.throttle(work - std::mem::replace(&mut self.paid_work, work)).await;
+                allowance.throttle(Work::Expansion, work - std::mem::replace(&mut self.paid_work, work)).await;
             }
             allowance.take_turn().await;
             if progress? == Progress::Finished {

@@ -14,6 +14,7 @@ use weir_catalog::log::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup,
 use weir_kafka::{ErrorCode, is_signed};
 
 use super::{check_commands, code_of, groups::with_group, text};
+use crate::allowance::Work;
 use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, memory::Held};
 
 const LONGEST_GROUP_ID: usize = 255;
@@ -62,7 +63,7 @@ pub(super) async fn commit(
     let bytes: usize = command.offsets.iter().map(|(_, committed)| OFFSET_BYTES + committed.note.len()).sum();
     // On an open cluster, the job would wait in one line with everybody else.
     if bytes > ORDINARY_COMMIT_BYTES && command.group != JOB_HOLD {
-        guest.allowance.throttle(COMMIT_WORK * (bytes - ORDINARY_COMMIT_BYTES)).await;
+        guest.allowance.throttle(Work::Offsets, COMMIT_WORK * (bytes - ORDINARY_COMMIT_BYTES)).await;
     }
     let outcome = match check_committer(broker, &request) {
         Ok(()) => broker.execute_for(guest, command).await?.map_err(|_| ErrorCode::InvalidCommitOffsetSize),
@@ -157,7 +158,7 @@ async fn committed_offsets<'a>(
     let bytes = committed.values().map(Committed::bytes).sum();
     let held = memory.hold(bytes);
     if bytes > ORDINARY_GROUP_BYTES {
-        allowance.throttle(VOTER_WORK * (bytes - ORDINARY_GROUP_BYTES)).await;
+        allowance.throttle(Work::Offsets, VOTER_WORK * (bytes - ORDINARY_GROUP_BYTES)).await;
     }
     Ok((committed, held))
 }

@@ -269,3 +269,24 @@ fn members_that_hoard_make_way_for_those_that_do_not() {
         assert!(kept.iter().filter(|&&is_kept| is_kept).count() <= 5, "{kept:?}");
     });
 }
+
+#[test]
+fn large_commits_hold_up_no_producer_of_the_same_user() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let noted = OffsetCommitRequestPartition::default().with_committed_metadata(Some("n".repeat(4096).into()));
+        let topic = OffsetCommitRequestTopic::default().with_name(topic_name(TOPIC)).with_partitions(vec![noted; 900]);
+        let commit = OffsetCommitRequest::default().with_group_id(GroupId("group".into())).with_topics(vec![topic]);
+        let mut committers = Vec::new();
+        for _ in 0..5 {
+            committers.push(world.connect().await);
+            committers.last_mut().unwrap().send(&commit).await.unwrap();
+        }
+        simulation.sleep(seconds(1)).await;
+
+        let (request, mut producer) = (produce(zeros(Compression::Zstd, 2)), world.connect().await);
+        let throttled = simulation.times_reached("log-throttles");
+        assert_eq!(simulation.within(seconds(2), "the batch to be taken", write(&mut producer, request)).await, Ok(0));
+        assert!(simulation.times_reached("log-throttles") > throttled);
+    });
+}
