@@ -162,3 +162,11 @@ after 60 s. The status said that all was well, and the job and ordinary batches 
 
 The new SQL used constants and series, not the ledger's tables. Honest commits were sent only by the 99 cases. The odd batches went only to the open cluster, and we did not try them on Apache Kafka.
 The internal ports, logins and attacks that last for more than a minute or two were left out.
+
+### What was done about it
+
+- **Numbers in a record must be in their shortest form, and gzip's name and comment short.** Apache Kafka takes such batches, and the job still reads them from there.
+  A record with very many headers is still taken, up to `max_record_kib`, though KafkaJS needs minutes for it.
+- **Offsets and decompression are throttled in separate lines.**
+- **Queries of the catalog** refuse three more forms. That mends instances and not the cause, which is that DataFusion plans them. The cause goes only when the catalog's tables
+  and types are ours, so that the binder can take these queries too. Until then [the documents](../docs/sql.md#where-answers-can-still-differ) say that their list of differences is not complete.

@@ -186,11 +186,14 @@ fn a_query_of_the_catalog_may_not_compute_what_would_differ() {
         r"'ab' ~ '\bab'",
         "1 = ANY(ARRAY[2, NULL])",
         "(ARRAY[1, 2])[-1]",
+        "1 NOT IN (SELECT NULL::int)",
+        r"E'a\nb' ~ 'a.b'",
     ] {
         assert_refused(&mut clients, &format!("SELECT {value}, pg_backend_pid()"), "catalog");
         assert_refused(&mut clients, &format!("SELECT (SELECT {value}) FROM pg_namespace"), "catalog");
     }
     clients[0].fails("SELECT 9223372036854775807 + 1, pg_backend_pid()", "0A000");
+    clients[0].fails("SELECT x + 1 FROM (SELECT 9223372036854775807 AS x FROM pg_namespace) AS s", "0A000");
     assert_alike(
         &mut clients,
         "SELECT upper(nspname) || '!', count(*), CASE WHEN nspname ~ '^pu' THEN -1 END FROM pg_namespace

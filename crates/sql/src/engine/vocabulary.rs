@@ -40,7 +40,8 @@ fn is_allowed(expression: &Expr) -> bool {
     use BinaryOperator::*;
     match expression {
         Expr::Value(constant) => match &constant.value {
-            Value::Number(digits, _) => digits.parse::<i64>().is_ok(),
+            // No oid is larger.
+            Value::Number(digits, _) => digits.parse::<u32>().is_ok(),
             // All names are in ASCII. Beyond it, the two disagree on what is a letter.
             other => other.to_string().is_ascii(),
         },
@@ -53,9 +54,10 @@ fn is_allowed(expression: &Expr) -> bool {
             matches!(**left, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
                 && matches!(&**right, Expr::Value(constant) if constant.to_string().parse::<u16>().is_ok())
         }
-        // Escapes such as `\b` mean other things.
-        Expr::BinaryOp { op: PGRegexMatch | PGRegexNotMatch | PGRegexIMatch | PGRegexNotIMatch, right, .. } => {
-            !right.to_string().split('\\').skip(1).any(|rest| rest.starts_with(char::is_alphanumeric))
+        // Escapes such as `\b` mean other things, and `.` matches no line break, of which names have none.
+        Expr::BinaryOp { left, op: PGRegexMatch | PGRegexNotMatch | PGRegexIMatch | PGRegexNotIMatch, right } => {
+            !matches!(**left, Expr::Value(_))
+                && !right.to_string().split('\\').skip(1).any(|rest| rest.starts_with(char::is_alphanumeric))
         }
         // The library's `= ANY` is never unknown.
         Expr::Array(array) => !array.elem.iter().any(|element| element.to_string().contains("NULL")),
@@ -74,7 +76,9 @@ fn is_allowed(expression: &Expr) -> bool {
         Expr::IsTrue(_) | Expr::IsNotTrue(_) | Expr::IsFalse(_) | Expr::IsNotFalse(_) => true,
         Expr::Between { .. } | Expr::InList { .. } | Expr::AnyOp { .. } | Expr::AllOp { .. } => true,
         Expr::Like { .. } | Expr::ILike { .. } | Expr::Case { .. } | Expr::Nested(_) => true,
-        Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. } => true,
+        // For a constant, DataFusion overlooks the subquery's NULLs.
+        Expr::InSubquery { expr, .. } => !matches!(**expr, Expr::Value(_)),
+        Expr::Subquery(_) | Expr::Exists { .. } => true,
         _ => false,
     }
 }
