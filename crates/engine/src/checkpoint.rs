@@ -149,8 +149,9 @@ impl Manifest {
 
     /// Refuses an input of another `identity` than the offsets of the source `name` point into.
     pub fn check_source(&self, name: &str, identity: Option<&String>) -> anyhow::Result<()> {
+        let is_known = self.offsets.contains_key(name) || self.identities.contains_key(name);
         anyhow::ensure!(
-            !self.offsets.contains_key(name) || self.identities.get(name) == identity,
+            !is_known || self.identities.get(name) == identity,
             "the source `{name}` is not the one that the job has read: it was deleted and made again, or it \
              lies in another system. Nothing was read from it. Lead the job back to the old one, or start \
              over in a new cluster"

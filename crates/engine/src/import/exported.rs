@@ -27,10 +27,11 @@ impl Import {
             if start.former_offsets(name, &identity).is_some() {
                 continue;
             }
-            if let Some(identity) = identity.filter(|identity| origin.identities.get(name) == Some(identity)) {
+            // An input that is said to be new must stay this one, too.
+            start.identities.extend(identity.clone().map(|identity| (name.clone(), identity)));
+            if identity.is_some() && origin.identities.get(name) == identity.as_ref() {
                 start.offsets.insert(name.clone(), origin.offsets[name].clone());
                 start.leader_epochs.insert(name.clone(), origin.leader_epochs.get(name).cloned().unwrap_or_default());
-                start.identities.insert(name.clone(), identity);
             } else {
                 start.former_sources.remove(name);
                 ensure!(

@@ -12,7 +12,7 @@ use weir::ledger::Ledger;
 use weir::log::{Record, Topic};
 use weir::{Job, Partitions, Pipeline, Settings, Source};
 use weir_engine::import::{build_share, publish};
-use weir_engine::stored::{Export, Origin};
+use weir_engine::stored::{Export, Origin, Systems, check_systems};
 use weir_kafka::Client;
 use weir_testing::{TestCluster, run, run_with};
 
@@ -166,4 +166,33 @@ fn an_import_refuses_another_input_under_the_name_of_a_dropped_source() {
             assert_eq!(built.is_ok(), is_taken, "{identity} {is_new_input}");
         }
     });
+}
+
+#[test]
+fn an_input_that_was_said_to_be_new_cannot_give_way_to_the_old_one() {
+    let exported = Rc::new(RefCell::new(None));
+    let slot = exported.clone();
+    run(reading("old"), async move |cluster| {
+        cluster.commit().await;
+        slot.replace(Some(export(cluster).await.unwrap().0));
+    });
+    // With no worker, the import stays the latest checkpoint.
+    run_with(
+        Settings { workers: 0, awaits_import: true, ..Settings::default() },
+        reading("new"),
+        async move |cluster| {
+            let (tool, origin) = (cluster.tool(), exported.take().unwrap());
+            let fill = async |import: &Import| import.carry_on_from(&origin, true).await;
+            let (share, _holds) = build_share(&tool, &Job::new(reading("new")), (0, 1), |_| (), fill).await.unwrap();
+            publish(&tool, [share]).await.unwrap();
+            for (identity, is_taken) in [("new", true), ("old", false)] {
+                let sources = Systems { sources: true, ..Systems::default() };
+                assert_eq!(
+                    check_systems(&tool, &Job::new(reading(identity)), sources).await.is_ok(),
+                    is_taken,
+                    "{identity}"
+                );
+            }
+        },
+    );
 }
