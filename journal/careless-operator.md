@@ -125,3 +125,10 @@ A third person tried `68d4a56`, on clusters of one, three and five machines on l
 - A cluster with `--workers 0` takes an import, though it can never run a job.
 
 Not tried: a source that comes back as another input (only read), secured clusters, real partitions of the network, and large state.
+
+### What was done about it
+
+- **A machine now runs only one file as the first program:** the one that it first ran. If the file has changed, it starts no process from it until the file is back or the machine is
+  restarted, and the status says so, for `weir` itself too. We could have restarted the processes whenever their file changed, but then every `cargo build` would upgrade a running job.
+  A rolling restart used to wait until all of a machine's processes ran, which these never would. It now waits for that only afterwards.
+- **An import records the identity of an input that is said to be new,** so that no other can take its place before the first checkpoint.

@@ -1,12 +1,13 @@
 //! Upgrades, savepoints and look-ups of the billing job, on real processes.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use weir_cluster::{Layout, LocalCluster, Settings};
+use weir_cluster::{Layout, LocalCluster, Role, Settings};
 
 use crate::command::{WEIR, fail, succeed};
 
@@ -95,6 +96,43 @@ fn a_first_program_that_is_deleted_or_overwritten_is_reported() {
     wait_until(|| says("the job's program has changed"));
     next_program(folder.path());
     wait_until(|| cluster.status().problems.is_empty());
+}
+
+#[test]
+fn a_restart_takes_up_a_weir_that_was_replaced_while_no_coordinator_could_start() {
+    let folder = tempfile::tempdir().unwrap();
+    let install = |name: &str, ending: &str| {
+        let script = format!("cp {WEIR} draft && printf '{ending}' >> draft && mv draft {name}");
+        assert!(Command::new("sh").args(["-c", &script]).current_dir(&folder).status().unwrap().success());
+    };
+    install("weir", "");
+    let settings = Settings { interval: Duration::from_millis(500), ..Settings::default() };
+    let layout = Layout { machines: 3, workers: 3, settings, ..Layout::default() };
+    let cluster = LocalCluster::temporary(folder.path().join("weir"), &layout).unwrap();
+
+    install("weir", "another build");
+    cluster.processes().iter().filter(|it| it.role == Role::Coordinator).for_each(|process| process.kill());
+    wait_until(|| cluster.status().problems.iter().any(|problem| problem.contains("the job's program has changed")));
+    succeed(cluster.dir(), "restart --dir . --timeout 120s");
+    wait_until(|| cluster.status().problems.is_empty());
+}
+
+#[test]
+fn the_job_goes_on_once_an_overwritten_first_program_is_put_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let (program, aside) = (next_program(folder.path()), folder.path().join("aside"));
+    let settings = Settings { job: Some(program.clone()), ..Settings::default() };
+    let cluster = cluster(Layout { settings, ..Layout::default() });
+    let says = |words: &str| cluster.status().problems.iter().any(|problem| problem.contains(words));
+
+    fs::rename(&program, &aside).unwrap();
+    fs::copy(&aside, &program).unwrap();
+    fs::File::options().append(true).open(&program).unwrap().write_all(b"another build").unwrap();
+    cluster.processes().iter().filter(|it| it.role == Role::Coordinator).for_each(|process| process.kill());
+    wait_until(|| says("the job's program has changed"));
+    fs::rename(&aside, &program).unwrap();
+    let before = cluster.status().epoch;
+    wait_until(|| cluster.status().epoch > before.map(|epoch| epoch + 1));
 }
 
 #[test]

@@ -113,15 +113,19 @@ impl Programs {
     }
 
     /// Like [`Programs::find`], for one of the job's own processes.
+    ///
+    /// A machine runs only one file as the first program. Processes of two would refuse each other, and nothing would
+    /// restart them once the right file was back.
     pub async fn find_to_run(&self, release: &Release) -> Result<(PathBuf, ProgramId)> {
         let (path, id) = self.find(release).await?;
         if let (None, Some(digest)) = (&release.program, &id.digest) {
-            self.first_digest.get_or_init(|| digest.clone());
+            let is_same = self.first_digest.get_or_init(|| digest.clone()) == digest;
+            ensure!(is_same, "{} has changed since this machine started: see `weir status`", path.display());
         }
         Ok((path, id))
     }
 
-    /// Why the job's next restart would not run the program that it began with, unless an upgrade has replaced that.
+    /// Why the job could not restart with the program that it began with, unless an upgrade has replaced that.
     pub async fn problem_of_first(&self) -> Option<String> {
         self.release().program.is_none().then_some(())?;
         let path = self.first.borrow().clone();
@@ -134,8 +138,8 @@ impl Programs {
         };
         (*self.first_digest.get()? != digest).then(|| {
             format!(
-                "the job's program has changed at {}, and would take over at the job's next restart: put the old one \
-                 back, or run `weir upgrade` with the new one.",
+                "the job's program has changed at {}, so the job cannot restart there: put the old one back, or take up \
+                 the new one with `weir upgrade`, or with `weir restart` if it is `weir` itself.",
                 path.display()
             )
         })

@@ -11,7 +11,7 @@ use weir_catalog::plan::{Restarted, Revision};
 use weir_meta::{Identity, Meta};
 
 use super::{Launcher, Site};
-use crate::{Config, Role};
+use crate::{Config, Role, Status};
 
 /// Tells the new run which restart it comes of. A machine that crashes and so loses this just restarts once more.
 const RESTART_VARIABLE: &str = "WEIR_RESTARTED_FOR";
@@ -25,7 +25,7 @@ pub(super) async fn take_turn(site: &Site, restart: Option<Revision>) -> Revisio
     let Some(restart) = restart else { return pending().await };
     if std::env::var(RESTART_VARIABLE).is_ok_and(|done| done == restart.0.to_string()) {
         site.host.sleep(SETTLING).await;
-        until_whole(site).await;
+        until_whole(site, |status| !status.ailments.contains_key(&site.machine().name)).await;
         let config = site.config();
         let meta = Meta::join(&site.host, Identity::tool(config.id, config.addresses(Role::Meta))).await;
         meta.execute(Restarted { machine: site.machine().name, restart }).await;
@@ -36,14 +36,15 @@ pub(super) async fn take_turn(site: &Site, restart: Option<Revision>) -> Revisio
         tracing::error!("this machine holds up a rolling restart, since it would not start again: {error:#}");
         site.host.sleep(COMPLAINT_PAUSE).await;
     }
-    until_whole(site).await;
+    // A process of its own that does not run may be waiting for just this.
+    until_whole(site, |_| true).await;
     restart
 }
 
-async fn until_whole(site: &Site) {
+async fn until_whole(site: &Site, is_ready: impl Fn(&Status) -> bool) {
     loop {
         let status = site.status().await;
-        if status.is_whole() && status.unready_stores == 0 && !status.ailments.contains_key(&site.machine().name) {
+        if status.is_whole() && status.unready_stores == 0 && is_ready(&status) {
             return;
         }
         site.host.sleep(CHECK_PAUSE).await;

@@ -114,13 +114,12 @@ impl Site {
         self.program_problem.borrow().clone()
     }
 
-    /// Hashing a program can take longer than a status waits. The billing job is `weir` itself, and follows it.
+    /// Hashing a program can take longer than a status waits.
     pub(super) async fn keep_checking_program(&self) -> Infallible {
         loop {
             self.host.sleep(PROGRAM_CHECK_INTERVAL).await;
             let runs_job = self.machine().nodes().any(|node| matches!(node.role, Role::Coordinator | Role::Worker));
-            let is_needed = runs_job && self.config().settings.job.is_some();
-            let problem = if is_needed { self.programs.problem_of_first().await } else { None };
+            let problem = if runs_job { self.programs.problem_of_first().await } else { None };
             self.program_problem.replace(problem);
         }
     }
