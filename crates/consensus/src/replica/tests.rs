@@ -44,7 +44,7 @@ fn sent(replica: &mut Replica) -> Vec<(usize, Letter)> {
 #[test]
 fn an_envelope_that_no_other_voter_could_send_is_ignored() {
     let mut replica = open();
-    for (from, counts) in [(1, &[1, 2][..]), (3, &[1, 2, 1]), (0, &[1, 2, 1])] {
+    for (from, counts) in [(1, &[1, 2][..]), (3, &[1, 2, 1]), (0, &[1, 2, 1]), (1, &[1, 1 << 62, 1])] {
         replica.receive(envelope(from, counts.to_vec(), Letter::Probe));
         assert!(sent(&mut replica).is_empty() && replica.gate.memory().incarnations[1].count == 1);
     }
