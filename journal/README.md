@@ -78,5 +78,6 @@ ones to quote.
 | [cost-of-durability](cost-of-durability.md) | those of the log, the stores, the voters and the ledger |
 | [backlog](backlog.md) | catching up: finding state, JSON, and fresh pages |
 | [memory](memory.md) | three allocators by size, and what else was resident for nothing |
+| [cost-of-mending](cost-of-mending.md) | what closing the known defects cost the standard run, and how often a fix needed fixing |
 | [cost-of-output](cost-of-output.md) | the sink, merges and readers, and where the other roles' CPU goes |
 | [nexmark](nexmark.md) | jobs that are not billing, an oracle in SQL, and a fair Flink |
