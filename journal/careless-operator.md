@@ -132,3 +132,38 @@ Not tried: a source that comes back as another input (only read), secured cluste
   restarted, and the status says so, for `weir` itself too. We could have restarted the processes whenever their file changed, but then every `cargo build` would upgrade a running job.
   A rolling restart used to wait until all of a machine's processes ran, which these never would. It now waits for that only afterwards.
 - **An import records the identity of an input that is said to be new,** so that no other can take its place before the first checkpoint.
+
+## A fourth round
+
+A fourth person tried `d449156`, in a build with less optimization, on clusters of three machines on loopback and one of five. All but those beside Apache Kafka ran under `weir load`.
+No bill was wrong and nothing was lost. Nothing was mended in this round.
+
+### What broke
+
+- **A machine that starts while the first program is broken refuses the right one afterwards.** This came with the last fix: the machine keeps to the first file that it ran, even if that never worked.
+  After `weir down`, half a file in the program's place, `weir up`, and the old file put back, the job was still stopped 77 s later. The status said to put the old one back, though it was back.
+  `weir upgrade` mended it in a second run, and `weir restart` in a third. A first build that fails at once, and is then rebuilt, ends the same way.
+  - If only one machine was restarted meanwhile, no file satisfies all of them, and the status says "put the old one back" with either. With the old one back, that machine's coordinator leading and its
+    worker killed, the job stood still for 41 s, until we ran `weir upgrade`.
+  - A `weir restart` onto a program that ends after 3 s got past one machine and stuck at the second. With the old file back those two ran no part of the job, and another `weir restart` only waited for the first.
+    In a second run only one machine had taken up the bad file, and `weir restart --cancel` and a new restart mended it.
+- **`weir up` needs the first program even after an upgrade has replaced it.** We deleted it, ran `weir upgrade` as the status advises, and were told that all was well. From then on `weir up` started
+  no machine: "cannot run", with the old path. It refuses `--job` with the new one, too. Any program at the old path lets it start, even `/bin/false`.
+- **The status was well with a standby coordinator of another build.** A machine without workers was killed, and started again by `weir up` from another copy of `weir`, one byte longer. When its coordinator took over,
+  the billing job stopped, in both runs. The status said "waiting for workers" and named no problem. No file had changed, and nothing compares the machines' programs with each other. `weir down` and `weir up` mended it.
+  If that machine has a worker, the status says that the job runs without it, but not why.
+
+### What held
+
+- Four of the third round's scripts. The job goes on once its program, or `weir` itself, is put back, also if only the standby coordinators had restarted. After an import with `--new-input`, `weir set` refuses the old Kafka.
+- `weir upgrade` to the overwritten program, with every coordinator and worker dead, and with one machine already on the new file.
+- `weir restart` after `weir` was replaced, with every coordinator and worker dead, and with the machines on two builds. Onto half a `weir` it took down one machine and no more, and ended once the file was back and that machine started.
+- `weir down`, a new build, `weir up`. Without the `down`, `weir up` says that the program has changed.
+- A rolling restart while the program was deleted waited at the first machine, and ended once a new build was there.
+- A drain and a rescale of five machines while the program was overwritten waited, and ended when it was back.
+
+### What is left
+
+- If an upgrade's program is deleted along with every machine's copy of it, the status is well until the job's processes next start. It then says only that they are not running. Putting the original back was enough.
+
+Not tried: machines with a file each, as real ones have, secured clusters, PostgreSQL and S3, builds that really differ (ours differed by a byte at the end), and large state.
