@@ -170,3 +170,46 @@ The internal ports, logins and attacks that last for more than a minute or two w
 - **Offsets and decompression are throttled in separate lines.**
 - **Queries of the catalog** refuse three more forms. That mends instances and not the cause, which is that DataFusion plans them. The cause goes only when the catalog's tables
   and types are ours, so that the binder can take these queries too. Until then [the documents](../docs/sql.md#where-answers-can-still-differ) say that their list of differences is not complete.
+
+## A fourth person, after those fixes
+
+This was at `d449156`, in a lightly optimised build on a busy computer. An open and a secured cluster of three machines each took 500 readings a second for eight minutes.
+Each process could have 6 GiB. `weir verify` found every bill right on both, from 253,000 and 853,000 records. Each attack ran once, and we mended nothing.
+
+### What broke
+
+**A reader can take down a machine by looking up a large key.** On the secured cluster, a producer wrote 600,000 valid contracts for one meter. A look-up of that meter then has
+41 MB, since `most` counts entries and not bytes. A reader asked the console for it on 400 connections, and read no answer. The supervisor kept them, grew from 21 MB to 2.5 GB in 15 s, and
+aborted when an allocation failed. All of that machine's processes went with it, until we started it again. An administrator's look-up had waited behind the reader's all that time. The job went on without the machine, and nothing
+was lost. We attacked only one of the three consoles.
+
+A reader needs no producer to do part of this. With 500 unread answers to `SELECT repeat(chr(1), 100000) FROM range(1000)`, the supervisor grew to 1.3 GB, and lived.
+
+**A producer can still stop other users' consumers for good, now with zstd.** Of 43 more odd batches, 30 were stored. Those that did harm are small frames that state their content's size. Our guess is that the
+library expands these in one pass, and does not look at their window. librdkafka and kafka-python read them all, and so did the job.
+
+| the frame | what happened |
+| --- | --- |
+| declares a window of 256 MiB, and has 20 or 60 kB | Java gives "Frame requires too much memory for decoding" |
+| declares a window of 1 or 2 GiB | franz-go and sarama give "window size exceeded" |
+| declares a window of 1 KiB, and has a match 41,500 bytes back | Java gives "Data corruption detected", and both of Go's clients fail too |
+
+**The catalog's three new refusals are easy to get round,** with `(1) NOT IN (SELECT NULL::int)`, `(E'a\nb') ~ 'a.b'`, and `x + 1` of `'9223372036854775807'::bigint`. The answers are as
+wrong as before. The documents now warn of such queries, so we do not count this.
+
+### What held
+
+- **The last round's attacks.** The batches that stopped Go's consumers are refused, and so are a long gzip comment, a long name behind a long extra field, and padding in a header. KafkaJS still
+  cannot read 200,000 headers in a minute. Behind 90 large commits, the padded records took 0.1 s. Behind 900 batches that each expand to 30 MB they took 7 s, on the open cluster, whose clients share that line.
+- **Honest clients.** The seven producers stored all 64,000 records, with every codec that they have. The same 52 of the 99 cases pass.
+- **The tests.** From `68d4a56` to `d449156` they only gained cases. The two lines that were replaced are imports.
+- **SQL on all nine of the ledger's tables,** copied into PostgreSQL 15 at one epoch. Of 8,747 random queries, 8,411 had the same answer, 302 were refused with `0A000`, and 34 failed in PostgreSQL and were not asked. They compared keys and epochs
+  with fractions, floats, `NULL` and extremes, under outer joins, windows, limits, `DISTINCT ON`, set operations and subqueries. A first run showed differences only because our script let the epoch move.
+- **The Kafka port:** some 380,000 requests with extreme or damaged fields, to both clusters, for fetching, offsets, groups and idempotent producing. No process restarted.
+- **The PostgreSQL port:** huge and many settings and savepoints, floods of `SHOW` and `BEGIN`, and extreme epochs and timeouts. Another user waited 0.12 s at most.
+- **The console:** 15 look-ups with crooked names and keys. Behind 100 threads of small look-ups, another user waited about a second.
+
+### Not checked
+
+The load was light, and no worker was killed but with that machine. The odd batches were read by other clients only from the open cluster, and not tried on Apache Kafka. The SQL's tables had
+under 8,000 rows each, and no expired changes. The internal ports, logins, and the changes to imports and first programs were not attacked.
