@@ -187,8 +187,12 @@ fn expand_gzip(decoder: &mut GzDecoder<Sips>, output: &mut Output) -> Result<boo
     Ok(true)
 }
 
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+
 fn expand_zstd(input: &mut Bytes, context: &mut DCtx<'_>, output: &mut Output) -> Result<bool, BatchError> {
-    let (mut sip, mut is_between_frames) = (InBuffer::around(&input[..input.len().min(SIP_BYTES)]), false);
+    // Given a whole frame at once, the library checks nothing about its window. Other clients' readers do.
+    let sip_bytes = if output.is_strict && input.starts_with(&ZSTD_MAGIC) { 1 } else { SIP_BYTES };
+    let (mut sip, mut is_between_frames) = (InBuffer::around(&input[..input.len().min(sip_bytes)]), false);
     let added = output.fill(BLOCK_BYTES, |room| {
         let mut room = OutBuffer::around(room);
         is_between_frames = context.decompress_stream(&mut room, &mut sip).ok()? == 0;

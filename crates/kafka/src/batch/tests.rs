@@ -209,3 +209,13 @@ fn a_reader_owns_up_to_the_window_that_a_batch_asks_for() {
     let _ = reader.step(|_| {});
     assert!(reader.memory_bytes() > 64 << 20);
 }
+
+#[test]
+fn a_zstd_frame_with_a_window_that_other_clients_refuse_is_refused_however_small_it_is() {
+    let record = [12, 0, 0, 0, 1, 1, 0];
+    for (window_log, is_taken) in [(20, true), (30, false)] {
+        let header = [0x28, 0xb5, 0x2f, 0xfd, 0x80, (window_log - 10) << 3, 7, 0, 0, 0];
+        let batch = with_body(Compression::Zstd, &[&header[..], &[7 << 3 | 1, 0, 0], &record].concat());
+        assert_eq!(BatchReader::default().validate(&batch, MAX_RECORD_BYTES).is_ok(), is_taken, "{window_log}");
+    }
+}
