@@ -156,7 +156,7 @@ impl Lookup {
                 say!("  {}{slot}: {}", entry.key, entry.value)?;
             }
             if state.left_out > 0 {
-                say!("  and {} more: raise --most", state.left_out)?;
+                say!("  and {} more: raise --most. Beyond 4 MiB, use `weir savepoint export`", state.left_out)?;
             }
         }
         Ok(())

@@ -199,6 +199,28 @@ fn a_query_that_the_console_has_given_up_on_stops() {
 }
 
 #[test]
+fn the_console_keeps_only_so_many_answers_that_nobody_reads() {
+    let fixture = Fixture::small();
+    let address = fixture.cluster.config().machines[0].address(Role::Machine).to_string();
+    let ask = |sql: &str| {
+        let body = serde_json::json!({ "sql": sql }).to_string();
+        let headers = format!("Host: {address}\r\nContent-Type: application/json\r\nContent-Length: {}", body.len());
+        let (mut console, mut status) = (TcpStream::connect(&address).unwrap(), [0; 12]);
+        write!(console, "POST /api/sql HTTP/1.1\r\n{headers}\r\n\r\n{body}").unwrap();
+        console.read_exact(&mut status).unwrap();
+        (console, String::from_utf8_lossy(&status[9..]).into_owned())
+    };
+    // Six megabytes as JSON, which is more than a socket takes.
+    let large = "SELECT repeat(chr(1), 1000000)";
+    let unread: Vec<_> = (0..30).map(|_| ask(large)).collect();
+    assert_eq!(unread[0].1, "200");
+    assert!(unread.iter().any(|(_, status)| status == "429"));
+    assert_eq!(ask("SELECT 1").1, "200");
+    drop(unread);
+    assert!((0..100).any(|_| ask(large).1 == "200"));
+}
+
+#[test]
 fn a_backend_that_dies_is_an_error_and_none_outlives_its_node() {
     let fixture = Fixture::small();
     let mut client = fixture.client();

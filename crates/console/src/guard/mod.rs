@@ -2,6 +2,7 @@
 
 mod browser;
 mod login;
+mod unread;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use axum::Extension;
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tokio::sync::Semaphore;
@@ -20,6 +21,7 @@ use weir_security::{Right, Users};
 use crate::connections::{Rank, Ticket};
 use crate::{Access, Failure};
 use login::Logins;
+use unread::Unread;
 
 const LARGEST_BODY_BYTES: usize = 256 << 10;
 const BODY_PATIENCE: Duration = Duration::from_secs(10);
@@ -61,6 +63,7 @@ pub(crate) struct Admission {
     guard: Arc<Guard>,
     access: Access,
     turns: Arc<Semaphore>,
+    unread: Unread,
 }
 
 impl Guard {
@@ -100,7 +103,7 @@ impl Guard {
 
 impl Admission {
     pub fn new(guard: Arc<Guard>, access: Access) -> Admission {
-        Admission { guard, access, turns: Arc::new(Semaphore::new(MOST_OF_A_ROUTE)) }
+        Admission { guard, access, turns: Arc::new(Semaphore::new(MOST_OF_A_ROUTE)), unread: Unread::default() }
     }
 }
 
@@ -117,7 +120,7 @@ pub(crate) async fn screen(State(guard): State<Arc<Guard>>, request: Request, ne
 
 /// Lets those through who may use a route, and logs changes.
 pub(crate) async fn admit(
-    State(Admission { guard, access, turns }): State<Admission>,
+    State(Admission { guard, access, turns, unread }): State<Admission>,
     Extension(peer): Extension<Peer>,
     request: Request,
     next: Next,
@@ -131,7 +134,10 @@ pub(crate) async fn admit(
     request.extensions_mut().insert(User(user.clone()));
     if access != Access::Administer {
         let _turn = turns.acquire().await.expect("nothing closes it");
-        return Ok(next.run(request).await);
+        // Only a question in a body decides how large its answer is.
+        let is_question = request.method() == Method::POST;
+        let response = next.run(request).await;
+        return if is_question { unread.hold(response).await } else { Ok(response) };
     }
     // Logged first, since the change may happen though the client leaves or this machine crashes.
     let (path, text) =

@@ -12,6 +12,9 @@ use crate::checkpoint::Manifest;
 use crate::dataflow::Contents;
 use crate::{Environment, Job};
 
+/// How much of one state an answer shows. Whoever sends the input decides how large a value is.
+const MOST_BYTES: usize = 4 << 20;
+
 /// What to look up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lookup {
@@ -41,7 +44,7 @@ pub struct FoundState {
     pub name: String,
     /// None if the key had nothing.
     pub entries: Vec<FoundEntry>,
-    /// How many more there are than were asked for.
+    /// How many more there are than were asked for, or than fit in an answer.
     pub left_out: usize,
 }
 
@@ -97,12 +100,14 @@ async fn search_state(
     let parts = manifest.state.iter().filter(|part| part.name == name && part.tokens.contains(token));
     let descriptions: Vec<_> = parts.map(|part| part.description.clone()).collect();
     let mut found = FoundState { name: name.to_owned(), entries: Vec::new(), left_out: 0 };
+    let mut bytes = 0;
     let mut collect = |entry: Entry<'_>| {
         let (key, value) = state.show(entry)?;
         if !std::iter::successors(Some(&key), |key| key.get(0)).any(|first| *first == wanted) {
             return Ok(());
         }
-        if found.entries.len() < lookup.most {
+        bytes += key.to_string().len() + value.len();
+        if found.entries.len() < lookup.most && bytes <= MOST_BYTES {
             found.entries.push(FoundEntry { key, slot: entry.slot, value: RawValue::from_string(value)? });
         } else {
             found.left_out += 1;
