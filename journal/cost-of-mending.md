@@ -24,6 +24,6 @@ At `68d4a56`, over 80,000 new seeds passed and none failed: 36,000 plain, 19,000
 
 ## What we got wrong
 
-We thought that one independent check would do. Each of the first three rounds found something, and several of the later findings were in the fixes
+We thought that one independent check would do. Each of the first four rounds found something, and several of the later findings were in the fixes
 that had gone before: a throttle that shut out honest producers, a wait for stores that could never end, and a report whose advice did not work.
 One fix to billing made it refuse every upgrade, which only the whole test suite noticed. A fix needs the same check as the code that it mends.

@@ -198,7 +198,8 @@ fn launch(site: &Site, program: &ProgramId) -> Launch {
 }
 
 async fn ask<T: DeserializeOwned>(site: &Site, program: &Path, launch: &Launch, question: &Question) -> Result<T> {
-    let _turn = site.asking.acquire().await?;
+    let turns = if matches!(question, Question::LookUp(_)) { &site.looking } else { &site.checking };
+    let _turn = turns.acquire().await?;
     let mut command = tokio::process::Command::from(question.command(program, launch)?);
     command.current_dir(&site.dir).env_remove(NODE_VARIABLE).kill_on_drop(true);
     let child = command.spawn().context("cannot run the job's program")?;

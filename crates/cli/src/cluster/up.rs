@@ -84,7 +84,8 @@ impl Up {
         let cluster = LocalCluster::open(current_exe()?, &self.dir)?;
         let config = cluster.config();
         let founding = cluster.founding_config();
-        if let (None, Some(job)) = (&self.options.job, &config.settings.job) {
+        // An upgrade may have replaced a program that is gone. If none has, the status says so.
+        if let (None, Some(job)) = (&self.options.job, config.settings.job.as_ref().filter(|job| job.exists())) {
             check_build(job)?;
         }
         ensure!(

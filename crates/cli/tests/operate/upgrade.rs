@@ -99,7 +99,7 @@ fn a_first_program_that_is_deleted_or_overwritten_is_reported() {
 }
 
 #[test]
-fn a_restart_takes_up_a_weir_that_was_replaced_while_no_coordinator_could_start() {
+fn a_restart_takes_up_a_weir_that_was_replaced_under_the_job() {
     let folder = tempfile::tempdir().unwrap();
     let install = |name: &str, ending: &str| {
         let script = format!("cp {WEIR} draft && printf '{ending}' >> draft && mv draft {name}");
@@ -115,6 +115,38 @@ fn a_restart_takes_up_a_weir_that_was_replaced_while_no_coordinator_could_start(
     wait_until(|| cluster.status().problems.iter().any(|problem| problem.contains("the job's program has changed")));
     succeed(cluster.dir(), "restart --dir . --timeout 120s");
     wait_until(|| cluster.status().problems.is_empty());
+}
+
+#[test]
+fn a_broken_first_program_can_be_put_right_and_is_not_needed_after_an_upgrade() {
+    let folder = tempfile::tempdir().unwrap();
+    let (program, aside) = (next_program(folder.path()), folder.path().join("aside"));
+    let settings = Settings { job: Some(program.clone()), ..Settings::default() };
+    let cluster = cluster(Layout { settings, ..Layout::default() });
+    let before = cluster.status().epoch;
+    cluster.down().unwrap();
+    fs::rename(&program, &aside).unwrap();
+    std::os::unix::fs::symlink("/bin/false", &program).unwrap();
+    cluster.machines().for_each(|machine| cluster.start(machine).unwrap());
+    wait_until(|| cluster.log_tails(100).matches("coordinator ended").count() >= 6);
+    fs::rename(&aside, &program).unwrap();
+    wait_until(|| cluster.status().epoch > before.map(|epoch| epoch + 3));
+
+    succeed(cluster.dir(), &format!("upgrade --dir . --job {}", program.display()));
+    cluster.down().unwrap();
+    fs::remove_file(&program).unwrap();
+    succeed(cluster.dir(), "up --dir .");
+}
+
+#[test]
+fn a_machine_that_runs_another_build_is_reported() {
+    let (folder, cluster) = (tempfile::tempdir().unwrap(), cluster(Layout::default()));
+    let script = format!("cp {WEIR} weir && printf 'another build' >> weir");
+    assert!(Command::new("sh").args(["-c", &script]).current_dir(&folder).status().unwrap().success());
+    cluster.kill("m3").unwrap();
+    let other = LocalCluster::open(folder.path().join("weir"), cluster.dir()).unwrap().stopping_on_drop().unwrap();
+    other.start("m3").unwrap();
+    wait_until(|| cluster.status().problems.iter().any(|problem| problem.contains("runs in different builds")));
 }
 
 #[test]
@@ -218,4 +250,17 @@ fn wait_until(condition: impl Fn() -> bool) {
         assert!(began.elapsed() < Duration::from_secs(60), "it did not happen in a minute");
         std::thread::sleep(Duration::from_millis(100));
     }
+}
+
+#[test]
+fn a_look_up_leaves_out_a_value_that_is_too_large_for_an_answer() {
+    let cluster = cluster(Layout::default());
+    let dir = cluster.dir();
+    let contract = r#"-1\tcontracts\t7\t0\t{"meter":7,"from":%d,"until":%d,"account":5,"tariff":1}\n"#;
+    let contracts = format!("for n in $(seq 100000); do printf -- '{contract}' $((n * 900)) $((n * 900 + 900)); done");
+    load(dir, &format!("{contracts}\n{RECORDS}"));
+    let found =
+        Command::new(WEIR).args(["lookup", "--dir", ".", "--json", "tariff join", "7"]).current_dir(dir).output();
+    let found = String::from_utf8(found.unwrap().stdout).unwrap();
+    assert!(found.len() < 4 << 20 && found.contains(r#""left_out":1"#), "{found:.500}");
 }

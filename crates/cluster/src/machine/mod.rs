@@ -4,6 +4,7 @@
 
 mod converge;
 mod disk;
+mod first_program;
 mod folder;
 mod gauge;
 mod ownership;
@@ -25,6 +26,7 @@ use weir_runtime::{Credentials, real};
 
 use converge::Ending;
 pub use disk::DiskReading;
+pub use first_program::FirstProgram;
 use folder::Folder;
 pub(crate) use folder::{log_path, open_log};
 pub use gauge::Reading;
@@ -88,7 +90,7 @@ pub fn run(
             outcome = console(site.clone(), listener) => outcome.map(|()| None),
             ending = converge::supervise(&site, &folder, &launcher, plan) => Ok(Some(ending)),
             never = site.programs.follow(&site.voters) => match never {},
-            never = site.keep_checking_program() => match never {},
+            never = site.watch_first_program() => match never {},
             () = trim_logs(&folder, &site) => Ok(None),
         }
     });

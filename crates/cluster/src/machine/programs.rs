@@ -6,7 +6,7 @@
 //! The program that the job began with is run where it lies, so that a new build takes over when the cluster is next
 //! started. The machine reports it if that file goes or changes in between.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::RefCell;
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -21,6 +21,8 @@ use weir::ProgramId;
 use weir_catalog::job::{JobRelease, Program, Release, ReleaseId};
 use weir_meta::Voters;
 
+use super::first_program::Builds;
+
 /// A catalog that has stopped stays so until it is restarted.
 const HALTED_PAUSE: Duration = Duration::from_secs(5);
 /// How often, and how many times, a machine asks after an upgrade that it has been told to expect.
@@ -29,11 +31,11 @@ const ASKINGS: usize = 90;
 
 /// One machine's programs.
 pub(crate) struct Programs {
+    /// Which builds of the first program are running.
+    pub(super) builds: Builds,
     folder: PathBuf,
     /// The one that the job began with. It is run where it lies.
     pub(super) first: RefCell<PathBuf>,
-    /// The digest that it had when this machine first ran it.
-    first_digest: OnceCell<String>,
     /// As last heard. Until then it is release 0, which the catalog fences if it is out of date.
     release: watch::Sender<Release>,
     expected: Notify,
@@ -46,8 +48,15 @@ type Stamp = (u64, u64, i64, i64, u64);
 
 impl Programs {
     pub fn new(dir: &Path, first: PathBuf) -> Programs {
-        let (first_digest, release, expected, hashed) = Default::default();
-        Programs { folder: dir.join("programs"), first: first.into(), first_digest, release, expected, hashed }
+        let (release, expected, hashed) = Default::default();
+        Programs {
+            builds: Builds::default(),
+            folder: dir.join("programs"),
+            first: first.into(),
+            release,
+            expected,
+            hashed,
+        }
     }
 
     /// Follows the catalog, and removes the copies that it no longer names.
@@ -110,39 +119,6 @@ impl Programs {
             }
         };
         Ok((path, ProgramId { release: release.id, digest: Some(digest) }))
-    }
-
-    /// Like [`Programs::find`], for one of the job's own processes.
-    ///
-    /// A machine runs only one file as the first program. Processes of two would refuse each other, and nothing would
-    /// restart them once the right file was back.
-    pub async fn find_to_run(&self, release: &Release) -> Result<(PathBuf, ProgramId)> {
-        let (path, id) = self.find(release).await?;
-        if let (None, Some(digest)) = (&release.program, &id.digest) {
-            let is_same = self.first_digest.get_or_init(|| digest.clone()) == digest;
-            ensure!(is_same, "{} has changed since this machine started: see `weir status`", path.display());
-        }
-        Ok((path, id))
-    }
-
-    /// Why the job could not restart with the program that it began with, unless an upgrade has replaced that.
-    pub async fn problem_of_first(&self) -> Option<String> {
-        self.release().program.is_none().then_some(())?;
-        let path = self.first.borrow().clone();
-        let Ok(digest) = self.digest_of(&path).await else {
-            return Some(format!(
-                "the job's program cannot be read at {}, so the job cannot restart there: put it back, or run \
-                 `weir upgrade`.",
-                path.display()
-            ));
-        };
-        (*self.first_digest.get()? != digest).then(|| {
-            format!(
-                "the job's program has changed at {}, so the job cannot restart there: put the old one back, or take up \
-                 the new one with `weir upgrade`, or with `weir restart` if it is `weir` itself.",
-                path.display()
-            )
-        })
     }
 
     /// This machine's copy of `program`, which is made if there is no sound one.

@@ -1,10 +1,8 @@
 //! What a running machine offers to its console.
 
 use std::cell::{Cell, RefCell};
-use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
-use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use weir_catalog::ledger::{Head, SurveyWaiting, Waiting};
@@ -14,7 +12,7 @@ use weir_runtime::Host;
 
 use super::disk::{DiskGauge, DiskReading};
 use super::gauge::{Gauge, Reading};
-use super::{Launcher, Programs};
+use super::{FirstProgram, Launcher, Programs};
 use crate::process::ProcessTable;
 use crate::status::QUORUM_PATIENCE;
 use crate::{Config, Machine, Overview, Peers, Process, Role, Status};
@@ -30,7 +28,6 @@ pub const FILE_PATH: &str = "/file.json";
 /// Where it tells what is amiss with the file of the job's program.
 pub const PROGRAM_PATH: &str = "/program.json";
 const MOST_QUESTIONS: usize = 2;
-const PROGRAM_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The machine that this process supervises. It lives on the supervisor's thread, and works only when asked.
 pub struct Site {
@@ -43,9 +40,11 @@ pub struct Site {
     /// The way to other machines.
     pub peers: Peers,
     pub(crate) programs: Rc<Programs>,
-    program_problem: RefCell<Option<String>>,
-    /// Bounds the processes that answer questions about the job's state.
-    pub(crate) asking: Semaphore,
+    pub(super) first_program: RefCell<FirstProgram>,
+    /// Bounds the processes that check a change.
+    pub(crate) checking: Semaphore,
+    /// Bounds those that look up a key. Readers start these, so no change waits for them.
+    pub(crate) looking: Semaphore,
     pub(super) config_path: PathBuf,
     /// The last that it has heard of.
     plan: RefCell<Plan>,
@@ -75,8 +74,9 @@ impl Site {
             voters: Voters::new(host, config.id, &config.addresses(Role::Meta)),
             peers: Peers::new(host, config.id.realm()),
             programs: Rc::new(Programs::new(dir, launcher.first_program(&config))),
-            program_problem: RefCell::default(),
-            asking: Semaphore::new(MOST_QUESTIONS),
+            first_program: RefCell::default(),
+            checking: Semaphore::new(MOST_QUESTIONS),
+            looking: Semaphore::new(MOST_QUESTIONS),
             config_path,
             plan: RefCell::new(plan.clone()),
             config: RefCell::new(Rc::new(config)),
@@ -109,19 +109,9 @@ impl Site {
         Config::stale_parts(&self.config_path, &self.plan.borrow())
     }
 
-    /// What was amiss with the file of the job's program a moment ago, in words.
-    pub fn program_problem(&self) -> Option<String> {
-        self.program_problem.borrow().clone()
-    }
-
-    /// Hashing a program can take longer than a status waits.
-    pub(super) async fn keep_checking_program(&self) -> Infallible {
-        loop {
-            self.host.sleep(PROGRAM_CHECK_INTERVAL).await;
-            let runs_job = self.machine().nodes().any(|node| matches!(node.role, Role::Coordinator | Role::Worker));
-            let problem = if runs_job { self.programs.problem_of_first().await } else { None };
-            self.program_problem.replace(problem);
-        }
+    /// How the job's first program was a moment ago.
+    pub fn first_program(&self) -> FirstProgram {
+        self.first_program.borrow().clone()
     }
 
     /// This machine's part of it.

@@ -7,7 +7,7 @@ use std::process::{ExitStatus, Stdio};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tokio::process::Command;
 use weir::Launch;
@@ -48,9 +48,14 @@ impl Program {
             Code::Job(programs, launch) => loop {
                 let release = programs.release();
                 let run = async || {
-                    let ((path, program), mut launch) = (programs.find_to_run(&release).await?, Launch::clone(launch));
+                    let ((path, program), mut launch) = (programs.find(&release).await?, Launch::clone(launch));
+                    let digest = program.digest.clone().unwrap_or_default();
                     launch.program = program;
-                    self.run_once(folder, &path, (Launch::VARIABLE, &launch.to_variable())).await
+                    let launch = launch.to_variable();
+                    tokio::select! {
+                        outcome = self.run_once(folder, &path, (Launch::VARIABLE, &launch)) => outcome,
+                        () = programs.builds.until_replaced(digest) => bail!("the job has stopped, and its file has changed"),
+                    }
                 };
                 tokio::select! {
                     biased;

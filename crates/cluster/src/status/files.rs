@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use crate::machine::FirstProgram;
+
 /// One problem for each thing that files say in vain. `files` has what each machine says of its own.
 pub(super) fn stale_files(files: &BTreeMap<String, Vec<String>>) -> impl Iterator<Item = String> {
     let stale = files.iter().filter(|(_, parts)| !parts.is_empty()).map(|(name, parts)| (name, parts.join("; it ")));
@@ -14,9 +16,18 @@ pub(super) fn stale_files(files: &BTreeMap<String, Vec<String>>) -> impl Iterato
 }
 
 /// One problem for each thing that machines say is amiss with the job's program.
-pub(super) fn unsound_programs(programs: &BTreeMap<String, Option<String>>) -> impl Iterator<Item = String> {
-    let unsound = programs.iter().filter_map(|(name, problem)| Some((name, problem.clone()?)));
-    with_machines(unsound).map(|(problem, names)| format!("On {names}, {problem}"))
+pub(super) fn unsound_programs(programs: &BTreeMap<String, FirstProgram>) -> impl Iterator<Item = String> {
+    let unsound = programs.iter().filter_map(|(name, program)| Some((name, program.problem.clone()?)));
+    let builds = programs.iter().flat_map(|(name, program)| program.running.iter().map(move |it| (name, it.clone())));
+    let builds: Vec<_> = with_machines(builds).map(|(digest, names)| format!("{digest:.8} on {names}")).collect();
+    let mixture = (builds.len() > 1).then(|| {
+        format!(
+            "The job's program runs in different builds, which refuse each other: {}. Give all machines the same \
+             file, and run `weir restart`.",
+            builds.join("; ")
+        )
+    });
+    with_machines(unsound).map(|(problem, names)| format!("On {names}, {problem}")).chain(mixture)
 }
 
 /// Each of the machines' `sayings` once, with the names of all that say it.
