@@ -167,3 +167,9 @@ No bill was wrong and nothing was lost. Nothing was mended in this round.
 - If an upgrade's program is deleted along with every machine's copy of it, the status is well until the job's processes next start. It then says only that they are not running. Putting the original back was enough.
 
 Not tried: machines with a file each, as real ones have, secured clusters, PostgreSQL and S3, builds that really differ (ours differed by a byte at the end), and large state.
+
+### What was done about it
+
+**Keeping to the first file that a machine ran (`d449156`) was a wrong design.** It assumed that this file was the right one, and each machine decided alone, so that no file might satisfy them all. We took it out.
+Now the file is the truth: once the job has completed no checkpoint for two intervals and 10 s, a machine ends those of its job's processes that run something else than the file, and starts them from it.
+A running job is left alone. The status reports a changed file, and machines whose builds differ. `weir up` no longer needs a first program that is gone.

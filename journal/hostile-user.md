@@ -213,3 +213,12 @@ wrong as before. The documents now warn of such queries, so we do not count this
 
 The load was light, and no worker was killed but with that machine. The odd batches were read by other clients only from the open cluster, and not tried on Apache Kafka. The SQL's tables had
 under 8,000 rows each, and no expired changes. The internal ports, logins, and the changes to imports and first programs were not attacked.
+
+### What was done about it
+
+- **A look-up shows at most 4 MiB of a state,** and counts what it leaves out. Look-ups have their own two processes, so no upgrade or change of settings waits for a reader.
+- **Large answers to SQL and to look-ups take room until they are sent,** 64 MiB for each route, and are refused when there is none. Bounding each answer was not enough, since a machine keeps 1,536 connections.
+  Small answers need no room, so a reader who holds it all keeps others only from large ones, and `psql` gives those.
+- **The broker gives the zstd library a frame's first byte alone,** which turns off its one-pass shortcut, so that it checks the window and every match. Reading the header ourselves would have caught only two of the three frames.
+
+The tests of these were written with the fixes, and not run before them. The attacks above are what was seen to fail.
