@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use serde::Deserialize;
 use weir_cluster::job::{self, Found, KEEP_PATH, Lookup, Program, Release, Savepoint, Upgrade, Upgraded};
 
+use crate::guard::{Turn, User};
 use crate::{Body, Bridge, Reply, Routes};
 
 pub(super) fn routes(routes: Routes) -> Routes {
@@ -50,6 +51,13 @@ async fn delete_savepoint(State(bridge): State<Bridge>, Body(Named { name }): Bo
     Ok(Json(()))
 }
 
-async fn look_up(State(bridge): State<Bridge>, Body(lookup): Body<Lookup>) -> Reply<Found> {
-    Ok(Json(bridge.ask(async move |site| job::look_up(&site, lookup).await).await??))
+async fn look_up(
+    State(bridge): State<Bridge>,
+    Extension(user): Extension<User>,
+    Body(lookup): Body<Lookup>,
+) -> Reply<Found> {
+    let turn = Turn::take(user)?;
+    // The work goes on if its caller hangs up, so the turn goes with it.
+    let found = bridge.ask(async move |site| (job::look_up(&site, lookup).await, turn).0);
+    Ok(Json(found.await??))
 }

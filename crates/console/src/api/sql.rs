@@ -1,12 +1,10 @@
 //! The page's SQL box. Statements go to a ledger node's PostgreSQL port, which changes nothing for anybody.
 
 use std::pin::pin;
-use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::{Extension, Json};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
@@ -16,12 +14,11 @@ use weir_clients::{Access, LedgerConnection};
 use weir_cluster::Role;
 use weir_runtime::Address;
 
-use crate::guard::{MOST_OF_A_ROUTE, User};
+use crate::guard::{Turn, User};
 use crate::{Body, Bridge, Failure, Reply, Routes};
 
 const MOST_ROWS: usize = 1000;
 const MOST_BYTES: usize = 1 << 20;
-const MOST_OF_A_USER: usize = MOST_OF_A_ROUTE / 2;
 const LONGEST_QUERY: Duration = Duration::from_secs(15);
 const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
 const MOST_NODES_TRIED: usize = 4;
@@ -44,35 +41,12 @@ struct Answer {
     is_cut_short: bool,
 }
 
-/// One of a user's places among the queries under way, until it is dropped.
-struct Turn(User);
-
-static RUNNING: Mutex<Vec<User>> = Mutex::new(Vec::new());
-
-impl Turn {
-    fn take(user: User) -> Option<Turn> {
-        let mut running = RUNNING.lock().expect("nothing panics under this lock");
-        (running.iter().filter(|other| **other == user).count() < MOST_OF_A_USER).then(|| {
-            running.push(user.clone());
-            Turn(user)
-        })
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        let mut running = RUNNING.lock().expect("nothing panics under this lock");
-        running.extract_if(.., |user| *user == self.0).next();
-    }
-}
-
 async fn run(
     State(bridge): State<Bridge>,
     Extension(user): Extension<User>,
     Body(question): Body<Question>,
 ) -> Reply<Answer> {
-    let busy = || Failure::new(StatusCode::TOO_MANY_REQUESTS, "you are running too many queries: try again");
-    let _turn = Turn::take(user).ok_or_else(busy)?;
+    let _turn = Turn::take(user)?;
     let (access, nodes) = bridge
         .ask(async |site| {
             let (config, own) = (site.config(), site.machine().address(Role::Ledger));

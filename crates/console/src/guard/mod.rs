@@ -2,6 +2,7 @@
 
 mod browser;
 mod login;
+mod turn;
 mod unread;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use weir_security::{Right, Users};
 use crate::connections::{Rank, Ticket};
 use crate::{Access, Failure};
 use login::Logins;
+pub(crate) use turn::Turn;
 use unread::Unread;
 
 const LARGEST_BODY_BYTES: usize = 256 << 10;
