@@ -173,3 +173,22 @@ Not tried: machines with a file each, as real ones have, secured clusters, Postg
 **Keeping to the first file that a machine ran (`d449156`) was a wrong design.** It assumed that this file was the right one, and each machine decided alone, so that no file might satisfy them all. We took it out.
 Now the file is the truth: once the job has completed no checkpoint for two intervals and 10 s, a machine ends those of its job's processes that run something else than the file, and starts them from it.
 A running job is left alone. The status reports a changed file, and machines whose builds differ. `weir up` no longer needs a first program that is gone.
+
+## A fifth round
+
+This was at `15c6931`, on loopback, at about 2,300 records a second. The fourth round's three findings were mended, and no test had become less strict.
+
+**Going by the file was worse than what it replaced: it committed wrong bills.** The checker overwrote the program with one that charges nothing, and paused the stores for 38 s. The machines took the
+stall for the file's fault, ended the healthy processes, and ran the file. The warning went with the old processes, so the status said "All is well", while `weir verify` found 41,762 differences.
+With half a file, a passing stall became a stop. We had traded a job that stops, and says why, for a wrong answer.
+
+**So a machine keeps to one build again, but only after a trial:** once a process of it has lived for 5 s. A file that fails at once can be put right, and an overwritten one never takes over because of a crash or a stall.
+If a machine has kept to the wrong build, the status now names the builds, and advises `weir restart` or `weir upgrade`. The test was written with the fix.
+
+### What is left
+
+- **The cause: the catalog does not know the first program's digest,** as it does an upgrade's. Each machine goes by what it found when it started. If all of them restart after the file was overwritten, by a power cut
+  as well as by `weir down` and `weir up`, the new file takes over without an upgrade's checks. If one does, the builds are mixed until somebody acts. The remedy is to make the first program a release like any other, with a copy
+  on each machine. Then a rebuilt job would always need `weir upgrade`. Until then, one `weir upgrade` to the same program gives a cluster that protection.
+- After an upgrade, `weir up` still refuses if the first program's file is there but cannot be run, or is of another build of Weir. Deleting it helps.
+- If the first program is gone and was never replaced, `weir up` waits without saying why. `weir status` says it.

@@ -219,6 +219,15 @@ under 8,000 rows each, and no expired changes. The internal ports, logins, and t
 - **A look-up shows at most 4 MiB of a state,** and counts what it leaves out. Look-ups have their own two processes, so no upgrade or change of settings waits for a reader.
 - **Large answers to SQL and to look-ups take room until they are sent,** 64 MiB for each route, and are refused when there is none. Bounding each answer was not enough, since a machine keeps 1,536 connections.
   Small answers need no room, so a reader who holds it all keeps others only from large ones, and `psql` gives those.
-- **The broker gives the zstd library a frame's first byte alone,** which turns off its one-pass shortcut, so that it checks the window and every match. Reading the header ourselves would have caught only two of the three frames.
+- **The broker gives the zstd library a frame's first byte alone,** which turns off its one-pass shortcut, so that it checks the window's size, and refuses all three frames.
 
 The tests of these were written with the fixes, and not run before them. The attacks above are what was seen to fail.
+
+## After those fixes
+
+This was at `15c6931`. Look-ups of the large key now leave the supervisor at 35 MB.
+
+- **One reader could still keep all others from looking up a key,** since the line was first come, first served. Look-ups now share the SQL box's limit of four at once for each user.
+- **Not mended: a producer can still stop Go's consumers with zstd.** We had thought that the library compares each match with the frame's window. It compares it only with its own buffer, which is two blocks longer.
+  A frame with a window of 1 KiB and a match 1,700 bytes back is stored. franz-go and sarama get no further than that batch. Java, librdkafka, kafka-python and the job read it.
+  Refusing every frame that is longer than its window would refuse honest large batches. The broker has to check the offsets of such frames with a decoder that is exact, or compress them again.

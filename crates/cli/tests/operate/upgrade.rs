@@ -168,6 +168,29 @@ fn the_job_goes_on_once_an_overwritten_first_program_is_put_back() {
 }
 
 #[test]
+fn an_overwritten_first_program_never_takes_over_by_itself() {
+    let folder = tempfile::tempdir().unwrap();
+    let (program, aside) = (next_program(folder.path()), folder.path().join("aside"));
+    let settings = Settings { job: Some(program.clone()), ..Settings::default() };
+    let cluster = cluster(Layout { settings, ..Layout::default() });
+    let before = cluster.status().epoch;
+    wait_until(|| cluster.status().epoch > before.map(|epoch| epoch + 16));
+
+    let script = "cp next draft && printf 'another build' >> draft && mv next aside && mv draft next";
+    assert!(Command::new("sh").args(["-c", script]).current_dir(&folder).status().unwrap().success());
+    let processes = cluster.processes();
+    processes.iter().filter(|it| matches!(it.role, Role::Coordinator | Role::Worker)).for_each(|it| it.kill());
+    std::thread::sleep(Duration::from_secs(2));
+    let stopped = cluster.status().epoch;
+    std::thread::sleep(Duration::from_secs(15));
+    let status = cluster.status();
+    assert_eq!(status.epoch, stopped);
+    assert!(status.problems.iter().any(|problem| problem.contains("the job's program has changed")));
+    fs::rename(&aside, &program).unwrap();
+    wait_until(|| cluster.status().epoch > stopped);
+}
+
+#[test]
 fn a_savepoint_can_be_looked_into_and_starts_another_cluster() {
     let old = cluster(Layout::default());
     let dir = old.dir();

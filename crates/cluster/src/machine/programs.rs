@@ -21,7 +21,7 @@ use weir::ProgramId;
 use weir_catalog::job::{JobRelease, Program, Release, ReleaseId};
 use weir_meta::Voters;
 
-use super::first_program::Builds;
+use super::first_program::Build;
 
 /// A catalog that has stopped stays so until it is restarted.
 const HALTED_PAUSE: Duration = Duration::from_secs(5);
@@ -31,8 +31,8 @@ const ASKINGS: usize = 90;
 
 /// One machine's programs.
 pub(crate) struct Programs {
-    /// Which builds of the first program are running.
-    pub(super) builds: Builds,
+    /// Which build of the first program this machine runs.
+    pub(super) build: Build,
     folder: PathBuf,
     /// The one that the job began with. It is run where it lies.
     pub(super) first: RefCell<PathBuf>,
@@ -50,7 +50,7 @@ impl Programs {
     pub fn new(dir: &Path, first: PathBuf) -> Programs {
         let (release, expected, hashed) = Default::default();
         Programs {
-            builds: Builds::default(),
+            build: Build::default(),
             folder: dir.join("programs"),
             first: first.into(),
             release,

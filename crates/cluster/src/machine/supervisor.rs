@@ -7,7 +7,7 @@ use std::process::{ExitStatus, Stdio};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tokio::process::Command;
 use weir::Launch;
@@ -52,10 +52,8 @@ impl Program {
                     let digest = program.digest.clone().unwrap_or_default();
                     launch.program = program;
                     let launch = launch.to_variable();
-                    tokio::select! {
-                        outcome = self.run_once(folder, &path, (Launch::VARIABLE, &launch)) => outcome,
-                        () = programs.builds.until_replaced(digest) => bail!("the job has stopped, and its file has changed"),
-                    }
+                    let process = self.run_once(folder, &path, (Launch::VARIABLE, &launch));
+                    if release.program.is_some() { process.await } else { programs.build.run(digest, process).await }
                 };
                 tokio::select! {
                     biased;

@@ -18,7 +18,7 @@ pub(super) fn stale_files(files: &BTreeMap<String, Vec<String>>) -> impl Iterato
 /// One problem for each thing that machines say is amiss with the job's program.
 pub(super) fn unsound_programs(programs: &BTreeMap<String, FirstProgram>) -> impl Iterator<Item = String> {
     let unsound = programs.iter().filter_map(|(name, program)| Some((name, program.problem.clone()?)));
-    let builds = programs.iter().flat_map(|(name, program)| program.running.iter().map(move |it| (name, it.clone())));
+    let builds = programs.iter().filter_map(|(name, program)| Some((name, program.build.clone()?)));
     let builds: Vec<_> = with_machines(builds).map(|(digest, names)| format!("{digest:.8} on {names}")).collect();
     let mixture = (builds.len() > 1).then(|| {
         format!(
