@@ -182,13 +182,17 @@ This was at `15c6931`, on loopback, at about 2,300 records a second. The fourth 
 stall for the file's fault, ended the healthy processes, and ran the file. The warning went with the old processes, so the status said "All is well", while `weir verify` found 41,762 differences.
 With half a file, a passing stall became a stop. We had traded a job that stops, and says why, for a wrong answer.
 
-**So a machine keeps to one build again, but only after a trial:** once a process of it has lived for 5 s. A file that fails at once can be put right, and an overwritten one never takes over because of a crash or a stall.
+**So a machine keeps to one build again, but only after a trial:** once a process of it has lived for 5 s. A file that fails at once can be put right, and after the trial an overwritten one does not take over because of a stall or a process's crash.
 If a machine has kept to the wrong build, the status now names the builds, and advises `weir restart` or `weir upgrade`. The test was written with the fix.
+Another checker repeated the attacks at `27849ac`. The stalls now leave the old build running, the warning stays, and every bill is right. The fourth round's cases end well, one of them only by following the advice.
 
 ### What is left
 
 - **The cause: the catalog does not know the first program's digest,** as it does an upgrade's. Each machine goes by what it found when it started. If all of them restart after the file was overwritten, by a power cut
-  as well as by `weir down` and `weir up`, the new file takes over without an upgrade's checks. If one does, the builds are mixed until somebody acts. The remedy is to make the first program a release like any other, with a copy
+  as well as by `weir down` and `weir up`, the new file takes over without an upgrade's checks. So it does if all of the job's processes are killed during the trial.
+  **With a program that charges wrongly, each of these gave wrong bills under "All is well".** If one machine restarts, the builds are mixed until somebody acts. The remedy is to make the first program a release like any other, with a copy
   on each machine. Then a rebuilt job would always need `weir upgrade`. Until then, one `weir upgrade` to the same program gives a cluster that protection.
 - After an upgrade, `weir up` still refuses if the first program's file is there but cannot be run, or is of another build of Weir. Deleting it helps.
 - If the first program is gone and was never replaced, `weir up` waits without saying why. `weir status` says it.
+- A `weir restart` onto a program that ends after 7 s passed all three machines, and stopped the job. Putting the file back and another restart mended it.
+- When mixed builds stop the job, the list of problems says so, but the first line of advice suggests memory.
