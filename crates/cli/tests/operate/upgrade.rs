@@ -22,6 +22,11 @@ fn cluster(layout: Layout) -> LocalCluster {
     LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 3, settings, ..layout }).unwrap()
 }
 
+/// A cluster whose job begins with `program`.
+fn cluster_of(program: &Path) -> LocalCluster {
+    cluster(Layout { settings: Settings { job: Some(program.into()), ..Settings::default() }, ..Layout::default() })
+}
+
 /// A copy of the example, which `cargo test --workspace` builds, that the test may spoil.
 fn next_program(dir: &Path) -> PathBuf {
     let (built, copy) = (Path::new(WEIR).with_file_name("examples/billing-next"), dir.join("next"));
@@ -86,8 +91,7 @@ fn the_job_is_upgraded_under_load_and_refuses_to_lose_state() {
 fn a_first_program_that_is_deleted_or_overwritten_is_reported() {
     let folder = tempfile::tempdir().unwrap();
     let program = next_program(folder.path());
-    let settings = Settings { job: Some(program.clone()), ..Settings::default() };
-    let cluster = cluster(Layout { settings, ..Layout::default() });
+    let cluster = cluster_of(&program);
     let says = |words: &str| cluster.status().problems.iter().any(|problem| problem.contains(words));
 
     fs::remove_file(&program).unwrap();
@@ -121,8 +125,7 @@ fn a_restart_takes_up_a_weir_that_was_replaced_under_the_job() {
 fn a_broken_first_program_can_be_put_right_and_is_not_needed_after_an_upgrade() {
     let folder = tempfile::tempdir().unwrap();
     let (program, aside) = (next_program(folder.path()), folder.path().join("aside"));
-    let settings = Settings { job: Some(program.clone()), ..Settings::default() };
-    let cluster = cluster(Layout { settings, ..Layout::default() });
+    let cluster = cluster_of(&program);
     let before = cluster.status().epoch;
     cluster.down().unwrap();
     fs::rename(&program, &aside).unwrap();
@@ -153,8 +156,7 @@ fn a_machine_that_runs_another_build_is_reported() {
 fn the_job_goes_on_once_an_overwritten_first_program_is_put_back() {
     let folder = tempfile::tempdir().unwrap();
     let (program, aside) = (next_program(folder.path()), folder.path().join("aside"));
-    let settings = Settings { job: Some(program.clone()), ..Settings::default() };
-    let cluster = cluster(Layout { settings, ..Layout::default() });
+    let cluster = cluster_of(&program);
     let says = |words: &str| cluster.status().problems.iter().any(|problem| problem.contains(words));
 
     fs::rename(&program, &aside).unwrap();
@@ -168,11 +170,10 @@ fn the_job_goes_on_once_an_overwritten_first_program_is_put_back() {
 }
 
 #[test]
-fn an_overwritten_first_program_never_takes_over_by_itself() {
+fn an_overwritten_first_program_does_not_take_over_when_the_jobs_processes_crash() {
     let folder = tempfile::tempdir().unwrap();
     let (program, aside) = (next_program(folder.path()), folder.path().join("aside"));
-    let settings = Settings { job: Some(program.clone()), ..Settings::default() };
-    let cluster = cluster(Layout { settings, ..Layout::default() });
+    let cluster = cluster_of(&program);
     let before = cluster.status().epoch;
     wait_until(|| cluster.status().epoch > before.map(|epoch| epoch + 16));
 

@@ -185,14 +185,22 @@ fn clients_that_read_slowly_keep_no_query_waiting() {
     assert_eq!(fixture.client().row("SELECT count(*) FROM bills"), "1000");
 }
 
+/// Sends `sql` to the console's SQL box, and reads nothing yet. Each of the other `headers` ends its own line.
+fn ask_console(fixture: &Fixture, headers: &str, sql: &str) -> TcpStream {
+    let address = fixture.cluster.config().machines[0].address(Role::Machine).to_string();
+    let body = serde_json::json!({ "sql": sql }).to_string();
+    let headers =
+        format!("{headers}Host: {address}\r\nContent-Type: application/json\r\nContent-Length: {}", body.len());
+    let mut console = TcpStream::connect(&address).unwrap();
+    write!(console, "POST /api/sql HTTP/1.1\r\n{headers}\r\n\r\n{body}").unwrap();
+    console
+}
+
 #[test]
 fn a_query_that_the_console_has_given_up_on_stops() {
     let fixture = Fixture::small();
-    let address = fixture.cluster.config().machines[0].address(Role::Machine).to_string();
-    let body = r#"{"sql": "SET statement_timeout = 0; SELECT * FROM generate_series(1, 9000000000000) value"}"#;
-    let headers = format!("Host: {address}\r\nContent-Type: application/json\r\nContent-Length: {}", body.len());
-    let (mut console, mut answer) = (TcpStream::connect(&address).unwrap(), String::new());
-    write!(console, "POST /api/sql HTTP/1.1\r\n{headers}\r\nConnection: close\r\n\r\n{body}").unwrap();
+    let sql = "SET statement_timeout = 0; SELECT * FROM generate_series(1, 9000000000000) value";
+    let (mut console, mut answer) = (ask_console(&fixture, "Connection: close\r\n", sql), String::new());
     console.read_to_string(&mut answer).unwrap();
     assert!(answer.contains(r#""is_cut_short":true"#), "{answer:.500}");
     fixture.wait_until_idle();
@@ -201,12 +209,8 @@ fn a_query_that_the_console_has_given_up_on_stops() {
 #[test]
 fn the_console_keeps_only_so_many_answers_that_nobody_reads() {
     let fixture = Fixture::small();
-    let address = fixture.cluster.config().machines[0].address(Role::Machine).to_string();
     let ask = |sql: &str| {
-        let body = serde_json::json!({ "sql": sql }).to_string();
-        let headers = format!("Host: {address}\r\nContent-Type: application/json\r\nContent-Length: {}", body.len());
-        let (mut console, mut status) = (TcpStream::connect(&address).unwrap(), [0; 12]);
-        write!(console, "POST /api/sql HTTP/1.1\r\n{headers}\r\n\r\n{body}").unwrap();
+        let (mut console, mut status) = (ask_console(&fixture, "", sql), [0; 12]);
         console.read_exact(&mut status).unwrap();
         (console, String::from_utf8_lossy(&status[9..]).into_owned())
     };
