@@ -186,7 +186,7 @@ With half a file, a passing stall became a stop. We had traded a job that stops,
 If a machine has kept to the wrong build, the status now names the builds, and advises `weir restart` or `weir upgrade`. The test was written with the fix.
 Another checker repeated the attacks at `27849ac`. The stalls now leave the old build running, the warning stays, and every bill is right. The fourth round's cases end well, one of them only by following the advice.
 
-### What is left
+### What was left then
 
 - **The cause: the catalog does not know the first program's digest,** as it does an upgrade's. Each machine goes by what it found when it started. If all of them restart after the file was overwritten, by a power cut
   as well as by `weir down` and `weir up`, the new file takes over without an upgrade's checks. So it does if all of the job's processes are killed during the trial.
@@ -196,3 +196,20 @@ Another checker repeated the attacks at `27849ac`. The stalls now leave the old 
 - If the first program is gone and was never replaced, `weir up` waits without saying why. `weir status` says it.
 - A `weir restart` onto a program that ends after 7 s passed all three machines, and stopped the job. Putting the file back and another restart mended it.
 - When mixed builds stop the job, the list of problems says so, but the first line of advice suggests memory.
+
+## The first program becomes a release like any other
+
+Three patches on the machine's side had each moved the harm, since no machine can tell alone which file is the right one. So we removed all three. The first machine that finds the file at `job`
+copies it and sends `NameFirstProgram`, and only the first such command counts. Nothing of the job runs before that. From then on it is an upgrade's program: named by its digest, with a copy on each machine.
+
+| where the digest is taken | why not |
+| --- | --- |
+| by `weir format`, or by the voter that founds the cluster | a machine that only votes need not have the file |
+| by the first checkpoint | two builds could run before it, and an import comes earlier still |
+| by any machine that is about to run the job | chosen |
+
+The billing job is part of `weir`, and a copy of that on every machine would add over 100 MB each, for nothing that `weir restart` does not replace anyway. A machine now starts all of its processes from its own
+image, `/proc/self/exe`, so it runs one build until it restarts. That also closes a sibling: a store or a voter that crashed used to come back as whatever lay at `weir`'s path.
+
+The price is that rebuilding and `weir up` no longer deploy a change. `weir up` says so if the file differs, `weir import` refuses such a file, and the tutorial uses `weir upgrade`.
+A machine that lacks the program says so in `weir status`, whichever release it is, and `weir up` fails at once with that. This closes the list above, but for `weir restart` onto a broken `weir`, which is an upgrade of Weir itself.

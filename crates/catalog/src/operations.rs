@@ -142,6 +142,7 @@ commands! {
     job::ImportCheckpoint,
     job::StagePart,
     job::DiscardParts,
+    job::NameFirstProgram,
     job::Upgrade,
     job::OpenSinks,
     job::CloseSinks,

@@ -21,7 +21,7 @@ use weir_oracle::History;
 use crate::clients::read_meters;
 use crate::job::ask_here;
 use crate::output::{say, unless_reader_left};
-use crate::program::check_build;
+use crate::program::{check_build, deployed};
 
 #[derive(Args)]
 pub struct Import {
@@ -82,7 +82,10 @@ impl Import {
         if let Some(folder) = &self.savepoint {
             let options = Options { threads: self.origin.import_threads, part: None };
             let question = Question::Import { folder: folder.clone(), is_new_input: self.new_input, options };
-            return Ok(say!("Imported the state of {}.", ask_here(&config, None, &question)?.epoch)?);
+            return Ok(say!(
+                "Imported the state of {}.",
+                ask_here(&config, deployed(&config)?.as_deref(), &question)?.epoch
+            )?);
         }
         let is_awaited = config.settings.awaits_import;
         ensure!(self.part.is_none() || is_awaited, "--part needs a cluster that was made with --awaits-import");
@@ -141,7 +144,7 @@ impl Input {
             self.source.hash().map(|input| ImportPart { index, plan: ImportPlan { parts, input } })
         };
         let options = Options { threads: self.threads, part: part.map(identify).transpose()? };
-        match (&self.source, &config.settings.job) {
+        match (&self.source, &deployed(config)?) {
             (Source::MadeUp(history, meters), _) => weir_bench::import_history(config, *history, meters, options)?,
             (Source::Files(files), None) => {
                 let fill =

@@ -87,6 +87,10 @@ fn main() -> ExitCode {
     if !matches!(command, Command::New(_)) {
         weir_cluster::make_new_files_private();
     }
+    if matches!(command, Command::Role(_)) {
+        // Linux names a process after its file, and a machine starts these from `/proc/self/exe`.
+        _ = std::fs::write("/proc/self/comm", "weir");
+    }
     let machine = match &command {
         Command::Machine(machine) => Some(machine.name().to_owned()),
         Command::Role(role) => role.machine(),

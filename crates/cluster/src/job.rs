@@ -157,7 +157,7 @@ pub async fn release(site: &Site) -> Result<Release> {
 /// One key's state in a complete checkpoint. A process of its own reads it, so the job never waits.
 pub async fn look_up(site: &Site, lookup: Lookup) -> Result<Found> {
     ensure!(lookup.most <= MOST_ENTRIES, "a look-up gives at most {MOST_ENTRIES} entries of each state");
-    let (path, id) = site.programs.find(&release(site).await?).await?;
+    let (path, id) = site.find_program(&release(site).await?).await?;
     ask(site, &path, &launch(site, &id), &Question::LookUp(lookup)).await
 }
 
@@ -187,7 +187,7 @@ pub(crate) async fn check_systems(
     systems: stored::Systems,
     workers: u32,
 ) -> Result<Option<Generation>> {
-    let (path, id) = site.programs.find(&release(site).await?).await?;
+    let (path, id) = site.find_program(&release(site).await?).await?;
     let launch = Launch { workers: workers as usize, ..launch(site, &id) };
     ask(site, &path, &launch, &Question::CheckSystems { settings: Box::new(settings.clone()), systems }).await
 }

@@ -22,7 +22,7 @@ pub use self::import::{
     BeginImport, DiscardParts, ImportCheckpoint, ImportPart, ImportPlan, ImportProgress, ImportState, StagePart,
     StagedParts,
 };
-pub use self::program::{JobRelease, Program, Release, ReleaseId, Upgrade};
+pub use self::program::{JobRelease, NameFirstProgram, Program, Release, ReleaseId, Upgrade};
 pub use self::savepoints::{CheckpointWanted, DeleteSavepoint, ListSavepoints, Savepoint, TakeSavepoint};
 pub use self::sinks::{CloseSinks, OpenSinks, SinksToClose};
 use crate::extents::{self, ExtentId, Extents, Span};

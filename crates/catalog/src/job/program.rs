@@ -17,7 +17,7 @@ use crate::{Catalog, Command, Context, Query};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReleaseId(pub u64);
 
-/// A program that an upgrade has named.
+/// A job's program.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Program {
     /// Where every machine had it at the time.
@@ -40,10 +40,26 @@ impl Program {
 pub struct Release {
     /// Only a coordinator of this release may claim the job.
     pub id: ReleaseId,
-    /// `None` for the program that the job began with.
+    /// `None` while the job is the built-in one, or has yet to have its [first program](NameFirstProgram).
     pub program: Option<Program>,
     /// Takes over at the next checkpoint.
     pub next: Option<Program>,
+}
+
+/// Gives a job that has never had a program its first. Only the first of these does anything, so a machine that finds
+/// another file at the same path, then or later, cannot put that in its place.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NameFirstProgram(pub Program);
+
+impl Command for NameFirstProgram {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, _context: &Context) {
+        let release = &mut catalog.job.release;
+        if release.program.is_none() {
+            (release.id.0, release.program) = (release.id.0 + 1, Some(self.0));
+        }
+    }
 }
 
 /// Makes `program` the job's next, in place of any that is still waiting.

@@ -11,7 +11,7 @@ use weir_cluster::{Config, Layout, LocalCluster, Role, Settings};
 use super::options::{Options, zones_of};
 use crate::import::Origin;
 use crate::output::say;
-use crate::program::check_build;
+use crate::program::{check_build, undeployed};
 
 #[derive(Args)]
 pub struct Up {
@@ -35,10 +35,6 @@ pub struct Up {
 
 impl Up {
     pub fn run(mut self) -> Result<()> {
-        if let Some(job) = &self.options.job {
-            ensure!(job.is_file(), "--job {} is not a program: build the job, and give its path", job.display());
-            check_build(&std::path::absolute(job)?)?;
-        }
         let input = self.origin.input(&self.import, self.options.job.as_deref())?;
         self.options.awaits_import |= input.is_some();
         let cluster = if LocalCluster::exists(&self.dir) { self.reopen()? } else { self.create()? };
@@ -67,11 +63,19 @@ impl Up {
             say!("It is secured. Clients must trust {root}/authority.pem, and log in with")?;
             say!("one of the passwords in {root}/passwords. docs/security.md shows how.")?;
         }
-        status.problems.iter().try_for_each(|problem| say!("{problem}"))?;
+        status
+            .problems
+            .iter()
+            .chain(&status.program.as_ref().and_then(undeployed))
+            .try_for_each(|problem| say!("{problem}"))?;
         Ok(())
     }
 
     fn create(&self) -> Result<LocalCluster> {
+        if let Some(job) = &self.options.job {
+            ensure!(job.is_file(), "--job {} is not a program: build the job, and give its path", job.display());
+            check_build(&std::path::absolute(job)?)?;
+        }
         let machines = self.machines.unwrap_or(Layout::default().machines);
         let workers = self.options.workers.unwrap_or(machines);
         let connections = self.options.connections()?.unwrap_or_default();
@@ -84,10 +88,6 @@ impl Up {
         let cluster = LocalCluster::open(current_exe()?, &self.dir)?;
         let config = cluster.config();
         let founding = cluster.founding_config();
-        // An upgrade may have replaced a program that is gone. If none has, the status says so.
-        if let (None, Some(job)) = (&self.options.job, config.settings.job.as_ref().filter(|job| job.exists())) {
-            check_build(job)?;
-        }
         ensure!(
             self.agrees_with(config)? || self.agrees_with(founding.as_ref().unwrap_or(config))?,
             "the cluster in {} was made with other options. Nothing was changed. Leave the options out. To change \

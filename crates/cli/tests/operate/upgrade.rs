@@ -1,13 +1,14 @@
 //! Upgrades, savepoints and look-ups of the billing job, on real processes.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use weir_cluster::{Layout, LocalCluster, Role, Settings};
+use weir_cluster::machine::digest_of;
+use weir_cluster::{Layout, LocalCluster, Process, Role, Settings};
 
 use crate::command::{WEIR, fail, succeed};
 
@@ -17,14 +18,42 @@ const RECORDS: &str = r#"
     printf -- '-1\tcontracts\t17\t0\t{"meter":17,"from":0,"until":900000,"account":5,"tariff":1}\n'
     for at in 0 10 900 1800; do printf '0\treadings\t17\t9000000\t{"meter":17,"at":%d,"milli_wh":100}\n' $at; done"#;
 
-fn cluster(layout: Layout) -> LocalCluster {
+fn layout(layout: Layout) -> Layout {
     let settings = Settings { interval: Duration::from_millis(500), partitions: 3, ..layout.settings };
-    LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 3, settings, ..layout }).unwrap()
+    Layout { machines: 3, workers: 3, settings, ..layout }
+}
+
+fn cluster(changes: Layout) -> LocalCluster {
+    LocalCluster::temporary(WEIR, &layout(changes)).unwrap()
 }
 
 /// A cluster whose job begins with `program`.
-fn cluster_of(program: &Path) -> LocalCluster {
-    cluster(Layout { settings: Settings { job: Some(program.into()), ..Settings::default() }, ..Layout::default() })
+fn layout_of(program: &Path) -> Layout {
+    Layout { settings: Settings { job: Some(program.into()), ..Settings::default() }, ..Layout::default() }
+}
+
+/// Replaces the file `name` in `dir` with a copy of `original` that has another `ending`, and so another digest.
+fn install(dir: &Path, original: &str, name: &str, ending: &str) {
+    let script = format!("cp {original} draft && printf '{ending}' >> draft && mv draft {name}");
+    assert!(Command::new("sh").args(["-c", &script]).current_dir(dir).status().unwrap().success());
+}
+
+fn processes_of_job(cluster: &LocalCluster) -> impl Iterator<Item = Process> {
+    cluster.processes().into_iter().filter(|it| matches!(it.role, Role::Coordinator | Role::Worker))
+}
+
+fn kill_job(cluster: &LocalCluster) {
+    processes_of_job(cluster).for_each(|process| process.kill());
+}
+
+/// The digests of the files that the job's processes run.
+fn builds(cluster: &LocalCluster) -> BTreeSet<String> {
+    processes_of_job(cluster).map(|it| digest_of(format!("/proc/{}/exe", it.pid).as_ref()).unwrap()).collect()
+}
+
+fn goes_on(cluster: &LocalCluster) {
+    let before = cluster.wait_until_whole(Duration::from_secs(120)).unwrap().epoch;
+    wait_until(|| cluster.status().epoch > before.map(|epoch| epoch + 3));
 }
 
 /// A copy of the example, which `cargo test --workspace` builds, that the test may spoil.
@@ -88,107 +117,82 @@ fn the_job_is_upgraded_under_load_and_refuses_to_lose_state() {
 }
 
 #[test]
-fn a_first_program_that_is_deleted_or_overwritten_is_reported() {
+fn an_overwritten_first_program_never_takes_over() {
     let folder = tempfile::tempdir().unwrap();
     let program = next_program(folder.path());
-    let cluster = cluster_of(&program);
-    let says = |words: &str| cluster.status().problems.iter().any(|problem| problem.contains(words));
+    let (cluster, digest) = (cluster(layout_of(&program)), digest_of(&program).unwrap());
+    let goes_on_as_it_was = || {
+        goes_on(&cluster);
+        assert_eq!(builds(&cluster), BTreeSet::from([digest.clone()]));
+    };
 
+    install(folder.path(), "next", "next", "another build");
+    kill_job(&cluster);
+    goes_on_as_it_was();
+    cluster.down().unwrap();
+    assert!(succeed(cluster.dir(), "up --dir .").contains("The job runs an earlier build"));
+    goes_on_as_it_was();
+    succeed(cluster.dir(), "restart --dir . --timeout 120s");
+    goes_on_as_it_was();
     fs::remove_file(&program).unwrap();
-    wait_until(|| says("the job's program cannot be read"));
+    cluster.down().unwrap();
+    succeed(cluster.dir(), "up --dir .");
+    goes_on_as_it_was();
+
+    // Only a machine that has lost its copy needs the file.
+    let says = |words: &str| cluster.status().health.sentence.contains(words);
+    cluster.wipe("m3").unwrap();
+    fail(cluster.dir(), "up --dir .", "The job's program is missing on m3");
     fs::write(&program, "#!/bin/sh\n").unwrap();
-    wait_until(|| says("the job's program has changed"));
+    wait_until(|| says("is another file"));
     next_program(folder.path());
     wait_until(|| cluster.status().problems.is_empty());
+    goes_on_as_it_was();
 }
 
 #[test]
 fn a_restart_takes_up_a_weir_that_was_replaced_under_the_job() {
     let folder = tempfile::tempdir().unwrap();
-    let install = |name: &str, ending: &str| {
-        let script = format!("cp {WEIR} draft && printf '{ending}' >> draft && mv draft {name}");
-        assert!(Command::new("sh").args(["-c", &script]).current_dir(&folder).status().unwrap().success());
-    };
-    install("weir", "");
+    install(folder.path(), WEIR, "weir", "");
     let settings = Settings { interval: Duration::from_millis(500), ..Settings::default() };
     let layout = Layout { machines: 3, workers: 3, settings, ..Layout::default() };
     let cluster = LocalCluster::temporary(folder.path().join("weir"), &layout).unwrap();
 
-    install("weir", "another build");
-    cluster.processes().iter().filter(|it| it.role == Role::Coordinator).for_each(|process| process.kill());
-    wait_until(|| cluster.status().problems.iter().any(|problem| problem.contains("the job's program has changed")));
+    let digest = || BTreeSet::from([digest_of(&folder.path().join("weir")).unwrap()]);
+    let first = digest();
+    install(folder.path(), WEIR, "weir", "another build");
+    kill_job(&cluster);
+    goes_on(&cluster);
+    assert_eq!(builds(&cluster), first);
     succeed(cluster.dir(), "restart --dir . --timeout 120s");
     wait_until(|| cluster.status().problems.is_empty());
+    assert_eq!(builds(&cluster), digest());
 }
 
 #[test]
-fn a_broken_first_program_can_be_put_right_and_is_not_needed_after_an_upgrade() {
+fn a_first_program_that_is_missing_or_broken_is_reported_and_can_be_upgraded() {
     let folder = tempfile::tempdir().unwrap();
-    let (program, aside) = (next_program(folder.path()), folder.path().join("aside"));
-    let cluster = cluster_of(&program);
-    let before = cluster.status().epoch;
-    cluster.down().unwrap();
-    fs::rename(&program, &aside).unwrap();
-    std::os::unix::fs::symlink("/bin/false", &program).unwrap();
-    cluster.machines().for_each(|machine| cluster.start(machine).unwrap());
+    let (broken, next) = (folder.path().join("broken"), next_program(folder.path()));
+    let cluster = LocalCluster::create_temporary(WEIR, &layout(layout_of(&broken))).unwrap();
+    assert!(cluster.up().unwrap_err().to_string().contains("The job's program is missing"));
+    install(folder.path(), "/bin/false", "broken", "");
     wait_until(|| cluster.log_tails(100).matches("coordinator ended").count() >= 6);
-    fs::rename(&aside, &program).unwrap();
-    wait_until(|| cluster.status().epoch > before.map(|epoch| epoch + 3));
 
-    succeed(cluster.dir(), &format!("upgrade --dir . --job {}", program.display()));
+    succeed(cluster.dir(), &format!("upgrade --dir . --job {}", next.display()));
     cluster.down().unwrap();
-    fs::remove_file(&program).unwrap();
+    fs::remove_file(&next).unwrap();
     succeed(cluster.dir(), "up --dir .");
+    goes_on(&cluster);
 }
 
 #[test]
 fn a_machine_that_runs_another_build_is_reported() {
     let (folder, cluster) = (tempfile::tempdir().unwrap(), cluster(Layout::default()));
-    let script = format!("cp {WEIR} weir && printf 'another build' >> weir");
-    assert!(Command::new("sh").args(["-c", &script]).current_dir(&folder).status().unwrap().success());
+    install(folder.path(), WEIR, "weir", "another build");
     cluster.kill("m3").unwrap();
     let other = LocalCluster::open(folder.path().join("weir"), cluster.dir()).unwrap().stopping_on_drop().unwrap();
     other.start("m3").unwrap();
-    wait_until(|| cluster.status().problems.iter().any(|problem| problem.contains("runs in different builds")));
-}
-
-#[test]
-fn the_job_goes_on_once_an_overwritten_first_program_is_put_back() {
-    let folder = tempfile::tempdir().unwrap();
-    let (program, aside) = (next_program(folder.path()), folder.path().join("aside"));
-    let cluster = cluster_of(&program);
-    let says = |words: &str| cluster.status().problems.iter().any(|problem| problem.contains(words));
-
-    fs::rename(&program, &aside).unwrap();
-    fs::copy(&aside, &program).unwrap();
-    fs::File::options().append(true).open(&program).unwrap().write_all(b"another build").unwrap();
-    cluster.processes().iter().filter(|it| it.role == Role::Coordinator).for_each(|process| process.kill());
-    wait_until(|| says("the job's program has changed"));
-    fs::rename(&aside, &program).unwrap();
-    let before = cluster.status().epoch;
-    wait_until(|| cluster.status().epoch > before.map(|epoch| epoch + 1));
-}
-
-#[test]
-fn an_overwritten_first_program_does_not_take_over_when_the_jobs_processes_crash() {
-    let folder = tempfile::tempdir().unwrap();
-    let (program, aside) = (next_program(folder.path()), folder.path().join("aside"));
-    let cluster = cluster_of(&program);
-    let before = cluster.status().epoch;
-    wait_until(|| cluster.status().epoch > before.map(|epoch| epoch + 16));
-
-    let script = "cp next draft && printf 'another build' >> draft && mv next aside && mv draft next";
-    assert!(Command::new("sh").args(["-c", script]).current_dir(&folder).status().unwrap().success());
-    let processes = cluster.processes();
-    processes.iter().filter(|it| matches!(it.role, Role::Coordinator | Role::Worker)).for_each(|it| it.kill());
-    std::thread::sleep(Duration::from_secs(2));
-    let stopped = cluster.status().epoch;
-    std::thread::sleep(Duration::from_secs(15));
-    let status = cluster.status();
-    assert_eq!(status.epoch, stopped);
-    assert!(status.problems.iter().any(|problem| problem.contains("the job's program has changed")));
-    fs::rename(&aside, &program).unwrap();
-    wait_until(|| cluster.status().epoch > stopped);
+    wait_until(|| cluster.status().health.sentence.contains("runs in different builds"));
 }
 
 #[test]

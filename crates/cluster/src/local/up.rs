@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use weir_runtime::real;
 
 use super::{CONFIG_FILE, LocalCluster};
+use crate::status::UNSOUND_PROGRAM;
 use crate::{Machine, Role, Status, machine};
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -87,6 +88,13 @@ impl LocalCluster {
             if let Some(refusal) = lasting_refusal(&status) {
                 return Some(Err(anyhow!(
                     "the cluster is up, but its job {refusal}\nIt keeps trying: see `weir status`"
+                )));
+            }
+            if let Some(lack) =
+                status.problems.iter().find(|it| it.starts_with(&format!("{UNSOUND_PROGRAM} is missing")))
+            {
+                return Some(Err(anyhow!(
+                    "the cluster is up, but not all of its job. {lack}\nIt keeps trying: see `weir status`"
                 )));
             }
             let is_serving = |machine: &Machine| !status.ailments.contains_key(&machine.name) && takes_clients(machine);

@@ -16,7 +16,6 @@ use weir_runtime::{Host, Task};
 
 use super::folder::Folder;
 use super::restart::take_turn;
-use super::supervisor::Program;
 use super::{Launcher, Site};
 use crate::Role;
 use crate::config::{founding_in, remember_plan};
@@ -37,7 +36,7 @@ pub(super) enum Ending {
 }
 
 /// Runs the machine's processes until it has to end, and then stops them.
-pub(super) async fn supervise(site: &Site, folder: &Rc<Folder>, launcher: &Launcher, mut plan: Plan) -> Ending {
+pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &Launcher, mut plan: Plan) -> Ending {
     let name = site.machine().name;
     let mut running = BTreeMap::new();
     // Only the catalog's own word is a reason to restart.
@@ -47,7 +46,7 @@ pub(super) async fn supervise(site: &Site, folder: &Rc<Folder>, launcher: &Launc
     let mut may_start = plan.is_founded() || founding.is_some();
     let ending = loop {
         if may_start {
-            converge(site, folder, launcher, &mut running);
+            converge(site, folder, &mut running);
         }
         if let Some(founding) = founding.as_ref().filter(|_| is_fresh && !plan.is_founded()) {
             propose(site, founding).await;
@@ -104,11 +103,11 @@ async fn propose(site: &Site, founding: &Found) {
 }
 
 /// Starts the processes that are lacking, and stops those that are not wanted. The others are left alone.
-fn converge(site: &Site, folder: &Rc<Folder>, launcher: &Launcher, running: &mut BTreeMap<String, Task>) {
+fn converge(site: &Rc<Site>, folder: &Rc<Folder>, running: &mut BTreeMap<String, Task>) {
     let mut before = std::mem::take(running);
     for node in site.machine().nodes().filter(|node| node.role == Role::Meta || site.has_plan()) {
         let start = || {
-            let (program, folder): (Program, _) = (launcher.program(site, node), folder.clone());
+            let (program, folder) = (super::program(site, node), folder.clone());
             site.host.spawn(async move { program.keep_running(&folder).await })
         };
         running.insert(node.name(), before.remove(&node.name()).unwrap_or_else(start));

@@ -4,7 +4,6 @@
 
 mod converge;
 mod disk;
-mod first_program;
 mod folder;
 mod gauge;
 mod ownership;
@@ -26,19 +25,20 @@ use weir_runtime::{Credentials, real};
 
 use converge::Ending;
 pub use disk::DiskReading;
-pub use first_program::FirstProgram;
 use folder::Folder;
 pub(crate) use folder::{log_path, open_log};
 pub use gauge::Reading;
 use ownership::Owner;
 use programs::Programs;
-pub use programs::digest_of;
+pub use programs::{ProgramReport, digest_of};
 pub use site::{DISK_PATH, FILE_PATH, PROCESSES_PATH, PROGRAM_PATH, Site, USAGE_PATH};
 use supervisor::{Code, Program};
 
 use crate::config::{remember_founding, remember_plan, remembered_plan};
 use crate::{Config, Machine, Node, Role};
 
+/// The running `weir`, even if its file has been replaced. So a machine runs one build until it restarts.
+const OWN_IMAGE: &str = "/proc/self/exe";
 const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// How long a machine that is not in `cluster.toml` waits to hear that it was added.
 const ADDED_PATIENCE: Duration = Duration::from_secs(5);
@@ -90,7 +90,6 @@ pub fn run(
             outcome = console(site.clone(), listener) => outcome.map(|()| None),
             ending = converge::supervise(&site, &folder, &launcher, plan) => Ok(Some(ending)),
             never = site.programs.follow(&site.voters) => match never {},
-            never = site.watch_first_program() => match never {},
             () = trim_logs(&folder, &site) => Ok(None),
         }
     });
@@ -152,33 +151,24 @@ pub fn format(config: &Config, name: &str, dir: &Path) -> Result<()> {
         .with_context(|| format!("cannot format {}", dir.display()))
 }
 
-/// What this machine's processes are started from.
+/// What this machine was started from.
 struct Launcher {
+    /// Where its program lay.
     weir: PathBuf,
     /// What `cluster.toml` held when this machine started.
     file: Config,
 }
 
-impl Launcher {
-    /// The program that the job of `config` began with.
-    fn first_program(&self, config: &Config) -> PathBuf {
-        config.settings.job.clone().unwrap_or_else(|| self.weir.clone())
+/// How `site` starts `node`.
+fn program(site: &Rc<Site>, node: Node) -> Program {
+    let (config, machine) = (site.config(), site.machine());
+    let role = node.role.name().into();
+    if matches!(node.role, Role::Coordinator | Role::Worker) {
+        let code = Code::Job(site.clone(), Box::new(launch(&config, &machine, node)));
+        return Program { node, code, arguments: vec![role] };
     }
-
-    fn program(&self, site: &Site, node: Node) -> Program {
-        let (Launcher { weir, .. }, config, machine) = (self, site.config(), site.machine());
-        let role = node.role.name().into();
-        if matches!(node.role, Role::Coordinator | Role::Worker) {
-            let code = Code::Job(site.programs.clone(), Box::new(launch(&config, &machine, node)));
-            return Program { node, code, arguments: vec![role] };
-        }
-        let cluster = toml::to_string(&*config).expect("a description can always be written");
-        Program {
-            node,
-            code: Code::Weir(weir.into(), cluster),
-            arguments: vec![role, "--name".into(), (&machine.name).into()],
-        }
-    }
+    let cluster = toml::to_string(&*config).expect("a description can always be written");
+    Program { node, code: Code::Weir(cluster), arguments: vec![role, "--name".into(), (&machine.name).into()] }
 }
 
 fn launch(config: &Config, machine: &Machine, node: Node) -> weir::Launch {

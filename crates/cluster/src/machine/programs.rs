@@ -1,12 +1,12 @@
 //! Which file a machine runs as the job's program.
 //!
-//! An upgrade names a program by its digest. Each machine keeps a copy of its own in `programs/DIGEST/`, so whatever
+//! The catalog names a program by its digest. Each machine keeps a copy of its own in `programs/DIGEST/`, so whatever
 //! later happens to the original changes nothing. A machine that has neither runs no part of the job, and says so.
 //!
-//! The program that the job began with is run where it lies, so that a new build takes over when the cluster is next
-//! started. The machine reports it if that file goes or changes in between.
+//! The billing job is part of Weir, and a machine runs it from its own image, like all other roles.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -15,13 +15,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
 use ring::digest;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, watch};
 use weir::ProgramId;
-use weir_catalog::job::{JobRelease, Program, Release, ReleaseId};
+use weir_catalog::job::{JobRelease, NameFirstProgram, Program, Release, ReleaseId};
 use weir_meta::Voters;
 
-use super::first_program::Build;
+use super::{OWN_IMAGE, Site};
 
 /// A catalog that has stopped stays so until it is restarted.
 const HALTED_PAUSE: Duration = Duration::from_secs(5);
@@ -29,13 +31,23 @@ const HALTED_PAUSE: Duration = Duration::from_secs(5);
 const ASKING_PAUSE: Duration = Duration::from_secs(1);
 const ASKINGS: usize = 90;
 
+/// What a machine says of the job's program.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum ProgramReport {
+    /// It has the one that the catalog names, or has needed none.
+    #[default]
+    Sound,
+    /// It runs the built-in job, from a `weir` with this digest.
+    BuiltIn(String),
+    /// It lacks the program. This says what to do.
+    Lacking(String),
+}
+
 /// One machine's programs.
 pub(crate) struct Programs {
-    /// Which build of the first program this machine runs.
-    pub(super) build: Build,
     folder: PathBuf,
-    /// The one that the job began with. It is run where it lies.
-    pub(super) first: RefCell<PathBuf>,
+    /// How the last search for the job's program ended.
+    pub(super) report: RefCell<ProgramReport>,
     /// As last heard. Until then it is release 0, which the catalog fences if it is out of date.
     release: watch::Sender<Release>,
     expected: Notify,
@@ -47,16 +59,9 @@ pub(crate) struct Programs {
 type Stamp = (u64, u64, i64, i64, u64);
 
 impl Programs {
-    pub fn new(dir: &Path, first: PathBuf) -> Programs {
-        let (release, expected, hashed) = Default::default();
-        Programs {
-            build: Build::default(),
-            folder: dir.join("programs"),
-            first: first.into(),
-            release,
-            expected,
-            hashed,
-        }
+    pub fn new(dir: &Path) -> Programs {
+        let (report, release, expected, hashed) = Default::default();
+        Programs { folder: dir.join("programs"), report, release, expected, hashed }
     }
 
     /// Follows the catalog, and removes the copies that it no longer names.
@@ -106,19 +111,10 @@ impl Programs {
         _ = self.release.subscribe().wait_for(|newest| newest.id != release).await;
     }
 
-    /// The file to run for `release`, and what to tell it that it is.
-    pub async fn find(&self, release: &Release) -> Result<(PathBuf, ProgramId)> {
-        let (path, digest) = match &release.program {
-            None => {
-                let first = self.first.borrow().clone();
-                (first.clone(), self.digest_of(&first).await?)
-            }
-            Some(program) => {
-                let advice = || format!("put the program with the SHA-256 {} at {}", program.digest, program.path);
-                (self.keep(program).await.with_context(advice)?, program.digest.clone())
-            }
-        };
-        Ok((path, ProgramId { release: release.id, digest: Some(digest) }))
+    fn reporting<T>(&self, search: Result<T>) -> Result<T> {
+        let lack = search.as_ref().err().map(|error| ProgramReport::Lacking(format!("{error:#}")));
+        self.report.replace(lack.unwrap_or_default());
+        search
     }
 
     /// This machine's copy of `program`, which is made if there is no sound one.
@@ -146,6 +142,53 @@ impl Programs {
                 _ = fs::remove_dir_all(copy.path());
             }
         }
+    }
+}
+
+impl Site {
+    /// The file to run for `release`, and what to tell it that it is.
+    pub(crate) async fn find_program(&self, release: &Release) -> Result<(PathBuf, ProgramId)> {
+        let programs = &self.programs;
+        let (path, digest) = match &release.program {
+            Some(program) => {
+                let advice = || format!("put the file with the SHA-256 {} at {}", program.digest, program.path);
+                (programs.reporting(programs.keep(program).await.with_context(advice))?, program.digest.clone())
+            }
+            None => {
+                ensure!(
+                    self.config().settings.job.is_none(),
+                    "no machine has found the job's program: see `weir status`"
+                );
+                let digest = programs.digest_of(OWN_IMAGE.as_ref()).await?;
+                programs.report.replace(ProgramReport::BuiltIn(digest.clone()));
+                (OWN_IMAGE.into(), digest)
+            }
+        };
+        Ok((path, ProgramId { release: release.id, digest: Some(digest) }))
+    }
+
+    /// Returns only if the job is the built-in one. Any other runs once the catalog names its program, and this
+    /// offers it the file that is at the setting `job` now.
+    pub(super) async fn await_first_program(&self) {
+        let Some(path) = self.config().settings.job.clone() else { return };
+        while let Err(error) = self.offer_first_program(&path).await {
+            tracing::error!("cannot take up the job's program: {error:#}");
+            self.host.sleep(HALTED_PAUSE).await;
+        }
+        std::future::pending().await
+    }
+
+    async fn offer_first_program(&self, path: &Path) -> Result<()> {
+        if self.voters.query(JobRelease).await?.program.is_some() {
+            return Ok(());
+        }
+        let copy = async {
+            let digest = self.programs.digest_of(path).await?;
+            let program = Program { path: path.to_string_lossy().into_owned(), digest, drops: BTreeSet::new() };
+            self.programs.keep(&program).await.map(|_| program)
+        };
+        let program = self.programs.reporting(copy.await.context("put it there, or run `weir upgrade`"))?;
+        self.in_session(async |meta| meta.execute(NameFirstProgram(program)).map(Ok).await).await
     }
 }
 

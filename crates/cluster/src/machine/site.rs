@@ -12,7 +12,7 @@ use weir_runtime::Host;
 
 use super::disk::{DiskGauge, DiskReading};
 use super::gauge::{Gauge, Reading};
-use super::{FirstProgram, Launcher, Programs};
+use super::{Launcher, ProgramReport, Programs};
 use crate::process::ProcessTable;
 use crate::status::QUORUM_PATIENCE;
 use crate::{Config, Machine, Overview, Peers, Process, Role, Status};
@@ -25,7 +25,7 @@ pub const USAGE_PATH: &str = "/usage.json";
 pub const DISK_PATH: &str = "/disk.json";
 /// Where it tells what its `cluster.toml` says in vain.
 pub const FILE_PATH: &str = "/file.json";
-/// Where it tells what is amiss with the file of the job's program.
+/// Where it tells whether it has the job's program.
 pub const PROGRAM_PATH: &str = "/program.json";
 const MOST_QUESTIONS: usize = 2;
 
@@ -39,8 +39,7 @@ pub struct Site {
     pub voters: Voters,
     /// The way to other machines.
     pub peers: Peers,
-    pub(crate) programs: Rc<Programs>,
-    pub(super) first_program: RefCell<FirstProgram>,
+    pub(crate) programs: Programs,
     /// Bounds the processes that check a change.
     pub(crate) checking: Semaphore,
     /// Bounds those that look up a key. Readers start these, so no change waits for them.
@@ -73,8 +72,7 @@ impl Site {
             dir: dir.to_owned(),
             voters: Voters::new(host, config.id, &config.addresses(Role::Meta)),
             peers: Peers::new(host, config.id.realm()),
-            programs: Rc::new(Programs::new(dir, launcher.first_program(&config))),
-            first_program: RefCell::default(),
+            programs: Programs::new(dir),
             checking: Semaphore::new(MOST_QUESTIONS),
             looking: Semaphore::new(MOST_QUESTIONS),
             config_path,
@@ -94,9 +92,7 @@ impl Site {
     }
 
     pub(super) fn follow(&self, launcher: &Launcher, plan: &Plan) {
-        let config = launcher.file.following(plan);
-        self.programs.first.replace(launcher.first_program(&config));
-        self.config.replace(Rc::new(config));
+        self.config.replace(Rc::new(launcher.file.following(plan)));
         self.plan.replace(plan.clone());
     }
 
@@ -109,9 +105,10 @@ impl Site {
         Config::stale_parts(&self.config_path, &self.plan.borrow())
     }
 
-    /// How the job's first program was a moment ago.
-    pub fn first_program(&self) -> FirstProgram {
-        self.first_program.borrow().clone()
+    /// Whether it has the job's program.
+    pub fn program_report(&self) -> ProgramReport {
+        let runs_job = self.machine().nodes().any(|node| matches!(node.role, Role::Coordinator | Role::Worker));
+        if runs_job { self.programs.report.borrow().clone() } else { ProgramReport::Sound }
     }
 
     /// This machine's part of it.

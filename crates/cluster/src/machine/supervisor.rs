@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{ExitStatus, Stdio};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -13,8 +13,8 @@ use tokio::process::Command;
 use weir::Launch;
 use weir_allocator::HEAP_TUNING;
 
-use super::Programs;
 use super::folder::{Folder, open_log};
+use super::{OWN_IMAGE, Site};
 use crate::config::{Config, Node};
 use crate::process::NODE_VARIABLE;
 
@@ -33,32 +33,35 @@ pub(super) struct Program {
 /// What it runs.
 pub(super) enum Code {
     /// With the cluster's description.
-    Weir(PathBuf, String),
+    Weir(String),
     /// Whichever program is the job's at the time.
-    Job(Rc<Programs>, Box<Launch>),
+    Job(Rc<Site>, Box<Launch>),
 }
 
 impl Program {
     /// Runs the program again whenever it ends. Cancelling kills it.
     pub async fn keep_running(&self, folder: &Folder) {
         match &self.code {
-            Code::Weir(path, cluster) => {
-                self.repeat(async || self.run_once(folder, path, (Config::VARIABLE, cluster)).await).await
+            Code::Weir(cluster) => {
+                self.repeat(async || self.run_once(folder, OWN_IMAGE.as_ref(), (Config::VARIABLE, cluster)).await).await
             }
-            Code::Job(programs, launch) => loop {
-                let release = programs.release();
+            Code::Job(site, launch) => loop {
+                let release = site.programs.release();
                 let run = async || {
-                    let ((path, program), mut launch) = (programs.find(&release).await?, Launch::clone(launch));
-                    let digest = program.digest.clone().unwrap_or_default();
-                    launch.program = program;
-                    let launch = launch.to_variable();
-                    let process = self.run_once(folder, &path, (Launch::VARIABLE, &launch));
-                    if release.program.is_some() { process.await } else { programs.build.run(digest, process).await }
+                    let (path, program) = site.find_program(&release).await?;
+                    let launch = Launch { program, ..Launch::clone(launch) }.to_variable();
+                    self.run_once(folder, &path, (Launch::VARIABLE, &launch)).await
+                };
+                let keep_running = async {
+                    if release.program.is_none() {
+                        site.await_first_program().await;
+                    }
+                    self.repeat(run).await
                 };
                 tokio::select! {
                     biased;
-                    () = programs.superseded(release.id) => tracing::info!("restarting {} for a new release", self.node.name()),
-                    () = self.repeat(run) => {}
+                    () = site.programs.superseded(release.id) => tracing::info!("starting {} from a new release", self.node.name()),
+                    () = keep_running => {}
                 }
             },
         }
@@ -88,6 +91,9 @@ impl Program {
         let log = open_log(&folder.path, &name)?;
 
         let mut command = Command::new(path);
+        if path == OWN_IMAGE {
+            command.arg0("weir");
+        }
         command.args(&self.arguments).current_dir(home).env(NODE_VARIABLE, &name).kill_on_drop(true);
         command.env(variable, told);
         if std::env::var_os(HEAP_TUNING.0).is_none() {

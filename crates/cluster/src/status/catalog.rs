@@ -2,7 +2,7 @@
 
 use weir_catalog::changes::Rewound;
 use weir_catalog::extents::{Census, Health};
-use weir_catalog::job::{Diary, ImportProgress, ImportState, ReadDiary};
+use weir_catalog::job::{Diary, ImportProgress, ImportState, JobRelease, ReadDiary, Release};
 use weir_catalog::ledger::Head;
 use weir_catalog::log::{Layout, Survey};
 use weir_catalog::plan::{Plan, ReadPlan};
@@ -21,6 +21,7 @@ pub(super) struct Catalog {
     pub(super) import: ImportProgress,
     pub(super) diary: Diary,
     pub(super) plan: Plan,
+    pub(super) release: Release,
 }
 
 impl Catalog {
@@ -40,14 +41,15 @@ impl Catalog {
 }
 
 pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
-    let (sessions, stores, log, epoch, import, diary, plan) = tokio::join!(
+    let (sessions, stores, log, epoch, import, diary, plan, release) = tokio::join!(
         voters.query(ListSessions::default()),
         voters.query(Census),
         voters.query(Survey),
         voters.query(Head),
         voters.query(ImportState),
         voters.query(ReadDiary),
-        voters.query(ReadPlan)
+        voters.query(ReadPlan),
+        voters.query(JobRelease)
     );
     Ok(Catalog {
         sessions: sessions?,
@@ -57,5 +59,6 @@ pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
         import: import?,
         diary: diary?,
         plan: plan?,
+        release: release?,
     })
 }

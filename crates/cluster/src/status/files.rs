@@ -1,8 +1,9 @@
-//! The machines whose `cluster.toml` is old or has been edited, or whose file of the job's program has changed.
+//! The machines whose `cluster.toml` is old or has been edited, or that cannot run the job's program.
 
 use std::collections::BTreeMap;
 
-use crate::machine::FirstProgram;
+use super::UNSOUND_PROGRAM;
+use crate::machine::ProgramReport;
 
 /// One problem for each thing that files say in vain. `files` has what each machine says of its own.
 pub(super) fn stale_files(files: &BTreeMap<String, Vec<String>>) -> impl Iterator<Item = String> {
@@ -16,23 +17,33 @@ pub(super) fn stale_files(files: &BTreeMap<String, Vec<String>>) -> impl Iterato
 }
 
 /// One problem for each thing that machines say is amiss with the job's program.
-pub(super) fn unsound_programs(programs: &BTreeMap<String, FirstProgram>) -> impl Iterator<Item = String> {
-    let unsound = programs.iter().filter_map(|(name, program)| Some((name, program.problem.clone()?)));
-    let builds = programs.iter().filter_map(|(name, program)| Some((name, program.build.clone()?)));
+pub(super) fn unsound_programs(programs: &BTreeMap<String, ProgramReport>) -> impl Iterator<Item = String> {
+    let (mut lacks, mut builds) = (Vec::new(), Vec::new());
+    for (name, report) in programs {
+        match report {
+            ProgramReport::Sound => {}
+            ProgramReport::BuiltIn(digest) => builds.push((name, digest.clone())),
+            ProgramReport::Lacking(advice) => lacks.push((name, advice.clone())),
+        }
+    }
     let builds: Vec<_> = with_machines(builds).map(|(digest, names)| format!("{digest:.8} on {names}")).collect();
     let mixture = (builds.len() > 1).then(|| {
         format!(
-            "The job's program runs in different builds, which refuse each other: {}. Give all machines the same \
-             file, and run `weir restart`.",
+            "{UNSOUND_PROGRAM} runs in different builds, which refuse each other: {}. Give all machines the same \
+             `weir`, and run `weir restart`.",
             builds.join("; ")
         )
     });
-    with_machines(unsound).map(|(problem, names)| format!("On {names}, {problem}")).chain(mixture)
+    with_machines(lacks)
+        .map(|(advice, names)| format!("{UNSOUND_PROGRAM} is missing on {names}: {advice}."))
+        .chain(mixture)
 }
 
 /// Each of the machines' `sayings` once, with the names of all that say it.
-fn with_machines<'a>(sayings: impl Iterator<Item = (&'a String, String)>) -> impl Iterator<Item = (String, String)> {
+fn with_machines<'a>(
+    sayings: impl IntoIterator<Item = (&'a String, String)>,
+) -> impl Iterator<Item = (String, String)> {
     let mut machines = BTreeMap::<_, Vec<_>>::new();
-    sayings.for_each(|(name, saying)| machines.entry(saying).or_default().push(name.as_str()));
+    sayings.into_iter().for_each(|(name, saying)| machines.entry(saying).or_default().push(name.as_str()));
     machines.into_iter().map(|(saying, names)| (saying, names.join(", ")))
 }

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::extents::Health;
-use weir_catalog::job::{Diary, ImportProgress};
+use weir_catalog::job::{Diary, ImportProgress, Program};
 use weir_catalog::plan::ReadPlan;
 use weir_engine::report::{JobReport, inspect};
 use weir_meta::{VoterStatus, Voters};
@@ -30,6 +30,8 @@ pub(crate) const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 /// Long enough for an election.
 pub(crate) const QUORUM_PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) const SLOW_CHECKPOINT: &str = "A checkpoint is slow";
+/// Begins the problems of machines that cannot take part in the job, for want of the right program.
+pub(crate) const UNSOUND_PROGRAM: &str = "The job's program";
 /// Begins the problem of voters that have a quorum, and refuse to answer. The reason follows, and then the advice.
 pub(crate) const VOTERS_REFUSE: &str = "Nothing can be written or read: ";
 
@@ -55,6 +57,8 @@ pub struct Status {
     pub epoch: Option<u64>,
     /// Whether the job has not started, because it waits for `weir import`.
     pub awaits_import: bool,
+    /// The job's program, unless it is the built-in one. Unknown without a quorum.
+    pub program: Option<Program>,
     /// All that is amiss, in words.
     pub problems: Vec<String>,
     /// The processes that exist.
@@ -163,6 +167,7 @@ impl Status {
             epoch: catalog.as_ref().map(|catalog| catalog.epoch),
             awaits_import: config.settings.awaits_import
                 && catalog.as_ref().is_some_and(|it| it.import != ImportProgress::Over),
+            program: catalog.as_ref().and_then(|catalog| catalog.release.program.clone()),
             problems: problem.into_iter().chain(host.credentials().and_then(|it| it.warning())).collect(),
             processes: lists.concat(),
             disks,

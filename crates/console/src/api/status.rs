@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use weir_cluster::machine::{FILE_PATH, FirstProgram, PROCESSES_PATH, PROGRAM_PATH, Reading, USAGE_PATH};
+use weir_cluster::machine::{FILE_PATH, PROCESSES_PATH, PROGRAM_PATH, ProgramReport, Reading, USAGE_PATH};
 use weir_cluster::{Process, Status};
 
 use crate::recent::Recent;
@@ -42,6 +42,6 @@ async fn file(State(bridge): State<Bridge>) -> Reply<Vec<String>> {
     bridge.ask(async |site| site.stale_parts()).await.map(Json)
 }
 
-async fn program(State(bridge): State<Bridge>) -> Reply<FirstProgram> {
-    bridge.ask(async |site| site.first_program()).await.map(Json)
+async fn program(State(bridge): State<Bridge>) -> Reply<ProgramReport> {
+    bridge.ask(async |site| site.program_report()).await.map(Json)
 }

@@ -69,6 +69,11 @@ pub(super) fn full_disk(overview: &Overview) -> Option<Finding> {
     }
 }
 
+pub(super) fn unsound_program(overview: &Overview) -> Option<Finding> {
+    let problem = overview.problems.iter().find(|problem| problem.starts_with(crate::status::UNSOUND_PROGRAM))?;
+    Finding::new(uncapitalized(problem), "Nothing is lost or counted twice. See docs/changing.md.")
+}
+
 pub(super) fn filling_disk(overview: &Overview) -> Option<Finding> {
     let filling = names(overview, |machine| {
         machine.disk.is_some_and(|disk| disk.free_bytes as f64 <= LEAST_FREE_SHARE * disk.used_bytes as f64)

@@ -51,6 +51,7 @@ type Check = fn(&Overview) -> Option<Finding>;
 /// What stops or slows the output. A cause comes before anything that it could bring about.
 const HINDRANCES: &[Check] = &[
     causes::full_disk,
+    causes::unsound_program,
     causes::no_coordinator,
     workers::in_one_long_step,
     causes::failing_job,
