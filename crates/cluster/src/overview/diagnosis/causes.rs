@@ -21,7 +21,8 @@ const CHECK_SYSTEM: &str = "Nothing is lost or counted twice. Look at the source
 const CHECK_RECOVERIES: &str = "Look at the machine that the recoveries name, and drain it if it keeps dropping out.";
 const CHECK_MEMORY: &str = "Nothing is lost or counted twice. If this lasts, see how the worker ended, in \
     logs/machine.log on its machine. Signal 6 or 9 may mean that its state has outgrown the memory: then add \
-    machines or memory, and `weir rescale`. If only one machine keeps dropping out, drain it.";
+    memory. Adding machines and `weir rescale` spreads keyed state, but not a broadcast table, such as the prices, which \
+    every worker keeps whole. If only one machine keeps dropping out, drain it.";
 const FREE_SPACE: &str =
     "Free some space, shorten `retention`, or add a machine. Delete nothing in a machine's folder.";
 
