@@ -106,7 +106,9 @@ async fn search_state(
         if !std::iter::successors(Some(&key), |key| key.get(0)).any(|first| *first == wanted) {
             return Ok(());
         }
-        bytes += key.to_string().len() + value.len();
+        if found.left_out == 0 {
+            bytes += key.to_string().len() + value.len();
+        }
         if found.entries.len() < lookup.most && bytes <= MOST_BYTES {
             found.entries.push(FoundEntry { key, slot: entry.slot, value: RawValue::from_string(value)? });
         } else {

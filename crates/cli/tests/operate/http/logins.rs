@@ -84,7 +84,7 @@ fn check_client(cluster: &LocalCluster) {
 }
 
 #[test]
-fn one_user_cannot_take_every_turn_at_the_sql_box() {
+fn one_user_cannot_take_every_turn_at_queries_or_look_ups() {
     let cluster = LocalCluster::temporary(WEIR, &one_machine(true)).unwrap();
     let query = |user: &str, sql: &str| {
         let request = request(&cluster, Method::POST, "/api/sql").basic_auth(user, Some(password(&cluster, user)));
@@ -97,5 +97,11 @@ fn one_user_cannot_take_every_turn_at_the_sql_box() {
         std::thread::spawn(move || try_send(endless).map(|answer| sender.send(answer.status)));
     }
     assert_eq!(statuses.recv().unwrap(), 429);
+    let look_up = |user: &str| {
+        let request = request(&cluster, Method::POST, "/api/lookup").basic_auth(user, Some(password(&cluster, user)));
+        send(request.body(r#"{"name": "aggregate", "key": "17", "most": 1}"#)).status
+    };
+    assert_eq!(look_up("reader"), 429);
+    assert_ne!(look_up("admin"), 429);
     assert_eq!(send(query("admin", "SELECT 1")).status, 200);
 }
