@@ -228,10 +228,10 @@ The tests of these were written with the fixes, and not run before them. The att
 This was at `15c6931`. Look-ups of the large key now leave the supervisor at 35 MB.
 
 - **One reader could still keep all others from looking up a key,** since the line was first come, first served. Look-ups now share the SQL box's limit of four at once for each user.
-- **Not mended: a producer can still stop Go's consumers with zstd.** We had thought that the library compares each match with the frame's window. It compares it only with its own buffer, which is two blocks longer.
+- **A producer could still stop Go's consumers with zstd.** We had thought that the library compares each match with the frame's window. It compares it only with its own buffer, which is two blocks longer.
   A frame with a window of 1 KiB and a match 1,700 bytes back is stored. franz-go and sarama get no further than that batch. Java, librdkafka, kafka-python and the job read it.
   The broker also stored all of 150 frames with a flipped bit that libzstd still expands, and about 19 of those stopped franz-go, in one run.
-  So checking one rule after another will not end this. The broker has to compress such batches again, or read them with a decoder as strict as Go's. We have tried neither.
-- With 19 million prices, a worker that may have 1 GiB keeps crashing, which is a known limit. The status then suggests more machines, which cannot help with a broadcast table.
+  So checking one rule after another will not end this. The broker has to compress such batches again, or read them with a decoder as strict as Go's. It now [compresses them again](recompression.md).
+- With 19 million prices, a worker that may have 1 GiB keeps crashing, which is a known limit. The status then suggested more machines, which cannot help with a broadcast table. It now says so.
 
 Five honest clients stored all of 48,000 records, with every codec. Every bill was right on an open and a secured cluster, from 5.5 million records each. Heavy load, failing machines and the internal ports were not tried.

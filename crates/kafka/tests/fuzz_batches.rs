@@ -18,18 +18,24 @@ fn batches() {
         Target::new("kafka-batch").limit(Limit { memory_bytes: 3 << 20, memory_per_byte: 512, ..Limit::DEFAULT });
     target.seeds(seeds()).run(|input| {
         let Some(batch) = sealed(input) else { return };
-        let mut reader = BatchReader::default();
-        let verdict = Validation::begin(&mut reader, &batch, 1 << 20)
-            .and_then(|mut validation| within_price(&mut reader, &batch, |reader| validation.step(reader)));
+        let (mut reader, mut passes) = (BatchReader::default(), 1);
+        let verdict = Validation::begin(&mut reader, &batch, 1 << 20).and_then(|mut validation| {
+            passes += usize::from(validation.recompresses());
+            let progress = within_price(&mut reader, &batch, passes, |reader| validation.step(reader))?;
+            Ok((progress == Progress::Finished).then(|| validation.finish()))
+        });
 
         let mut stepped = Vec::new();
         let reading = reader.open(&batch, i64::MIN).and_then(|()| {
-            within_price(&mut reader, &batch, |reader| reader.step(|record| stepped.push(summary(record))))
+            within_price(&mut reader, &batch, passes, |reader| reader.step(|record| stepped.push(summary(record))))
         });
-        if verdict == Ok(Progress::Finished) {
+        if let Ok(Some(stored)) = verdict {
             assert_eq!(reading, Ok(Progress::Finished), "what a broker accepts, a worker can read");
             assert_eq!(stepped.len(), batch.record_count() as usize);
-            assert!(reader.records(&batch, i64::MIN).unwrap().map(|record| summary(record.unwrap())).eq(stepped));
+            for batch in [&batch, &stored] {
+                let records = reader.records(batch, i64::MIN).unwrap();
+                assert!(records.map(|record| summary(record.unwrap())).eq(stepped.iter().copied()));
+            }
         }
     });
 }
@@ -37,11 +43,12 @@ fn batches() {
 fn within_price(
     reader: &mut BatchReader,
     batch: &Batch,
+    passes: usize,
     mut step: impl FnMut(&mut BatchReader) -> Result<Progress, BatchError>,
 ) -> Result<Progress, BatchError> {
     loop {
         let progress = step(reader)?;
-        if progress == Progress::Finished || reader.work() > WORK_PER_BYTE * batch.bytes().len() {
+        if progress == Progress::Finished || reader.work() > passes * WORK_PER_BYTE * batch.bytes().len() {
             return Ok(progress);
         }
     }

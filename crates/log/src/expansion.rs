@@ -26,6 +26,11 @@ impl<'a> Expansion<'a> {
         Expansion { reader, broker, guest, charged_work: 0, paid_work: WORK_PER_BYTE * batch.bytes().len() }
     }
 
+    /// Lets each byte pay for compressing the records again too, so that no more batches are throttled for that.
+    pub fn allow_recompression(&mut self) {
+        self.paid_work *= 2;
+    }
+
     /// Takes `step` until it finishes or fails.
     pub async fn run(
         &mut self,

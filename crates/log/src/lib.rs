@@ -46,7 +46,7 @@ pub use simulated::SimulatedBrokers;
 pub struct Settings {
     /// Where to listen. Clients are told the address of the broker's session.
     pub listen: Address,
-    /// The largest batch, as sent and also once decompressed.
+    /// The largest batch: as sent, once decompressed, and as stored.
     pub max_batch_bytes: usize,
     /// The time from one flush to the next, unless a client is held up or `flush_bytes` have gathered.
     pub flush_interval: Duration,

@@ -29,8 +29,8 @@ pub(crate) struct Staging {
 pub(crate) struct Request {
     pub batches: Vec<(StagedBatch, Bytes)>,
     pub fates: oneshot::Sender<Vec<Fate>>,
-    /// The batches are slices of the request, and keep all of it in memory.
-    frame_bytes: usize,
+    /// The batches may be slices of the request, which keep all of it in memory, or may have grown larger than it.
+    request_bytes: usize,
 }
 
 impl Staging {
@@ -49,11 +49,11 @@ impl Staging {
     pub fn push(
         &self,
         batches: Vec<(StagedBatch, Bytes)>,
-        frame_bytes: usize,
+        request_bytes: usize,
         is_urgent: bool,
     ) -> oneshot::Receiver<Vec<Fate>> {
         let (fates, answer) = oneshot::channel();
-        let request = Request { batches, fates, frame_bytes };
+        let request = Request { batches, fates, request_bytes };
         let was_empty = self.bytes.replace(self.bytes.get() + request.cost()) == 0;
         self.requests.borrow_mut().push_back(request);
         self.is_urgent.set(self.is_urgent.get() || is_urgent || self.bytes.get() >= self.flush_bytes);
@@ -100,6 +100,6 @@ impl Staging {
 
 impl Request {
     fn cost(&self) -> usize {
-        self.frame_bytes + self.batches.len() * BATCH_OVERHEAD_BYTES
+        self.request_bytes + self.batches.len() * BATCH_OVERHEAD_BYTES
     }
 }

@@ -18,6 +18,9 @@ pub enum Compression {
     Zstd = 4,
 }
 
+pub(super) const IN_MEMORY: &str = "compressing in memory cannot fail";
+/// Java's framing of snappy begins with 8 bytes of magic and two versions. Other clients send one bare block.
+pub(super) const JAVA_SNAPPY_HEADER: &[u8] = b"\x82SNAPPY\0\0\0\0\x01\0\0\0\x01";
 pub(super) const LZ4_MAGIC: [u8; 4] = [0x04, 0x22, 0x4d, 0x18];
 pub(super) const LZ4_STORED: u32 = 1 << 31;
 pub(super) const BLOCK_BYTES: usize = 64 << 10;
@@ -31,7 +34,6 @@ impl Compression {
     }
 
     pub(super) fn compress(self, input: &[u8], output: &mut Vec<u8>) {
-        const IN_MEMORY: &str = "compressing in memory cannot fail";
         match self {
             Self::None => output.extend_from_slice(input),
             Self::Gzip => {

@@ -10,12 +10,10 @@ use flate2::bufread::GzDecoder;
 use twox_hash::XxHash32;
 use zstd::zstd_safe::{DCtx, InBuffer, OutBuffer};
 
-use super::compression::{BLOCK_BYTES, LZ4_MAGIC, LZ4_STORED, lz4_header_checksum};
+use super::compression::{BLOCK_BYTES, JAVA_SNAPPY_HEADER, LZ4_MAGIC, LZ4_STORED, lz4_header_checksum};
 use super::{BatchError, Compression, lz4};
 
 const DAMAGED: BatchError = BatchError::Invalid("its records cannot be decompressed");
-/// Starts the 16-byte header of the framing that Java's snappy adds. Other clients send one bare block.
-const JAVA_SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
 /// Neither format can say more than this with one byte, so a block that claims to needs no room.
 const HIGHEST_LZ4_RATIO: usize = 256;
 const HIGHEST_SNAPPY_RATIO: usize = 32;
@@ -40,7 +38,7 @@ pub(super) struct Output {
     pub buffer: Vec<u8>,
     pub length: usize,
     pub limit: usize,
-    /// Whether to refuse what Weir could decompress, but other clients could not.
+    /// Whether to refuse lz4 that Weir could decompress, but other clients could not.
     pub is_strict: bool,
 }
 
@@ -50,8 +48,8 @@ impl Expander {
         Ok(Some(match compression {
             Compression::None => return Ok(None),
             Compression::Gzip => Expander::Gzip(Box::new(GzDecoder::new(Sips { input, allowed: 0 }))),
-            Compression::Snappy if input.starts_with(JAVA_SNAPPY_MAGIC) => {
-                take(&mut input, 16)?;
+            Compression::Snappy if input.starts_with(&JAVA_SNAPPY_HEADER[..8]) => {
+                take(&mut input, JAVA_SNAPPY_HEADER.len())?;
                 Expander::JavaSnappy(input)
             }
             Compression::Snappy => Expander::Snappy(input),
@@ -165,34 +163,20 @@ impl Read for Sips {
     }
 }
 
-/// Go's reader refuses one of 512 bytes.
-const LONGEST_GZIP_NOTE: usize = 255;
-
 fn expand_gzip(decoder: &mut GzDecoder<Sips>, output: &mut Output) -> Result<bool, BatchError> {
     decoder.get_mut().allowed = SIP_BYTES;
-    let has_more = output.read_from(decoder)?;
-    let notes = decoder.header().map_or([None; 2], |header| [header.filename(), header.comment()]);
-    if output.is_strict && notes.iter().flatten().any(|note| note.len() > LONGEST_GZIP_NOTE) {
-        return Err(BatchError::Invalid("its gzip header has a long name or comment"));
-    } else if has_more {
+    if output.read_from(decoder)? {
         return Ok(true);
     } else if decoder.get_ref().input.is_empty() {
         return Ok(false);
-    } else if output.is_strict {
-        // librdkafka reads only the first member, and aborts if that is empty.
-        return Err(BatchError::Invalid("bytes follow its first gzip member"));
     }
     let input = decoder.get_ref().input.clone();
     decoder.reset(Sips { input, allowed: 0 });
     Ok(true)
 }
 
-const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
-
 fn expand_zstd(input: &mut Bytes, context: &mut DCtx<'_>, output: &mut Output) -> Result<bool, BatchError> {
-    // Given a whole frame at once, the library checks nothing about its window. Other clients' readers do.
-    let sip_bytes = if output.is_strict && input.starts_with(&ZSTD_MAGIC) { 1 } else { SIP_BYTES };
-    let (mut sip, mut is_between_frames) = (InBuffer::around(&input[..input.len().min(sip_bytes)]), false);
+    let (mut sip, mut is_between_frames) = (InBuffer::around(&input[..input.len().min(SIP_BYTES)]), false);
     let added = output.fill(BLOCK_BYTES, |room| {
         let mut room = OutBuffer::around(room);
         is_between_frames = context.decompress_stream(&mut room, &mut sip).ok()? == 0;

@@ -1,4 +1,4 @@
-//! The rules for the end of an lz4 block. Our decompressor does not need them, but Java's and librdkafka's do.
+//! The rules for the end of an lz4 block. Our decompressor does not need them, but Java's, Go's and librdkafka's do.
 
 const SHORTEST_MATCH: usize = 4;
 /// A block ends with at least this many literals, unless it has no match.
@@ -17,7 +17,7 @@ pub(super) fn ends_properly(block: &[u8], content_bytes: usize, buffer_bytes: us
     }
 }
 
-/// The lengths of the last match, or 0, and of the literals that follow it.
+/// The lengths of the last match, or 0, and of the literals that follow it. The last token may not begin another.
 fn last_lengths(mut block: &[u8]) -> Option<(usize, usize)> {
     let mut matched = 0;
     loop {
@@ -25,7 +25,7 @@ fn last_lengths(mut block: &[u8]) -> Option<(usize, usize)> {
         let literals = length(token >> 4, &mut block)?;
         block = block.get(literals..)?;
         if block.is_empty() {
-            return Some((matched, literals));
+            return (token & 0xf == 0).then_some((matched, literals));
         }
         let _distance = block.split_off(..2)?;
         matched = SHORTEST_MATCH + length(token & 0xf, &mut block)?;

@@ -5,6 +5,7 @@ mod compression;
 mod expander;
 mod lz4;
 mod reader;
+mod recompressor;
 mod records;
 #[cfg(test)]
 mod tests;

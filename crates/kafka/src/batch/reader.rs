@@ -37,11 +37,15 @@ pub struct BatchReader {
     pub(super) output: Output,
     /// Where the next record starts, in `plain` or in `output`.
     position: usize,
+    /// How many bytes before that the last step read.
+    stepped_bytes: usize,
     /// Whether no whole record is left there.
     is_drained: bool,
     cursor: Cursor,
     pub(super) expanded_bytes: usize,
     pub(super) work: usize,
+    /// The memory that the open batch's validation takes.
+    pub(super) validation_bytes: usize,
 }
 
 /// Whether a batch needs another step.
@@ -63,8 +67,20 @@ impl BatchReader {
     /// A reader that refuses to hold more than `max_expanded_bytes`. In steps, it holds little more than one record.
     pub fn with_limit(max_expanded_bytes: usize) -> Self {
         let (plain, expander, position, is_drained, cursor, expanded_bytes, work) = Default::default();
+        let (stepped_bytes, validation_bytes) = (0, 0);
         let output = Output { limit: max_expanded_bytes, ..Output::default() };
-        BatchReader { plain, expander, output, position, is_drained, cursor, expanded_bytes, work }
+        BatchReader {
+            plain,
+            expander,
+            output,
+            position,
+            stepped_bytes,
+            is_drained,
+            cursor,
+            expanded_bytes,
+            work,
+            validation_bytes,
+        }
     }
 
     /// The size to which the buffer has grown.
@@ -74,7 +90,7 @@ impl BatchReader {
 
     /// The memory that it takes with the open batch, which may have a codec set aside many megabytes.
     pub fn memory_bytes(&self) -> usize {
-        self.output.buffer.capacity() + self.expander.as_ref().map_or(0, Expander::window_bytes)
+        self.output.buffer.capacity() + self.expander.as_ref().map_or(0, Expander::window_bytes) + self.validation_bytes
     }
 
     /// What the open batch has cost so far. The unit is the work of expanding one byte.
@@ -144,9 +160,15 @@ impl BatchReader {
         let read = before - input.len();
         (self.cursor, self.position, self.is_drained) =
             (cursor, self.position + read, is_drained || cursor.remaining == 0);
+        self.stepped_bytes = read;
         self.work += if self.expander.is_some() { 0 } else { read };
         outcome?;
         Ok(if cursor.remaining > 0 || self.has_more_to_expand() { Progress::Unfinished } else { Progress::Finished })
+    }
+
+    /// The records that the last step of a compressed batch read, as they were before they were compressed.
+    pub(super) fn stepped_records(&self) -> &[u8] {
+        &self.output.buffer[self.position - self.stepped_bytes..self.position]
     }
 
     /// Whether more has been seen than the batch's records.

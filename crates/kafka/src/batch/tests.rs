@@ -103,11 +103,6 @@ fn with_body(compression: Compression, body: &[u8]) -> Batch {
 fn what_other_clients_cannot_read_is_refused() {
     let record = |attributes: u8, name: u8| [32, attributes, 0, 0, 1, 12, 7, 7, 7, 7, 7, 7, 2, 2, name, 2, 7];
     let sound = record(0, b'n');
-    let gzip = |members: &[&[u8]]| {
-        let mut body = Vec::new();
-        members.iter().for_each(|member| Compression::Gzip.compress(member, &mut body));
-        with_body(Compression::Gzip, &body)
-    };
     let lz4 = |blocks: &[&[u8]]| {
         let mut body = sample(Compression::Lz4, 1).0[HEADER_BYTES..][..7].to_vec();
         blocks.iter().for_each(|block| body.extend([&(block.len() as u32).to_le_bytes(), *block].concat()));
@@ -117,22 +112,16 @@ fn what_other_clients_cannot_read_is_refused() {
     let (matching, last_five) = ([&[0x71], &sound[..7], &[1, 0]].concat(), [&[0x50], &sound[12..]].concat());
     let whole = [&matching[..], &last_five].concat();
 
-    let mut named = flate2::GzBuilder::new().filename(vec![b'n'; 600]).write(Vec::new(), flate2::Compression::fast());
-    std::io::Write::write_all(&mut named, &sound).unwrap();
-    let named = named.finish().unwrap();
-
     let mut reader = BatchReader::default();
-    for batch in [with_body(Compression::None, &sound), gzip(&[&sound]), lz4(&[&whole])] {
+    for batch in [with_body(Compression::None, &sound), lz4(&[&whole])] {
         assert_eq!(reader.validate(&batch, MAX_RECORD_BYTES), Ok(1_000));
     }
     let unreadable = [
-        ("gzip in two members", gzip(&[&sound[..5], &sound[5..]])),
-        ("an empty member of gzip", gzip(&[&[], &sound])),
         ("an empty block of lz4", lz4(&[&[0], &whole])),
         ("a block of lz4 that ends in a match", lz4(&[&[&matching[..], &[0]].concat(), &last_five])),
+        ("a length for a match after lz4's last literals", lz4(&[&[&matching[..], &[0x51], &sound[12..]].concat()])),
         ("a record's attributes", with_body(Compression::None, &record(0xff, b'n'))),
         ("a header's name", with_body(Compression::None, &record(0, 0xff))),
-        ("a long name in gzip's header", with_body(Compression::Gzip, &named)),
         ("a padded length", with_body(Compression::None, &[&[0xa0, 0], &sound[1..]].concat())),
         ("a length padded twice", with_body(Compression::None, &[&[0xa0, 0x80, 0], &sound[1..]].concat())),
         (
@@ -210,12 +199,64 @@ fn a_reader_owns_up_to_the_window_that_a_batch_asks_for() {
     assert!(reader.memory_bytes() > 64 << 20);
 }
 
+/// What a broker would store.
+fn stored(batch: &Batch) -> Result<Batch, BatchError> {
+    let mut reader = BatchReader::default();
+    let mut validation = Validation::begin(&mut reader, batch, MAX_RECORD_BYTES)?;
+    while validation.step(&mut reader)? == Progress::Unfinished {}
+    Ok(validation.finish())
+}
+
+/// As it was sent, each of these stops some other client for good.
 #[test]
-fn a_zstd_frame_with_a_window_that_other_clients_refuse_is_refused_however_small_it_is() {
+fn odd_framing_is_stored_as_ordinary_framing() {
     let record = [12, 0, 0, 0, 1, 1, 0];
-    for (window_log, is_taken) in [(20, true), (30, false)] {
-        let header = [0x28, 0xb5, 0x2f, 0xfd, 0x80, (window_log - 10) << 3, 7, 0, 0, 0];
-        let batch = with_body(Compression::Zstd, &[&header[..], &[7 << 3 | 1, 0, 0], &record].concat());
-        assert_eq!(BatchReader::default().validate(&batch, MAX_RECORD_BYTES).is_ok(), is_taken, "{window_log}");
+    let compressed = |compression: Compression, pieces: &[&[u8]]| {
+        let mut body = Vec::new();
+        pieces.iter().for_each(|piece| compression.compress(piece, &mut body));
+        body
+    };
+    let mut named = flate2::GzBuilder::new().filename(vec![b'n'; 600]).write(Vec::new(), flate2::Compression::fast());
+    std::io::Write::write_all(&mut named, &record).unwrap();
+    let huge_window = [0x28, 0xb5, 0x2f, 0xfd, 0x80, 20 << 3, 7, 0, 0, 0, 7 << 3 | 1, 0, 0];
+    let odd = [
+        ("two members", Compression::Gzip, compressed(Compression::Gzip, &[&record[..5], &record[5..]])),
+        ("an empty member", Compression::Gzip, compressed(Compression::Gzip, &[&[], &record])),
+        ("a long name", Compression::Gzip, named.finish().unwrap()),
+        ("a window of 1 GiB", Compression::Zstd, [&huge_window[..], &record].concat()),
+    ];
+    for (name, compression, body) in odd {
+        let ordinary = stored(&with_body(compression, &compressed(compression, &[&record]))).unwrap();
+        assert_eq!(stored(&with_body(compression, &body)), Ok(ordinary), "{name}");
     }
+}
+
+#[test]
+fn a_stored_batch_has_the_header_and_the_records_that_were_sent() {
+    let (mut sent_reader, mut stored_reader) = (BatchReader::default(), BatchReader::default());
+    for compression in Compression::ALL {
+        for count in [1, 100, 100_000] {
+            let sent = sample(compression, count);
+            let stored = stored(&sent).unwrap();
+            assert_eq!(stored.0[ATTRIBUTES..HEADER_BYTES], sent.0[ATTRIBUTES..HEADER_BYTES]);
+            assert_eq!(Batch::size_of_first(&stored.0), Some(stored.0.len()));
+            assert_eq!(stored_reader.validate(&stored, MAX_RECORD_BYTES), Ok(1_000));
+            let records = sent_reader.records(&sent, 0).unwrap().input;
+            assert!(stored_reader.records(&stored, 0).unwrap().input == records, "{compression:?}");
+            if compression == Compression::Zstd {
+                let size = zstd::zstd_safe::get_frame_content_size(&stored.0[HEADER_BYTES..]);
+                assert_eq!(size.ok(), Some(Some(records.len() as u64)));
+            }
+        }
+    }
+}
+
+#[test]
+fn compressing_again_counts_as_work_and_memory() {
+    let (batch, mut reader) = (sample(Compression::Zstd, 100_000), BatchReader::default());
+    read_in_steps(&batch, &mut reader);
+    let (work, memory_bytes) = (reader.work(), reader.memory_bytes());
+    reader.validate(&batch, MAX_RECORD_BYTES).unwrap();
+    assert!(reader.work() > work + reader.expanded_bytes);
+    assert!(reader.memory_bytes() > memory_bytes + stored(&batch).unwrap().0.len());
 }

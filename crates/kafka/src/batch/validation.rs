@@ -1,5 +1,6 @@
 //! All that a broker must check before it stores a producer's batch, so that no consumer can choke on it.
 
+use super::recompressor::Recompressor;
 use super::records::{Extras, nullable_bytes};
 use super::{Batch, BatchError, BatchReader, Progress, Record, varint};
 
@@ -7,10 +8,16 @@ use super::{Batch, BatchError, BatchReader, Progress, Record, varint};
 const FRAMING_BYTES: usize = 32;
 /// The work for each byte of headers, which can be little but lengths.
 const HEADER_WORK: usize = 3;
+/// The work of setting up a compressor, and for each byte that it puts out. Each byte that it takes in costs one more.
+const RECOMPRESSOR_WORK: usize = 4 << 10;
+const RECOMPRESSED_BYTE_WORK: usize = 16;
 const MALFORMED_HEADERS: BatchError = BatchError::Invalid("a record's headers are malformed, or a name is not UTF-8");
 
-/// The check of one batch, in steps like its reading.
+/// The check of one batch, in steps like its reading. It [gives](Self::finish) the batch to store.
 pub struct Validation {
+    sent: Batch,
+    recompressor: Option<Recompressor>,
+    recompressed_content_bytes: usize,
     max_record_bytes: usize,
     next_offset: i64,
     max_timestamp: i64,
@@ -24,7 +31,21 @@ impl Validation {
         check_header(batch)?;
         reader.open(batch, i64::MIN)?;
         reader.output.is_strict = true;
-        Ok(Validation { max_record_bytes, next_offset: batch.base_offset(), max_timestamp: i64::MIN })
+        let recompressor = Recompressor::new(batch, batch.compression()?);
+        reader.work += recompressor.as_ref().map_or(0, |_| RECOMPRESSOR_WORK);
+        Ok(Validation {
+            sent: batch.clone(),
+            recompressor,
+            recompressed_content_bytes: 0,
+            max_record_bytes,
+            next_offset: batch.base_offset(),
+            max_timestamp: i64::MIN,
+        })
+    }
+
+    /// Whether the records are compressed again, which about doubles the work.
+    pub fn recompresses(&self) -> bool {
+        self.recompressor.is_some()
     }
 
     /// Checks the next records. The batch is valid once this has finished.
@@ -41,12 +62,27 @@ impl Validation {
         }
         self.check_size(reader.partial_record_bytes().saturating_sub(FRAMING_BYTES))?;
         reader.output.check_limit(reader.expanded_bytes)?;
+        self.recompress(reader, progress);
         Ok(progress)
+    }
+
+    /// The batch to store, once the steps have finished. Its header's fields and its records are those that were sent.
+    pub fn finish(self) -> Batch {
+        self.recompressor.map_or(self.sent, |recompressor| recompressor.finish(self.recompressed_content_bytes))
     }
 
     /// The highest timestamp of the records so far.
     pub fn max_timestamp(&self) -> i64 {
         self.max_timestamp
+    }
+
+    fn recompress(&mut self, reader: &mut BatchReader, progress: Progress) {
+        let Some(recompressor) = &mut self.recompressor else { return };
+        let (records, size_before) = (reader.stepped_records(), recompressor.size());
+        recompressor.write(records, progress == Progress::Finished);
+        self.recompressed_content_bytes += records.len();
+        reader.work += records.len() + RECOMPRESSED_BYTE_WORK * (recompressor.size() - size_before);
+        reader.validation_bytes = recompressor.memory_bytes();
     }
 
     #[inline(always)]

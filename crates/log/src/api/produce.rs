@@ -11,7 +11,7 @@ use weir_runtime::faults::reached;
 use weir_security::Rights;
 
 use super::{Answer, Call, Failure, rights::check_producer};
-use crate::{broker::Broker, door::Guest, expansion::Expansion, pace::Pace};
+use crate::{broker::Broker, door::Guest, expansion::Expansion, memory::Held, pace::Pace};
 
 /// After a flush has taken this long, the stores are full or away, and further writes are refused.
 const STUCK: Duration = Duration::from_secs(5);
@@ -28,8 +28,10 @@ pub(super) async fn begin<'a>(
     let (host, frame_bytes) = (&broker.host, frame.len());
     let (mut request, held) = call.decode_for::<ProduceRequest>(guest, frame)?;
     let timeout = Duration::from_millis(request.timeout_ms.clamp(1_000, 30_000) as u64);
-    let (batches, checks) = check_all(broker, guest, rights, &mut request, timeout / 2).await;
-    let stage = |is_urgent| (!batches.is_empty()).then(|| broker.staging.push(batches, frame_bytes, is_urgent));
+    let (valid, checks) = check_all(broker, guest, rights, &mut request, timeout / 2).await;
+    let ValidBatches { batches, bytes, recompressed } = valid;
+    let request_bytes = frame_bytes.max(bytes);
+    let stage = |is_urgent| (!batches.is_empty()).then(|| broker.staging.push(batches, request_bytes, is_urgent));
     if request.acks == 0 {
         let _ = stage(false);
         // Such a client hears of trouble only by losing its connection.
@@ -39,7 +41,7 @@ pub(super) async fn begin<'a>(
     let flushed = stage(pace.borrow_mut().on_request(host.now()));
     let deadline = host.now() + timeout;
     Ok(Box::pin(async move {
-        let _held = held;
+        let _held = (held, recompressed);
         let fates = match flushed {
             Some(flushed) => tokio::select! {
                 biased;
@@ -54,24 +56,34 @@ pub(super) async fn begin<'a>(
     }))
 }
 
+/// What is to be stored of one request.
+#[derive(Default)]
+struct ValidBatches<'a> {
+    batches: Vec<(StagedBatch, Bytes)>,
+    /// Their size, which may be more than the request's, but not more than the largest request's.
+    bytes: usize,
+    /// The memory of those that are not slices of the request.
+    recompressed: Vec<Held<'a>>,
+}
+
 /// Takes the valid batches out of `request`, and says for each of its entries where it goes or what is wrong with it.
 ///
 /// Once the checks have taken `patience`, the rest are left for the client's retry. It would soon have gone anyway.
-async fn check_all(
+async fn check_all<'a>(
     broker: &Broker,
-    guest: &Guest,
+    guest: &'a Guest,
     rights: Rights,
     request: &mut ProduceRequest,
     patience: Duration,
-) -> (Vec<(StagedBatch, Bytes)>, Vec<Result<PartitionId, Failure>>) {
+) -> (ValidBatches<'a>, Vec<Result<PartitionId, Failure>>) {
     let mut admission = admit(broker, rights, request).await;
-    let (mut batches, mut checks, began) = (Vec::new(), Vec::new(), broker.host.now());
+    let (mut valid, mut checks, began) = (ValidBatches::default(), Vec::new(), broker.host.now());
     for topic in &mut request.topic_data {
         for data in &mut topic.partition_data {
             let check = async {
                 admission.clone()?;
                 let partition = broker.view.borrow().find_led(&topic.name, data.index)?;
-                batches.push(validate(broker, guest, partition, data.records.take().unwrap_or_default()).await?);
+                validate(broker, guest, partition, data.records.take().unwrap_or_default(), &mut valid).await?;
                 Ok(partition)
             };
             checks.push(check.await);
@@ -81,7 +93,7 @@ async fn check_all(
             }
         }
     }
-    (batches, checks)
+    (valid, checks)
 }
 
 /// Waits until the broker can take the request, or says why it cannot.
@@ -106,29 +118,46 @@ async fn admit(broker: &Broker, rights: Rights, request: &ProduceRequest) -> Res
     Ok(())
 }
 
-async fn validate(
+/// Adds the batch in `bytes` to `valid`, as it is to be stored.
+async fn validate<'a>(
     broker: &Broker,
-    guest: &Guest,
+    guest: &'a Guest,
     partition: PartitionId,
     mut bytes: Bytes,
-) -> Result<(StagedBatch, Bytes), BatchError> {
+    valid: &mut ValidBatches<'a>,
+) -> Result<(), Failure> {
     let batch = Batch::split_from(&mut bytes)?.ok_or(BatchError::Corrupt("it is cut short"))?;
     if !bytes.is_empty() {
-        return Err(BatchError::Invalid("a request may hold only one batch for a partition"));
+        return Err(BatchError::Invalid("a request may hold only one batch for a partition").into());
     }
     guest.allowance.charge(batch.bytes().len());
     let mut expansion = Expansion::new(broker, guest, &batch);
     let mut validation = Validation::begin(&mut expansion.reader, &batch, broker.limits().max_record_bytes)?;
+    let is_recompressed = validation.recompresses();
+    if is_recompressed {
+        expansion.allow_recompression();
+    }
     expansion.run(|reader| validation.step(reader)).await?;
-    let max_timestamp = validation.max_timestamp();
+    let (max_timestamp, batch) = (validation.max_timestamp(), validation.finish());
+    let (bytes, limit) = (batch.bytes().len(), broker.settings.max_batch_bytes);
+    if bytes > limit {
+        return Err(BatchError::TooLarge { what: "a batch, once compressed again,", limit }.into());
+    } else if valid.bytes + bytes > limit {
+        let message = "the request's batches grew too large when they were compressed again; nothing of this one was \
+                       stored. Send it again";
+        return Err(Failure::new(ErrorCode::RequestTimedOut, message));
+    }
+    valid.bytes += bytes;
+    valid.recompressed.extend(is_recompressed.then(|| guest.memory.hold(bytes)));
     let sequence = batch.sequence().map(|sent| Sequence {
         user: guest.allowance.user,
         producer: ProducerId(sent.producer),
         epoch: sent.epoch,
         first: sent.first as u32,
     });
-    let (bytes, records) = (batch.bytes().len() as u32, batch.record_count() as u32);
-    Ok((StagedBatch { partition, bytes, records, max_timestamp, sequence }, batch.bytes().clone()))
+    let (bytes, records) = (bytes as u32, batch.record_count() as u32);
+    valid.batches.push((StagedBatch { partition, bytes, records, max_timestamp, sequence }, batch.bytes().clone()));
+    Ok(())
 }
 
 /// `fates` has one for each check that passed, or none if the flush is taking too long.

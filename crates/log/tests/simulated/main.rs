@@ -7,5 +7,6 @@ mod failover;
 mod idle_producers;
 mod prices;
 mod reading;
+mod recompression;
 mod slow_links;
 mod world;
