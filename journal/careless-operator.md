@@ -200,7 +200,7 @@ Another checker repeated the attacks at `27849ac`. The stalls now leave the old 
 ## The first program becomes a release like any other
 
 Three patches on the machine's side had each moved the harm, since no machine can tell alone which file is the right one. So we removed all three. The first machine that finds the file at `job`
-copies it and sends `NameFirstProgram`, and only the first such command counts. Nothing of the job runs before that. From then on it is an upgrade's program: named by its digest, with a copy on each machine.
+copies it and sends its digest, and only the first counts. Nothing of the job runs before that. From then on it is an upgrade's program: named by its digest, with a copy on each machine.
 
 | where the digest is taken | why not |
 | --- | --- |
@@ -212,4 +212,41 @@ The billing job is part of `weir`, and a copy of that on every machine would add
 image, `/proc/self/exe`, so it runs one build until it restarts. That also closes a sibling: a store or a voter that crashed used to come back as whatever lay at `weir`'s path.
 
 The price is that rebuilding and `weir up` no longer deploy a change. `weir up` says so if the file differs, `weir import` refuses such a file, and the tutorial uses `weir upgrade`.
-A machine that lacks the program says so in `weir status`, whichever release it is, and `weir up` fails at once with that. This closes the list above, but for `weir restart` onto a broken `weir`, which is an upgrade of Weir itself.
+A machine that lacks the program says so in `weir status`, whichever release it is, and `weir up` fails at once with that.
+
+## A sixth round
+
+This was at `7571470`, on loopback, with three to eight machines. The wrong program charged nothing.
+
+### What broke
+
+- **Input expires before the job's first start.** The log holds it only once a coordinator has run. With the first program missing or half-written, and a retention of 10 s, 108,619
+  acknowledged records were never billed. The status said "Nothing is lost", or "The log keeps all input", and afterwards "All is well".
+- **An overwritten `weir` still takes over the built-in job.** After all machines were killed, bills were wrong under "All is well". One restarted machine of five was enough once its
+  coordinator led, though the status then warned. An earlier `weir upgrade` to `weir` itself prevented the former.
+- **One stale file can outvote four right ones at the first start.** It did in two of nine runs. Bills were wrong, and the status advised giving the others the stale file.
+
+### What held
+
+Once named, a program was never replaced by its file: not by crashes, stalls, killing everything, a rolling restart, a wiped or added machine, a rescale, or `weir up` killed at seven moments.
+Altered copies were refused. `weir upgrade` mended a half-written first program. Mixed, incomplete and repeated imports of savepoints were refused. A cluster's folder, moved while it ran, lost nothing.
+
+### Lesser things
+
+- `weir up` no longer checks that an existing cluster's program comes from the same source.
+- An upgrade while an import is awaited works, but reports an error after 60 s.
+- An import begun while the cluster is down runs the overwritten file.
+- Machines without a coordinator or worker keep no copy. Deleted copies are not reported until needed.
+- After moving a running cluster's folder, `weir down` claims success and stops nothing.
+- The tests no longer kill only the coordinators, or restart machines whose job cannot run. None has two first programs compete.
+
+Not tried: secured clusters, outside systems, a custom job's import of files, real power cuts, and large state.
+
+### What was done about it
+
+- **Nothing expires until the job's first checkpoint.** The hold was the job's own work, so it was missing just when the job was. The catalog now knows from the plan that a job is to come.
+- **The billing job is named by its digest too.** We had thought of a new `weir` as a deliberate act, and a power cut after a rebuild is not one. A machine that runs the named `weir` still needs no copy. It makes one
+  when a rolling restart is about to replace it. One that comes up with another `weir` runs no part of the job until `weir upgrade`. That removed the report of mixed builds, which can no longer run.
+  We did not use hard links, which cost no space: whatever damaged a machine's folder would damage the installed `weir`.
+- **Most of the job's machines must offer the same first program.** All of them would let one dead machine keep a new cluster from starting.
+- An upgrade returns at once while an import is awaited. The tests again kill only the coordinators, and restart all machines with an unrunnable file at the path. A rolling restart waits for a job that cannot run, and `weir upgrade` mends that instead.

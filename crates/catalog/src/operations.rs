@@ -142,7 +142,7 @@ commands! {
     job::ImportCheckpoint,
     job::StagePart,
     job::DiscardParts,
-    job::NameFirstProgram,
+    job::OfferFirstProgram,
     job::Upgrade,
     job::OpenSinks,
     job::CloseSinks,

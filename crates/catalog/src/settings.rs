@@ -24,7 +24,7 @@ pub struct Settings {
     pub ledger: ledger::Retention,
     /// The time between checkpoints. A running job takes up a new one at once.
     pub interval: Duration,
-    /// Where machines look for the job's [first program](crate::job::NameFirstProgram), unless it is the billing job.
+    /// Where machines look for the job's [first program](crate::job::OfferFirstProgram), unless it is the billing job.
     pub first_program: Option<String>,
     /// Whether the job waits for an import, rather than starting with no state.
     pub awaits_import: bool,

@@ -36,13 +36,17 @@ impl Upgrade {
     pub fn run(self) -> Result<()> {
         let path = absolute(&self.job)?.to_str().context("the program's path is not UTF-8")?.to_owned();
         let request = job::Upgrade { path, drops: self.drop.into_iter().collect(), is_rehearsal: self.check };
-        let Upgraded { digest, changes, absent, first_epoch } = self.target.client()?.post("/api/upgrade", &request)?;
+        let Upgraded { digest, changes, absent, first_epoch, awaits_import } =
+            self.target.client()?.post("/api/upgrade", &request)?;
         say!("The program with the SHA-256 {digest} fits the job's state.")?;
         changes.added.iter().try_for_each(|name| say!("New: {name}"))?;
         changes.dropped.iter().try_for_each(|name| say!("Dropped: {name}"))?;
         absent.iter().try_for_each(|name| say!("{name} is down. It needs the same file at {}.", request.path))?;
         if self.check {
             return Ok(say!("Nothing was changed.")?);
+        }
+        if awaits_import {
+            return Ok(say!("The job is upgraded, and waits for its import.")?);
         }
         let epoch =
             first_epoch.context("the job is upgraded, but has completed no checkpoint since: see `weir status`")?;
@@ -94,7 +98,8 @@ impl Savepoint {
             }
             Savepoint::Export { savepoint: Named { target, name }, folder, job } => {
                 let release: Release = target.client()?.get("/api/release")?;
-                let job = job.or(release.program.map(|program| program.path.into()));
+                let job =
+                    job.or(release.program.map(|program| PathBuf::from(program.path)).filter(|path| path.exists()));
                 let question = Question::Export { savepoint: name, folder: absolute(&folder)? };
                 let origin = ask_here(&target.config()?.as_the_cluster_has_it()?, job.as_deref(), &question)?;
                 say!("Exported {} to {}.", origin.epoch, folder.display())?;

@@ -34,7 +34,8 @@ pub fn undeployed(Program { path, digest, .. }: &Program) -> Option<String> {
 
 /// The file of the job's program on this computer, unless the job is the built-in one. It must be the one that runs.
 pub fn deployed(config: &Config) -> Result<Option<PathBuf>> {
-    let Some(program) = weir_cluster::Status::of(config).program else { return Ok(config.settings.job.clone()) };
+    let Some(first) = &config.settings.job else { return Ok(None) };
+    let Some(program) = weir_cluster::Status::of(config).program else { return Ok(Some(first.clone())) };
     match undeployed(&program) {
         Some(advice) => bail!("nothing was done. {advice}"),
         None => Ok(Some(program.path.into())),

@@ -13,7 +13,10 @@ use serde::{Deserialize, Serialize};
 use weir::ask::{Changes, Question};
 pub use weir::ask::{Found, Lookup};
 use weir::{Launch, ProgramId};
-use weir_catalog::job::{DeleteSavepoint, Epoch, Generation, JobRelease, LatestCheckpoint, ListSavepoints, ReleaseId};
+use weir_catalog::job::{
+    DeleteSavepoint, Epoch, Generation, ImportProgress, ImportState, JobRelease, LatestCheckpoint, ListSavepoints,
+    ReleaseId,
+};
 pub use weir_catalog::job::{Program, Release, Savepoint};
 use weir_catalog::sessions::ListSessions;
 use weir_catalog::settings::Settings;
@@ -58,6 +61,8 @@ pub struct Upgraded {
     pub absent: Vec<String>,
     /// A checkpoint that the new program has completed, unless it has not managed one in a minute.
     pub first_epoch: Option<Epoch>,
+    /// Whether the job can complete none yet, because it waits for an import.
+    pub awaits_import: bool,
 }
 
 /// Checks a program, has it take over the job at the next checkpoint, and waits until it has completed one itself.
@@ -77,6 +82,9 @@ pub async fn upgrade(site: &Site, Upgrade { path, drops, is_rehearsal }: Upgrade
             return Ok(outcome?.1);
         }
     };
+    if site.config().settings.awaits_import && query(site, ImportState).await? != ImportProgress::Over {
+        return Ok(Upgraded { awaits_import: true, ..upgraded });
+    }
     let first_epoch = site.host.timeout(PATIENCE, first_checkpoint(site, release, &program)).await;
     upgraded.first_epoch = first_epoch.ok().transpose()?;
     Ok(upgraded)
@@ -89,7 +97,8 @@ async fn prepare_and_ask(site: &Site, program: &Program, is_rehearsal: bool) -> 
     let check = async || ask::<stored::Fit>(site, &copy, &launch(site, &id), &question).await;
     let changes = check().await?.changes;
     let absent = distribute(site, program).await?;
-    let upgraded = Upgraded { digest: program.digest.clone(), changes, absent, first_epoch: None };
+    let upgraded =
+        Upgraded { digest: program.digest.clone(), changes, absent, first_epoch: None, awaits_import: false };
     if is_rehearsal {
         return Ok((None, upgraded));
     }

@@ -12,7 +12,7 @@ mod sinks;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
@@ -22,7 +22,7 @@ pub use self::import::{
     BeginImport, DiscardParts, ImportCheckpoint, ImportPart, ImportPlan, ImportProgress, ImportState, StagePart,
     StagedParts,
 };
-pub use self::program::{JobRelease, NameFirstProgram, Program, Release, ReleaseId, Upgrade};
+pub use self::program::{JobRelease, OfferFirstProgram, Program, Release, ReleaseId, Upgrade};
 pub use self::savepoints::{CheckpointWanted, DeleteSavepoint, ListSavepoints, Savepoint, TakeSavepoint};
 pub use self::sinks::{CloseSinks, OpenSinks, SinksToClose};
 use crate::extents::{self, ExtentId, Extents, Span};
@@ -47,6 +47,8 @@ pub struct Job {
     /// The generation that completed the latest checkpoint. An import counts as generation 0.
     completed_by: Option<Generation>,
     release: Release,
+    /// The digest that each machine has offered as the first program's, until that is named.
+    offers: BTreeMap<String, String>,
     sinks: sinks::Sinks,
     savepoints: savepoints::Savepoints,
     checkpoints_asked_for: u64,
@@ -58,6 +60,11 @@ impl Job {
     pub fn references(&self) -> impl Iterator<Item = ExtentId> {
         let staged = self.staging.iter().flat_map(import::Staging::references);
         self.extents.iter().copied().chain(self.pinned()).chain(staged)
+    }
+
+    /// Whether any generation has completed a checkpoint, and so has held all the input that it needs.
+    pub(crate) fn has_run(&self) -> bool {
+        self.completed_by > Some(Generation(0))
     }
 
     /// Whether the running generation has completed a checkpoint.

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
 use super::{Generation, Job, Refusal};
+use crate::plan::{Duty, PlannedMachine};
+use crate::sessions::Role;
 use crate::{Catalog, Command, Context, Query};
 
 /// Counts a job's upgrades, and the changes of its settings.
@@ -40,24 +42,39 @@ impl Program {
 pub struct Release {
     /// Only a coordinator of this release may claim the job.
     pub id: ReleaseId,
-    /// `None` while the job is the built-in one, or has yet to have its [first program](NameFirstProgram).
+    /// `None` until the machines have agreed on the [first program](OfferFirstProgram).
     pub program: Option<Program>,
     /// Takes over at the next checkpoint.
     pub next: Option<Program>,
 }
 
-/// Gives a job that has never had a program its first. Only the first of these does anything, so a machine that finds
-/// another file at the same path, then or later, cannot put that in its place.
+/// Says which file the sender's machine has as the job's first program.
+///
+/// The one that most of the job's machines have becomes its program, for good. So a stale file on one machine does not,
+/// and nor does any that is put at the same path later.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NameFirstProgram(pub Program);
+pub struct OfferFirstProgram {
+    /// The name of the machine.
+    pub machine: String,
+    /// Its file.
+    pub program: Program,
+}
 
-impl Command for NameFirstProgram {
+impl Command for OfferFirstProgram {
     type Reply = ();
 
-    fn apply(self, catalog: &mut Catalog, _context: &Context) {
-        let release = &mut catalog.job.release;
-        if release.program.is_none() {
-            (release.id.0, release.program) = (release.id.0 + 1, Some(self.0));
+    fn apply(self, Catalog { job, plan, .. }: &mut Catalog, _context: &Context) {
+        if job.release.program.is_some() {
+            return;
+        }
+        job.offers.insert(self.machine, self.program.digest.clone());
+        let runs_job = |machine: &&PlannedMachine| {
+            machine.duty == Duty::Serving && (machine.workers > 0 || machine.roles.contains(&Role::Coordinator))
+        };
+        let offers = Vec::from_iter(plan.wanted.machines.iter().filter(runs_job).map(|it| job.offers.get(&it.name)));
+        if 2 * offers.iter().filter(|offer| **offer == Some(&self.program.digest)).count() > offers.len() {
+            job.offers.clear();
+            (job.release.id.0, job.release.program) = (job.release.id.0 + 1, Some(self.program));
         }
     }
 }

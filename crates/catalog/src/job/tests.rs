@@ -94,3 +94,20 @@ fn the_job_goes_on_waiting_until_the_session_of_every_import_has_ended() {
     }
     assert_eq!(fixture.execute(operator, stop_waiting), Ok(()));
 }
+
+#[test]
+fn the_first_program_is_the_one_that_most_machines_have_and_stays_so() {
+    let mut fixture = Fixture::new(3, 3);
+    let planned = |name: &str| crate::plan::PlannedMachine { name: name.into(), workers: 1, ..Default::default() };
+    let machines = ["m1", "m2", "m3"].map(planned).into();
+    fixture.execute(fixture.stores[0], settings::Found { machines, settings: Settings::default() });
+    let mut offer = |machine: &str, digest: &str| {
+        let program = Program { path: "/job".into(), digest: digest.into(), drops: BTreeSet::new() };
+        fixture.execute(fixture.stores[0], OfferFirstProgram { machine: machine.into(), program });
+        JobRelease.answer(&fixture.catalog).program.map(|program| program.digest)
+    };
+    assert_eq!([offer("m1", "stale"), offer("m1", "stale"), offer("m2", "right")], [None, None, None]);
+    for (machine, digest) in [("m3", "right"), ("m2", "stale"), ("m3", "stale")] {
+        assert_eq!(offer(machine, digest).as_deref(), Some("right"));
+    }
+}

@@ -97,14 +97,15 @@ impl Log {
 }
 
 pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Context) {
-    let Catalog { log, sessions, extents, .. } = catalog;
+    let Catalog { log, sessions, extents, job, plan, .. } = catalog;
     match event {
         Event::Tick => {
             log.clock_ms = context.running_ms;
             log.producers.expire(log.clock_ms, log.policy.producer_idle_ms);
             log.groups.expire(log.clock_ms);
             log.gather_leaders_if_calm();
-            log.apply_retention(extents, context.index);
+            // Until the job has run, nobody knows which topics it reads.
+            log.apply_retention(extents, context.index, plan.wanted.workers() > 0 && !job.has_run());
         }
         Event::SessionStarted(id) | Event::SessionDown(id) | Event::SessionUp(id) | Event::SessionEnded(id) => {
             if let Some(session) = sessions.get(id).filter(|session| session.node.role == Role::Log) {

@@ -63,9 +63,9 @@ impl Log {
         self.history.last_writes.keys().copied()
     }
 
-    pub(super) fn apply_retention(&mut self, extents: &mut Extents, command_index: u64) {
+    pub(super) fn apply_retention(&mut self, extents: &mut Extents, command_index: u64, is_all_held: bool) {
         self.mark_if_due(command_index);
-        while let Some(mark) = self.take_expired_mark() {
+        while !is_all_held && let Some(mark) = self.take_expired_mark() {
             reached("log-trims");
             for (partition, &start) in self.partitions.iter_mut().zip(&mark.ends) {
                 partition.trim(start);

@@ -220,6 +220,19 @@ fn retention_by_size_keeps_the_newest_bytes() {
     assert_eq!(log.bounds(), Bounds { start: 400, end: 500 });
 }
 
+#[test]
+fn nothing_expires_while_a_job_has_yet_to_run() {
+    let mut log = Fixture::new(1);
+    let policy = LogPolicy { retention: Retention { bytes: 1_000, age_ms: 1_000 }, ..LogPolicy::default() };
+    let machines = vec![crate::plan::PlannedMachine { workers: 1, ..Default::default() }];
+    log.apply(Found { machines, settings: Settings { log: policy, ..Settings::default() } });
+    for _ in 0..50 {
+        log.append(vec![batch(0)]);
+        log.pass(LONGEST_STEP_MS);
+    }
+    assert_eq!(log.bounds(), Bounds { start: 0, end: 500 });
+}
+
 /// Flushes are a minute apart, to save time. The index of a real week has two more levels.
 #[test]
 fn the_catalog_levels_off_over_weeks_of_1024_partitions() {

@@ -42,13 +42,21 @@ fn processes_of_job(cluster: &LocalCluster) -> impl Iterator<Item = Process> {
     cluster.processes().into_iter().filter(|it| matches!(it.role, Role::Coordinator | Role::Worker))
 }
 
+fn kill_coordinators(cluster: &LocalCluster) {
+    processes_of_job(cluster).filter(|it| it.role == Role::Coordinator).for_each(|process| process.kill());
+}
+
 fn kill_job(cluster: &LocalCluster) {
     processes_of_job(cluster).for_each(|process| process.kill());
 }
 
 /// The digests of the files that the job's processes run.
 fn builds(cluster: &LocalCluster) -> BTreeSet<String> {
-    processes_of_job(cluster).map(|it| digest_of(format!("/proc/{}/exe", it.pid).as_ref()).unwrap()).collect()
+    processes_of_job(cluster).map(|process| build_of(&process)).collect()
+}
+
+fn build_of(process: &Process) -> String {
+    digest_of(format!("/proc/{}/exe", process.pid).as_ref()).unwrap()
 }
 
 fn goes_on(cluster: &LocalCluster) {
@@ -127,17 +135,24 @@ fn an_overwritten_first_program_never_takes_over() {
     };
 
     install(folder.path(), "next", "next", "another build");
+    kill_coordinators(&cluster);
+    goes_on_as_it_was();
     kill_job(&cluster);
     goes_on_as_it_was();
+    fail(cluster.dir(), "import --dir . cluster.toml", "The job runs an earlier build");
     cluster.down().unwrap();
     assert!(succeed(cluster.dir(), "up --dir .").contains("The job runs an earlier build"));
     goes_on_as_it_was();
     succeed(cluster.dir(), "restart --dir . --timeout 120s");
     goes_on_as_it_was();
-    fs::remove_file(&program).unwrap();
-    cluster.down().unwrap();
-    succeed(cluster.dir(), "up --dir .");
-    goes_on_as_it_was();
+    for replace in
+        [|dir| install(dir, "/bin/false", "next", ""), |dir: &Path| fs::remove_file(dir.join("next")).unwrap()]
+    {
+        cluster.down().unwrap();
+        replace(folder.path());
+        succeed(cluster.dir(), "up --dir .");
+        goes_on_as_it_was();
+    }
 
     // Only a machine that has lost its copy needs the file.
     let says = |words: &str| cluster.status().health.sentence.contains(words);
@@ -148,10 +163,16 @@ fn an_overwritten_first_program_never_takes_over() {
     next_program(folder.path());
     wait_until(|| cluster.status().problems.is_empty());
     goes_on_as_it_was();
+
+    succeed(cluster.dir(), &format!("upgrade --dir . --job {}", program.display()));
+    cluster.down().unwrap();
+    fs::remove_file(&program).unwrap();
+    succeed(cluster.dir(), "up --dir .");
+    goes_on_as_it_was();
 }
 
 #[test]
-fn a_restart_takes_up_a_weir_that_was_replaced_under_the_job() {
+fn a_weir_that_was_replaced_takes_over_the_job_only_by_an_upgrade() {
     let folder = tempfile::tempdir().unwrap();
     install(folder.path(), WEIR, "weir", "");
     let settings = Settings { interval: Duration::from_millis(500), ..Settings::default() };
@@ -161,12 +182,38 @@ fn a_restart_takes_up_a_weir_that_was_replaced_under_the_job() {
     let digest = || BTreeSet::from([digest_of(&folder.path().join("weir")).unwrap()]);
     let first = digest();
     install(folder.path(), WEIR, "weir", "another build");
-    kill_job(&cluster);
+    for kill in [kill_coordinators, kill_job] {
+        kill(&cluster);
+        goes_on(&cluster);
+        assert_eq!(builds(&cluster), first);
+    }
+    succeed(cluster.dir(), "restart --dir . --timeout 120s");
     goes_on(&cluster);
     assert_eq!(builds(&cluster), first);
-    succeed(cluster.dir(), "restart --dir . --timeout 120s");
-    wait_until(|| cluster.status().problems.is_empty());
+    let is_new = |process: &Process| digest().contains(&build_of(process));
+    assert!(cluster.processes().iter().filter(|it| it.role == Role::Store).all(is_new));
+    succeed(cluster.dir(), &format!("upgrade --dir . --job {}/weir", folder.path().display()));
+    goes_on(&cluster);
     assert_eq!(builds(&cluster), digest());
+}
+
+#[test]
+fn machines_that_start_with_another_weir_run_no_job_and_say_so() {
+    let folder = tempfile::tempdir().unwrap();
+    install(folder.path(), WEIR, "weir", "");
+    let cluster = LocalCluster::temporary(folder.path().join("weir"), &layout(Layout::default())).unwrap();
+    let first = builds(&cluster);
+    install(folder.path(), WEIR, "weir", "another build");
+
+    cluster.kill("m3").unwrap();
+    cluster.start("m3").unwrap();
+    wait_until(|| cluster.status().health.sentence.contains("the job's program is missing on m3"));
+    assert_eq!(builds(&cluster), first);
+    cluster.down().unwrap();
+    assert!(cluster.up().unwrap_err().to_string().contains("deploy another with `weir upgrade`"));
+    assert_eq!(builds(&cluster), BTreeSet::new());
+    succeed(cluster.dir(), &format!("upgrade --dir . --job {}/weir", folder.path().display()));
+    goes_on(&cluster);
 }
 
 #[test]
@@ -186,13 +233,14 @@ fn a_first_program_that_is_missing_or_broken_is_reported_and_can_be_upgraded() {
 }
 
 #[test]
-fn a_machine_that_runs_another_build_is_reported() {
+fn a_machine_with_another_weir_runs_the_jobs_own() {
     let (folder, cluster) = (tempfile::tempdir().unwrap(), cluster(Layout::default()));
     install(folder.path(), WEIR, "weir", "another build");
     cluster.kill("m3").unwrap();
     let other = LocalCluster::open(folder.path().join("weir"), cluster.dir()).unwrap().stopping_on_drop().unwrap();
     other.start("m3").unwrap();
-    wait_until(|| cluster.status().health.sentence.contains("runs in different builds"));
+    goes_on(&cluster);
+    assert_eq!(builds(&cluster), BTreeSet::from([digest_of(WEIR.as_ref()).unwrap()]));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! The catalog names a program by its digest. Each machine keeps a copy of its own in `programs/DIGEST/`, so whatever
 //! later happens to the original changes nothing. A machine that has neither runs no part of the job, and says so.
 //!
-//! The billing job is part of Weir, and a machine runs it from its own image, like all other roles.
+//! The billing job's program is `weir` itself. A machine that runs that very `weir` needs no copy.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -18,9 +18,9 @@ use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use ring::digest;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, Notify, watch};
+use tokio::sync::{Mutex, Notify, OnceCell, watch};
 use weir::ProgramId;
-use weir_catalog::job::{JobRelease, NameFirstProgram, Program, Release, ReleaseId};
+use weir_catalog::job::{JobRelease, OfferFirstProgram, Program, Release, ReleaseId};
 use weir_meta::Voters;
 
 use super::{OWN_IMAGE, Site};
@@ -37,8 +37,8 @@ pub enum ProgramReport {
     /// It has the one that the catalog names, or has needed none.
     #[default]
     Sound,
-    /// It runs the built-in job, from a `weir` with this digest.
-    BuiltIn(String),
+    /// It has offered the file with this digest as the first program, and too few others have.
+    Offered(String),
     /// It lacks the program. This says what to do.
     Lacking(String),
 }
@@ -46,7 +46,9 @@ pub enum ProgramReport {
 /// One machine's programs.
 pub(crate) struct Programs {
     folder: PathBuf,
-    /// How the last search for the job's program ended.
+    /// The digest of the running `weir`.
+    own_digest: OnceCell<String>,
+    /// How the last attempt to start one of the job's processes went.
     pub(super) report: RefCell<ProgramReport>,
     /// As last heard. Until then it is release 0, which the catalog fences if it is out of date.
     release: watch::Sender<Release>,
@@ -60,8 +62,8 @@ type Stamp = (u64, u64, i64, i64, u64);
 
 impl Programs {
     pub fn new(dir: &Path) -> Programs {
-        let (report, release, expected, hashed) = Default::default();
-        Programs { folder: dir.join("programs"), report, release, expected, hashed }
+        let (own_digest, report, release, expected, hashed) = Default::default();
+        Programs { folder: dir.join("programs"), own_digest, report, release, expected, hashed }
     }
 
     /// Follows the catalog, and removes the copies that it no longer names.
@@ -111,21 +113,37 @@ impl Programs {
         _ = self.release.subscribe().wait_for(|newest| newest.id != release).await;
     }
 
-    fn reporting<T>(&self, search: Result<T>) -> Result<T> {
+    pub(super) fn reporting<T>(&self, search: Result<T>) -> Result<T> {
         let lack = search.as_ref().err().map(|error| ProgramReport::Lacking(format!("{error:#}")));
         self.report.replace(lack.unwrap_or_default());
         search
     }
 
+    async fn own_digest(&self) -> Result<&String> {
+        self.own_digest.get_or_try_init(|| self.digest_of(OWN_IMAGE.as_ref())).await
+    }
+
+    /// Copies the running `weir` if it is the job's program, since the machine is about to become another.
+    pub async fn keep_own_image(&self) -> Result<()> {
+        let Some(program) = self.release().program.filter(|it| self.own_digest.get() == Some(&it.digest)) else {
+            return Ok(());
+        };
+        self.keep_from(OWN_IMAGE.into(), &program).await.map(drop)
+    }
+
     /// This machine's copy of `program`, which is made if there is no sound one.
     pub async fn keep(&self, program: &Program) -> Result<PathBuf> {
+        self.keep_from(program.path.clone().into(), program).await
+    }
+
+    async fn keep_from(&self, original: PathBuf, program: &Program) -> Result<PathBuf> {
         let Program { path, digest, .. } = program.clone();
         ensure!(digest.len() == 64 && digest.bytes().all(|it| it.is_ascii_hexdigit()), "that is not a SHA-256");
         let copy = self.folder.join(&digest).join(Path::new(&path).file_name().context("that is not a file's path")?);
         let mut hashed = self.hashed.lock().await;
         if !hash_if_changed(&mut hashed, &copy).await.is_ok_and(|found| found == digest) {
             let copy = copy.clone();
-            tokio::task::spawn_blocking(move || copy_exactly(Path::new(&path), &digest, &copy)).await??;
+            tokio::task::spawn_blocking(move || copy_exactly(&original, &digest, &copy)).await??;
         }
         Ok(copy)
     }
@@ -148,47 +166,43 @@ impl Programs {
 impl Site {
     /// The file to run for `release`, and what to tell it that it is.
     pub(crate) async fn find_program(&self, release: &Release) -> Result<(PathBuf, ProgramId)> {
-        let programs = &self.programs;
-        let (path, digest) = match &release.program {
-            Some(program) => {
-                let advice = || format!("put the file with the SHA-256 {} at {}", program.digest, program.path);
-                (programs.reporting(programs.keep(program).await.with_context(advice))?, program.digest.clone())
-            }
-            None => {
-                ensure!(
-                    self.config().settings.job.is_none(),
-                    "no machine has found the job's program: see `weir status`"
-                );
-                let digest = programs.digest_of(OWN_IMAGE.as_ref()).await?;
-                programs.report.replace(ProgramReport::BuiltIn(digest.clone()));
-                (OWN_IMAGE.into(), digest)
-            }
-        };
-        Ok((path, ProgramId { release: release.id, digest: Some(digest) }))
+        let program = release.program.as_ref().context("the job has no program yet: see `weir status`")?;
+        let Program { path, digest, .. } = program;
+        let is_own_image = self.config().settings.job.is_none() && self.programs.own_digest().await? == digest;
+        let advice =
+            || format!("put the file with the SHA-256 {digest} at {path}, or deploy another with `weir upgrade`");
+        let file =
+            if is_own_image { OWN_IMAGE.into() } else { self.programs.keep(program).await.with_context(advice)? };
+        Ok((file, ProgramId { release: release.id, digest: Some(digest.clone()) }))
     }
 
-    /// Returns only if the job is the built-in one. Any other runs once the catalog names its program, and this
-    /// offers it the file that is at the setting `job` now.
-    pub(super) async fn await_first_program(&self) {
-        let Some(path) = self.config().settings.job.clone() else { return };
-        while let Err(error) = self.offer_first_program(&path).await {
-            tracing::error!("cannot take up the job's program: {error:#}");
-            self.host.sleep(HALTED_PAUSE).await;
+    /// Offers the catalog this machine's file as the job's first program, and again whenever the file changes.
+    pub(super) async fn offer_first_program(&self) -> Infallible {
+        let mut offered = None;
+        while !self.voters.query(JobRelease).await.is_ok_and(|release| release.program.is_some()) {
+            let found = self.first_program().await.context("put it there, or run `weir upgrade`");
+            if let Ok(program) = self.programs.reporting(found) {
+                self.programs.report.replace(ProgramReport::Offered(program.digest.clone()));
+                let offer = OfferFirstProgram { machine: self.machine().name, program: program.clone() };
+                if offered.as_ref() != Some(&program)
+                    && self.in_session(async |meta| meta.execute(offer).map(Ok).await).await.is_ok()
+                {
+                    offered = Some(program);
+                }
+            }
+            self.host.sleep(ASKING_PAUSE).await;
         }
         std::future::pending().await
     }
 
-    async fn offer_first_program(&self, path: &Path) -> Result<()> {
-        if self.voters.query(JobRelease).await?.program.is_some() {
-            return Ok(());
-        }
-        let copy = async {
-            let digest = self.programs.digest_of(path).await?;
-            let program = Program { path: path.to_string_lossy().into_owned(), digest, drops: BTreeSet::new() };
-            self.programs.keep(&program).await.map(|_| program)
+    async fn first_program(&self) -> Result<Program> {
+        let program =
+            |path: &Path, digest| Program { path: path.to_string_lossy().into(), digest, drops: BTreeSet::new() };
+        let Some(path) = &self.config().settings.job else {
+            return Ok(program(&self.weir, self.programs.own_digest().await?.clone()));
         };
-        let program = self.programs.reporting(copy.await.context("put it there, or run `weir upgrade`"))?;
-        self.in_session(async |meta| meta.execute(NameFirstProgram(program)).map(Ok).await).await
+        let program = program(path, self.programs.digest_of(path).await?);
+        self.programs.keep(&program).await.map(|_| program)
     }
 }
 

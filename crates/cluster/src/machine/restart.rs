@@ -38,6 +38,9 @@ pub(super) async fn take_turn(site: &Site, restart: Option<Revision>) -> Revisio
     }
     // A process of its own that does not run may be waiting for just this.
     until_whole(site, |_| true).await;
+    if let Err(error) = site.programs.keep_own_image().await {
+        tracing::warn!("if `weir` has been replaced, this machine will lack the job's program: {error:#}");
+    }
     restart
 }
 

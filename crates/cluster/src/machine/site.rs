@@ -39,6 +39,8 @@ pub struct Site {
     pub voters: Voters,
     /// The way to other machines.
     pub peers: Peers,
+    /// Where its `weir` lay when it started.
+    pub(super) weir: PathBuf,
     pub(crate) programs: Programs,
     /// Bounds the processes that check a change.
     pub(crate) checking: Semaphore,
@@ -72,6 +74,7 @@ impl Site {
             dir: dir.to_owned(),
             voters: Voters::new(host, config.id, &config.addresses(Role::Meta)),
             peers: Peers::new(host, config.id.realm()),
+            weir: launcher.weir.clone(),
             programs: Programs::new(dir),
             checking: Semaphore::new(MOST_QUESTIONS),
             looking: Semaphore::new(MOST_QUESTIONS),

@@ -48,13 +48,13 @@ impl Program {
             Code::Job(site, launch) => loop {
                 let release = site.programs.release();
                 let run = async || {
-                    let (path, program) = site.find_program(&release).await?;
+                    let (path, program) = site.programs.reporting(site.find_program(&release).await)?;
                     let launch = Launch { program, ..Launch::clone(launch) }.to_variable();
                     self.run_once(folder, &path, (Launch::VARIABLE, &launch)).await
                 };
                 let keep_running = async {
                     if release.program.is_none() {
-                        site.await_first_program().await;
+                        match site.offer_first_program().await {}
                     }
                     self.repeat(run).await
                 };

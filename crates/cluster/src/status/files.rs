@@ -22,15 +22,15 @@ pub(super) fn unsound_programs(programs: &BTreeMap<String, ProgramReport>) -> im
     for (name, report) in programs {
         match report {
             ProgramReport::Sound => {}
-            ProgramReport::BuiltIn(digest) => builds.push((name, digest.clone())),
+            ProgramReport::Offered(digest) => builds.push((name, digest.clone())),
             ProgramReport::Lacking(advice) => lacks.push((name, advice.clone())),
         }
     }
     let builds: Vec<_> = with_machines(builds).map(|(digest, names)| format!("{digest:.8} on {names}")).collect();
     let mixture = (builds.len() > 1).then(|| {
         format!(
-            "{UNSOUND_PROGRAM} runs in different builds, which refuse each other: {}. Give all machines the same \
-             `weir`, and run `weir restart`.",
+            "{UNSOUND_PROGRAM} is not the same on most machines, so the job has not started: {}. Give them all the \
+             same file.",
             builds.join("; ")
         )
     });
