@@ -68,6 +68,7 @@ ones to quote.
 | [strangers](strangers.md) | the computer's other users: a handshake for open clusters, and a console that a crowd cannot fill |
 | [hostile-user](hostile-user.md) | a second round of attacks: one key's prices in reverse, the job's hold, many short queries, and state that does not fit; and a third: batches that stop other clients, and floods of commits |
 | [recompression](recompression.md) | batches that the broker can read and a consumer cannot, and why it compresses them again |
+| [expanding-fetches](expanding-fetches.md) | small batches that ran consumers out of memory, and why a fetch is limited by what it expands to |
 | **Other systems** | |
 | [outside-kafka](outside-kafka.md) | a log that deletes, grows and is replaced under the job |
 | [true-leaders](true-leaders.md) | a broker that does not know that it was replaced, and a log that is rewritten under the job |

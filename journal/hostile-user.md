@@ -235,3 +235,41 @@ This was at `15c6931`. Look-ups of the large key now leave the supervisor at 35 
 - With 19 million prices, a worker that may have 1 GiB keeps crashing, which is a known limit. The status then suggested more machines, which cannot help with a broadcast table. It now says so.
 
 Five honest clients stored all of 48,000 records, with every codec. Every bill was right on an open and a secured cluster, from 5.5 million records each. Heavy load, failing machines and the internal ports were not tried.
+
+## A sixth round, after recompression
+
+This was a release build of `4fb1496`, on three machines on one busy computer.
+
+### What broke
+
+**A producer can make other users' consumers run out of memory.** A zstd batch of 1.5 kB expands to 33 MB. librdkafka and Go's clients expand
+a whole fetch at once. Behind 700 such batches, kcat, franz-go and sarama died with 8 GB each. Java read them, as did the job. librdkafka carried on with a much smaller fetch size.
+This was possible before, but throttled. Now padding pays for the work and is then dropped, so those batches took 6 s instead of an estimated eight minutes.
+
+**Batches that grow get round a user's share of memory.** A request is admitted before it grows, and with `acks=0` nothing counts it once it is staged. We sent
+44 requests of 5 MB, which each grew to 31 MB. With the stores running a fifth of the time, like slow disks, the broker reached 1.6 GB, and refused another user's writes for 15 s.
+The same records uncompressed gave 570 MB, waits of up to 5 s, and no refusal. With the stores at full speed nobody was refused.
+
+### What held
+
+- Seven clients wrote 68,000 records with all their codecs, and six read them all.
+- Retries, sequence numbers and new epochs, around batches that were refused for growing.
+- Eight floods of costly batches beside 100,000 readings a second. The job stayed on time, and another user waited 1.4 s at most.
+- 2,400 waiting fetches of 1,000 partitions each, and floods of wrong logins or connections. These cost 5 of 91 PostgreSQL logins, and delayed the console's from the same address by 10 s.
+- `weir verify` found every bill right three times, from up to 12 million records.
+
+The changed tests are as strict as before.
+
+### Not checked
+
+lz4's rules were only read. We killed no machine, and tried no really slow disk, new SQL or Apache Kafka. Most attacks ran once, for under 30 s.
+
+### What was done about it
+
+- **The answer to a fetch is limited by what it expands to,** and not only by its bytes. [The choice and the figures](expanding-fetches.md) have their own entry.
+- **A request waits for room in the staging queue after it has grown,** and users get that room in turn. Before, any number of requests could pass the check while the queue was empty.
+- **What is staged counts towards its user's memory until its flush is over,** also with `acks=0`, and also when the user has closed every connection, which used to reset the count.
+  A request that mixes lz4 with other codecs now counts for both its own bytes and the new ones.
+
+With the same 44 requests and slowed stores, the broker peaked at 877 MB, and the other user waited 3.2 s at most and was never refused. Uncompressed, it was 389 MB and 3.0 s.
+Each ran once, on a lightly optimised build. While its producer waits for an answer, a staged request is counted twice, which errs on the safe side.

@@ -20,8 +20,8 @@ mod signature;
 use std::fmt;
 
 pub use batch::{
-    Batch, BatchBuilder, BatchError, BatchReader, Compression, HEADER_BYTES, Progress, Record, Records, Sequence,
-    Validation,
+    Batch, BatchBuilder, BatchError, BatchReader, Compression, HEADER_BYTES, MOST_FOOTPRINT, Progress, Record, Records,
+    Sequence, Validation,
 };
 pub use client::{Client, Metadata, TopicId};
 pub use connection::{Connection, Versioned};

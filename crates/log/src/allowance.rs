@@ -28,6 +28,8 @@ pub(crate) struct Allowance {
     pub memory: Rc<MemoryPool>,
     /// Further requests wait in their sockets. The trusted have none: on an open cluster, one could keep all waiting.
     pub request_bytes: Option<Semaphore>,
+    /// The user's requests wait here to be staged, so that other users wait behind only one of them.
+    pub staging_line: Mutex<()>,
     host: Host,
     /// Since the thread was last given up on this user's account.
     work: Cell<usize>,
@@ -53,6 +55,7 @@ impl Allowance {
             user: UserId::TRUSTED,
             memory: MemoryPool::new(memory_bytes),
             request_bytes: None,
+            staging_line: Mutex::new(()),
             host: host.clone(),
             work: Cell::new(0),
             turns: Mutex::new(()),

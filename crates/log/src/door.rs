@@ -89,7 +89,7 @@ impl Reception {
     /// One user may take half of the users' seats.
     fn allowance(&self, login: &Login) -> Result<Rc<Allowance>> {
         let mut allowances = self.allowances.borrow_mut();
-        allowances.retain(|_, allowance| Rc::strong_count(allowance) > 1);
+        allowances.retain(|_, allowance| Rc::strong_count(allowance) > 1 || !allowance.memory.is_empty());
         let fresh =
             || Rc::new(Allowance::for_user(&self.broker.host, login.name(), self.broker.settings.max_batch_bytes));
         let allowance = allowances.entry(login.name().to_owned()).or_insert_with(fresh);

@@ -82,14 +82,19 @@ impl Chunk {
     fn assemble(requests: &[Request], pages: &[Page]) -> Chunk {
         let mut batches: Vec<_> = requests.iter().flat_map(|request| &request.batches).enumerate().collect();
         // The sort is stable, so each partition's batches stay in order of arrival.
-        batches.sort_by_key(|(_, (batch, _))| batch.partition);
+        batches.sort_by_key(|(_, batch)| batch.staged.partition);
         let (pages, encoded_pages): (Vec<_>, Vec<_>) = pages.iter().map(encode_page).unzip();
-        let pieces = batches.iter().map(|(_, (_, bytes))| &bytes[..]).chain(encoded_pages.iter().map(Vec::as_slice));
+        let pieces = batches.iter().map(|(_, batch)| &batch.bytes[..]).chain(encoded_pages.iter().map(Vec::as_slice));
+        let (mut bytes, mut start) = (Vec::from_iter(pieces).concat(), 0);
+        for (_, batch) in &batches {
+            Batch::note_footprint(&mut bytes[start..], batch.footprint);
+            start += batch.bytes.len();
+        }
         Chunk {
-            bytes: Vec::from_iter(pieces).concat().into(),
+            bytes: bytes.into(),
             pages,
             arrivals: batches.iter().map(|(arrival, _)| *arrival).collect(),
-            batches: batches.iter().map(|(_, (batch, _))| *batch).collect(),
+            batches: batches.iter().map(|(_, batch)| batch.staged).collect(),
         }
     }
 }

@@ -40,6 +40,12 @@ pub(crate) struct Held<'a> {
     bytes: usize,
 }
 
+/// Bytes that count until this is dropped, and that closing a connection would not free.
+pub(crate) struct Pinned {
+    pool: Rc<MemoryPool>,
+    bytes: usize,
+}
+
 impl MemoryPool {
     pub fn new(most_bytes: usize) -> Rc<MemoryPool> {
         let (bytes, connections, next_number) = Default::default();
@@ -52,14 +58,27 @@ impl MemoryPool {
         Memory { pool: self.clone(), number, usage }
     }
 
-    fn evict_greediest(&self) {
-        reached("log-evicts-connection");
+    /// Counts `bytes`. If they are too many, a connection is evicted when the next one [holds](Memory::hold) more.
+    pub fn pin(self: &Rc<Self>, bytes: usize) -> Pinned {
+        self.bytes.update(|held| held + bytes);
+        Pinned { pool: self.clone(), bytes }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.get() == 0
+    }
+
+    /// Gives false if no connection holds anything.
+    fn evict_greediest(&self) -> bool {
         let mut connections = self.connections.borrow_mut();
-        let greediest = connections.iter().rev().max_by_key(|(_, usage)| usage.bytes.get()).map(|(&number, _)| number);
-        let usage = greediest.and_then(|number| connections.remove(&number)).expect("some connection holds the bytes");
+        let holders = connections.iter().rev().filter(|(_, usage)| usage.bytes.get() > 0);
+        let greediest = holders.max_by_key(|(_, usage)| usage.bytes.get()).map(|(&number, _)| number);
+        let Some(usage) = greediest.and_then(|number| connections.remove(&number)) else { return false };
+        reached("log-evicts-connection");
         self.bytes.set(self.bytes.get() - usage.bytes.get());
         usage.is_evicted.set(true);
         usage.eviction.notify_one();
+        true
     }
 }
 
@@ -67,9 +86,7 @@ impl Memory {
     /// Counts `bytes`, which may get this connection or another evicted.
     pub fn hold(&self, bytes: usize) -> Held<'_> {
         self.change(|held| held + bytes);
-        while self.pool.bytes.get() > self.pool.most_bytes {
-            self.pool.evict_greediest();
-        }
+        while self.pool.bytes.get() > self.pool.most_bytes && self.pool.evict_greediest() {}
         Held { memory: self, bytes }
     }
 
@@ -92,8 +109,26 @@ impl Drop for Memory {
     }
 }
 
+impl Held<'_> {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
 impl Drop for Held<'_> {
     fn drop(&mut self) {
         self.memory.change(|held| held - self.bytes);
+    }
+}
+
+impl Pinned {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+impl Drop for Pinned {
+    fn drop(&mut self) {
+        self.pool.bytes.update(|held| held - self.bytes);
     }
 }

@@ -4,9 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Mutex, Notify, oneshot};
 use weir_catalog::log::{Fate, StagedBatch};
 use weir_runtime::Moment;
+
+use crate::{allowance::Allowance, memory::Pinned};
 
 /// What a batch counts for beyond its size. This keeps a flush of tiny batches from making a huge command.
 const BATCH_OVERHEAD_BYTES: usize = 256;
@@ -19,41 +21,54 @@ pub(crate) struct Staging {
     is_urgent: Cell<bool>,
     /// Wakes the flusher.
     changed: Notify,
-    /// Wakes connections that wait for room.
+    /// Those who wait for room: one request of each user at most.
+    line: Mutex<()>,
+    /// Wakes the first of them.
     drained: Notify,
     /// When the flush that is under way began.
     pub flushing_since: Cell<Option<Moment>>,
 }
 
+/// A batch as it is to be stored.
+pub(crate) struct ValidBatch {
+    pub staged: StagedBatch,
+    pub bytes: Bytes,
+    /// The memory that its records take in a consumer.
+    pub footprint: u32,
+}
+
 /// The batches of one produce request.
 pub(crate) struct Request {
-    pub batches: Vec<(StagedBatch, Bytes)>,
+    pub batches: Vec<ValidBatch>,
     pub fates: oneshot::Sender<Vec<Fate>>,
-    /// The batches may be slices of the request, which keep all of it in memory, or may have grown larger than it.
-    request_bytes: usize,
+    /// Its user pays until the flush is over, whether or not anybody still waits for that.
+    memory: Pinned,
 }
 
 impl Staging {
     pub fn new(flush_bytes: usize) -> Staging {
-        let (requests, bytes, is_urgent, changed, drained, flushing_since) = Default::default();
-        Staging { flush_bytes, requests, bytes, is_urgent, changed, drained, flushing_since }
+        let (requests, bytes, is_urgent, changed, line, drained, flushing_since) = Default::default();
+        Staging { flush_bytes, requests, bytes, is_urgent, changed, line, drained, flushing_since }
     }
 
-    pub async fn wait_for_room(&self) {
+    /// Waits for room, which users get in turn, and queues `batches`, which keep `memory_bytes` in memory.
+    ///
+    /// The answer gives their fates, in order.
+    pub async fn push(
+        &self,
+        allowance: &Allowance,
+        batches: Vec<ValidBatch>,
+        memory_bytes: usize,
+        is_urgent: bool,
+    ) -> oneshot::Receiver<Vec<Fate>> {
+        let _first_of_user = allowance.staging_line.lock().await;
+        let _first_of_all = self.line.lock().await;
         while self.bytes.get() >= 4 * self.flush_bytes {
             self.drained.notified().await;
         }
-    }
-
-    /// Queues `batches`. The answer gives their fates, in order.
-    pub fn push(
-        &self,
-        batches: Vec<(StagedBatch, Bytes)>,
-        request_bytes: usize,
-        is_urgent: bool,
-    ) -> oneshot::Receiver<Vec<Fate>> {
         let (fates, answer) = oneshot::channel();
-        let request = Request { batches, fates, request_bytes };
+        let memory = allowance.memory.pin(memory_bytes + batches.len() * BATCH_OVERHEAD_BYTES);
+        let request = Request { batches, fates, memory };
         let was_empty = self.bytes.replace(self.bytes.get() + request.cost()) == 0;
         self.requests.borrow_mut().push_back(request);
         self.is_urgent.set(self.is_urgent.get() || is_urgent || self.bytes.get() >= self.flush_bytes);
@@ -100,6 +115,37 @@ impl Staging {
 
 impl Request {
     fn cost(&self) -> usize {
-        self.request_bytes + self.batches.len() * BATCH_OVERHEAD_BYTES
+        self.memory.bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use weir_simulator::check_seeds;
+
+    use super::*;
+
+    #[test]
+    fn users_get_room_in_turn_and_pay_until_the_flush_is_over() {
+        check_seeds(0..1, async |simulation| {
+            let (host, staging) = (simulation.host(), Staging::new(10));
+            let [hog, other] = ["hog", "other"].map(|name| Allowance::for_user(&host, name, 0));
+            let requests = [(&hog, 100), (&hog, 101), (&hog, 102), (&hog, 103), (&other, 50)];
+            let pushes = join_all(requests.map(|(user, bytes)| staging.push(user, Vec::new(), bytes, false)));
+            let flushes = async {
+                let mut taken = Vec::new();
+                while taken.len() < requests.len() {
+                    staging.wait_for_any().await;
+                    taken.extend(staging.take());
+                }
+                taken
+            };
+            let (_, taken) = futures::join!(pushes, flushes);
+            assert_eq!(Vec::from_iter(taken.iter().map(Request::cost)), [100, 101, 50, 102, 103]);
+            assert!(!hog.memory.is_empty());
+            drop(taken);
+            assert!(hog.memory.is_empty());
+        });
     }
 }

@@ -18,7 +18,7 @@ pub use builder::BatchBuilder;
 pub use compression::Compression;
 pub use reader::{BatchReader, Progress};
 pub use records::{Record, Records};
-pub use validation::Validation;
+pub use validation::{MOST_FOOTPRINT, Validation};
 
 /// The size of a batch's header.
 pub const HEADER_BYTES: usize = 61;
@@ -100,10 +100,32 @@ impl Batch {
         usize::try_from(length).ok().map(|length| LEADER_EPOCH + length).filter(|&size| size >= HEADER_BYTES)
     }
 
-    /// Gives the batch that starts `bytes` its place in a partition. The checksum does not cover these fields.
+    /// Gives the batch that starts `bytes` its place in a partition. The checksum does not cover this field.
     pub fn place(bytes: &mut [u8], base_offset: i64) {
         bytes[..LENGTH].copy_from_slice(&base_offset.to_be_bytes());
-        bytes[LEADER_EPOCH..MAGIC].copy_from_slice(&(-1i32).to_be_bytes());
+    }
+
+    /// Notes its [footprint](Validation::footprint) in the batch that starts `bytes`, for as long as it is in the log.
+    ///
+    /// This takes the place of the leader's epoch, which Weir's log has no use for and the checksum does not cover.
+    pub fn note_footprint(bytes: &mut [u8], footprint: u32) {
+        bytes[LEADER_EPOCH..MAGIC].copy_from_slice(&footprint.to_be_bytes());
+    }
+
+    /// What was [noted](Self::note_footprint) in a batch of the log.
+    pub fn noted_footprint(&self) -> usize {
+        u32::from_be_bytes(field(&self.0, LEADER_EPOCH)) as usize
+    }
+
+    /// Batches of the log as a consumer gets them: one after another, and with no leader's epoch.
+    pub fn join_for_consumer(batches: &[Batch]) -> Bytes {
+        let mut bytes = Vec::with_capacity(batches.iter().map(|batch| batch.0.len()).sum());
+        for Batch(batch) in batches {
+            for piece in [&batch[..LEADER_EPOCH], &(-1i32).to_be_bytes(), &batch[MAGIC..]] {
+                bytes.extend_from_slice(piece);
+            }
+        }
+        bytes.into()
     }
 
     /// The same records, at another place in their producer's stream.

@@ -38,7 +38,7 @@ pub struct BatchReader {
     /// Where the next record starts, in `plain` or in `output`.
     position: usize,
     /// How many bytes before that the last step read.
-    stepped_bytes: usize,
+    pub(super) stepped_bytes: usize,
     /// Whether no whole record is left there.
     is_drained: bool,
     cursor: Cursor,

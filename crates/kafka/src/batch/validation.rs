@@ -4,6 +4,11 @@ use super::recompressor::Recompressor;
 use super::records::{Extras, nullable_bytes};
 use super::{Batch, BatchError, BatchReader, Progress, Record, varint};
 
+/// The largest [footprint](Validation::footprint) of a batch, and of all the batches in the answer to a fetch.
+pub const MOST_FOOTPRINT: usize = 128 << 20;
+/// Roughly what a consumer allocates for each record and each header, besides their bytes.
+const RECORD_FOOTPRINT: usize = 128;
+const HEADER_FOOTPRINT: usize = 32;
 /// A record's length, attributes, timestamp and offset, and the lengths of its key and value, take at most this.
 const FRAMING_BYTES: usize = 32;
 /// The work for each byte of headers, which can be little but lengths.
@@ -18,6 +23,7 @@ pub struct Validation {
     sent: Batch,
     recompressor: Option<Recompressor>,
     recompressed_content_bytes: usize,
+    footprint: usize,
     max_record_bytes: usize,
     next_offset: i64,
     max_timestamp: i64,
@@ -37,6 +43,7 @@ impl Validation {
             sent: batch.clone(),
             recompressor,
             recompressed_content_bytes: 0,
+            footprint: 0,
             max_record_bytes,
             next_offset: batch.base_offset(),
             max_timestamp: i64::MIN,
@@ -50,7 +57,7 @@ impl Validation {
 
     /// Checks the next records. The batch is valid once this has finished.
     pub fn step(&mut self, reader: &mut BatchReader) -> Result<Progress, BatchError> {
-        let mut header_bytes = 0;
+        let (mut header_bytes, first_offset) = (0, self.next_offset);
         let progress = reader.step_with_extras(|record, extras| {
             header_bytes += extras.headers.len();
             self.check(record, extras)
@@ -62,6 +69,12 @@ impl Validation {
         }
         self.check_size(reader.partial_record_bytes().saturating_sub(FRAMING_BYTES))?;
         reader.output.check_limit(reader.expanded_bytes)?;
+        self.footprint +=
+            reader.stepped_bytes + RECORD_FOOTPRINT * self.next_offset.wrapping_sub(first_offset) as usize;
+        if self.footprint > MOST_FOOTPRINT {
+            let what = "the memory that a consumer needs for a batch's records and headers";
+            return Err(BatchError::TooLarge { what, limit: MOST_FOOTPRINT });
+        }
         self.recompress(reader, progress);
         Ok(progress)
     }
@@ -74,6 +87,11 @@ impl Validation {
     /// The highest timestamp of the records so far.
     pub fn max_timestamp(&self) -> i64 {
         self.max_timestamp
+    }
+
+    /// An estimate of the memory that the records so far take in a consumer, once they are decompressed and parsed.
+    pub fn footprint(&self) -> u32 {
+        self.footprint as u32
     }
 
     fn recompress(&mut self, reader: &mut BatchReader, progress: Progress) {
@@ -105,7 +123,7 @@ impl Validation {
             self.check_size(payload_bytes)?;
         } else {
             self.check_size(payload_bytes + headers.len())?;
-            check_headers(headers).ok_or(MALFORMED_HEADERS)?;
+            self.footprint += HEADER_FOOTPRINT * count_headers(headers).ok_or(MALFORMED_HEADERS)?;
         }
         self.next_offset = self.next_offset.wrapping_add(1);
         self.max_timestamp = self.max_timestamp.max(record.timestamp);
@@ -143,11 +161,13 @@ fn check_header(batch: &Batch) -> Result<(), BatchError> {
     Ok(())
 }
 
-fn check_headers(mut input: &[u8]) -> Option<()> {
+/// Gives nothing if they are malformed.
+fn count_headers(mut input: &[u8]) -> Option<usize> {
     let mut is_odd = false;
-    for _ in 0..u32::try_from(varint::read_short(&mut input, &mut is_odd)?).ok()? {
+    let count = usize::try_from(varint::read_short(&mut input, &mut is_odd)?).ok()?;
+    for _ in 0..count {
         let _name = str::from_utf8(nullable_bytes(&mut input, &mut is_odd)??).ok()?;
         let _value = nullable_bytes(&mut input, &mut is_odd)?;
     }
-    (input.is_empty() && !is_odd).then_some(())
+    (input.is_empty() && !is_odd).then_some(count)
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use weir_catalog::log::{PartitionId, Want};
-use weir_kafka::{Batch, DETOUR_RACK, ErrorCode};
+use weir_kafka::{Batch, DETOUR_RACK, ErrorCode, MOST_FOOTPRINT};
 use weir_runtime::faults::{planted, reached};
 
 use crate::allowance::{Allowance, LOOKUP_WORK};
@@ -53,7 +53,7 @@ pub(super) async fn fetch(
     let max_bytes = (request.max_bytes.max(1) as usize).min(LARGEST_RESPONSE);
     let batches = gather(broker, allowance, &mut cursors, max_bytes).await;
 
-    let mut room = Room { bytes: max_bytes, is_untouched: true };
+    let mut room = Room { bytes: max_bytes, footprint: MOST_FOOTPRINT, is_untouched: true };
     let mut answers =
         cursors.into_iter().zip(batches).map(|(cursor, batches)| answer(broker, cursor, batches, &mut room));
     let topics = request.topics.into_iter().map(|topic| {
@@ -163,9 +163,11 @@ async fn gather(broker: &Broker, allowance: &Allowance, cursors: &mut Cursors, m
     batches
 }
 
-/// What is left of a response's size limit.
+/// What is left of a response's limits.
 struct Room {
     bytes: usize,
+    /// Many clients expand a whole response at once, and a kilobyte can expand to many megabytes.
+    footprint: usize,
     /// The first batch is sent whatever its size, or a consumer could never pass it.
     is_untouched: bool,
 }
@@ -173,19 +175,18 @@ struct Room {
 impl Room {
     /// Takes those of `batches` that fit.
     fn fill(&mut self, batches: &mut Vec<Batch>, partition_limit: usize) -> Bytes {
-        let (mut pieces, mut bytes) = (Vec::new(), 0);
-        for piece in batches.iter().map(|batch| &batch.bytes()[..]) {
-            let fits = piece.len() <= self.bytes && (bytes == 0 || bytes + piece.len() <= partition_limit);
+        let (mut count, mut bytes) = (0, 0);
+        for batch in batches.iter() {
+            let (size, footprint) = (batch.bytes().len(), batch.noted_footprint());
+            let fits =
+                size <= self.bytes && footprint <= self.footprint && (bytes == 0 || bytes + size <= partition_limit);
             if !std::mem::take(&mut self.is_untouched) && !fits {
                 break;
             }
-            self.bytes = self.bytes.saturating_sub(piece.len());
-            bytes += piece.len();
-            pieces.push(piece);
+            (self.bytes, self.footprint) = (self.bytes.saturating_sub(size), self.footprint.saturating_sub(footprint));
+            (count, bytes) = (count + 1, bytes + size);
         }
-        let records = if let [_] = pieces[..] { batches[0].bytes().clone() } else { pieces.concat().into() };
-        batches.drain(..pieces.len());
-        records
+        Batch::join_for_consumer(batches.drain(..count).as_slice())
     }
 }
 

@@ -5,13 +5,14 @@ use bytes::Bytes;
 use futures::future::{FutureExt, ready};
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse};
+use tokio::sync::oneshot;
 use weir_catalog::log::{Fate, NewProducer, PartitionId, ProducerId, Sequence, StagedBatch};
 use weir_kafka::{Batch, BatchError, ErrorCode, Validation};
 use weir_runtime::faults::reached;
 use weir_security::Rights;
 
 use super::{Answer, Call, Failure, rights::check_producer};
-use crate::{broker::Broker, door::Guest, expansion::Expansion, memory::Held, pace::Pace};
+use crate::{broker::Broker, door::Guest, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
 
 /// After a flush has taken this long, the stores are full or away, and further writes are refused.
 const STUCK: Duration = Duration::from_secs(5);
@@ -28,20 +29,20 @@ pub(super) async fn begin<'a>(
     let (host, frame_bytes) = (&broker.host, frame.len());
     let (mut request, held) = call.decode_for::<ProduceRequest>(guest, frame)?;
     let timeout = Duration::from_millis(request.timeout_ms.clamp(1_000, 30_000) as u64);
-    let (valid, checks) = check_all(broker, guest, rights, &mut request, timeout / 2).await;
-    let ValidBatches { batches, bytes, recompressed } = valid;
-    let request_bytes = frame_bytes.max(bytes);
-    let stage = |is_urgent| (!batches.is_empty()).then(|| broker.staging.push(batches, request_bytes, is_urgent));
+    let (valid, mut checks) = check_all(broker, guest, rights, &mut request, timeout / 2).await;
+    let is_urgent = request.acks != 0 && pace.borrow_mut().on_request(host.now());
+    let flushed = stage(broker, guest, valid, frame_bytes, is_urgent).await.unwrap_or_else(|refusal| {
+        checks.iter_mut().filter(|check| check.is_ok()).for_each(|check| *check = Err(refusal.clone()));
+        None
+    });
     if request.acks == 0 {
-        let _ = stage(false);
         // Such a client hears of trouble only by losing its connection.
         ensure!(checks.iter().all(Result::is_ok), "a batch that asked for no answer was refused");
         return Ok(ready(Ok(None)).boxed_local());
     }
-    let flushed = stage(pace.borrow_mut().on_request(host.now()));
     let deadline = host.now() + timeout;
     Ok(Box::pin(async move {
-        let _held = (held, recompressed);
+        let _held = held;
         let fates = match flushed {
             Some(flushed) => tokio::select! {
                 biased;
@@ -59,11 +60,36 @@ pub(super) async fn begin<'a>(
 /// What is to be stored of one request.
 #[derive(Default)]
 struct ValidBatches<'a> {
-    batches: Vec<(StagedBatch, Bytes)>,
+    batches: Vec<ValidBatch>,
     /// Their size, which may be more than the request's, but not more than the largest request's.
     bytes: usize,
     /// The memory of those that are not slices of the request.
     recompressed: Vec<Held<'a>>,
+}
+
+/// Waits until there is room for the batches, if there are any. Only now is it known how much they need.
+async fn stage(
+    broker: &Broker,
+    guest: &Guest,
+    valid: ValidBatches<'_>,
+    frame_bytes: usize,
+    is_urgent: bool,
+) -> Result<Option<oneshot::Receiver<Vec<Fate>>>, Failure> {
+    let ValidBatches { batches, recompressed, .. } = valid;
+    if batches.is_empty() {
+        return Ok(None);
+    }
+    // A slice keeps the whole request in memory.
+    let sliced_bytes = if recompressed.len() < batches.len() { frame_bytes } else { 0 };
+    let memory_bytes = sliced_bytes + recompressed.iter().map(Held::bytes).sum::<usize>();
+    let pushed = broker.staging.push(&guest.allowance, batches, memory_bytes, is_urgent);
+    broker.host.timeout(STUCK, pushed).await.map(Some).map_err(|_| refuse_while_stuck())
+}
+
+fn refuse_while_stuck() -> Failure {
+    reached("log-refuses-while-stuck");
+    let message = "too few stores are up and have free space; nothing was stored. See `weir status`";
+    Failure::new(ErrorCode::NotEnoughReplicas, message)
 }
 
 /// Takes the valid batches out of `request`, and says for each of its entries where it goes or what is wrong with it.
@@ -96,7 +122,7 @@ async fn check_all<'a>(
     (valid, checks)
 }
 
-/// Waits until the broker can take the request, or says why it cannot.
+/// Says why the broker cannot take the request, if it cannot.
 async fn admit(broker: &Broker, rights: Rights, request: &ProduceRequest) -> Result<(), Failure> {
     check_producer(rights)?;
     if !(-1..=1).contains(&request.acks) {
@@ -110,12 +136,7 @@ async fn admit(broker: &Broker, rights: Rights, request: &ProduceRequest) -> Res
         broker.refresh_layout().await.map_err(|_| ErrorCode::NotLeaderOrFollower)?;
     }
     let is_stuck = broker.staging.flushing_since.get().is_some_and(|since| broker.host.now() - since > STUCK);
-    if is_stuck || broker.host.timeout(STUCK, broker.staging.wait_for_room()).await.is_err() {
-        reached("log-refuses-while-stuck");
-        let message = "too few stores are up and have free space; nothing was stored. See `weir status`";
-        return Err(Failure::new(ErrorCode::NotEnoughReplicas, message));
-    }
-    Ok(())
+    if is_stuck { Err(refuse_while_stuck()) } else { Ok(()) }
 }
 
 /// Adds the batch in `bytes` to `valid`, as it is to be stored.
@@ -138,7 +159,7 @@ async fn validate<'a>(
         expansion.allow_recompression();
     }
     expansion.run(|reader| validation.step(reader)).await?;
-    let (max_timestamp, batch) = (validation.max_timestamp(), validation.finish());
+    let (max_timestamp, footprint, batch) = (validation.max_timestamp(), validation.footprint(), validation.finish());
     let (bytes, limit) = (batch.bytes().len(), broker.settings.max_batch_bytes);
     if bytes > limit {
         return Err(BatchError::TooLarge { what: "a batch, once compressed again,", limit }.into());
@@ -156,7 +177,8 @@ async fn validate<'a>(
         first: sent.first as u32,
     });
     let (bytes, records) = (bytes as u32, batch.record_count() as u32);
-    valid.batches.push((StagedBatch { partition, bytes, records, max_timestamp, sequence }, batch.bytes().clone()));
+    let staged = StagedBatch { partition, bytes, records, max_timestamp, sequence };
+    valid.batches.push(ValidBatch { staged, bytes: batch.bytes().clone(), footprint });
     Ok(())
 }
 

@@ -8,7 +8,7 @@ use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListO
 use kafka_protocol::messages::offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic};
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::*;
-use weir_kafka::{BatchBuilder, Compression, Connection, ErrorCode, HEADER_BYTES, Position};
+use weir_kafka::{Batch, BatchBuilder, Compression, Connection, ErrorCode, HEADER_BYTES, Position};
 use weir_simulator::{Machine, check_seeds};
 
 use crate::world::*;
@@ -18,6 +18,13 @@ fn zeros(compression: Compression, mebibytes: usize) -> Bytes {
     let mut builder = BatchBuilder::default();
     (0..mebibytes).for_each(|_| builder.push(0, None, Some(&[0; 1 << 20])));
     builder.finish(compression, None).bytes().clone()
+}
+
+/// A valid batch of `count` records without key or value.
+fn empty_records(count: usize) -> Bytes {
+    let mut builder = BatchBuilder::default();
+    (0..count).for_each(|_| builder.push(0, None, None));
+    builder.finish(Compression::Zstd, None).bytes().clone()
 }
 
 /// A well-formed batch of one record, which has nothing but `count` empty headers.
@@ -62,6 +69,69 @@ fn a_batch_that_compresses_very_well_is_accepted() {
         for (offset, compression) in (0..).step_by(31).zip(Compression::ALL) {
             assert_eq!(write(&mut connection, produce(zeros(compression, 31))).await, Ok(offset), "{compression:?}");
         }
+    });
+}
+
+#[test]
+fn a_fetch_is_limited_by_what_it_expands_to() {
+    let cases = [
+        (zeros(Compression::Zstd, 31), 4),
+        (zeros(Compression::Gzip, 31), 4),
+        (zeros(Compression::Lz4, 31), 4),
+        (empty_records(300_000), 3),
+        (empty_headers(500_000), 7),
+    ];
+    for tail_bytes in [0, 64 << 20] {
+        let cases = cases.clone();
+        check_seeds(0..1, async move |simulation| {
+            let world = World::start(&simulation, 1, move |settings| settings.tail_bytes = tail_bytes).await;
+            let mut connection = world.connect().await;
+            for (sent, most) in &cases {
+                let mut offset = world.offset(Position::Latest).await;
+                for _ in 0..=*most {
+                    write(&mut connection, produce(sent.clone())).await.unwrap();
+                }
+                let (end, mut counts) = (world.offset(Position::Latest).await, Vec::new());
+                while offset < end {
+                    let mut request = fetch(offset);
+                    request.topics[0].partitions[0].partition_max_bytes = i32::MAX;
+                    let mut fetched = connection.call(&request).await.unwrap();
+                    let mut bytes = fetched.responses[0].partitions[0].records.take().unwrap();
+                    let batches = Vec::from_iter(std::iter::from_fn(|| Batch::split_from(&mut bytes).unwrap()));
+                    assert!(batches.iter().all(|batch| batch.bytes()[12..16] == [0xff; 4]), "no leader epoch is given");
+                    offset = batches.last().unwrap().next_offset();
+                    counts.push(batches.len());
+                }
+                assert_eq!(counts, [*most, 1]);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_batch_of_more_records_than_a_fetch_may_hold_is_refused() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let refusal = write(&mut world.connect().await, produce(empty_records(1_100_000))).await;
+        assert_eq!(refusal, Err(ErrorCode::MessageTooLarge));
+    });
+}
+
+#[test]
+fn what_is_staged_counts_although_nobody_waits_for_it() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |settings| settings.trusted_bytes = 8 << 20).await;
+        let request = produce(plain(1 << 20)).with_acks(0);
+        world.set_stores_paused(true);
+        for _ in 0..14 {
+            let _ = world.connect().await.send(&request).await;
+            simulation.sleep(Duration::from_millis(50)).await;
+        }
+        world.set_stores_paused(false);
+        simulation.sleep(seconds(30)).await;
+        let stored = world.offset(Position::Latest).await;
+        assert!((1..=8).contains(&stored), "{stored} MiB were staged");
+        assert_eq!(write(&mut world.connect().await, produce(plain(1 << 20))).await, Ok(stored));
     });
 }
 

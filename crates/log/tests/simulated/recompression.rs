@@ -1,5 +1,7 @@
 //! Consumers get what the broker's own compressors wrote.
 
+use std::time::Duration;
+
 use bytes::{BufMut, Bytes};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use weir_kafka::{Batch, BatchBuilder, Compression, ErrorCode, HEADER_BYTES, Position};
@@ -102,5 +104,26 @@ fn batches_that_outgrow_their_request_are_left_for_the_next() {
         let retry = ErrorCode::RequestTimedOut.code();
         assert_eq!(Vec::from_iter(answers.iter().map(|answer| answer.error_code)), [0, 0, retry, retry]);
         assert_eq!(world.offset(Position::Latest).await, 10);
+    });
+}
+
+#[test]
+fn batches_that_grow_together_do_not_overfill_the_staging_room() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |settings| settings.flush_bytes = 1 << 20).await;
+        let (request, mut producers) = (produce(batch_that_grows().0).with_acks(0), Vec::new());
+        for _ in 0..10 {
+            producers.push(world.connect().await);
+        }
+        // All have arrived before the first has grown.
+        world.leader().await.set_yield_time(Duration::from_millis(1));
+        world.set_stores_paused(true);
+        for producer in &mut producers {
+            producer.send(&request).await.unwrap();
+        }
+        simulation.sleep(seconds(8)).await;
+        world.set_stores_paused(false);
+        simulation.sleep(seconds(30)).await;
+        assert_eq!(world.offset(Position::Latest).await, 3 * 5, "one is in the flush, and two fill the room");
     });
 }

@@ -52,6 +52,12 @@ impl World {
         self.simulation.machine(&metadata.leader(&self.partitions[0]).unwrap().host)
     }
 
+    pub fn set_stores_paused(&self, are_paused: bool) {
+        for store in self.cluster.machines.iter().map(|machine| machine.process("store")) {
+            if are_paused { store.pause() } else { store.resume() }
+        }
+    }
+
     pub async fn connect_to(&self, machine: &Machine) -> Connection {
         Connection::open(&self.simulation.host(), &machine.address(SimulatedBrokers::PORT)).await.unwrap()
     }

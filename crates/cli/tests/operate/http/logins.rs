@@ -102,6 +102,6 @@ fn one_user_cannot_take_every_turn_at_queries_or_look_ups() {
         send(request.body(r#"{"name": "aggregate", "key": "17", "most": 1}"#)).status
     };
     assert_eq!(look_up("reader"), 429);
-    assert_ne!(look_up("admin"), 429);
+    assert_eq!(look_up("admin"), 422, "it gets its turn, and is told that there is nothing to look up");
     assert_eq!(send(query("admin", "SELECT 1")).status, 200);
 }
