@@ -250,3 +250,40 @@ Not tried: secured clusters, outside systems, a custom job's import of files, re
   We did not use hard links, which cost no space: whatever damaged a machine's folder would damage the installed `weir`.
 - **Most of the job's machines must offer the same first program.** All of them would let one dead machine keep a new cluster from starting.
 - An upgrade returns at once while an import is awaited. The tests again kill only the coordinators, and restart all machines with an unrunnable file at the path. A rolling restart waits for a job that cannot run, and `weir upgrade` mends that instead.
+
+## A seventh round
+
+This was at `1a35bc4`, on loopback, with three to nine machines.
+
+### What broke
+
+- **`weir set` and `weir upgrade` can each wait for the other.** We stopped a cluster, replaced `weir`, and moved PostgreSQL to another port. `weir set` needed the old
+  `weir`, and `weir upgrade` the old port. No command got the job going. A moved credentials file for S3 did the same, as did a half-written first program with a
+  mistyped database. Restoring the old file or address, or creating that database, mended it, with right totals.
+- **An overwritten `weir` still does the billing job's import.** Ours misread meters' ids, and had never been deployed. Readings in the history were billed again, under
+  "All is well". A cluster founded with billing also ignores an upgraded program when it imports.
+
+### What held
+
+The sixth round's attacks failed. No input expired before the first start. Stale files won none of nine starts. An overwritten `weir` never ran the job, through crashes,
+stalls, rolling restarts and a wiped disk.
+
+Secured clusters survived expired certificates and a new authority. PostgreSQL's totals were right with unusual database settings, a read-only spell and a long reader.
+Further clusters given the same Kafka, schema and bucket were refused the schema, and harmed nothing.
+
+### Lesser things
+
+- With too few machines up to name the first program, the status says that a coordinator "takes over within seconds".
+- A rolling restart keeps no old `weir` on machines that run no part of the job.
+- The owner can `DELETE FROM bills` through PostgreSQL's view, and nothing notices.
+- With the operator's certificate expired, the status's first sentence blames the quorum.
+- The tests of upgrades no longer delete the program under a running job, or demand that a rolling restart ends while the job cannot run. None checks the report of a tie.
+
+Not tried: a custom job's own importer, builds from different sources, disks filling before the first checkpoint, real power cuts, and large state.
+
+### What was done about it
+
+- **`weir set --job PATH` lets another program check a setting.** Each of the two commands checked with the other's half, so two mistakes together left no way out. We did not let `weir upgrade` skip its check:
+  an upgrade that is accepted must run. The stand-in cannot lead the job to another system, since the job compares identities again whenever it starts.
+- **Every import first learns the job's digest from the catalog,** and uses only that program. We had exempted the built-in job there too.
+- The status says when too few machines have offered a first program. A rolling restart keeps the old `weir` on every machine.

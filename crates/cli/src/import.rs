@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use siphasher::sip::SipHasher13;
 use weir::ask::Question;
@@ -84,7 +84,7 @@ impl Import {
             let question = Question::Import { folder: folder.clone(), is_new_input: self.new_input, options };
             return Ok(say!(
                 "Imported the state of {}.",
-                ask_here(&config, deployed(&config)?.as_deref(), &question)?.epoch
+                ask_here(&config, Some(&deployed(&config)?.map_or_else(current_exe, Ok)?), &question)?.epoch
             )?);
         }
         let is_awaited = config.settings.awaits_import;
@@ -145,7 +145,10 @@ impl Input {
         };
         let options = Options { threads: self.threads, part: part.map(identify).transpose()? };
         match (&self.source, &deployed(config)?) {
-            (Source::MadeUp(history, meters), _) => weir_bench::import_history(config, *history, meters, options)?,
+            (Source::MadeUp(history, meters), None) => weir_bench::import_history(config, *history, meters, options)?,
+            (Source::MadeUp(..), Some(job)) => {
+                bail!("--history is for the billing job of this `weir`, and the cluster runs {}", job.display())
+            }
             (Source::Files(files), None) => {
                 let fill =
                     async |import: &weir::import::Import| weir_billing::history::import_files(import, files).await;

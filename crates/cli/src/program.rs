@@ -2,11 +2,16 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use weir_catalog::job::Program;
-use weir_cluster::Config;
 use weir_cluster::machine::digest_of;
+use weir_cluster::{Config, Status};
+
+/// For a new cluster's machines to start, and to agree on the job's program.
+const NAMING_PATIENCE: Duration = Duration::from_secs(120);
+const NAMING_PAUSE: Duration = Duration::from_millis(300);
 
 /// Fails if `job` cannot be run, or says that it was built from another source of Weir than this program.
 pub fn check_build(job: &Path) -> Result<()> {
@@ -32,12 +37,25 @@ pub fn undeployed(Program { path, digest, .. }: &Program) -> Option<String> {
     })
 }
 
-/// The file of the job's program on this computer, unless the job is the built-in one. It must be the one that runs.
+/// The file of the job's program on this computer, unless it is this very `weir`. It must be the one that the job runs.
 pub fn deployed(config: &Config) -> Result<Option<PathBuf>> {
-    let Some(first) = &config.settings.job else { return Ok(None) };
-    let Some(program) = weir_cluster::Status::of(config).program else { return Ok(Some(first.clone())) };
-    match undeployed(&program) {
-        Some(advice) => bail!("nothing was done. {advice}"),
-        None => Ok(Some(program.path.into())),
+    let began = Instant::now();
+    let program = loop {
+        let status = Status::of(config);
+        match status.program {
+            Some(program) => break program,
+            None if config.workers() == 0 => return Ok(config.settings.job.clone()),
+            None => ensure!(began.elapsed() < NAMING_PATIENCE, "nothing was done. {}", status.problems.join(" ")),
+        }
+        std::thread::sleep(NAMING_PAUSE);
+    };
+    let is_it = |path: &Path| digest_of(path).is_ok_and(|digest| digest == program.digest);
+    if is_it("/proc/self/exe".as_ref()) {
+        return Ok(None);
     }
+    let Program { path, digest, .. } = &program;
+    let advice =
+        || undeployed(&program).unwrap_or(format!("Put the job's program, with the SHA-256 {digest}, at {path}."));
+    ensure!(is_it(path.as_ref()), "nothing was done. {}", advice());
+    Ok(Some(path.into()))
 }

@@ -1,6 +1,7 @@
 //! The commands that show and change a running cluster's settings.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -28,6 +29,9 @@ pub enum Command {
         /// Such as 3days, or `default`. A whole outside system is a TOML table: '{ brokers = ["host:9092"] }'
         #[arg(allow_negative_numbers = true)]
         value: String,
+        /// If the job's program is lost or broken, check an outside system with this one. It is not deployed
+        #[arg(long, value_name = "PATH")]
+        job: Option<PathBuf>,
         #[command(flatten)]
         watch: Watch,
     },
@@ -53,8 +57,8 @@ impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Command::Settings { target, json } => show(&target, json),
-            Command::Set { name, value, watch } => set(&watch, &name, value),
-            Command::Interval { interval, watch } => set(&watch, "interval", interval),
+            Command::Set { name, value, job, watch } => set(&watch, &name, value, job),
+            Command::Interval { interval, watch } => set(&watch, "interval", interval, None),
         }
     }
 }
@@ -68,8 +72,9 @@ fn show(target: &Target, is_json: bool) -> Result<()> {
     Ok(settings.iter().try_for_each(|(name, value)| say!("{name:<width$}  {}", show_setting(value)))?)
 }
 
-fn set(Watch { target, timeout }: &Watch, name: &str, value: String) -> Result<()> {
-    let request = Set { name: name.to_owned(), value, patience: Some(*timeout) };
+fn set(Watch { target, timeout }: &Watch, name: &str, value: String, job: Option<PathBuf>) -> Result<()> {
+    let checker = job.map(std::path::absolute).transpose()?;
+    let request = Set { name: name.to_owned(), value, patience: Some(*timeout), checker };
     let Changed { settings, job } = target.client()?.post_idempotent("/api/settings/set", &request)?;
     if settings.is_empty() {
         say!("`{name}` has that value already.")?;

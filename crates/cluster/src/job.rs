@@ -190,16 +190,30 @@ pub async fn delete_savepoint(site: &Site, name: &str) -> Result<()> {
 }
 
 /// Has the job's program check that it could use `systems` under `settings`, on so many `workers`.
+///
+/// An upgrade needs the systems to work. So if the program is lost or broken too, a `checker` can stand in for it.
 pub(crate) async fn check_systems(
     site: &Site,
+    checker: Option<&Path>,
     settings: &Settings,
     systems: stored::Systems,
     workers: u32,
 ) -> Result<Option<Generation>> {
-    let (path, id) = site.find_program(&release(site).await?).await?;
+    let (path, id) = match checker {
+        Some(path) => {
+            let digest = Some(site.programs.digest_of(path).await?);
+            (path.to_owned(), ProgramId { digest, ..ProgramId::default() })
+        }
+        None => site.find_program(&release(site).await?).await.context(STAND_IN)?,
+    };
     let launch = Launch { workers: workers as usize, ..launch(site, &id) };
-    ask(site, &path, &launch, &Question::CheckSystems { settings: Box::new(settings.clone()), systems }).await
+    let question = Question::CheckSystems { settings: Box::new(settings.clone()), systems };
+    let printed = put(site, &path, &launch, &question).await.context(STAND_IN)?;
+    ensure!(!printed.is_empty(), "{STAND_IN}: it gave no answer");
+    Question::answer_in(&printed)
 }
+
+const STAND_IN: &str = "the program cannot check this (`weir set --job PATH` has another do so)";
 
 fn launch(site: &Site, program: &ProgramId) -> Launch {
     let config = site.config();
@@ -207,13 +221,18 @@ fn launch(site: &Site, program: &ProgramId) -> Launch {
 }
 
 async fn ask<T: DeserializeOwned>(site: &Site, program: &Path, launch: &Launch, question: &Question) -> Result<T> {
+    Question::answer_in(&put(site, program, launch, question).await?)
+}
+
+/// Gives what `program` prints when it is asked.
+async fn put(site: &Site, program: &Path, launch: &Launch, question: &Question) -> Result<Vec<u8>> {
     let turns = if matches!(question, Question::LookUp(_)) { &site.looking } else { &site.checking };
     let _turn = turns.acquire().await?;
     let mut command = tokio::process::Command::from(question.command(program, launch)?);
     command.current_dir(&site.dir).env_remove(NODE_VARIABLE).kill_on_drop(true);
     let child = command.spawn().context("cannot run the job's program")?;
     let output = site.host.timeout(PATIENCE, child.wait_with_output()).await;
-    Question::answer_in(&output.context("the job's program does not answer")??.stdout)
+    Ok(output.context("the job's program does not answer")??.stdout)
 }
 
 pub(crate) async fn query<Q: weir_catalog::Query>(site: &Site, query: Q) -> Result<Q::Reply> {

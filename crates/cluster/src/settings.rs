@@ -1,6 +1,7 @@
 //! Showing and changing the cluster's settings, as any machine does it.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -29,6 +30,9 @@ pub struct Set {
     /// How long to wait for a checkpoint if the job is restarted, five minutes at most. Without it, not at all.
     #[serde(default, with = "humantime_serde")]
     pub patience: Option<Duration>,
+    /// The absolute path of a program to check an outside system with, in place of the job's.
+    #[serde(default)]
+    pub checker: Option<PathBuf>,
 }
 
 /// A change of settings that was not refused.
@@ -57,7 +61,7 @@ pub async fn list(site: &Site) -> Result<BTreeMap<String, Value>> {
 }
 
 /// Checks a change, makes it, and waits until the job has completed a checkpoint if it had to be restarted.
-pub async fn set(site: &Site, Set { name, value, patience }: Set) -> Result<Changed> {
+pub async fn set(site: &Site, Set { name, value, patience, checker }: Set) -> Result<Changed> {
     let config = current(site).await?;
     let under = |shared: &settings::Settings| {
         let (settings, connections) = Settings::from_catalog(shared);
@@ -67,8 +71,9 @@ pub async fn set(site: &Site, Set { name, value, patience }: Set) -> Result<Chan
         let edited = under(shared).with_setting(&name, &value)?;
         Ok(edited.settings.to_catalog(&edited.connections))
     };
-    let check =
-        async |shared: &settings::Settings, systems| check_systems(site, shared, systems, config.workers()).await;
+    let check = async |shared: &settings::Settings, systems| {
+        check_systems(site, checker.as_deref(), shared, systems, config.workers()).await
+    };
     let (from, to) = site.in_session(async |meta| stored::change_settings(meta, edit, check).await).await?;
 
     let (old, new) = (under(&from), under(&to));

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::process::Command;
 use std::time::Duration;
 
-use weir_cluster::{Layout, LocalCluster, Role};
+use weir_cluster::{Config, Layout, LocalCluster, Role, Settings};
 use weir_servers::postgres::Server;
 use weir_servers::s3::S3Server;
 
@@ -90,6 +90,26 @@ fn the_job_follows_its_database_to_a_new_address_but_not_to_another_database() {
 
     assert!(succeed(dir, "set postgres.host localhost --dir .").contains("has completed epoch"));
     assert_eq!(await_commits(&cluster).ledger[0].host, "localhost");
+}
+
+#[test]
+fn a_broken_program_and_a_wrong_database_can_be_put_right_together() {
+    let (server, file) = (Server::start("max_prepared_transactions = 3"), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&file, postgres_section(&server).replace("database = 'weir'", "database = 'typo'")).unwrap();
+    let connections = Config::load_connections(file.path()).unwrap();
+    let settings =
+        Settings { job: Some("/bin/false".into()), interval: Duration::from_millis(500), ..Settings::default() };
+    let layout = Layout { machines: 3, workers: 3, connections, settings, is_secure: false };
+    let cluster = LocalCluster::create_temporary(WEIR, &layout).unwrap();
+    cluster.machines().for_each(|machine| cluster.start(machine).unwrap());
+    cluster.wait_until("given a program", Duration::from_secs(120), |status| status.program.is_some()).unwrap();
+
+    let (dir, upgrade) = (cluster.dir(), format!("upgrade --dir . --job {WEIR}"));
+    fail(dir, &upgrade, "typo");
+    fail(dir, "set postgres.database weir --dir .", "`weir set --job PATH`");
+    fail(dir, &format!("set postgres.database weir --job {WEIR} --timeout 0s --dir ."), "the change is made");
+    succeed(dir, &upgrade);
+    await_commits(&cluster);
 }
 
 #[test]

@@ -145,6 +145,9 @@ fn an_overwritten_first_program_never_takes_over() {
     goes_on_as_it_was();
     succeed(cluster.dir(), "restart --dir . --timeout 120s");
     goes_on_as_it_was();
+    fs::remove_file(&program).unwrap();
+    kill_job(&cluster);
+    goes_on_as_it_was();
     for replace in
         [|dir| install(dir, "/bin/false", "next", ""), |dir: &Path| fs::remove_file(dir.join("next")).unwrap()]
     {
@@ -212,6 +215,11 @@ fn machines_that_start_with_another_weir_run_no_job_and_say_so() {
     cluster.down().unwrap();
     assert!(cluster.up().unwrap_err().to_string().contains("deploy another with `weir upgrade`"));
     assert_eq!(builds(&cluster), BTreeSet::new());
+    let import = Command::new(folder.path().join("weir"))
+        .args(["import", "--dir", ".", "cluster.toml"])
+        .current_dir(cluster.dir())
+        .output();
+    assert!(String::from_utf8_lossy(&import.unwrap().stderr).contains("The job runs an earlier build"));
     succeed(cluster.dir(), &format!("upgrade --dir . --job {}/weir", folder.path().display()));
     goes_on(&cluster);
 }

@@ -96,7 +96,7 @@ pub async fn submit(site: &Site, request: Request) -> Result<()> {
     // PostgreSQL has room for only so many prepared transactions, and each worker needs one.
     if config.connections.postgres.is_some() && workers > plan.wanted.workers() {
         let sinks = Systems { sinks: true, ..Systems::default() };
-        check_systems(site, settings, sinks, workers).await.context("nothing was changed")?;
+        check_systems(site, None, settings, sinks, workers).await.context("nothing was changed")?;
     }
     let submit = async {
         let meta = Meta::join(&site.host, Identity::tool(site.config().id, site.config().addresses(Role::Meta))).await;

@@ -125,9 +125,8 @@ impl Programs {
 
     /// Copies the running `weir` if it is the job's program, since the machine is about to become another.
     pub async fn keep_own_image(&self) -> Result<()> {
-        let Some(program) = self.release().program.filter(|it| self.own_digest.get() == Some(&it.digest)) else {
-            return Ok(());
-        };
+        let own = self.own_digest().await?;
+        let Some(program) = self.release().program.filter(|program| program.digest == *own) else { return Ok(()) };
         self.keep_from(OWN_IMAGE.into(), &program).await.map(drop)
     }
 

@@ -27,10 +27,10 @@ pub(super) fn unsound_programs(programs: &BTreeMap<String, ProgramReport>) -> im
         }
     }
     let builds: Vec<_> = with_machines(builds).map(|(digest, names)| format!("{digest:.8} on {names}")).collect();
-    let mixture = (builds.len() > 1).then(|| {
+    let mixture = (!builds.is_empty()).then(|| {
         format!(
-            "{UNSOUND_PROGRAM} is not the same on most machines, so the job has not started: {}. Give them all the \
-             same file.",
+            "{UNSOUND_PROGRAM} has yet to be found the same on most of its machines: {}. Start those that are \
+             down, and give all the same file.",
             builds.join("; ")
         )
     });
