@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 use slab::Slab;
 
+use crate::limp::Scheduler;
 use crate::process::Life;
 use crate::world::World;
 
@@ -120,7 +121,7 @@ impl Executor {
 
     fn poll(&self, world: &World, ticket: Arc<Ticket>) {
         let slot = ticket.slot;
-        let Some((life, mut future)) = self.take_out(&ticket) else { return };
+        let Some((life, mut future)) = self.take_out(world, &ticket) else { return };
         self.polls.set(self.polls.get() + 1);
         world.trace(world.now().as_nanos() as u64 ^ (slot as u64) << 48);
         self.current.replace(Some(life.clone()));
@@ -138,12 +139,15 @@ impl Executor {
         };
     }
 
-    fn take_out(&self, ticket: &Arc<Ticket>) -> Option<(Rc<Life>, LocalBoxFuture<'static, ()>)> {
+    fn take_out(&self, world: &World, ticket: &Arc<Ticket>) -> Option<(Rc<Life>, LocalBoxFuture<'static, ()>)> {
         let mut tasks = self.tasks.borrow_mut();
         let task = tasks.get_mut(ticket.slot).filter(|task| Arc::ptr_eq(&task.ticket, ticket))?;
         let (mut paused, mut busy) = (task.life.paused.borrow_mut(), task.life.busy.borrow_mut());
         if let Some(sleepers) = paused.as_mut().or(busy.as_mut().filter(|_| task.thread == Thread::Main)) {
             sleepers.push(ticket.clone().into());
+            return None;
+        }
+        if !Scheduler::admit(world, &task.life.process.machine, || ticket.clone().into()) {
             return None;
         }
         Some((task.life.clone(), task.future.take()?))

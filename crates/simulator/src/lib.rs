@@ -29,6 +29,7 @@
 mod disk;
 mod events;
 mod executor;
+mod limp;
 mod logging;
 mod machine;
 mod network;
@@ -41,6 +42,7 @@ mod simulation;
 mod world;
 
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
+pub use limp::{Limp, Processor, Usage};
 pub use machine::{Machine, MachineImage};
 pub use network::{NetworkFaults, Traffic};
 pub use planted::PlantedBug;

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use weir_runtime::{Address, Host};
 
+use crate::limp::{DiskQueue, Link, Scheduler};
 use crate::network::{Interface, Port};
 use crate::process::{Main, ProcessState};
 use crate::world::World;
-use crate::{DiskFaults, DiskImage, Process, Traffic};
+use crate::{DiskFaults, DiskImage, Limp, Process, Traffic, Usage};
 
 /// A computer: the unit of power, of the network, and of the wall clock. Its name is its address.
 #[derive(Clone)]
@@ -25,6 +26,12 @@ pub(crate) struct MachineState {
     pub(crate) link_delay: Cell<Duration>,
     pub(crate) yield_time: Cell<Duration>,
     pub(crate) interface: Interface,
+    pub(crate) limp: Cell<Limp>,
+    pub(crate) usage: Cell<Usage>,
+    pub(crate) uplink: Link,
+    pub(crate) downlink: Link,
+    pub(crate) disk_queue: DiskQueue,
+    pub(crate) scheduler: Scheduler,
     pub(crate) ports: RefCell<BTreeMap<u16, Rc<Port>>>,
     processes: RefCell<Vec<Rc<ProcessState>>>,
 }
@@ -46,6 +53,12 @@ impl Machine {
                 link_delay: Cell::default(),
                 yield_time: Cell::default(),
                 interface: Interface::default(),
+                limp: Cell::default(),
+                usage: Cell::default(),
+                uplink: Link::default(),
+                downlink: Link::default(),
+                disk_queue: DiskQueue::default(),
+                scheduler: Scheduler::default(),
                 ports: RefCell::default(),
                 processes: RefCell::default(),
             }));
@@ -163,6 +176,24 @@ impl Machine {
         self.state.link_delay.set(delay);
     }
 
+    /// Makes its links, its disk or its processor slow, or with the default, sound again.
+    pub fn set_limp(&self, limp: Limp) {
+        if self.state.limp.replace(limp) != limp {
+            tracing::info!("{} now has {limp:?}", self.name());
+            self.state.scheduler.wake_all();
+        }
+    }
+
+    /// What is slow about it.
+    pub fn limp(&self) -> Limp {
+        self.state.limp.get()
+    }
+
+    /// What it has used so far of all that a [`Limp`] can limit.
+    pub fn usage(&self) -> Usage {
+        self.state.usage.get()
+    }
+
     /// Makes each packet that it sends or receives take `cost`, one after another. By default they take no time.
     pub fn set_message_cost(&self, cost: Duration) {
         self.state.interface.cost.set(cost);
@@ -189,6 +220,7 @@ impl Machine {
 impl MachineState {
     pub(crate) fn dismantle(&self, world: &Rc<World>) {
         self.has_power.set(false);
+        self.disk_queue.dismantle();
         for state in self.processes.take() {
             Process { world: world.clone(), state }.dismantle();
         }

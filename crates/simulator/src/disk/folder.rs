@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use weir_runtime::{Disk, Durability, File};
 
 use super::{DiskState, Inode, NameChange};
+use crate::limp::{DiskQueue, DiskWork};
 use crate::process::Life;
 
 const CACHED: Range<Duration> = Duration::from_micros(20)..Duration::from_micros(300);
@@ -29,26 +30,34 @@ impl Folder {
         self.0.world.duration(usual.start..usual.end + self.state().faults.get().delay)
     }
 
-    /// Does `work` after `delay`, even if the caller has stopped waiting, unless the process has died.
+    /// Does `work` after `delay` and its turn at the device, even if the caller has stopped waiting, unless the process has died.
     fn begin<T: 'static, Work: FnOnce(&DiskState) -> io::Result<T> + 'static>(
         &self,
         delay: Duration,
+        cost: DiskWork,
         work: Work,
     ) -> impl Future<Output = io::Result<T>> + use<T, Work> {
         let (folder, (done, outcome)) = (self.clone(), oneshot::channel());
-        self.0.world.after(delay, move || {
+        let finish = move || {
             if folder.0.is_alive() {
                 let fails = folder.0.world.chance(folder.state().faults.get().errors);
                 let failure = || Err(io::Error::other("input/output error"));
                 let _ = done.send(if fails { failure() } else { work(folder.state()) });
             }
-        });
+        };
+        let (world, machine) = (self.0.world.clone(), self.0.process.machine.clone());
+        self.0.world.after(delay, move || DiskQueue::submit(&world, &machine, cost, finish));
         async move {
             match outcome.await {
                 Ok(outcome) => outcome,
                 Err(_) => std::future::pending().await,
             }
         }
+    }
+
+    /// Does `work` that needs only what the kernel has in memory.
+    async fn in_memory<T: 'static>(&self, work: impl FnOnce(&DiskState) -> io::Result<T> + 'static) -> io::Result<T> {
+        self.begin(self.latency(CACHED), DiskWork::default(), work).await
     }
 
     fn handle(&self, inode: Inode) -> Rc<dyn File> {
@@ -60,7 +69,7 @@ impl Folder {
 #[async_trait(?Send)]
 impl Disk for Folder {
     async fn list(&self) -> io::Result<Vec<(String, u64)>> {
-        self.begin(self.latency(CACHED), |disk| Ok(disk.list())).await
+        self.in_memory(|disk| Ok(disk.list())).await
     }
 
     async fn create(&self, name: &str) -> io::Result<Rc<dyn File>> {
@@ -74,22 +83,22 @@ impl Disk for Folder {
             disk.change_names(NameChange { inode: inode.clone(), from: None, to: Some(name) });
             Ok(inode)
         };
-        Ok(self.handle(self.begin(self.latency(CACHED), create).await?))
+        Ok(self.handle(self.in_memory(create).await?))
     }
 
     async fn open(&self, name: &str) -> io::Result<Rc<dyn File>> {
         let name = name.to_owned();
-        Ok(self.handle(self.begin(self.latency(CACHED), move |disk| disk.find(&name)).await?))
+        Ok(self.handle(self.in_memory(move |disk| disk.find(&name)).await?))
     }
 
     async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let (from, to) = (from.to_owned(), to.to_owned());
-        self.begin(self.latency(CACHED), move |disk| unlink(disk, from, Some(to))).await
+        self.in_memory(move |disk| unlink(disk, from, Some(to))).await
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
         let name = name.to_owned();
-        self.begin(self.latency(CACHED), move |disk| unlink(disk, name, None)).await
+        self.in_memory(move |disk| unlink(disk, name, None)).await
     }
 
     async fn sync_names(&self) -> io::Result<()> {
@@ -98,7 +107,7 @@ impl Disk for Folder {
             disk.note_durable(|_| true);
             Ok(())
         };
-        self.begin(self.latency(SYNC), sync).await
+        self.begin(self.latency(SYNC), DiskWork::SYNC, sync).await
     }
 
     async fn free_bytes(&self) -> io::Result<u64> {
@@ -123,7 +132,7 @@ impl OpenFile {
     /// Writes `bytes` to the page cache, as far as they fit.
     fn write(&self, delay: Duration, position: usize, bytes: Bytes) -> impl Future<Output = io::Result<()>> + use<> {
         let inode = self.inode.clone();
-        self.folder.begin(delay, move |disk| {
+        self.folder.begin(delay, DiskWork { bytes: bytes.len() as u64, operations: 1 }, move |disk| {
             let fitting = disk.free_bytes().min(bytes.len() as u64) as usize;
             inode.borrow_mut().write(position, &bytes[..fitting]);
             if fitting < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
@@ -157,7 +166,7 @@ impl File for OpenFile {
                 disk.note_durable(|other| Rc::ptr_eq(other, &inode));
                 Ok(())
             };
-            self.folder.begin(self.folder.latency(SYNC), sync).await?;
+            self.folder.begin(self.folder.latency(SYNC), DiskWork::SYNC, sync).await?;
         }
         self.length.set(end as u64);
         self.is_spoiled.set(false);
@@ -174,6 +183,8 @@ impl File for OpenFile {
             let bytes = contents.bytes.get(range.start.min(range.end) as usize..range.end as usize);
             Ok(Bytes::copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?))
         };
-        self.folder.begin(self.folder.latency(CACHED), move |_| ranges.into_iter().map(read).collect()).await
+        let bytes = ranges.iter().map(|range| range.end.saturating_sub(range.start)).sum();
+        let cost = DiskWork { bytes, operations: ranges.len() as u64 };
+        self.folder.begin(self.folder.latency(CACHED), cost, move |_| ranges.into_iter().map(read).collect()).await
     }
 }

@@ -18,6 +18,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use weir_runtime::{Address, Connection, Listener};
 
+use crate::limp::Flow;
 use crate::machine::MachineState;
 use crate::process::Life;
 use crate::world::World;
@@ -159,6 +160,7 @@ pub(crate) async fn connect(life: &Rc<Life>, address: &Address, largest_frame: u
     let server = world.machines.borrow().iter().find(|machine| machine.name == address.host).cloned();
     let server = server.ok_or(io::ErrorKind::ConnectionRefused)?;
     world.sleep(client.interface.connect(world.now()) + latency(world, client, &server)).await;
+    greet(world, client, &server).await;
     while !(life.is_alive() && world.network.can_pass(client, &server) && world.network.can_pass(&server, client)) {
         world.sleep(RETRANSMISSION).await;
     }
@@ -169,7 +171,16 @@ pub(crate) async fn connect(life: &Rc<Life>, address: &Address, largest_frame: u
         socket.into_connection()
     });
     world.sleep(server.interface.connect(world.now()) + latency(world, &server, client)).await;
+    greet(world, &server, client).await;
     Ok(connection.ok_or(io::ErrorKind::ConnectionRefused)?)
+}
+
+/// Gets one packet of a handshake over links that may limp.
+async fn greet(world: &Rc<World>, from: &MachineState, to: &MachineState) {
+    let mut flow = Flow::default();
+    while flow.carried == 0 && Flow::is_hindered(from, to) {
+        world.sleep(flow.fly(world, from, to, 1)).await;
+    }
 }
 
 /// Brings `frame` to whoever listens on a port now, from a client that hangs up at once.

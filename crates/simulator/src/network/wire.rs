@@ -12,6 +12,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use weir_runtime::{Address, Connection, Frame, FrameReceiver, FrameSender};
 
+use crate::Usage;
+use crate::limp::{Flow, Link};
 use crate::machine::MachineState;
 use crate::world::World;
 
@@ -31,6 +33,8 @@ pub(super) struct Wire {
 struct End {
     /// What it has sent, with the earliest time at which each can arrive.
     outgoing: VecDeque<(Duration, Packet)>,
+    /// How far they have got over links that limp.
+    flow: Flow,
     /// The bytes that it has sent and the other process has not yet taken.
     unread_bytes: usize,
     inbox: VecDeque<Bytes>,
@@ -54,6 +58,10 @@ enum Packet {
 impl Packet {
     fn bytes(&self) -> usize {
         if let Packet::Frame(frame) = self { frame.len() } else { 0 }
+    }
+
+    fn bytes_on_the_wire(&self) -> usize {
+        LENGTH_BYTES + self.bytes()
     }
 }
 
@@ -162,18 +170,41 @@ impl Socket {
         if !world.network.can_pass(from, to) {
             return world.network.held.borrow_mut().push(self.clone());
         }
-        let next_due = || self.end().outgoing.pop_front_if(|(due, _)| *due <= world.now());
-        while let Some((_, packet)) = next_due() {
+        if world.now() < self.end().flow.busy_until {
+            // The flight that is under way comes back here when it ends.
+            return;
+        }
+        while let Some(packet) = self.next_arrival() {
             let peer = self.peer();
             match to.interface.pass(world.now(), packet.bytes()) {
                 Duration::ZERO => peer.take(packet),
                 wait => world.after(wait, move || peer.take(packet)),
             }
         }
-        if let Some((due, _)) = self.end().outgoing.front() {
-            let socket = self.clone();
-            world.after(*due - world.now(), move || socket.deliver());
+        let End { outgoing, flow, .. } = &mut *self.end();
+        let Some((first_due, _)) = outgoing.front() else { return flow.carried = 0 };
+        let due = outgoing.iter().take_while(|(due, _)| *due <= world.now());
+        let wait = match due.map(|(_, packet)| packet.bytes_on_the_wire()).sum() {
+            0usize => *first_due - world.now(),
+            bytes => flow.fly(world, from, to, bytes - flow.carried),
+        };
+        let socket = self.clone();
+        world.after(wait, move || socket.deliver());
+    }
+
+    /// Takes the next packet, if it is due and all of it has got through.
+    fn next_arrival(&self) -> Option<Packet> {
+        let (now, (from, to)) = (self.wire.world.now(), self.route());
+        let End { outgoing, flow, .. } = &mut *self.end();
+        let is_through = |packet: &Packet| packet.bytes_on_the_wire() <= flow.carried || !Flow::is_hindered(from, to);
+        let (_, packet) = outgoing.pop_front_if(|(due, packet)| *due <= now && is_through(packet))?;
+        flow.carried = flow.carried.saturating_sub(packet.bytes_on_the_wire());
+        if from.number != to.number {
+            let bytes = Link::with_headers(packet.bytes_on_the_wire());
+            from.usage.update(|it| Usage { sent: it.sent + bytes, ..it });
+            to.usage.update(|it| Usage { received: it.received + bytes, ..it });
         }
+        Some(packet)
     }
 
     fn take(&self, packet: Packet) {
