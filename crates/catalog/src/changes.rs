@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
 use weir_runtime::faults::{planted, reached};
 
+use crate::health::Verdict;
 use crate::sessions::{NodeId, Session, SessionId};
 use crate::timelines::{Timelines, VoterRuns};
 use crate::{AnyCommand, Catalog, Command, Context, Event};
@@ -28,6 +29,8 @@ pub enum Change {
     MarkUp(SessionId),
     /// Ends a session.
     End(SessionId),
+    /// Gives each of these machines a verdict, or clears it.
+    Judge(Vec<(String, Option<Verdict>)>),
     /// Lets time pass.
     Tick,
     /// Stops the catalog for good, because a client has seen changes that it has lost.
@@ -166,6 +169,7 @@ impl Catalog {
             Change::MarkDown(session) => self.mark(false, Context { session, ..context }),
             Change::MarkUp(session) => self.mark(true, Context { session, ..context }),
             Change::End(session) => self.end(Context { session, ..context }),
+            Change::Judge(verdicts) => self.enter_verdicts(verdicts, context),
             Change::Tick => self.announce(Event::Tick, &context),
             Change::BeginTimeline(runs) => self.history.timelines.begin(runs),
             Change::Halt(rewound) => {
@@ -190,7 +194,8 @@ impl Catalog {
         }
         let id = SessionId(self.sessions.newest.0 + 1);
         self.sessions.newest = id;
-        self.sessions.open.insert(id, Session { id, node, zone, address, is_up: true });
+        let is_suspect = self.health.concern(&node);
+        self.sessions.open.insert(id, Session { id, node, zone, address, is_up: true, is_suspect });
         self.history.senders.insert(id, Sender { nonce, ..Sender::default() });
         self.announce(Event::SessionStarted(id), &Context { session: id, ..context });
         Outcome::Registered(id)

@@ -10,6 +10,8 @@ pub enum Event {
     SessionDown(SessionId),
     /// The session was down, and has been heard from.
     SessionUp(SessionId),
+    /// The session has become a suspect, or is one no longer.
+    SessionJudged(SessionId),
     /// The session is over. It is still listed, as down, while this event is handled.
     SessionEnded(SessionId),
     /// About two seconds have passed. The context names no session.
@@ -26,6 +28,8 @@ impl Catalog {
 }
 
 const LISTENERS: &[fn(&mut Catalog, Event, &Context)] = &[
+    // Health.
+    crate::health::handle_event,
     // Extents.
     crate::extents::handle_event,
     // The log.

@@ -10,6 +10,7 @@ mod events;
 pub mod extents;
 #[cfg(test)]
 mod fixture;
+pub mod health;
 pub mod job;
 pub mod ledger;
 pub mod log;
@@ -34,6 +35,8 @@ pub struct Catalog {
     pub history: changes::History,
     /// The processes that have joined.
     pub sessions: sessions::Sessions,
+    /// The machines that are silent or slow.
+    pub health: health::Verdicts,
     /// Where bulk bytes lie, and who needs them.
     pub extents: extents::Extents,
     /// Topics, offsets and producers.

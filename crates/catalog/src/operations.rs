@@ -2,7 +2,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::sessions::SessionId;
-use crate::{Catalog, changes, counter, extents, job, ledger, log, plan, references, sessions, settings};
+use crate::{Catalog, changes, counter, extents, health, job, ledger, log, plan, references, sessions, settings};
 
 /// A change to the catalog.
 pub trait Command: Into<AnyCommand> {
@@ -116,7 +116,6 @@ commands! {
     log::DeleteGroup,
     log::NarrowJobHold,
     log::NewProducer,
-    log::SetFar,
     log::SpreadLeaders,
 
     // The ledger.
@@ -166,8 +165,9 @@ commands! {
 
 queries! {
     // Sessions.
-    sessions::HasStandIn,
     sessions::ListSessions,
+    health::ListSuspects,
+    health::ListProbers,
 
     // Extents.
     extents::Locate,

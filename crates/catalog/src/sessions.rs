@@ -42,6 +42,11 @@ impl Sessions {
         self.get(id).is_some_and(|session| session.is_up)
     }
 
+    /// Whether `id` is up, and no suspect.
+    pub fn is_fit(&self, id: SessionId) -> bool {
+        self.get(id).is_some_and(Session::is_fit)
+    }
+
     /// Whether `id` once began and is now over.
     pub fn has_ended(&self, id: SessionId) -> bool {
         id <= self.newest && !self.open.contains_key(&id)
@@ -66,6 +71,15 @@ pub struct Session {
     pub address: Option<Address>,
     /// Whether the leader has heard from it lately.
     pub is_up: bool,
+    /// Whether its machine has a [verdict](crate::health) that concerns it. It is then used only if nothing else will do.
+    pub is_suspect: bool,
+}
+
+impl Session {
+    /// Whether it is up, and no suspect.
+    pub fn is_fit(&self) -> bool {
+        self.is_up && !self.is_suspect
+    }
 }
 
 /// Names a session. A later session has a greater id, and none is 0.
@@ -99,6 +113,8 @@ pub enum Role {
     Worker,
     /// A command or a test. Any number may run under one name.
     Tool,
+    /// Pings the other machines for its own.
+    Prober,
 }
 
 /// A random number that tells a cluster from all others. It is also the secret that places keys, and that gives
@@ -140,28 +156,6 @@ impl Query for ListSessions {
     }
 }
 
-/// Asks whether a process of `role` is up that listens on one of `hosts`, and is not on the machine `other_than`.
-///
-/// A whole zone may ask again and again, so the answer is not a list.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HasStandIn {
-    /// What it must do.
-    pub role: Role,
-    /// The name of the machine that it would stand in for.
-    pub other_than: String,
-    /// Where it may be.
-    pub hosts: Vec<String>,
-}
-
-impl Query for HasStandIn {
-    type Reply = bool;
-
-    fn answer(&self, catalog: &Catalog) -> bool {
-        let elsewhere = catalog.sessions.up(self.role).filter(|session| session.node.machine != self.other_than);
-        elsewhere.filter_map(|session| session.address.as_ref()).any(|address| self.hosts.contains(&address.host))
-    }
-}
-
 impl fmt::Display for SessionId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "session {}", self.0)
@@ -183,6 +177,7 @@ impl fmt::Display for Role {
             Role::Coordinator => "coordinator",
             Role::Worker => "worker",
             Role::Tool => "tool",
+            Role::Prober => "prober",
         })
     }
 }

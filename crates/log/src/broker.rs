@@ -14,7 +14,6 @@ use weir_runtime::{Host, Moment, TimedOut};
 use weir_store::Store;
 
 use crate::door::Guest;
-use crate::remedy::Strain;
 use crate::{Settings, group::Group, load::Load, staging::Staging, surplus::Surplus, tail::Tail, view::View};
 
 /// For how long the layout counts as current. The voters take longer to give a silent broker's partitions to others.
@@ -30,7 +29,6 @@ pub(crate) struct Broker {
     pub surplus: RefCell<Surplus>,
     pub staging: Staging,
     pub load: Load,
-    pub strain: Strain,
     /// Tells waiting fetches that the view or the tail has changed.
     pub news: Notify,
     /// The consumer groups that this broker coordinates, by id.
@@ -54,7 +52,6 @@ impl Broker {
             surplus: RefCell::default(),
             staging: Staging::new(settings.flush_bytes),
             load: Load::default(),
-            strain: Strain::default(),
             news: Notify::new(),
             groups: RefCell::default(),
             dismissal: Notify::new(),
@@ -77,7 +74,13 @@ impl Broker {
     pub async fn survey(&self) {
         let (layout, bounds) = self.meta.query(Survey).await;
         let mut view = self.view.borrow_mut();
+        let was_serving = view.is_serving();
         view.update(layout, bounds);
+        if was_serving && !view.is_serving() {
+            // Its clients' requests would otherwise have to cross its slow link, only to be refused.
+            reached("log-hands-over");
+            self.dismissal.notify_waiters();
+        }
         let share = if view.leads_any() { self.settings.tail_bytes / view.layout.homes() } else { 0 };
         self.tail.borrow_mut().resize(share);
         self.news.notify_waiters();

@@ -31,7 +31,7 @@ pub(crate) async fn run(broker: Rc<Broker>) {
         pages = flush(&broker, &appender, staging.take(), &pages, urgency).await;
         staging.flushing_since.set(None);
         if is_hurried && host.now() - began > SLOW_FLUSH {
-            broker.strain.note();
+            broker.meta.vitals().note_hurry();
         }
         // A flush costs about the same whatever its size, so gather for as long as nobody is held up.
         let woken = host.timeout(next_flush - host.now(), staging.wait_for_urgency()).await;
@@ -69,6 +69,8 @@ async fn flush(
 ) -> Vec<Page> {
     let chunk = Chunk::assemble(&requests, pages);
     broker.load.add_bytes(chunk.bytes.len());
+    // They came in once, and go out to two other machines.
+    broker.meta.vitals().carry(3 * chunk.bytes.len());
     if planted("log-acknowledges-early") {
         answer(std::mem::take(&mut requests), &chunk.arrivals, &foresee(broker, &chunk.batches));
     }

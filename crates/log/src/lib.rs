@@ -21,7 +21,6 @@ mod history;
 mod load;
 mod memory;
 mod pace;
-mod remedy;
 #[cfg(feature = "simulator")]
 mod simulated;
 mod staging;
@@ -97,7 +96,6 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     let _guarding = host.spawn(broker.clone().guard_against_isolation());
     let _flushing = host.spawn(flusher::run(broker.clone()));
     let _measuring = host.spawn(load::watch(broker.clone()));
-    let _remedying = host.spawn(remedy::run(broker.clone()));
     let _dismissal = broker::Dismissal(broker.clone());
     Ok(door::keep(broker.clone(), listener).await)
 }

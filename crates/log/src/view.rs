@@ -57,14 +57,15 @@ impl View {
         self.leaders.contains(&self.own_id)
     }
 
-    pub fn brokers_up(&self) -> impl Iterator<Item = &Broker> {
-        self.layout.brokers.iter().filter(|broker| broker.is_up)
+    /// Whether clients are told of this broker.
+    pub fn is_serving(&self) -> bool {
+        self.layout.serving().any(|broker| broker.session == self.session)
     }
 
     /// The broker at which the members of `group` meet. A broker's failure moves only its own groups.
     pub fn coordinator(&self, group: &str) -> Option<&Broker> {
         let score =
             |broker: &&Broker| weir_kafka::partition_for_key(format!("{}/{group}", broker.id.0).as_bytes(), i32::MAX);
-        self.brokers_up().max_by_key(score)
+        self.layout.serving().max_by_key(score)
     }
 }

@@ -10,6 +10,8 @@ use weir_catalog::sessions::ClusterId;
 use weir_catalog::timelines::Position;
 use weir_runtime::{Disk, Host};
 
+use crate::Vitals;
+
 const SUFFIX: &str = ".bookmark";
 /// How often the bookmark is moved, if the catalog has changed.
 const PERIOD: Duration = Duration::from_secs(1);
@@ -37,11 +39,11 @@ impl Bookmark {
         bookmark
     }
 
-    /// Keeps the bookmark at `latest`.
-    pub async fn follow(mut self, latest: impl Fn() -> Position) {
+    /// Keeps the bookmark at `latest`. That also shows how quick the disk of an idle store is.
+    pub async fn follow(mut self, vitals: &Vitals, latest: impl Fn() -> Position) {
         loop {
             self.host.sleep(PERIOD).await;
-            if self.position != Some(latest()) && self.move_to(latest()).await.is_err() {
+            if self.position != Some(latest()) && vitals.on_disk(0, self.move_to(latest())).await.is_err() {
                 self.find().await;
             }
         }

@@ -1,24 +1,23 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 use weir_catalog::changes::{Change, Outcome, Registration, Rewound, Submission};
 use weir_catalog::sessions::{ClusterId, Role, SessionId};
 use weir_catalog::{Command, Query, Tokenizer};
 use weir_consensus::TICK;
+use weir_health::{Orders, timeouts};
 use weir_runtime::rpc::Realm;
 use weir_runtime::{Host, Moment, Task};
 
 use crate::bookmark::Bookmark;
-use crate::protocol::{Ask, beat_interval, digest, encode};
-use crate::reach::{Reach, near};
+use crate::protocol::{Ask, digest, encode};
 use crate::voters::decode;
-use crate::{Crowd, Identity, Urgency, Voters};
+use crate::{Crowd, Identity, Urgency, Vitals, Voters};
 
 /// How many commands a session may have under way. This bounds the replies that the catalog keeps for it.
 const MOST_COMMANDS: usize = 64;
@@ -56,7 +55,10 @@ struct Shared {
     last_sign_of_life: Cell<Moment>,
     ended: OnceCell<Ended>,
     on_end: Notify,
-    reach: Reach,
+    vitals: Vitals,
+    /// The answer to the latest report.
+    orders: watch::Sender<Orders>,
+    on_report: Notify,
 }
 
 impl Meta {
@@ -88,7 +90,9 @@ impl Meta {
             last_sign_of_life: Cell::new(host.now()),
             ended: registered.err().map_or_else(OnceCell::new, |rewound| Ended::Rewound(rewound).into()),
             on_end: Notify::new(),
-            reach: Reach::default(),
+            vitals: Vitals::new(host),
+            orders: watch::Sender::default(),
+            on_report: Notify::new(),
         });
         Meta { _beats: Rc::new(host.spawn(shared.clone().keep_in_touch(bookmark))), shared }
     }
@@ -158,15 +162,18 @@ impl Meta {
         self.shared.last_sign_of_life.get()
     }
 
-    /// Notes that some other machine does not answer. If most do not, the fault lies here, and the session falls
-    /// silent until that changes, so that others take over its work.
-    pub fn doubt_reach(&self) {
-        self.shared.reach.doubt();
+    /// Where this process notes what it waits for.
+    pub fn vitals(&self) -> &Vitals {
+        &self.shared.vitals
     }
 
-    /// Whether the session is silent for that reason.
-    pub fn is_aside(&self) -> bool {
-        self.shared.reach.is_aside()
+    /// Sends the vitals without waiting for the next beat.
+    pub(crate) fn beat_now(&self) {
+        self.shared.on_report.notify_one();
+    }
+
+    pub(crate) fn orders(&self) -> watch::Receiver<Orders> {
+        self.shared.orders.subscribe()
     }
 
     /// The session's id.
@@ -226,25 +233,17 @@ async fn register(voters: &Voters, identity: &Identity, nonce: u64) -> Result<Se
 impl Shared {
     async fn ask(&self, ask: Ask, payload: Bytes) -> Outcome {
         if self.ended.get().is_none() {
-            self.reach.permit().await;
             let started = self.host.now();
             match self.voters.ask(Some(self.session), ask, payload).await {
                 Outcome::SessionEnded => self.end(Ended::Expired(self.session)),
                 Outcome::Halted(rewound) => self.end(Ended::Rewound(rewound)),
                 outcome => {
                     self.last_sign_of_life.set(self.last_sign_of_life.get().max(started));
-                    if !matches!(ask, Ask::Watch { .. }) && self.host.now() - started > self.near() {
-                        self.reach.doubt();
-                    }
                     return outcome;
                 }
             }
         }
         std::future::pending().await
-    }
-
-    fn near(&self) -> Duration {
-        self.voters.crowd.get().stretch(near(self.identity.role))
     }
 
     fn end(&self, ended: Ended) {
@@ -253,23 +252,19 @@ impl Shared {
     }
 
     async fn keep_in_touch(self: Rc<Self>, bookmark: Option<Bookmark>) {
-        let keep_bookmark = OptionFuture::from(bookmark.map(|bookmark| bookmark.follow(|| self.voters.seen.get())));
-        futures::future::join3(self.beat(), self.reach.watch(&self.host, &self.identity), keep_bookmark).await;
+        let keep_bookmark = bookmark.map(|bookmark| bookmark.follow(&self.vitals, || self.voters.seen.get()));
+        futures::future::join(self.beat(), OptionFuture::from(keep_bookmark)).await;
     }
 
-    /// Gives a sign of life whenever no other request has.
+    /// Gives a sign of life whenever no other request has, or there is something to report.
     async fn beat(&self) {
-        let interval = beat_interval(self.identity.role);
+        // A prober reports at the end of each round.
+        let interval = timeouts::beat(self.identity.role) * if self.identity.role == Role::Prober { 2 } else { 1 };
         loop {
-            let due = self.last_sign_of_life.get() + interval;
-            if self.host.now() < due {
-                self.host.sleep_until(due).await;
-            } else {
-                let mut beat = pin!(self.ask(Ask::Beat, Bytes::new()));
-                if self.host.timeout(self.near(), &mut beat).await.is_err() {
-                    self.reach.doubt();
-                    beat.await;
-                }
+            let last = self.vitals.news_since().into_iter().fold(self.last_sign_of_life.get(), Moment::min);
+            let wait = last + interval - self.host.now();
+            if wait.is_zero() || self.host.timeout(wait, self.on_report.notified()).await.is_ok() {
+                self.orders.send_replace(decode(self.ask(Ask::Beat, encode(&self.vitals.take())).await));
             }
         }
     }

@@ -6,22 +6,23 @@
 mod bookmark;
 mod client;
 mod crowd;
-mod distance;
 mod identity;
+mod prober;
 mod protocol;
-mod reach;
 mod server;
 #[cfg(feature = "simulator")]
 mod simulated;
+mod vitals;
 mod voters;
 
 pub use bookmark::is_bookmark;
 pub use client::{Ended, Meta};
 pub use crowd::Crowd;
-pub use distance::Comparison;
 pub use identity::Identity;
+pub use prober::probe;
 pub use protocol::{Roster, Urgency, VoterStatus};
 pub use server::{ServeError, Settings, format, serve};
 #[cfg(feature = "simulator")]
 pub use simulated::SimulatedVoters;
+pub use vitals::Vitals;
 pub use voters::Voters;

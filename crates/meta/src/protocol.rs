@@ -6,14 +6,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher13;
 use weir_catalog::changes::Outcome;
-use weir_catalog::sessions::{Role, SessionId};
+use weir_catalog::sessions::SessionId;
 use weir_catalog::timelines::Position;
 use weir_runtime::rpc::Service;
 
 pub(crate) struct MetaService;
 
 impl Service for MetaService {
-    const TAG: [u8; 4] = *b"WME2";
+    const TAG: [u8; 4] = *b"WME3";
     // A snapshot of the catalog travels as one message.
     const LARGEST_MESSAGE: usize = 1 << 30;
     type Request = Request;
@@ -28,10 +28,6 @@ pub(crate) enum Request {
     Status,
     /// Only the leader answers this.
     Leader(Caller, Ask),
-    /// Any voter answers this, once a majority has answered it.
-    Distance,
-    /// The leader of this term is to let another be elected.
-    MakeWay { term: u64 },
 }
 
 /// Stands for the names of a cluster's voters, in the order of their slots.
@@ -57,7 +53,7 @@ pub(crate) struct Caller {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Ask {
-    /// Nothing but the sign of life.
+    /// A sign of life. The payload is empty, or a report for the judge of health.
     Beat,
     /// The payload is a change.
     Change(Urgency),
@@ -88,7 +84,6 @@ pub(crate) enum Reply {
     Retry(Option<usize>),
     /// What came of it, as of this change.
     Outcome(Position, Outcome),
-    Distance(VoterStatus, Duration),
 }
 
 /// How one voter is doing, by its own account.
@@ -96,8 +91,6 @@ pub(crate) enum Reply {
 pub struct VoterStatus {
     /// It leads, and is serving.
     pub is_leader: bool,
-    /// If it leads, a majority answers it in good time.
-    pub is_prompt: bool,
     /// If it leads, it answers nobody until more stores have vouched for its catalog.
     pub awaits_stores: bool,
     /// It is waiting at the boot gate for enough other voters to answer.
@@ -112,14 +105,6 @@ pub struct VoterStatus {
 
 /// The longest that the leader holds a watch before it has the caller ask again.
 pub(crate) const LONGEST_WATCH: Duration = Duration::from_secs(20);
-
-/// How often a process of `role` gives a sign of life. Workers are many, and their coordinator watches them itself.
-pub(crate) fn beat_interval(role: Role) -> Duration {
-    match role {
-        Role::Store | Role::Log | Role::Ledger | Role::Coordinator => Duration::from_millis(500),
-        Role::Worker | Role::Tool => Duration::from_secs(5),
-    }
-}
 
 pub(crate) fn digest(answer: &[u8]) -> u128 {
     SipHasher13::new().hash(answer).as_u128()

@@ -6,7 +6,7 @@ use weir_catalog::sessions::{ClusterId, Role};
 use weir_runtime::{Address, Host};
 use weir_simulator::{Machine, Process, Simulation};
 
-use crate::{Identity, Settings, Voters, format, serve};
+use crate::{Identity, Settings, Voters, format, probe, serve};
 
 /// The voters of a new cluster in a simulation, for the tests of all that stands on them.
 pub struct SimulatedVoters {
@@ -20,6 +20,8 @@ pub struct SimulatedVoters {
 impl SimulatedVoters {
     /// The port that voters listen on.
     pub const PORT: u16 = 7000;
+    /// The port that probers listen on.
+    pub const PROBER_PORT: u16 = 6999;
 
     /// Founds a cluster with a process called `meta` on each of `machines`, and waits until it is whole.
     pub async fn start(simulation: &Simulation, machines: &[Machine]) -> SimulatedVoters {
@@ -58,6 +60,12 @@ impl SimulatedVoters {
     pub fn identity(&self, machine: &Machine, role: Role, index: u32, port: Option<u16>) -> Identity {
         let (name, address) = (machine.name().to_owned(), port.map(|port| machine.address(port)));
         Identity { machine: name.clone(), zone: name, role, index, address, ..self.tool() }
+    }
+
+    /// Starts a process called `prober` on `machine`. A machine without one is never found slow.
+    pub fn run_prober(&self, machine: &Machine) -> Process {
+        let identity = self.identity(machine, Role::Prober, 0, Some(Self::PROBER_PORT));
+        machine.run("prober", async move |host| probe(&host, identity.clone()).await)
     }
 
     /// The identity of a tool, such as the story itself.

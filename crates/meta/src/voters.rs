@@ -63,24 +63,6 @@ impl Voters {
         futures::future::join_all(self.clients.iter().map(|client| status_of(client, limit))).await
     }
 
-    /// Like [`Voters::status`], in the order of the answers.
-    pub(crate) fn status_as_it_comes(
-        &self,
-        limit: Duration,
-    ) -> FuturesUnordered<impl Future<Output = Option<VoterStatus>>> {
-        self.clients.iter().map(|client| status_of(client, limit)).collect()
-    }
-
-    /// Each voter's reply, if it comes within `limit`.
-    pub(crate) async fn ask_all(&self, request: Request, limit: Duration) -> Vec<Option<Reply>> {
-        let ask = async |client: &Client<MetaService>| Some(client.call(&request, Vec::new(), limit).await.ok()?.0);
-        futures::future::join_all(self.clients.iter().map(ask)).await
-    }
-
-    pub(crate) fn host(&self) -> &Host {
-        &self.host
-    }
-
     /// Like [`Meta::query`](crate::Meta::query).
     pub async fn query<Q: Query>(&self, query: Q) -> Result<Q::Reply, Rewound> {
         match self.ask(None, Ask::Query, encode(&query.into())).await {

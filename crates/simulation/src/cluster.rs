@@ -24,6 +24,7 @@ use crate::operator::Place;
 use crate::supervisor::{Programs, Supervisor};
 use crate::{Operator, Output, Shape, SimulatedBucket};
 
+const PROBER_PORT: u16 = 6999;
 const COORDINATOR_PORT: u16 = 7200;
 const FIRST_WORKER_PORT: u16 = 7300;
 /// How many machines run a broker, a ledger node and a coordinator.
@@ -76,7 +77,10 @@ impl Cluster {
         };
         cluster.start_voters().await;
         Meta::join(&host, cluster.tool()).await.execute(cluster.founding(cluster.shape.settings())).await;
-        cluster.machines.iter().for_each(|machine| cluster.run_store(machine));
+        for machine in &cluster.machines {
+            cluster.run_store(machine);
+            cluster.run_prober(machine);
+        }
         for machine in cluster.servers() {
             cluster.run_broker(machine);
             cluster.run_ledger(machine, output);
@@ -136,6 +140,16 @@ impl Cluster {
         }
         let is_founded = || founded.get() == self.shape.voters();
         self.simulation.until(Duration::from_secs(1), "the cluster to be founded", is_founded).await;
+    }
+
+    fn run_prober(&self, machine: &Machine) {
+        let identity = self.identity(machine, Role::Prober, 0, Some(PROBER_PORT));
+        machine.run("prober", async move |host| weir_meta::probe(&host, identity.clone()).await);
+    }
+
+    fn identity(&self, machine: &Machine, role: Role, index: u32, port: Option<u16>) -> Identity {
+        let (zone, address) = (format!("z{}", self.zone_of(machine)), port.map(|port| machine.address(port)));
+        Identity { machine: machine.name().to_owned(), zone, role, index, address, ..self.tool() }
     }
 
     fn run_store(&self, machine: &Machine) {
@@ -201,8 +215,7 @@ impl Cluster {
         serve: impl AsyncFn(Host, Meta) -> T + 'static,
     ) {
         let name = if role == Role::Worker { format!("{role}{index}") } else { role.to_string() };
-        let (zone, address) = (format!("z{}", self.zone_of(machine)), port.map(|port| machine.address(port)));
-        let identity = Identity { machine: machine.name().to_owned(), zone, role, index, address, ..self.tool() };
+        let identity = self.identity(machine, role, index, port);
         let (joined, own_machine, own_name) = (self.joined.clone(), machine.clone(), name.clone());
         let is_planned = role == Role::Worker && self.shape.is_changeable;
         let place = is_planned.then(|| (Place::new(index < self.founding_workers(machine).into()), identity.clone()));

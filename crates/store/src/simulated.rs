@@ -46,6 +46,7 @@ impl SimulatedCluster {
                 let meta = Meta::join(&host, identity.clone()).await;
                 serve(host, meta, settings).await
             });
+            voters.run_prober(machine);
         }
         let meta = Meta::join(&simulation.host(), voters.tool()).await;
         let store = Store::new(simulation.host(), meta.clone());

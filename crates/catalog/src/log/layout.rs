@@ -41,8 +41,8 @@ pub struct Broker {
     pub address: Address,
     /// Whether it has been heard from lately.
     pub is_up: bool,
-    /// Whether it has [said](SetFar) that its links are slow. It then leads only if no other can.
-    pub is_far: bool,
+    /// Whether its machine is [slow](crate::health). It then leads only if no other can.
+    pub is_suspect: bool,
     /// Whether its machine is being drained, or is about to restart. It then leads only if no other can.
     pub stands_back: bool,
 }
@@ -80,10 +80,10 @@ impl Layout {
     /// The leader of every partition, indexed by [`PartitionId`]. There is none only while no broker is up.
     ///
     /// Each of the first [`Layout::homes`] brokers is home to an equal, contiguous range of each topic, so that a reader
-    /// of neighbouring partitions needs few brokers. While one is down or far, its range is split among all the others,
+    /// of neighbouring partitions needs few brokers. While one is down or slow, its range is split among all the others,
     /// and no other partition moves.
     pub fn leaders(&self) -> Vec<Option<BrokerId>> {
-        let reluctance = |broker: &Broker| broker.is_up.then_some((broker.is_far, broker.stands_back));
+        let reluctance = |broker: &Broker| broker.is_up.then_some((broker.is_suspect, broker.stands_back));
         let least = self.brokers.iter().filter_map(reluctance).min();
         let can_lead = |broker: &Broker| broker.is_up && reluctance(broker) == least;
         let up: Vec<_> = self.brokers.iter().filter(|broker| can_lead(broker)).collect();
@@ -108,6 +108,12 @@ impl Layout {
         self.brokers.len().clamp(1, if self.is_spread { usize::MAX } else { FEWEST_HOMES })
     }
 
+    /// The brokers that clients are told of: those that are up, without the suspects unless there are no others.
+    pub fn serving(&self) -> impl Iterator<Item = &Broker> {
+        let has_fit = self.brokers.iter().any(|broker| broker.is_up && !broker.is_suspect);
+        self.brokers.iter().filter(move |broker| broker.is_up && !(broker.is_suspect && has_fit))
+    }
+
     /// The broker whose present run is `session`.
     pub fn broker_of(&self, session: SessionId) -> Option<&Broker> {
         self.brokers.iter().find(|broker| broker.session == session)
@@ -119,13 +125,12 @@ impl Log {
         let Some(address) = session.address.clone() else { return };
         let unused = BrokerId(self.broker_ids.len() as i32 + 1);
         let id = *self.broker_ids.entry(session.node.clone()).or_insert(unused);
-        let (is_far, stands_back) =
-            self.layout.broker_of(session.id).map(|broker| (broker.is_far, broker.stands_back)).unwrap_or_default();
+        let stands_back = self.layout.broker_of(session.id).is_some_and(|broker| broker.stands_back);
         let brokers = &mut self.layout.brokers;
         brokers.retain(|broker| broker.id != id);
         if !matches!(event, Event::SessionEnded(_)) {
-            let is_up = !matches!(event, Event::SessionDown(_));
-            brokers.push(Broker { id, session: session.id, address, is_up, is_far, stands_back });
+            let Session { is_up, is_suspect, .. } = *session;
+            brokers.push(Broker { id, session: session.id, address, is_up, is_suspect, stands_back });
             brokers.sort_by_key(|broker| broker.id);
         }
         self.layout_changed();
@@ -156,21 +161,6 @@ impl Log {
         self.layout.version += 1;
         for (partition, leader) in self.partitions.iter_mut().zip(self.layout.leaders()) {
             partition.leader = leader;
-        }
-    }
-}
-
-/// A broker says whether its links are much slower than the others'. That holds until its session ends.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct SetFar(pub bool);
-
-impl Command for SetFar {
-    type Reply = ();
-
-    fn apply(self, Catalog { log, .. }: &mut Catalog, context: &Context) {
-        if let Some(broker) = log.layout.brokers.iter_mut().find(|broker| broker.session == context.session) {
-            broker.is_far = self.0;
-            log.layout_changed();
         }
     }
 }

@@ -27,7 +27,7 @@ pub use groups::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, HOLD_P
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use job_hold::{JOB_HOLD, NarrowJobHold};
 pub use layout::{
-    AddPartitions, Broker, BrokerId, CreateTopic, Glance, Layout, LayoutVersion, PartitionId, SetFar, Survey, Topic,
+    AddPartitions, Broker, BrokerId, CreateTopic, Glance, Layout, LayoutVersion, PartitionId, Survey, Topic,
     TopicRefusal, check_topic_name,
 };
 pub use producers::{NewProducer, ProducerId, Sequence};
@@ -107,7 +107,11 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
             // Until the job has run, nobody knows which topics it reads.
             log.apply_retention(extents, context.index, plan.wanted.workers() > 0 && !job.has_run());
         }
-        Event::SessionStarted(id) | Event::SessionDown(id) | Event::SessionUp(id) | Event::SessionEnded(id) => {
+        Event::SessionStarted(id)
+        | Event::SessionDown(id)
+        | Event::SessionUp(id)
+        | Event::SessionJudged(id)
+        | Event::SessionEnded(id) => {
             if let Some(session) = sessions.get(id).filter(|session| session.node.role == Role::Log) {
                 log.update_broker(session, event);
             }

@@ -53,6 +53,11 @@ impl Machine {
         };
         Address::new(&self.host, port)
     }
+
+    /// Where its prober listens.
+    pub fn prober_address(&self) -> Address {
+        Address::new(&self.host, self.ports.internal + 3)
+    }
 }
 
 /// A machine's TCP ports.
@@ -65,13 +70,13 @@ pub struct Ports {
     pub ledger: u16,
     /// For the status page.
     pub console: u16,
-    /// The first of a run of ports for Weir's own traffic: three, and one more for each worker.
+    /// The first of a run of ports for Weir's own traffic: four, and one more for each worker.
     pub internal: u16,
 }
 
 impl Ports {
     /// The internal ports that come before the workers'.
-    pub(super) const FIXED_INTERNAL: u16 = 3;
+    pub(super) const FIXED_INTERNAL: u16 = 4;
 
     /// How many ports [`Ports::starting_at`] takes, besides one for each worker.
     pub(crate) const FIXED: u16 = 3 + Self::FIXED_INTERNAL;

@@ -140,6 +140,17 @@ impl Config {
         })
     }
 
+    /// The same for the prober of `machine`.
+    pub(crate) fn prober(&self, machine: &Machine) -> Identity {
+        Identity {
+            machine: machine.name.clone(),
+            zone: machine.zone().to_owned(),
+            role: weir_catalog::sessions::Role::Prober,
+            address: Some(machine.prober_address()),
+            ..Identity::tool(self.id, self.addresses(Role::Meta))
+        }
+    }
+
     /// The settings of `machine`'s voter, if it has one.
     pub fn voter(&self, machine: &Machine) -> Option<weir_meta::Settings> {
         let slot = self.machines_with(Role::Meta).position(|voter| voter.name == machine.name)?;
@@ -149,6 +160,7 @@ impl Config {
         Some(weir_meta::Settings {
             founding_stores,
             roster: self.roster(),
+            machine: machine.name.clone(),
             ..weir_meta::Settings::new(self.id, self.addresses(Role::Meta), slot)
         })
     }

@@ -44,7 +44,11 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
     let founding = founding_in(&folder.path).filter(|_| !plan.is_founded());
     // A machine that has lost its disk first tries to learn from the cluster whether it has a voter.
     let mut may_start = plan.is_founded() || founding.is_some();
+    let mut is_probing = false;
     let ending = loop {
+        if site.has_plan() && !std::mem::replace(&mut is_probing, true) {
+            start_prober(site);
+        }
         if may_start {
             converge(site, folder, &mut running);
         }
@@ -87,6 +91,18 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
             return ending;
         }
     }
+}
+
+/// The prober is a thread of the machine's own process, and so shares the fate of the whole machine.
+fn start_prober(site: &Site) {
+    let identity = site.config().prober(&site.machine());
+    site.host.spawn_thread("prober", async move |host| {
+        loop {
+            let error = weir_meta::probe(&host, identity.clone()).await;
+            tracing::error!("the prober cannot listen, so this machine cannot be found slow: {error}");
+            host.sleep(HALTED_PAUSE).await;
+        }
+    });
 }
 
 /// Founds the cluster, if most voters agree with `founding` on who the voters are. That is so if this machine's own

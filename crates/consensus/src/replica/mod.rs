@@ -1,4 +1,3 @@
-mod pace;
 mod receive;
 mod settle;
 #[cfg(test)]
@@ -12,7 +11,6 @@ use bytes::Bytes;
 use raft::{Config, RawNode, StateRole};
 use weir_runtime::faults::planted;
 
-use self::pace::{DiskLag, Pace};
 use crate::gate::{Gate, reports_needed};
 use crate::journal::{self, Ballot};
 use crate::log::Log;
@@ -47,10 +45,7 @@ pub struct Replica {
     /// After this many ticks without a leader, the voter campaigns.
     patience: usize,
     read_rounds: u64,
-    read_pace: Pace,
-    disk_lag: DiskLag,
-    /// Where the log ended at the last tick of leading.
-    ticked_index: u64,
+    is_reluctant: bool,
 }
 
 /// What the replicated state machine must do next.
@@ -100,9 +95,7 @@ impl Replica {
             // Nobody is disturbed by an early campaign, which begins by asking whether it would win.
             patience: 1 + owner.slot,
             read_rounds: 0,
-            read_pace: Pace::new(),
-            disk_lag: DiskLag::default(),
-            ticked_index: 0,
+            is_reluctant: false,
         })
     }
 
@@ -118,7 +111,6 @@ impl Replica {
         self.leading()?;
         self.read_rounds += 1;
         self.node.read_index(self.read_rounds.to_le_bytes().to_vec());
-        self.read_pace.began(self.read_rounds);
         Some(self.read_rounds)
     }
 
@@ -166,9 +158,9 @@ impl Replica {
         (raft.state == StateRole::Leader && raft.apply_to_current_term()).then_some(raft.term)
     }
 
-    /// Whether a majority answers this voter in good time, if it leads.
-    pub fn is_prompt(&self) -> bool {
-        self.read_pace.is_prompt()
+    /// For how long the write that is under way has been.
+    pub fn disk_wait(&self) -> Duration {
+        TICK * self.writes.ticks.saturating_sub(1) as u32
     }
 
     /// The slot of a leader that was heard from lately.

@@ -61,7 +61,6 @@ impl Replica {
         }
         for read in ready.take_read_states() {
             let round = u64::from_le_bytes(read.request_ctx.try_into().expect("a read is named by its round"));
-            self.read_pace.finished(round);
             self.events.push_back(Event::ReadConfirmed { round, index: read.index });
         }
         let (at_once, once_durable, number) = (ready.take_messages(), ready.take_persisted_messages(), ready.number());

@@ -5,7 +5,6 @@ use std::ops::Range;
 use raft::StateRole;
 use weir_runtime::faults::reached;
 
-use super::pace::DiskLag;
 use super::{LOYAL_TICKS, Replica};
 use crate::outbox::Letter;
 
@@ -15,7 +14,7 @@ const PATIENCE_TICKS: Range<usize> = LOYAL_TICKS + 1..13;
 const STUCK_TICKS: usize = 15;
 /// A leader whose disk takes this long over a write makes way for another.
 const STALLED_DISK_TICKS: u64 = 30;
-/// A leader that has made way gives the others this long to elect one of themselves.
+/// A reluctant voter, or a leader that has made way, gives the others this long to elect one of themselves.
 const RETIREMENT_TICKS: usize = 40;
 
 impl Replica {
@@ -30,8 +29,6 @@ impl Replica {
         if self.node.raft.state == StateRole::Leader {
             return self.tick_as_leader();
         }
-        self.read_pace.stop_leading();
-        self.disk_lag = DiskLag::default();
         if self.is_stuck_below_floor() {
             reached("voter-asks-for-lower-floor");
             self.probe();
@@ -45,26 +42,24 @@ impl Replica {
     }
 
     fn tick_as_leader(&mut self) {
-        let log = &self.node.raft.raft_log;
-        let (is_far, is_disk_slow) = (self.read_pace.tick(), self.disk_lag.tick(log.persisted, log.committed));
-        let is_commit_late = log.committed < std::mem::replace(&mut self.ticked_index, log.last_index());
         if self.writes.ticks > STALLED_DISK_TICKS {
             reached("leader-disk-stalls");
             self.step_down();
-        } else if is_far || is_disk_slow {
-            tracing::warn!("making way, because this voter's {} slow", if is_far { "links are" } else { "disk is" });
-            self.make_way();
-        } else if !self.read_pace.is_timing() && (is_commit_late || !self.read_pace.is_prompt()) {
-            // Nobody reads, so this round serves only to be timed.
-            self.begin_read();
         }
     }
 
-    /// Stops leading, and gives the others time to elect one of themselves.
+    /// Stops leading, and gives the others, if there are any, time to elect one of themselves.
     pub fn make_way(&mut self) {
-        reached("leader-is-too-slow");
-        self.step_down();
-        self.patience = RETIREMENT_TICKS;
+        if self.owner.voters > 1 {
+            reached("leader-is-too-slow");
+            self.step_down();
+            self.patience = RETIREMENT_TICKS;
+        }
+    }
+
+    /// Says whether this voter should lead only if no other can.
+    pub fn set_reluctant(&mut self, is_reluctant: bool) {
+        self.is_reluctant = is_reluctant && self.owner.voters > 1;
     }
 
     pub(super) fn probe(&mut self) {
@@ -78,7 +73,8 @@ impl Replica {
     fn should_campaign(&self) -> bool {
         // The library insists that a new leader's log is already durable.
         let is_settled = self.writes.is_idle() && !self.node.has_ready();
-        self.node.raft.election_elapsed >= self.patience && self.gate.is_caught_up() && is_settled
+        let patience = self.patience.max(if self.is_reluctant { RETIREMENT_TICKS } else { 0 });
+        self.node.raft.election_elapsed >= patience && self.gate.is_caught_up() && is_settled
     }
 
     fn redraw_patience(&mut self, random: u64) {

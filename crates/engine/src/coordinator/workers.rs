@@ -93,7 +93,6 @@ impl Workers {
         loop {
             let Err(why) = self.converse(&member, &mut backoff).await;
             self.part_with(member.session, format!("{why:#}")).await;
-            self.environment.meta.doubt_reach();
             self.environment.host.sleep(backoff.next_pause()).await;
         }
     }

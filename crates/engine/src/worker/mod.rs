@@ -105,10 +105,7 @@ impl Worker {
             Ok(Ok((Hello::Coordinator(session, _, address), _))) if session == meta.session() => {
                 self.watchdog.report_to(address);
                 let sender = Rc::new(sender);
-                // A worker that is far from the cluster would hold up every checkpoint, so it hangs up.
-                while let Ok(Ok((order, _))) = host.timeout(SILENCE, receiver.receive()).await
-                    && !meta.is_aside()
-                {
+                while let Ok(Ok((order, _))) = host.timeout(SILENCE, receiver.receive()).await {
                     self.obey(order, &sender);
                 }
                 self.deployed.borrow_mut().take_if(|it| it.coordinator.ptr_eq(&Rc::downgrade(&sender)));

@@ -63,6 +63,7 @@ pub(super) async fn fetch(
     });
     let response = FetchResponse::default().with_responses(topics.collect());
     broker.load.add_bytes(max_bytes - room.bytes);
+    broker.meta.vitals().carry(max_bytes - room.bytes);
     Ok(response)
 }
 

@@ -33,13 +33,13 @@ pub(super) async fn describe(
         Some(topics) => topics.into_iter().map(|topic| topic.name).collect(),
         None => view.layout.topics.keys().map(|name| Some(TopicName(text(name)))).collect(),
     };
-    let brokers = view.brokers_up().map(|up| {
+    let brokers = view.layout.serving().map(|up| {
         let described = MetadataResponseBroker::default().with_node_id(BrokerId(up.id.0));
         described.with_host(text(&up.address.host)).with_port(up.address.port.into())
     });
     Ok(MetadataResponse::default()
         .with_cluster_id(Some(text(broker.meta.cluster().log_id())))
-        .with_controller_id(BrokerId(view.brokers_up().next().map_or(-1, |first| first.id.0)))
+        .with_controller_id(BrokerId(view.layout.serving().next().map_or(-1, |first| first.id.0)))
         .with_brokers(brokers.collect())
         .with_topics(names.into_iter().map(|name| describe_topic(&view, name)).collect()))
 }

@@ -3,11 +3,13 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use weir_catalog::AnyQuery;
 use weir_catalog::changes::{Change, Outcome};
+use weir_catalog::health::Verdict;
 use weir_catalog::timelines::{Position, VoterRuns};
 use weir_consensus::{LogId, TICK};
+use weir_health::{ConnectionId, Judge, timeouts};
 use weir_runtime::faults::{planted, reached};
 
-use super::presence::{ConnectionId, Presence};
+use super::Settings;
 use super::voter::{Call, Responder, State};
 use super::vouching::Vouching;
 use crate::protocol::{Ask, LONGEST_WATCH, Reply, Urgency, digest, encode};
@@ -15,6 +17,11 @@ use crate::protocol::{Ask, LONGEST_WATCH, Reply, Urgency, digest, encode};
 /// How often the catalog is told that time passes.
 const CATALOG_TICKS: u64 = 20;
 const WATCH_TICKS: u64 = (LONGEST_WATCH.as_millis() / TICK.as_millis()) as u64;
+/// A suspect that was elected all the same may be the only voter that can lead, so it makes way no sooner than this.
+const NEEDED_SUSPECT_TICKS: u64 = 600;
+/// A leader that has found itself slow tries for this long to have that committed, so that its successor knows at once.
+const LAST_WORD_TICKS: u64 = 5;
+const _: () = assert!(TICK.as_millis() == timeouts::TICK.as_millis(), "the judge ticks with the voter");
 /// Callers do not say when they give a watch up, so a connection's oldest make room for its newest.
 const MOST_WATCHES: usize = 64;
 
@@ -30,7 +37,10 @@ pub(super) struct Leadership {
     round: Option<Round>,
     next_reads: Vec<Read>,
     watches: BTreeMap<ConnectionId, VecDeque<Watch>>,
-    presence: Presence,
+    judge: Judge,
+    machine: String,
+    /// The tick at which it proposed a verdict on its own machine.
+    self_judged_at: Option<u64>,
     /// While there is one, only what it takes to start the stores is answered.
     vouching: Option<Vouching>,
     /// Those of the timeline that was last begun.
@@ -59,7 +69,7 @@ struct Watch {
 }
 
 impl Leadership {
-    pub fn new(term: u64, state: &mut State, founding_stores: usize, now_ms: i64) -> Leadership {
+    pub fn new(term: u64, state: &mut State, settings: &Settings, now_ms: i64) -> Leadership {
         let catalog = &state.catalog;
         let mut leadership = Leadership {
             term,
@@ -70,8 +80,10 @@ impl Leadership {
             round: None,
             next_reads: Vec::new(),
             watches: BTreeMap::new(),
-            presence: Presence::taking_over(&catalog.sessions),
-            vouching: Vouching::begin(catalog, &state.runs(), founding_stores),
+            judge: Judge::new(catalog, &settings.machine),
+            machine: settings.machine.clone(),
+            self_judged_at: None,
+            vouching: Vouching::begin(catalog, &state.runs(), settings.founding_stores),
             runs: catalog.history.timelines.runs().clone(),
         };
         leadership.keep_timeline(state);
@@ -115,10 +127,14 @@ impl Leadership {
             return drop(responder.send(Reply::Retry(state.replica.leader())));
         }
         if let Some(session) = caller.session {
-            self.presence.heard(session, connection);
+            self.judge.heard(session, connection);
         }
         match ask {
-            Ask::Beat => respond(responder, state.position(), Outcome::Done),
+            Ask::Beat => {
+                let report = postcard::from_bytes(&payload).unwrap_or_default();
+                let orders = self.judge.take_report(&state.catalog, caller.session.unwrap_or_default(), &report);
+                respond(responder, state.position(), Outcome::Replied(encode(&orders)));
+            }
             // An entry that cannot be read would stop every voter.
             Ask::Change(_) if postcard::from_bytes::<Change>(&payload).is_err() => {}
             Ask::Change(urgency) => {
@@ -161,7 +177,7 @@ impl Leadership {
 
     pub fn disconnected(&mut self, connection: ConnectionId) {
         self.watches.remove(&connection);
-        self.presence.disconnected(connection);
+        self.judge.disconnected(connection);
     }
 
     pub fn tick(&mut self, state: &mut State, now_ms: i64) {
@@ -174,9 +190,30 @@ impl Leadership {
             return vouching.tick(&state.catalog);
         }
         let time_passes = self.ticks.is_multiple_of(CATALOG_TICKS).then_some(Change::Tick);
-        for change in self.presence.tick(&state.catalog.sessions).into_iter().chain(time_passes) {
+        self.judge.note_own_disk(state.replica.disk_wait());
+        for change in self.judge.tick(&state.catalog).into_iter().chain(time_passes) {
+            if let Change::Judge(verdicts) = &change {
+                verdicts.iter().for_each(|(machine, verdict)| self.announce(machine, verdict));
+            }
             state.propose(&encode(&change), now_ms);
         }
+    }
+
+    fn announce(&mut self, machine: &str, verdict: &Option<Verdict>) {
+        match verdict {
+            Some(verdict) => tracing::warn!("{machine} {verdict}"),
+            None => tracing::info!("{machine} has passed its trial"),
+        }
+        if machine == self.machine {
+            self.self_judged_at = verdict.map(|_| self.self_judged_at.unwrap_or(self.ticks));
+        }
+    }
+
+    /// Whether its own machine is slow. `was_suspect` says that it knew so when it was elected.
+    pub fn should_make_way(&self, state: &State, was_suspect: bool) -> bool {
+        let is_suspect = state.catalog.health.suspect(&self.machine).is_some();
+        let is_stuck = self.self_judged_at.is_some_and(|at| self.ticks >= at + LAST_WORD_TICKS);
+        (is_suspect || is_stuck) && (!was_suspect || self.ticks >= NEEDED_SUSPECT_TICKS)
     }
 
     pub fn applied(&mut self, id: LogId, position: Position, outcome: Outcome) {

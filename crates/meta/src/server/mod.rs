@@ -2,7 +2,6 @@
 
 mod journal;
 mod leadership;
-mod presence;
 mod voter;
 mod vouching;
 
@@ -16,12 +15,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 use weir_catalog::sessions::ClusterId;
 use weir_consensus::{Owner, Replica, TICK, founding_journal};
+use weir_health::ConnectionId;
 use weir_runtime::{Address, Host, rpc};
 
 use self::journal::Journal;
-use self::presence::ConnectionId;
-use self::voter::{Call, Responder, Voter};
-use crate::Voters;
+use self::voter::{Call, Voter};
 use crate::protocol::{GATHERING, MetaService, Reply, Request, Roster, encode};
 
 /// How often a link that is in use is tried, and how long that may take besides the bytes that are ahead of it.
@@ -41,6 +39,8 @@ pub struct Settings {
     pub roster: Roster,
     /// This voter's place in that list.
     pub slot: usize,
+    /// The name of its machine.
+    pub machine: String,
     /// How much log may pile up before a snapshot replaces it.
     pub compact_after_bytes: u64,
     /// How many stores the cluster has had from its first day, and always will.
@@ -50,7 +50,16 @@ pub struct Settings {
 impl Settings {
     /// The usual settings for the voter that listens on `voters[slot]`.
     pub fn new(cluster: ClusterId, voters: Vec<Address>, slot: usize) -> Settings {
-        Settings { cluster, voters, roster: Roster::default(), slot, compact_after_bytes: 4 << 20, founding_stores: 0 }
+        let machine = voters[slot].host.clone();
+        Settings {
+            cluster,
+            voters,
+            roster: Roster::default(),
+            slot,
+            machine,
+            compact_after_bytes: 4 << 20,
+            founding_stores: 0,
+        }
     }
 
     fn owner(&self) -> Owner {
@@ -113,8 +122,6 @@ struct Server {
     has_heard_stranger: Cell<bool>,
     voter: RefCell<Voter>,
     links: Vec<Link>,
-    /// Connections on which no envelopes queue, for measuring this voter's distance.
-    peers: Voters,
     has_input: Notify,
     gathering_changed: Notify,
     write: Cell<Option<weir_consensus::Write>>,
@@ -144,9 +151,8 @@ impl Server {
             roster: settings.roster,
             slot: settings.slot,
             has_heard_stranger: Cell::new(false),
-            voter: RefCell::new(Voter::new(replica, compact_after_bytes, settings.founding_stores)),
+            voter: RefCell::new(Voter::new(replica, Settings { compact_after_bytes, ..settings.clone() })),
             links: settings.voters.iter().map(link).collect(),
-            peers: Voters::new(host, settings.cluster, &settings.voters),
             has_input: Notify::new(),
             gathering_changed: Notify::new(),
             write: Cell::new(None),
@@ -231,12 +237,6 @@ impl Server {
         }
     }
 
-    async fn tell_distance(&self, responder: Responder) {
-        if let Some(distance) = self.peers.distance().await {
-            let _ = responder.send(Reply::Distance(self.voter.borrow().status(), distance));
-        }
-    }
-
     /// Envelopes get no reply, so only a call that times out can show that a connection needs replacing.
     async fn check_link(self: Rc<Self>, slot: usize) {
         let link = &self.links[slot];
@@ -265,11 +265,6 @@ impl Visitor {
             }
             Request::Peer { .. } => self.server.warn_of_stranger(),
             Request::Status => drop(responder.send(Reply::Status(voter.status()))),
-            Request::Distance => {
-                let server = self.server.clone();
-                self.server.host.spawn(async move { server.tell_distance(responder).await }).detach();
-            }
-            Request::MakeWay { term } => voter.make_way(term),
             Request::Leader(caller, ask) => {
                 let call = Call { connection: self.connection, caller, ask, payload, responder };
                 voter.handle(call, self.server.host.wall_clock_ms());

@@ -3,9 +3,10 @@ use tokio::sync::oneshot;
 use weir_catalog::Catalog;
 use weir_catalog::timelines::{Position, VoterRuns};
 use weir_consensus::{Envelope, Event, LogId, Replica, Write};
+use weir_health::ConnectionId;
 
+use super::Settings;
 use super::leadership::Leadership;
-use super::presence::ConnectionId;
 use crate::VoterStatus;
 use crate::protocol::{Ask, Caller, Reply, encode};
 
@@ -13,8 +14,9 @@ use crate::protocol::{Ask, Caller, Reply, encode};
 pub(super) struct Voter {
     state: State,
     leadership: Option<Leadership>,
-    compact_after_bytes: u64,
-    founding_stores: usize,
+    settings: Settings,
+    /// Whether it knew of a verdict on its own machine when it last did not lead.
+    was_suspect: bool,
 }
 
 pub(super) struct State {
@@ -37,12 +39,12 @@ pub(super) struct Call {
 pub(super) type Responder = oneshot::Sender<Reply>;
 
 impl Voter {
-    pub fn new(replica: Replica, compact_after_bytes: u64, founding_stores: usize) -> Voter {
+    pub fn new(replica: Replica, settings: Settings) -> Voter {
         Voter {
             state: State { replica, catalog: Catalog::default(), applied: 0 },
             leadership: None,
-            compact_after_bytes,
-            founding_stores,
+            settings,
+            was_suspect: false,
         }
     }
 
@@ -79,17 +81,19 @@ impl Voter {
 
     pub fn tick(&mut self, random: u64, now_ms: i64) {
         self.state.replica.tick(random);
-        self.notice_deposal();
-        if let Some(leadership) = &mut self.leadership {
-            leadership.tick(&mut self.state, now_ms);
-        }
-    }
-
-    pub fn make_way(&mut self, term: u64) {
-        if self.state.replica.leading() == Some(term) {
-            tracing::warn!("making way, because this voter's links are much slower than the others'");
+        if let Some(leadership) = &self.leadership
+            && leadership.should_make_way(&self.state, self.was_suspect)
+        {
+            tracing::warn!("making way, because this voter's machine is slower than the others");
             self.state.replica.make_way();
-            self.notice_deposal();
+        }
+        self.notice_deposal();
+        match &mut self.leadership {
+            Some(leadership) => leadership.tick(&mut self.state, now_ms),
+            None => {
+                self.was_suspect = self.state.catalog.health.suspect(&self.settings.machine).is_some();
+                self.state.replica.set_reluctant(self.was_suspect);
+            }
         }
     }
 
@@ -107,14 +111,14 @@ impl Voter {
             }
         } else if let Some(term) = self.state.replica.leading() {
             tracing::info!(term, "leading the voters");
-            self.leadership = Some(Leadership::new(term, &mut self.state, self.founding_stores, now_ms));
+            self.leadership = Some(Leadership::new(term, &mut self.state, &self.settings, now_ms));
             self.apply_events();
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.answer(&mut self.state);
         }
         let State { replica, catalog, .. } = &mut self.state;
-        if replica.is_worth_compacting(self.compact_after_bytes) {
+        if replica.is_worth_compacting(self.settings.compact_after_bytes) {
             replica.compact(encode(catalog));
         }
         (replica.take_envelopes(), replica.take_write())
@@ -124,7 +128,6 @@ impl Voter {
         let State { replica, applied, .. } = &self.state;
         VoterStatus {
             is_leader: self.leadership.is_some(),
-            is_prompt: replica.is_prompt(),
             awaits_stores: self.leadership.as_ref().is_some_and(Leadership::awaits_stores),
             is_gated: !replica.gate().is_open(),
             is_catching_up: !replica.gate().is_caught_up(),

@@ -130,7 +130,6 @@ impl Appender {
                 Err(failure) => {
                     reached("append-failed");
                     tracing::warn!("leaving {} for a new extent: {failure}", extent.hold.extent());
-                    self.store.meta.doubt_reach();
                     if let Failure::Slow(_) = failure {
                         self.patience.set(self.patience.get().more());
                     }

@@ -191,10 +191,7 @@ impl Batch {
         let ranges = self.pieces.iter().map(|(copy, piece)| (*copy, piece.blocks.clone())).collect();
         let (found, mut payload) = match self.peer.call(Request::Read(ranges), Vec::new(), patience).await {
             Ok((Reply::Read(found), payload)) => (found, payload),
-            _ => {
-                store.meta.doubt_reach();
-                (Vec::new(), Bytes::new())
-            }
+            _ => (Vec::new(), Bytes::new()),
         };
         let mut corrupt = Vec::new();
         let take = |(index, (copy, mut piece)): (usize, (CopyId, Piece))| {

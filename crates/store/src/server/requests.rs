@@ -14,6 +14,7 @@ use crate::protocol::{Append, Refusal, Reply, Request, Unread};
 
 impl Server {
     pub(super) async fn answer(self: Rc<Self>, request: Request, payload: Bytes) -> (Reply, Vec<Bytes>) {
+        self.meta.vitals().carry(payload.len());
         let outcome = match request {
             Request::Ping => Ok((Reply::Done, Vec::new())),
             Request::Probe => {
@@ -52,7 +53,7 @@ impl Server {
             reached("append-came-too-late");
             return Err(Refusal::Closed);
         }
-        self.files.append(copy, first_block, stored, sync).await
+        self.meta.vitals().on_disk(stored.len(), self.files.append(copy, first_block, stored, sync)).await
     }
 
     pub(super) fn reserve(&self) -> u64 {
@@ -67,7 +68,9 @@ impl Server {
             return Err(Refusal::Malformed);
         }
         let runs = ranges.chunk_by(|one, next| one.0 == next.0).map(|run| self.read_run(run));
-        let answers = join_all(runs).await.into_iter().flatten().collect::<Vec<_>>();
+        let bytes = blocks::stored_bytes(total.unwrap_or(0)) as usize;
+        self.meta.vitals().carry(bytes);
+        let answers = self.meta.vitals().on_disk(bytes, join_all(runs)).await.into_iter().flatten().collect::<Vec<_>>();
         let outcomes = answers.iter().map(|answer| answer.as_ref().map(|_| ()).map_err(|unread| *unread)).collect();
         Ok((Reply::Read(outcomes), answers.into_iter().flatten().collect()))
     }

@@ -1,0 +1,180 @@
+//! Which waits are late, and whether a machine has the excuse of being busy.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_catalog::Catalog;
+use weir_catalog::sessions::SessionId;
+
+use super::{FACTOR, Judge, quantile};
+use crate::lateness::MachineId;
+use crate::timeouts::{HARMLESS_TO_PRODUCERS, HARMLESS_WAIT, MEMORY, SLOW_MACHINE, ticks};
+use crate::{Orders, Ping, Report, Resource};
+
+/// A rate is averaged over about this long.
+const SMOOTHING: Duration = Duration::from_secs(2);
+/// For this long, what a sound machine was seen to carry stands for what it can.
+const CAPACITY_LIFE: Duration = Duration::from_secs(30);
+/// How many machines are asked for that.
+const WITNESSES: usize = 3;
+
+/// One machine's use of one resource.
+#[derive(Default)]
+pub(super) struct Gauge {
+    /// Its latest wait, and the tick of that.
+    pub latest: Option<(Duration, u64)>,
+    /// Its latest wait that was late.
+    pub late: Duration,
+    /// The bytes a second of each of its processes, and the tick at which that said so.
+    rates: BTreeMap<SessionId, (f64, u64)>,
+    /// How long its latest trial transfer took while it was sound, and the tick of that.
+    transfer: Option<(Duration, u64)>,
+}
+
+impl Gauge {
+    fn carry(&mut self, now: u64, session: SessionId, bytes: u64, period: Duration) {
+        self.rates.retain(|_, (_, at)| now - *at <= ticks(SMOOTHING));
+        if bytes > 0 && !period.is_zero() {
+            let rate = bytes as f64 / period.as_secs_f64();
+            let before = self.rates.get(&session).map_or(rate, |(before, _)| *before);
+            self.rates.insert(session, (before + (rate - before) * period.div_duration_f64(SMOOTHING).min(1.0), now));
+        }
+    }
+
+    fn rate(&self) -> f64 {
+        self.rates.values().map(|(rate, _)| rate).sum()
+    }
+}
+
+impl Judge {
+    pub(super) fn weigh(&mut self, catalog: &Catalog, id: MachineId, session: SessionId, report: &Report) {
+        let (now, late_after) = (self.presence.now, self.late_after(Resource::Network));
+        if report.is_hurried {
+            self.hurried_until = now + ticks(SLOW_MACHINE);
+        }
+        let machine = &mut self.machines[id.0];
+        machine.network.carry(now, session, report.network_bytes, report.period);
+        machine.disk.carry(now, session, report.disk_bytes, report.period);
+        if report.stall > late_after / 2 {
+            machine.stalls = (machine.stalls + 2).min(2 * FACTOR);
+        }
+        if let Some(waited) = report.disk_wait {
+            self.weigh_disk(id, waited);
+        }
+        for &Ping { to, waited } in &report.pings {
+            self.machine_of(catalog, to).inspect(|&peer| self.weigh_ping([id, peer], waited));
+        }
+        if let Some((resource, took)) = report.transfer {
+            self.weigh_transfer(id, resource, took);
+        }
+        if let Some([Some(&one), Some(&other)]) =
+            report.broken_link.as_ref().map(|ends| ends.each_ref().map(|it| self.ids.get(it)))
+        {
+            self.machines[one.0].broken_link = Some((other, now + 2 * ticks(SLOW_MACHINE)));
+        }
+    }
+
+    fn weigh_ping(&mut self, [id, peer]: [MachineId; 2], waited: Duration) {
+        if !self.machines[peer.0].is_peer(Resource::Network) {
+            return;
+        }
+        let is_late = waited > self.late_after(Resource::Network);
+        let machine = &mut self.machines[id.0];
+        machine.trial.iter_mut().for_each(|trial| trial.note_ping(waited, self.network.usual));
+        if machine.is_peer(Resource::Network) {
+            machine.pings.insert(peer, waited);
+            if is_late {
+                self.network.lateness.note([id, peer]);
+                [id, peer].into_iter().for_each(|end| self.machines[end.0].network.late = waited);
+            }
+        }
+    }
+
+    pub(super) fn weigh_disk(&mut self, id: MachineId, waited: Duration) {
+        let is_late = waited > self.late_after(Resource::Disk);
+        let machine = &mut self.machines[id.0];
+        if machine.is_peer(Resource::Disk) {
+            machine.disk.latest = Some((waited, self.presence.now));
+            if is_late {
+                machine.disk.late = waited;
+                self.disk.lateness.note([id, id]);
+            }
+        }
+    }
+
+    fn weigh_transfer(&mut self, id: MachineId, resource: Resource, took: Duration) {
+        let usual = self.usual_transfer(resource);
+        let machine = &mut self.machines[id.0];
+        if machine.is_peer(resource) {
+            machine.gauge_mut(resource).transfer = Some((took, self.presence.now));
+        } else if let (Some(trial), Some(usual)) = (&mut machine.trial, usual) {
+            trial.note_transfer(resource, took, usual);
+        }
+    }
+
+    pub(super) fn end_slot(&mut self) {
+        let now = self.presence.now;
+        for id in (0..self.machines.len()).map(MachineId) {
+            let machine = &mut self.machines[id.0];
+            machine.stalls = machine.stalls.saturating_sub(1);
+            machine.broken_link.take_if(|(_, until)| *until < now);
+            if let Some((other, _)) = machine.broken_link.filter(|(other, _)| *other != id) {
+                self.weigh_ping([id, other], SLOW_MACHINE);
+            }
+        }
+        // Of three machines' links, one slow machine has two.
+        let peers = |resource| self.machines.iter().filter(move |machine| machine.is_peer(resource));
+        let pings = peers(Resource::Network).flat_map(|machine| machine.pings.values().copied());
+        let disks = peers(Resource::Disk).filter_map(|machine| machine.disk.latest);
+        let disks = disks.filter(|(_, at)| now - at < ticks(MEMORY)).map(|(waited, _)| waited);
+        (self.network.usual, self.disk.usual) =
+            (quantile(pings, 4).unwrap_or_default(), quantile(disks, 2).unwrap_or_default());
+        self.network.lateness.end_slot();
+        self.disk.lateness.end_slot();
+    }
+
+    /// The longest wait that does no harm just now.
+    pub(super) fn harmless(&self, resource: Resource) -> Duration {
+        let is_hurried = resource == Resource::Network && self.presence.now < self.hurried_until;
+        if is_hurried { HARMLESS_TO_PRODUCERS } else { HARMLESS_WAIT }
+    }
+
+    /// A wait is late if it does harm, and is far longer than most machines'.
+    pub(super) fn late_after(&self, resource: Resource) -> Duration {
+        self.harmless(resource).max(self.comparison(resource).usual * FACTOR)
+    }
+
+    /// Whether `id` is late only because it does more than the `prompt` machines, and about all that any of them could.
+    pub(super) fn is_busy(&self, id: MachineId, resource: Resource, prompt: impl Fn(MachineId) -> bool) -> bool {
+        let rate = self.machines[id.0].gauge(resource).rate();
+        let mut others = self.each().filter(|(other, machine)| prompt(*other) && machine.is_peer(resource));
+        let is_matched = others.any(|(_, other)| other.gauge(resource).rate() >= rate * 2.0 / 3.0);
+        let bytes = Orders::TRANSFER_BYTES as f64 * if resource == Resource::Network { 2.0 } else { 1.0 };
+        let is_near_capacity = |usual: Duration| rate * f64::from(FACTOR) * usual.as_secs_f64() >= bytes;
+        !is_matched && self.usual_transfer(resource).is_none_or(is_near_capacity)
+    }
+
+    fn transfers(&self, resource: Resource, life: Duration) -> impl Iterator<Item = (MachineId, Duration)> {
+        let peers = self.each().filter(move |(_, machine)| machine.is_peer(resource));
+        let known = peers.filter_map(move |(id, machine)| Some((id, machine.gauge(resource).transfer?)));
+        known.filter(move |(_, (_, at))| self.presence.now - at < ticks(life)).map(|(id, (took, _))| (id, took))
+    }
+
+    /// How long a piece of trial traffic takes a sound machine.
+    fn usual_transfer(&self, resource: Resource) -> Option<Duration> {
+        quantile(self.transfers(resource, CAPACITY_LIFE).map(|(_, took)| took), 2)
+    }
+
+    pub(super) fn transfer_wanted_of(&self, id: MachineId) -> Option<Resource> {
+        let machine = &self.machines[id.0];
+        let is_wanted = |&resource: &Resource| {
+            let is_curious = self.presence.now < self.comparison(resource).curious_until;
+            let fresh = || self.transfers(resource, CAPACITY_LIFE / 2);
+            is_curious && machine.is_peer(resource) && fresh().count() < WITNESSES && fresh().all(|(it, _)| it != id)
+        };
+        match &machine.trial {
+            Some(trial) => trial.transfer_wanted(),
+            None => [Resource::Network, Resource::Disk].into_iter().find(is_wanted),
+        }
+    }
+}

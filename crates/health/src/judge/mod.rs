@@ -1,0 +1,196 @@
+//! Reports in, changes of the catalog out.
+
+mod evidence;
+#[cfg(test)]
+mod tests;
+mod trial;
+mod verdicts;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_catalog::Catalog;
+use weir_catalog::changes::Change;
+use weir_catalog::sessions::{Role, SessionId};
+
+use self::evidence::Gauge;
+use self::trial::Trial;
+use crate::lateness::{Lateness, MachineId};
+use crate::presence::{ConnectionId, Presence};
+use crate::timeouts::{SILENT_MACHINE, SLOT, ticks};
+use crate::{Orders, Report, Resource};
+
+/// How many times longer than its peers a machine must take to be slow, or quiet to be silent.
+const FACTOR: u32 = 4;
+
+/// Lives as long as one leader of the voters does. All that must outlast that is in the catalog.
+pub struct Judge {
+    presence: Presence,
+    /// Only machines that have a prober are judged.
+    ids: BTreeMap<String, MachineId>,
+    machines: Vec<Machine>,
+    own_machine: String,
+    network: Comparison,
+    disk: Comparison,
+    /// Until this tick, a producer counts as held up.
+    hurried_until: u64,
+}
+
+/// How the machines compare on one resource.
+#[derive(Default)]
+struct Comparison {
+    lateness: Lateness,
+    /// What a wait takes on most machines.
+    usual: Duration,
+    /// Until this tick, sound machines are asked what they can carry.
+    curious_until: u64,
+}
+
+#[derive(Default)]
+struct Machine {
+    name: String,
+    standing: Standing,
+    /// For how many ticks none of its processes has been heard. `None` while it has no prober.
+    silence: Option<u64>,
+    network: Gauge,
+    disk: Gauge,
+    /// The latest wait of its pings to each other machine.
+    pings: BTreeMap<MachineId, Duration>,
+    /// Rises with each slot in which it was kept from the processor, and falls otherwise.
+    stalls: u32,
+    /// Until this tick, its link to the other machine counts as late.
+    broken_link: Option<(MachineId, u64)>,
+    trial: Option<Trial>,
+    /// A verdict on it is on its way to the catalog until this tick.
+    pending_until: u64,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Standing {
+    /// It is not heard, so others' waits for it say nothing new.
+    #[default]
+    Absent,
+    /// Its network is under suspicion.
+    Suspect,
+    /// Only its disk is.
+    SlowDisk,
+    Sound,
+}
+
+impl Judge {
+    /// The judge of a voter on `own_machine` that has just become the leader.
+    pub fn new(catalog: &Catalog, own_machine: &str) -> Judge {
+        let (ids, machines, network, disk) = Default::default();
+        let (presence, own_machine) = (Presence::taking_over(&catalog.sessions), own_machine.to_owned());
+        Judge { presence, ids, machines, own_machine, network, disk, hurried_until: 0 }
+    }
+
+    /// Notes a sign of life.
+    pub fn heard(&mut self, session: SessionId, connection: ConnectionId) {
+        self.presence.heard(session, connection);
+    }
+
+    /// Notes that a connection has closed.
+    pub fn disconnected(&mut self, connection: ConnectionId) {
+        self.presence.disconnected(connection);
+    }
+
+    /// Takes in the `report` of `session`, and says what it is to do next if it is a prober.
+    pub fn take_report(&mut self, catalog: &Catalog, session: SessionId, report: &Report) -> Orders {
+        let machine = self.machine_of(catalog, session);
+        machine.inspect(|&machine| self.weigh(catalog, machine, session, report));
+        let transfer = machine.and_then(|machine| self.transfer_wanted_of(machine));
+        Orders { revision: catalog.health.revision(), late_after: self.late_after(Resource::Network), transfer }
+    }
+
+    /// Takes in for how long the leader's own write has been under way. Its machine may have no store to tell.
+    pub fn note_own_disk(&mut self, waited: Duration) {
+        if let Some(&machine) = self.ids.get(&self.own_machine) {
+            self.weigh_disk(machine, waited);
+        }
+    }
+
+    /// Lets one [`TICK`](crate::timeouts::TICK) pass, and gives the changes that would bring `catalog` up to date.
+    pub fn tick(&mut self, catalog: &Catalog) -> Vec<Change> {
+        let silent_after = self.call_roll(catalog);
+        let is_silent = |machine: &Machine| machine.silence.is_some_and(|silence| silence >= silent_after);
+        let (ids, machines) = (&self.ids, &self.machines);
+        let is_named_silent = |name: &str| ids.get(name).is_some_and(|id| is_silent(&machines[id.0]));
+        let mut changes = self.presence.tick(&catalog.sessions, is_named_silent);
+
+        let silent = self.each().filter(|(_, machine)| is_silent(machine)).map(|(id, _)| id).collect();
+        let mut verdicts = self.judge_silence(catalog, silent);
+        if self.presence.now.is_multiple_of(ticks(SLOT)) {
+            self.end_slot();
+            verdicts.extend(self.judge_lateness(Resource::Network));
+            verdicts.extend(self.judge_lateness(Resource::Disk));
+            verdicts.extend(self.judge_trials());
+        }
+        changes.extend((!verdicts.is_empty()).then_some(Change::Judge(verdicts)));
+        changes
+    }
+
+    /// Brings each machine's silence and standing up to date, and says after how many ticks one is silent.
+    fn call_roll(&mut self, catalog: &Catalog) -> u64 {
+        self.machines.iter_mut().for_each(|machine| machine.silence = None);
+        for prober in catalog.sessions.iter().filter(|session| session.node.role == Role::Prober) {
+            let name = &prober.node.machine;
+            if !self.ids.contains_key(name) {
+                self.ids.insert(name.clone(), MachineId(self.machines.len()));
+                self.machines.push(Machine { name: name.clone(), ..Machine::default() });
+            }
+            self.machines[self.ids[name].0].silence = Some(u64::MAX);
+        }
+        for session in catalog.sessions.iter() {
+            if let Some(silence) =
+                self.ids.get(&session.node.machine).and_then(|id| self.machines[id.0].silence.as_mut())
+            {
+                *silence = self.presence.silence(session.id).min(*silence);
+            }
+        }
+        for id in (0..self.machines.len()).map(MachineId) {
+            self.follow_verdict(catalog, id);
+        }
+        // A leader that is swamped hears from everybody less often.
+        let usual = quantile(self.machines.iter().filter_map(|machine| machine.silence), 2).unwrap_or(0);
+        ticks(SILENT_MACHINE).max(usual * u64::from(FACTOR))
+    }
+
+    fn machine_of(&self, catalog: &Catalog, session: SessionId) -> Option<MachineId> {
+        self.ids.get(&catalog.sessions.get(session)?.node.machine).copied()
+    }
+
+    fn each(&self) -> impl Iterator<Item = (MachineId, &Machine)> {
+        (0..).map(MachineId).zip(&self.machines)
+    }
+
+    fn comparison(&self, resource: Resource) -> &Comparison {
+        if resource == Resource::Disk { &self.disk } else { &self.network }
+    }
+
+    fn comparison_mut(&mut self, resource: Resource) -> &mut Comparison {
+        if resource == Resource::Disk { &mut self.disk } else { &mut self.network }
+    }
+}
+
+impl Machine {
+    /// Whether it is compared with the others on `resource`.
+    fn is_peer(&self, resource: Resource) -> bool {
+        self.standing == Standing::Sound || self.standing == Standing::SlowDisk && resource == Resource::Network
+    }
+
+    fn gauge(&self, resource: Resource) -> &Gauge {
+        if resource == Resource::Disk { &self.disk } else { &self.network }
+    }
+
+    fn gauge_mut(&mut self, resource: Resource) -> &mut Gauge {
+        if resource == Resource::Disk { &mut self.disk } else { &mut self.network }
+    }
+}
+
+/// The value that one in `parts` of `values` lie below: with 2, the median, or the lower of the two.
+fn quantile<T: Ord + Copy>(values: impl Iterator<Item = T>, parts: usize) -> Option<T> {
+    let mut values: Vec<_> = values.collect();
+    let place = values.len().checked_sub(1)? / parts;
+    Some(*values.select_nth_unstable(place).1)
+}

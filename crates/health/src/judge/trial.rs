@@ -1,0 +1,76 @@
+//! How a suspect earns its way back.
+
+use std::time::Duration;
+
+use weir_catalog::health::{Ailment, Suspect};
+
+use super::FACTOR;
+use crate::Resource;
+use crate::timeouts::{HARMLESS_TO_PRODUCERS, TRIALS_AFTER_SILENCE, TRIALS_AFTER_SLOWNESS, slots};
+
+/// A late slot undoes this many good ones. That is stricter than a verdict is, so nobody returns just to be dropped.
+const PENALTY: u32 = 8;
+
+pub(super) struct Trial {
+    pub suspect: Suspect,
+    /// Whether nothing is known against it but that it was silent.
+    was_only_silent: bool,
+    /// How many slots it has to its credit.
+    credit: u32,
+    slot: Slot,
+    /// It is sent no trial traffic for so many more slots, since it would only fail again.
+    rest: u32,
+}
+
+#[derive(Default)]
+struct Slot {
+    has_carried: bool,
+    was_late: bool,
+}
+
+impl Trial {
+    pub fn new(suspect: Suspect) -> Trial {
+        let was_only_silent = suspect.verdict.ailment == Ailment::Silent;
+        Trial { suspect, was_only_silent, credit: 0, slot: Slot::default(), rest: 0 }
+    }
+
+    pub fn resource(&self) -> Resource {
+        if self.suspect.verdict.ailment == Ailment::Disk { Resource::Disk } else { Resource::Network }
+    }
+
+    pub fn transfer_wanted(&self) -> Option<Resource> {
+        (self.rest == 0).then(|| self.resource())
+    }
+
+    pub fn note_ping(&mut self, waited: Duration, usual: Duration) {
+        if self.resource() == Resource::Network && waited > self.suspect.verdict.harmless.max(usual * FACTOR) {
+            (self.slot.was_late, self.rest) = (true, self.rest.max(1));
+        }
+    }
+
+    pub fn note_transfer(&mut self, resource: Resource, took: Duration, usual: Duration) {
+        if resource != self.resource() {
+            return;
+        }
+        if took <= HARMLESS_TO_PRODUCERS.max(usual * FACTOR) {
+            self.slot.has_carried = true;
+        } else {
+            (self.slot.was_late, self.was_only_silent) = (true, false);
+            // With credit to lose, this may have been chance.
+            self.rest = if self.credit == 0 { PENALTY } else { 0 };
+        }
+    }
+
+    /// Ends a slot, and says whether the suspect has passed.
+    pub fn end_slot(&mut self, is_present: bool) -> bool {
+        let Slot { has_carried, was_late } = std::mem::take(&mut self.slot);
+        self.rest = self.rest.saturating_sub(1);
+        self.credit = match is_present {
+            false => 0,
+            true if was_late => self.credit.saturating_sub(PENALTY),
+            true => self.credit + u32::from(has_carried),
+        };
+        let lengths = if self.was_only_silent { TRIALS_AFTER_SILENCE } else { TRIALS_AFTER_SLOWNESS };
+        self.credit >= slots(lengths[usize::from(self.suspect.relapses).min(lengths.len() - 1)])
+    }
+}

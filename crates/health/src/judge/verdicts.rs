@@ -1,0 +1,127 @@
+//! From evidence to verdicts.
+
+use std::time::Duration;
+
+use weir_catalog::Catalog;
+use weir_catalog::health::{Ailment, Verdict};
+
+use super::trial::Trial;
+use super::{FACTOR, Judge, Standing};
+use crate::Resource;
+use crate::lateness::MachineId;
+use crate::presence::REPEAT_TICKS;
+use crate::timeouts::{HARMLESS_WAIT, PING, SILENT_MACHINE, SLOW_MACHINE, TICK, ticks};
+
+/// Each machine with its new verdict, or with none if it is cleared.
+type Verdicts = Vec<(String, Option<Verdict>)>;
+
+impl Judge {
+    /// Takes the catalog's word for how `id` stands.
+    pub(super) fn follow_verdict(&mut self, catalog: &Catalog, id: MachineId) {
+        let machine = &mut self.machines[id.0];
+        let suspect = catalog.health.suspect(&machine.name);
+        if machine.trial.as_ref().map(|trial| &trial.suspect) != suspect {
+            (machine.trial, machine.pending_until) = (suspect.cloned().map(Trial::new), 0);
+        }
+        let standing = match machine.trial.as_ref().map(Trial::resource) {
+            _ if machine.silence.is_none_or(|silence| silence >= ticks(SILENT_MACHINE)) => Standing::Absent,
+            Some(Resource::Network) => Standing::Suspect,
+            Some(Resource::Disk) => Standing::SlowDisk,
+            None => Standing::Sound,
+        };
+        if std::mem::replace(&mut machine.standing, standing) == standing {
+            return;
+        }
+        // What it made others wait is explained now, and must count against nobody.
+        self.disk.lateness.forget(id);
+        if !machine.is_peer(Resource::Network) {
+            (machine.pings, machine.broken_link) = Default::default();
+            self.network.lateness.forget(id);
+            self.machines.iter_mut().for_each(|other| _ = other.pings.remove(&id));
+        }
+    }
+
+    pub(super) fn judge_silence(&mut self, catalog: &Catalog, silent: Vec<MachineId>) -> Verdicts {
+        let mut verdicts = Verdicts::new();
+        for id in silent {
+            let machine = &self.machines[id.0];
+            if catalog.health.suspect(&machine.name).is_none_or(|it| it.verdict.ailment == Ailment::Disk) {
+                let waited = TICK * machine.silence.unwrap_or(0) as u32;
+                let verdict =
+                    Verdict { ailment: Ailment::Silent, waited, usual: Duration::ZERO, harmless: HARMLESS_WAIT };
+                verdicts.extend(self.pronounce(id, Some(verdict)));
+            }
+        }
+        verdicts
+    }
+
+    pub(super) fn judge_lateness(&mut self, resource: Resource) -> Verdicts {
+        let count =
+            |is_counted: &dyn Fn(&super::Machine) -> bool| self.machines.iter().filter(|it| is_counted(it)).count();
+        let (present, peers) = (count(&|it| it.standing != Standing::Absent), count(&|it| it.is_peer(resource)));
+        // If more than two in five are slow, that is how this cluster is.
+        let most = (present * 2 / 5).saturating_sub(present - peers);
+        let culprits = self.comparison(resource).lateness.culprits(most, self.ids.get(&self.own_machine).copied());
+        if !culprits.machines.is_empty() {
+            self.be_curious(resource);
+        }
+        let is_slow = |id: &MachineId| !self.is_busy(*id, resource, |other| !culprits.machines.contains(&other));
+        let slow = Vec::from_iter(culprits.machines.iter().copied().filter(|id| culprits.is_proven && is_slow(id)));
+        slow.into_iter().filter_map(|id| self.pronounce(id, Some(self.diagnose(id, resource, peers)))).collect()
+    }
+
+    fn diagnose(&self, id: MachineId, resource: Resource, peers: usize) -> Verdict {
+        let machine = &self.machines[id.0];
+        let waited = machine.gauge(resource).late;
+        let ailment = match resource {
+            Resource::Disk => Ailment::Disk,
+            _ if machine.stalls >= FACTOR => Ailment::Processor,
+            _ if waited >= PING / 4
+                && self.network.lateness.partners(id).len() + 1 < peers
+                && self.has_prompt_link(id) =>
+            {
+                Ailment::Cut
+            }
+            _ => Ailment::Network,
+        };
+        Verdict { ailment, waited, usual: self.comparison(resource).usual, harmless: self.harmless(resource) }
+    }
+
+    fn has_prompt_link(&self, id: MachineId) -> bool {
+        self.machines[id.0].pings.values().any(|waited| *waited <= self.late_after(Resource::Network))
+    }
+
+    pub(super) fn judge_trials(&mut self) -> Verdicts {
+        let mut verdicts = Verdicts::new();
+        for id in (0..self.machines.len()).map(MachineId) {
+            let machine = &mut self.machines[id.0];
+            let (Some(trial), is_present) = (&mut machine.trial, machine.standing != Standing::Absent) else {
+                continue;
+            };
+            let (resource, has_passed) = (trial.resource(), trial.end_slot(is_present));
+            if !is_present {
+                continue;
+            }
+            self.be_curious(resource);
+            // One sound machine has nobody to show what a transfer should take.
+            let is_beyond_compare = self.machines.iter().filter(|machine| machine.is_peer(resource)).count() < 2;
+            if has_passed || is_beyond_compare {
+                verdicts.extend(self.pronounce(id, None));
+            }
+        }
+        verdicts
+    }
+
+    fn be_curious(&mut self, resource: Resource) {
+        self.comparison_mut(resource).curious_until = self.presence.now + ticks(SLOW_MACHINE);
+    }
+
+    /// Gives nothing while an earlier verdict on `id` is on its way.
+    fn pronounce(&mut self, id: MachineId, verdict: Option<Verdict>) -> Option<(String, Option<Verdict>)> {
+        let (machine, now) = (&mut self.machines[id.0], self.presence.now);
+        (machine.pending_until <= now).then(|| {
+            machine.pending_until = now + REPEAT_TICKS;
+            (machine.name.clone(), verdict)
+        })
+    }
+}

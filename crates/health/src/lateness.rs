@@ -1,0 +1,102 @@
+//! What has been late, and the fewest machines that explain it.
+//!
+//! A late ping says nothing of which end is at fault. But a slow machine is at one end of all of them, so the machine
+//! with the most is taken out, and so on until the rest are prompt among themselves. One rule thus covers a slow link, a
+//! lossy one, a starved processor, a slow zone, and a cut between any two sets of machines.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use crate::timeouts::{MEMORY, SLOW_MACHINE, slots};
+
+/// A late slot weighs as much as this many prompt ones, so a machine that is late more rarely is never slow.
+const WEIGHT: u32 = 5;
+const SLOW: u32 = WEIGHT * slots(SLOW_MACHINE);
+
+/// A machine's number, in the judge's own list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct MachineId(pub usize);
+
+/// The two ends of a wait. For a disk they are the same.
+pub(crate) type Link = [MachineId; 2];
+
+/// The late links of each slot, oldest first.
+#[derive(Debug, Default)]
+pub(crate) struct Lateness {
+    past: VecDeque<BTreeSet<Link>>,
+    current: BTreeSet<Link>,
+}
+
+/// The machines without which all would be well.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct Culprits {
+    pub machines: BTreeSet<MachineId>,
+    /// Whether one of them has been late for long enough. The others then go with it, so that a zone costs one recovery.
+    pub is_proven: bool,
+}
+
+impl Lateness {
+    pub fn note(&mut self, [one, other]: Link) {
+        self.current.insert([one.min(other), one.max(other)]);
+    }
+
+    pub fn end_slot(&mut self) {
+        if self.past.len() == slots(MEMORY) as usize {
+            self.past.pop_front();
+        }
+        self.past.push_back(std::mem::take(&mut self.current));
+    }
+
+    pub fn forget(&mut self, machine: MachineId) {
+        for links in self.past.iter_mut().chain([&mut self.current]) {
+            links.retain(|link| !link.contains(&machine));
+        }
+    }
+
+    /// The machines with which `machine` has lately been late.
+    pub fn partners(&self, machine: MachineId) -> BTreeSet<MachineId> {
+        let links = self.past.iter().flatten().filter(|link| link.contains(&machine));
+        links.flatten().copied().filter(|end| *end != machine).collect()
+    }
+
+    /// Of two that would do equally, `spared` stays. Gives nobody if it would take more than `most`.
+    pub fn culprits(&self, most: usize, spared: Option<MachineId>) -> Culprits {
+        let mut culprits = Culprits::default();
+        loop {
+            let accounts = self.accounts(&culprits.machines).into_iter().filter(|(_, it)| it.debt >= SLOW / 2);
+            match accounts.max_by_key(|(machine, account)| (account.links, Some(*machine) != spared)) {
+                None => return culprits,
+                Some(_) if culprits.machines.len() == most => return Culprits::default(),
+                Some((machine, account)) => {
+                    culprits.machines.insert(machine);
+                    culprits.is_proven |= account.debt >= SLOW;
+                }
+            }
+        }
+    }
+
+    /// As they would be `without` some machines.
+    fn accounts(&self, without: &BTreeSet<MachineId>) -> BTreeMap<MachineId, Account> {
+        let mut accounts = BTreeMap::<_, Account>::new();
+        for links in &self.past {
+            let ends = links.iter().filter(|link| !link.iter().any(|end| without.contains(end))).flatten();
+            let mut late = BTreeSet::new();
+            for &end in ends {
+                accounts.entry(end).or_default().links += 1;
+                late.insert(end);
+            }
+            for (machine, Account { debt, .. }) in &mut accounts {
+                // The ceiling lets lateness that has ended be forgotten soon, however long it lasted.
+                *debt = if late.contains(machine) { SLOW.min(*debt + WEIGHT) } else { debt.saturating_sub(1) };
+            }
+        }
+        accounts
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Account {
+    /// Grows with each late slot, and shrinks with each prompt one.
+    debt: u32,
+    /// How many late links it was an end of, over all slots.
+    links: u32,
+}

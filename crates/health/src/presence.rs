@@ -1,0 +1,82 @@
+//! Which processes are alive.
+
+use std::collections::BTreeMap;
+
+use weir_catalog::changes::Change;
+use weir_catalog::sessions::{Session, SessionId, Sessions};
+
+use crate::timeouts::{ELECTION, MISSED_BEATS, RECONNECTING, SESSION, SILENT_MACHINE, beat, ticks};
+
+/// A change that has not reached the catalog after so many ticks is proposed again.
+pub(crate) const REPEAT_TICKS: u64 = 10;
+
+/// Names a connection to the voters' leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConnectionId(pub u64);
+
+pub(crate) struct Presence {
+    pub now: u64,
+    signs: BTreeMap<SessionId, Signs>,
+}
+
+#[derive(Default)]
+struct Signs {
+    heard_at: u64,
+    /// `None` if this leader has never heard from the session, or not since its machine fell silent.
+    connection: Option<ConnectionId>,
+    closed_at: Option<u64>,
+    no_change_before: u64,
+}
+
+impl Presence {
+    pub fn taking_over(sessions: &Sessions) -> Presence {
+        let signs = sessions.iter().map(|session| (session.id, Signs::default()));
+        Presence { now: ticks(ELECTION), signs: signs.collect() }
+    }
+
+    pub fn heard(&mut self, session: SessionId, connection: ConnectionId) {
+        let signs = self.signs.entry(session).or_default();
+        (signs.heard_at, signs.connection, signs.closed_at) = (self.now, Some(connection), None);
+    }
+
+    pub fn disconnected(&mut self, connection: ConnectionId) {
+        for signs in self.signs.values_mut().filter(|signs| signs.connection == Some(connection)) {
+            signs.closed_at = Some(self.now);
+        }
+    }
+
+    /// For how many ticks `session` has not been heard.
+    pub fn silence(&self, session: SessionId) -> u64 {
+        self.signs.get(&session).map_or(0, |signs| self.now - signs.heard_at)
+    }
+
+    /// The changes that would bring `sessions` into line with what has been heard.
+    pub fn tick(&mut self, sessions: &Sessions, is_silent: impl Fn(&str) -> bool) -> Vec<Change> {
+        self.now += 1;
+        let now = self.now;
+        self.signs.retain(|&session, _| sessions.get(session).is_some());
+        let judge = |session: &Session| {
+            let signs = self.signs.entry(session.id).or_insert(Signs { heard_at: now, ..Signs::default() });
+            let is_silent = is_silent(&session.node.machine);
+            let change = signs.change(session, now, is_silent).filter(|_| signs.no_change_before <= now)?;
+            signs.no_change_before = now + REPEAT_TICKS;
+            Some(change)
+        };
+        sessions.iter().filter_map(judge).collect()
+    }
+}
+
+impl Signs {
+    fn change(&mut self, session: &Session, now: u64, is_machine_silent: bool) -> Option<Change> {
+        self.connection.take_if(|_| is_machine_silent);
+        let silence = now - self.heard_at;
+        let allowed = ticks((beat(session.node.role) * MISSED_BEATS).max(SILENT_MACHINE * 3 / 2));
+        let has_hung_up = self.closed_at.is_some_and(|closed_at| now > closed_at + ticks(RECONNECTING));
+        match (session.is_up, is_machine_silent || has_hung_up || silence > allowed) {
+            _ if silence > ticks(SESSION) => Some(Change::End(session.id)),
+            (true, true) => Some(Change::MarkDown(session.id)),
+            (false, false) if self.connection.is_some() => Some(Change::MarkUp(session.id)),
+            _ => None,
+        }
+    }
+}

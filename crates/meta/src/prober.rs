@@ -1,0 +1,181 @@
+//! A machine's prober: it pings the other machines, carries trial traffic, and tells the judge how long that took.
+//!
+//! It has a thread and connections of its own, and nothing else to do. So its waits are its machine's, however busy
+//! any process is.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::future::ready;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use weir_catalog::health::ListProbers;
+use weir_catalog::sessions::SessionId;
+use weir_health::timeouts::{PING, ROUND, TRANSFER};
+use weir_health::{Orders, Ping, Resource, Rounds};
+use weir_runtime::rpc::{self, CallError, Client, Service};
+use weir_runtime::{Durability, Host, Moment};
+
+use crate::{Identity, Meta};
+
+const TRIAL_FILE: &str = "trial";
+static TRIAL_BYTES: [u8; Orders::TRANSFER_BYTES] = [0; Orders::TRANSFER_BYTES];
+/// Between a session that has ended and the next.
+const REJOINING_PAUSE: Duration = Duration::from_secs(1);
+
+/// Answers each request with its own payload.
+struct Echo;
+
+#[derive(Serialize, Deserialize)]
+struct Nothing;
+
+impl Service for Echo {
+    const TAG: [u8; 4] = *b"WPR1";
+    const LARGEST_MESSAGE: usize = Orders::TRANSFER_BYTES + 1024;
+    type Request = Nothing;
+    type Reply = Nothing;
+}
+
+/// Runs the prober of the machine of `identity`. Returns only if it cannot listen.
+pub async fn probe(host: &Host, identity: Identity) -> io::Error {
+    let address = identity.address.clone().expect("a prober has an address");
+    let echo = || |_, payload| ready((Nothing, vec![payload]));
+    let keep_probing = async {
+        loop {
+            let prober = Rc::new(Prober::new(host, Meta::join(host, identity.clone()).await));
+            tokio::select! {
+                biased;
+                _ = prober.meta.ended() => host.sleep(REJOINING_PAUSE).await,
+                never = prober.keep_pinging() => match never {},
+                never = prober.keep_following() => match never {},
+                never = prober.keep_transferring() => match never {},
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        error = rpc::serve::<Echo, _, _>(host, identity.cluster.realm(), &address, echo) => error,
+        never = keep_probing => never,
+    }
+}
+
+struct Prober {
+    host: Host,
+    meta: Meta,
+    rounds: RefCell<Rounds>,
+    peers: RefCell<BTreeMap<SessionId, Rc<Peer>>>,
+    is_suspect: Cell<bool>,
+}
+
+struct Peer {
+    pings: Client<Echo>,
+    /// A ping must not wait behind trial traffic.
+    transfers: Client<Echo>,
+    /// When the ping that is under way was sent.
+    pinged_at: Cell<Option<Moment>>,
+    /// Whether its last ping was answered, so that the next need not connect first.
+    is_connected: Cell<bool>,
+}
+
+impl Prober {
+    fn new(host: &Host, meta: Meta) -> Prober {
+        let (rounds, peers, is_suspect) = Default::default();
+        Prober { host: host.clone(), meta, rounds, peers, is_suspect }
+    }
+
+    /// Keeps the list of peers up to date.
+    async fn keep_following(&self) -> Infallible {
+        loop {
+            let (revision, mut probers) = self.meta.query(ListProbers).await;
+            self.is_suspect.set(probers.remove(&self.meta.session()).is_none());
+            self.rounds.borrow_mut().set_peers(probers.keys().copied().collect(), self.host.random());
+            let mut before = self.peers.take();
+            let peers = probers.into_iter().map(|(session, address)| {
+                let client = || Client::new(&self.host, self.meta.realm(), address.clone());
+                let (pinged_at, is_connected) = Default::default();
+                let new = || Rc::new(Peer { pings: client(), transfers: client(), pinged_at, is_connected });
+                (session, before.remove(&session).unwrap_or_else(new))
+            });
+            self.peers.replace(peers.collect());
+            _ = self.meta.orders().wait_for(|orders| orders.revision > revision).await;
+        }
+    }
+
+    async fn keep_pinging(self: &Rc<Self>) -> Infallible {
+        loop {
+            let chosen = self.rounds.borrow_mut().begin(self.is_suspect.get());
+            for session in chosen {
+                let peer = self.peers.borrow()[&session].clone();
+                if peer.pinged_at.get().is_none() {
+                    peer.pinged_at.set(Some(self.host.now()));
+                    self.host.spawn(self.clone().ping(session, peer)).detach();
+                }
+            }
+            let due = self.host.now() + ROUND;
+            self.host.sleep_until(due).await;
+            let (now, report) = (self.host.now(), &self.meta.vitals().report);
+            let stall = report.borrow().stall.max(now - due);
+            report.borrow_mut().stall = stall;
+            for (&session, peer) in self.peers.borrow().iter() {
+                peer.pinged_at.get().inspect(|pinged_at| self.note(session, peer, now - *pinged_at));
+            }
+            self.meta.beat_now();
+        }
+    }
+
+    async fn ping(self: Rc<Self>, session: SessionId, peer: Rc<Peer>) {
+        let outcome = peer.pings.call(&Nothing, Vec::new(), PING).await;
+        // A prober that refuses is restarting, which says nothing of its machine's speed.
+        if let (Some(pinged_at), Ok(_) | Err(CallError::TimedOut(_))) = (peer.pinged_at.take(), &outcome) {
+            self.note(session, &peer, self.host.now() - pinged_at);
+        }
+        peer.is_connected.set(outcome.is_ok());
+    }
+
+    fn note(&self, to: SessionId, peer: &Peer, waited: Duration) {
+        // Connecting takes two more round trips, or three with TLS.
+        let waited = if peer.is_connected.get() { waited } else { waited / 2 };
+        self.rounds.borrow_mut().note(to, waited > self.meta.orders().borrow().late_after);
+        let pings = &mut self.meta.vitals().report.borrow_mut().pings;
+        match pings.iter_mut().find(|ping| ping.to == to) {
+            Some(ping) => ping.waited = ping.waited.max(waited),
+            None => pings.push(Ping { to, waited }),
+        }
+    }
+
+    async fn keep_transferring(&self) -> Infallible {
+        let mut orders = self.meta.orders();
+        loop {
+            _ = orders.changed().await;
+            let Some(resource) = orders.borrow_and_update().transfer else { continue };
+            let took = match resource {
+                Resource::Network => self.send_trial().await,
+                Resource::Disk => self.write_trial().await.ok(),
+            };
+            self.meta.vitals().report.borrow_mut().transfer = took.map(|took| (resource, took));
+        }
+    }
+
+    async fn send_trial(&self) -> Option<Duration> {
+        let peer = self.peers.borrow()[&self.rounds.borrow().prompt_peer(self.host.random())?].clone();
+        peer.transfers.call(&Nothing, Vec::new(), PING).await.ok()?;
+        let began = self.host.now();
+        match peer.transfers.call(&Nothing, vec![Bytes::from_static(&TRIAL_BYTES)], TRANSFER).await {
+            Ok(_) | Err(CallError::TimedOut(_)) => Some(self.host.now() - began),
+            Err(CallError::Disconnected(_)) => None,
+        }
+    }
+
+    async fn write_trial(&self) -> io::Result<Duration> {
+        let (disk, began) = (self.host.disk(), self.host.now());
+        let write = async {
+            disk.create(TRIAL_FILE).await?.append(vec![Bytes::from_static(&TRIAL_BYTES)], Durability::Synced).await
+        };
+        let outcome = write.await.map(|()| self.host.now() - began);
+        disk.remove(TRIAL_FILE).await.and(outcome)
+    }
+}

@@ -1,0 +1,71 @@
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_health::Report;
+use weir_runtime::{Host, Moment};
+
+/// What a process has waited for and carried. It goes to the judge of health with the session's next beat.
+pub struct Vitals {
+    host: Host,
+    pub(crate) report: RefCell<Report>,
+    reported_at: Cell<Moment>,
+    /// When each wait for the disk that is under way began, oldest first.
+    disk_waits: RefCell<BTreeMap<u64, Moment>>,
+    next_wait: Cell<u64>,
+}
+
+impl Vitals {
+    pub(crate) fn new(host: &Host) -> Vitals {
+        let (report, disk_waits, next_wait) = Default::default();
+        Vitals { host: host.clone(), report, reported_at: Cell::new(host.now()), disk_waits, next_wait }
+    }
+
+    /// Counts bytes that were sent or received. A machine that carries more than the others may be slower to answer.
+    pub fn carry(&self, bytes: usize) {
+        self.report.borrow_mut().network_bytes += bytes as u64;
+    }
+
+    /// Times `work`, in which the disk writes or reads `bytes`.
+    pub async fn on_disk<T>(&self, bytes: usize, work: impl Future<Output = T>) -> T {
+        let wait = DiskWait(self, self.next_wait.replace(self.next_wait.get() + 1));
+        self.disk_waits.borrow_mut().insert(wait.1, self.host.now());
+        let outcome = work.await;
+        self.report.borrow_mut().disk_bytes += bytes as u64;
+        outcome
+    }
+
+    /// Notes that the time of a small write has held up a producer, so that even a short delay does harm.
+    pub fn note_hurry(&self) {
+        self.report.borrow_mut().is_hurried = true;
+    }
+
+    /// Notes that real traffic between two machines keeps failing. The judge leaves one of them out.
+    pub fn note_broken_link(&self, machines: [String; 2]) {
+        self.report.borrow_mut().broken_link = Some(machines);
+    }
+
+    /// When the last report was made, if there is anything for the next.
+    pub(crate) fn news_since(&self) -> Option<Moment> {
+        let has_news = *self.report.borrow() != Report::default() || !self.disk_waits.borrow().is_empty();
+        has_news.then(|| self.reported_at.get())
+    }
+
+    pub(crate) fn take(&self) -> Report {
+        let (now, report) = (self.host.now(), self.report.take());
+        let going_on = self.disk_waits.borrow().values().next().map(|began| now - *began);
+        Report { period: now - self.reported_at.replace(now), disk_wait: report.disk_wait.max(going_on), ..report }
+    }
+}
+
+/// Ends when it is dropped.
+struct DiskWait<'a>(&'a Vitals, u64);
+
+impl Drop for DiskWait<'_> {
+    fn drop(&mut self) {
+        let DiskWait(vitals, number) = self;
+        let waited: Option<Duration> = vitals.disk_waits.borrow_mut().remove(number).map(|it| vitals.host.now() - it);
+        let longest = &mut vitals.report.borrow_mut().disk_wait;
+        *longest = waited.max(*longest);
+    }
+}
