@@ -28,6 +28,7 @@ pub struct Input {
     pub(crate) meters: Vec<i64>,
     is_sending: Rc<Cell<bool>>,
     quickening: Rc<Notify>,
+    steady: Rc<Steady>,
     _tasks: Task,
 }
 
@@ -49,7 +50,20 @@ pub(crate) struct History {
 /// The number of the producer that [`Input::quicken`] adds. At most three are drawn.
 const BRISK_PRODUCER: usize = 3;
 
+/// The number of the producer that [`Input::send_steadily`] adds.
+const STEADY_PRODUCER: usize = 4;
+const STEADY_PERIOD: Duration = Duration::from_millis(50);
+const STEADY_RECORDS_A_PERIOD: usize = 20;
+
+/// The orders for the steady producer.
+#[derive(Default)]
+struct Steady {
+    is_on: Cell<bool>,
+    backlog: Cell<Duration>,
+}
+
 struct Sent {
+    at: Duration,
     message: Message,
     producer: usize,
     position: Option<Position>,
@@ -70,15 +84,30 @@ impl Input {
             output: output.clone(),
             is_sending: is_sending.clone(),
             quickening: Rc::default(),
+            steady: Rc::default(),
         };
         let (meters, quickening) = (clients.workload.borrow().meters(), clients.quickening.clone());
+        let steady = clients.steady.clone();
         let tasks = simulation.host().spawn(async move { clients.run().await });
-        Input { history, meters, is_sending, quickening, _tasks: tasks }
+        Input { history, meters, is_sending, quickening, steady, _tasks: tasks }
     }
 
     /// Adds a producer whose records close intervals on every worker each second, however little the drawn ones do.
     pub fn quicken(&self) {
         self.quickening.notify_one();
+    }
+
+    /// Replaces the drawn producers by one that sends 400 readings a second, evenly, and without compressing them.
+    ///
+    /// It must be called before the topics exist.
+    pub(crate) fn send_steadily(&self) {
+        self.history.borrow_mut().is_resting = true;
+        self.steady.is_on.set(true);
+    }
+
+    /// Has the steady producer send at once as much as it usually does in `time`.
+    pub(crate) fn add_backlog(&self, time: Duration) {
+        self.steady.backlog.set(time);
     }
 
     /// Has the producers send nothing until they are [woken](Input::wake), and waits until all that they have sent is answered.
@@ -133,6 +162,12 @@ impl History {
     /// The record at `position`, if anybody has seen it there.
     pub(crate) fn at(&self, position: Position) -> Option<&Message> {
         Some(&self.sent[*self.log.get(&position)?].message)
+    }
+
+    /// When the record `number` was sent, and where it lies.
+    pub(crate) fn journey(&self, number: usize) -> (Duration, Position) {
+        let sent = &self.sent[number];
+        (sent.at, sent.position.unwrap_or_else(|| panic!("record {number} never got into the log")))
     }
 
     /// Panics if a record is not where it was acknowledged.
@@ -221,6 +256,7 @@ struct Clients {
     history: Rc<RefCell<History>>,
     is_sending: Rc<Cell<bool>>,
     quickening: Rc<Notify>,
+    steady: Rc<Steady>,
 }
 
 impl Clients {
@@ -232,7 +268,7 @@ impl Clients {
         self.hold(&self.all_partitions()).await;
         let count = self.simulation.pick(&[1, 1, 2, 3]);
         let producers = futures::future::join_all((0..count).map(|number| self.produce(number)));
-        futures::join!(producers, self.consume(), self.keep_holding(), self.produce_briskly());
+        futures::join!(producers, self.consume(), self.keep_holding(), self.produce_briskly(), self.produce_steadily());
     }
 
     fn all_partitions(&self) -> Vec<(TopicPartition, i64)> {
@@ -280,6 +316,23 @@ impl Clients {
         let _ = producer.flush().await;
     }
 
+    async fn produce_steadily(&self) {
+        if !self.steady.is_on.get() {
+            return;
+        }
+        let producer = self.producer(ProducerSettings { compression: Compression::None, ..Default::default() }).await;
+        let mut numbers = 0..;
+        while self.is_sending.get() {
+            let periods = 1 + self.steady.backlog.take().div_duration_f64(STEADY_PERIOD) as usize;
+            for number in numbers.by_ref().take(periods * STEADY_RECORDS_A_PERIOD) {
+                let message = self.workload.borrow().steady(number);
+                self.send(&producer, STEADY_PRODUCER, message).await;
+            }
+            self.simulation.sleep(STEADY_PERIOD).await;
+        }
+        let _ = producer.flush().await;
+    }
+
     async fn producer(&self, settings: ProducerSettings) -> Producer {
         let (history, topics) = (self.history.clone(), Topic::ALL.map(Topic::name));
         let on_receipt = move |receipt: Receipt<'_>| history.borrow_mut().note_receipt(receipt);
@@ -288,7 +341,13 @@ impl Clients {
 
     async fn send(&self, producer: &Producer, producer_number: usize, message: Message) {
         let number = self.history.borrow().sent.len();
-        let sent = Sent { message: message.clone(), producer: producer_number, position: None, is_refused: false };
+        let sent = Sent {
+            at: self.simulation.elapsed(),
+            message: message.clone(),
+            producer: producer_number,
+            position: None,
+            is_refused: false,
+        };
         self.history.borrow_mut().sent.push(sent);
         self.history.borrow_mut().unanswered += 1;
         let topic = producer.topic(message.topic.name()).expect("the producer has all topics");
@@ -300,6 +359,8 @@ impl Clients {
     async fn consume(&self) {
         let simulation = &self.simulation;
         let bytes = simulation.pick(&[1, 1000, 1 << 20]);
+        // In small steps it would never keep up with a steady load.
+        let bytes = if self.steady.is_on.get() { 1 << 20 } else { bytes };
         let settings = ConsumerSettings {
             max_wait: Duration::from_secs(4),
             max_bytes: bytes * 4,

@@ -9,13 +9,16 @@
 //! cargo run --release -p weir-simulation -- run --seeds 100000    # a campaign
 //! WEIR_LOG=info cargo run --release -p weir-simulation -- replay 17
 //! cargo run --release -p weir-simulation -- planted               # each planted bug is caught
+//! cargo run --release -p weir-simulation -- sweep                 # what slow machines cost
 //! ```
 
+mod ailment;
 mod bucket;
 mod cluster;
 mod copies;
 mod import;
 mod input;
+mod limping;
 mod mangle;
 mod operator;
 mod output;
@@ -29,9 +32,11 @@ mod trial;
 mod upgrades;
 mod workload;
 
+pub use ailment::{Ailment, Symptom};
 pub use bucket::SimulatedBucket;
 pub use cluster::Cluster;
 pub use input::Input;
+pub use limping::{Case, Cost, Victim};
 pub use mangle::mangle;
 pub use operator::Operator;
 pub use output::Output;

@@ -1,5 +1,7 @@
 //! Long campaigns of the whole-system simulation, and replays of single seeds.
 
+mod sweep;
+
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -55,6 +57,8 @@ enum Command {
         #[arg(long, default_value_t = 1)]
         catches: usize,
     },
+    /// Slows one machine in many ways under a steady load, and prints a table of the lag and the recoveries.
+    Sweep(sweep::Sweep),
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -90,6 +94,7 @@ fn main() -> ExitCode {
         }
         Command::Replay { seed, plant, story } => replay(seed, plant, story),
         Command::Planted { bugs, seeds, catches } => show_planted(&bugs, seeds, catches),
+        Command::Sweep(sweep) => sweep.run(),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -43,6 +43,12 @@ impl Output {
         next > Some(position.offset)
     }
 
+    /// The first epoch that covers `position`, of those that readers have seen.
+    pub(crate) fn first_to_cover(&self, position: Position) -> Option<u64> {
+        let covers = |entry: &EpochEntry| entry.offsets[&(position.topic, position.partition)] > position.offset;
+        self.epochs.borrow().iter().find(|(_, entry)| entry.as_ref().is_some_and(covers)).map(|(epoch, _)| *epoch)
+    }
+
     /// Plays the clients of one ledger node, for as long as it lives.
     pub(crate) async fn keep_reading(&self, simulation: &Simulation, meta: &Meta, reader: Reader, curiosity: f64) {
         let host = simulation.host();

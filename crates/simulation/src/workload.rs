@@ -13,6 +13,11 @@ pub(crate) const START: i64 = 1_801_440_000 - 2 * INTERVAL;
 /// Enough to give every worker some. No drawn id is likely to be among them, and it does no harm if one is.
 const BRISK_METERS: Range<i64> = 2000..2040;
 
+/// The meters of a steady load. Each has an account of its own.
+const STEADY_METERS: Range<i64> = 10_000..11_000;
+/// A steady load has far fewer readings than a real one. Their size keeps data well above the protocols' own traffic.
+const STEADY_READING_BYTES: usize = 600;
+
 /// One record that a producer sends.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Message {
@@ -93,6 +98,22 @@ impl Workload {
         let reading =
             |meter| self.message(Topic::Readings, meter, at, format!(r#"{{"meter":{meter},"at":{at},"milli_wh":1}}"#));
         BRISK_METERS.map(reading).collect()
+    }
+
+    /// The record `number` of a steady load: a price, then a contract for each meter, and then their readings in turn.
+    pub(crate) fn steady(&self, number: i64) -> Message {
+        let (meters, period) = (STEADY_METERS.end - STEADY_METERS.start, format!(r#""from":0,"until":{}"#, 2 * START));
+        let meter = STEADY_METERS.start + number % meters;
+        let at = START + number / meters * 10;
+        if number == 0 {
+            return self.message(Topic::Prices, 0, at, format!(r#"{{"tariff":0,{period},"price":9000}}"#));
+        }
+        if number <= meters {
+            let contract = format!(r#"{{"meter":{meter},{period},"account":{meter},"tariff":0}}"#);
+            return self.message(Topic::Contracts, meter, at, contract);
+        }
+        let reading = format!(r#"{{"meter":{meter},"at":{at},"milli_wh":{}}}"#, number % 9973);
+        self.message(Topic::Readings, meter, at, format!("{reading:STEADY_READING_BYTES$}"))
     }
 
     fn reading(&mut self) -> Message {

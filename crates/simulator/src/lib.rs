@@ -48,5 +48,5 @@ pub use network::{NetworkFaults, Traffic};
 pub use planted::PlantedBug;
 pub use probes::Counts;
 pub use process::Process;
-pub use runner::{Campaign, Failure, Report, Summary, check_seeds, simulate, try_simulate};
+pub use runner::{Campaign, Failure, Report, Summary, check_seeds, on_threads, simulate, try_simulate};
 pub use simulation::Simulation;

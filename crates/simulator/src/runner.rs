@@ -196,15 +196,20 @@ impl Campaign {
                 watch(&summary);
             }
         };
-        std::thread::scope(|scope| {
-            for _ in 0..self.threads {
-                std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work).expect("no more threads");
-            }
-        });
+        on_threads(self.threads, work);
         let mut summary = summary.into_inner().unwrap();
         summary.failures.sort_by_key(|failure| failure.seed);
         summary
     }
+}
+
+/// Runs `work` on each of `count` threads whose stacks are fit for simulations, and waits for them all.
+pub fn on_threads(count: usize, work: impl Fn() + Sync) {
+    std::thread::scope(|scope| {
+        for _ in 0..count {
+            std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, &work).expect("no more threads");
+        }
+    });
 }
 
 impl Summary {
