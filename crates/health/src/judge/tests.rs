@@ -1,1 +1,191 @@
+//! The judge and a real catalog, with probers that are only a function from a link to its delay.
 
+use weir_catalog::changes::{Outcome, Registration};
+use weir_catalog::health::{Ailment, ListSuspects};
+use weir_catalog::sessions::NodeId;
+use weir_catalog::Query;
+
+use super::*;
+use crate::Ping;
+use crate::timeouts::TICK;
+
+const QUICK: Duration = Duration::from_millis(1);
+const SLOW: Duration = Duration::from_millis(400);
+const TRANSFER: Duration = Duration::from_millis(10);
+
+struct Cluster {
+    catalog: Catalog,
+    judge: Judge,
+    probers: Vec<SessionId>,
+    orders: Vec<Orders>,
+    ticks: u64,
+    changes: u64,
+}
+
+/// What each machine's prober finds, given its number.
+#[derive(Clone, Copy)]
+struct World<'a> {
+    ping: &'a dyn Fn(usize, usize) -> Duration,
+    transfer: &'a dyn Fn(usize) -> Duration,
+    disk: &'a dyn Fn(usize) -> Duration,
+    bytes_per_second: &'a dyn Fn(usize) -> u64,
+    is_heard: &'a dyn Fn(usize) -> bool,
+}
+
+const SOUND: World = World {
+    ping: &|_, _| QUICK,
+    transfer: &|_| TRANSFER,
+    disk: &|_| QUICK,
+    bytes_per_second: &|_| 1 << 20,
+    is_heard: &|_| true,
+};
+
+fn slow_if(is_slow: bool) -> Duration {
+    if is_slow { SLOW } else { QUICK }
+}
+
+impl Cluster {
+    fn new(machines: usize) -> Cluster {
+        let catalog = Catalog::default();
+        let (judge, orders) = (Judge::new(&catalog, "0"), vec![Orders::default(); machines]);
+        let mut cluster = Cluster { catalog, judge, probers: Vec::new(), orders, ticks: 0, changes: 0 };
+        for machine in 0..machines {
+            let node = NodeId { machine: machine.to_string(), role: Role::Prober, index: 0 };
+            let registration = Registration { node, zone: String::new(), address: None, nonce: 0, replaces: None };
+            let Outcome::Registered(session) = cluster.apply(Change::Register(registration)) else { unreachable!() };
+            cluster.probers.push(session);
+        }
+        assert_eq!(cluster.run(3.0, SOUND), []);
+        cluster
+    }
+
+    fn apply(&mut self, change: Change) -> Outcome {
+        self.changes += 1;
+        self.catalog.apply(self.changes, (TICK * self.ticks as u32).as_millis() as i64, change)
+    }
+
+    /// Gives the suspects at the end.
+    fn run(&mut self, seconds: f64, world: World) -> Vec<(usize, Ailment)> {
+        for _ in 0..ticks(Duration::from_secs_f64(seconds)) {
+            self.ticks += 1;
+            if self.ticks.is_multiple_of(2) {
+                (0..self.probers.len()).filter(|&it| (world.is_heard)(it)).for_each(|it| self.report(it, world));
+            }
+            self.judge.tick(&self.catalog).into_iter().for_each(|change| _ = self.apply(change));
+        }
+        let suspects = ListSuspects.answer(&self.catalog).into_iter();
+        let mut suspects = Vec::from_iter(suspects.map(|(name, it)| (name.parse().unwrap(), it.verdict.ailment)));
+        suspects.sort_by_key(|(machine, _)| *machine);
+        suspects
+    }
+
+    fn report(&mut self, machine: usize, world: World) {
+        let ping = |(peer, &to): (usize, &SessionId)| Ping { to, waited: (world.ping)(machine, peer) };
+        let report = Report {
+            period: 2 * TICK,
+            network_bytes: (world.bytes_per_second)(machine) / 5,
+            disk_wait: Some((world.disk)(machine)),
+            pings: self.probers.iter().enumerate().filter(|(peer, _)| *peer != machine).map(ping).collect(),
+            transfer: self.orders[machine].transfer.map(|resource| (resource, (world.transfer)(machine))),
+            ..Report::default()
+        };
+        self.judge.heard(self.probers[machine], ConnectionId(machine as u64));
+        self.orders[machine] = self.judge.take_report(&self.catalog, self.probers[machine], &report);
+    }
+}
+
+const SECOND_IS_SLOW: World = World { ping: &|from, to| slow_if(from == 2 || to == 2), ..SOUND };
+
+#[test]
+fn one_slow_machine_is_found_among_any_number_but_two() {
+    for machines in [3, 5, 45] {
+        let mut cluster = Cluster::new(machines);
+        assert_eq!(cluster.run(1.2, SECOND_IS_SLOW), []);
+        assert_eq!(cluster.run(1.0, SECOND_IS_SLOW), [(2, Ailment::Network)]);
+        assert_eq!(cluster.run(60.0, SECOND_IS_SLOW), [(2, Ailment::Network)]);
+    }
+    assert_eq!(Cluster::new(2).run(60.0, World { ping: &|_, _| SLOW, ..SOUND }), []);
+}
+
+#[test]
+fn nobody_is_slow_if_all_or_most_are() {
+    assert_eq!(Cluster::new(5).run(60.0, World { ping: &|_, _| SLOW, disk: &|_| SLOW, ..SOUND }), []);
+    assert_eq!(Cluster::new(5).run(60.0, World { ping: &|from, to| slow_if(from.max(to) >= 2), ..SOUND }), []);
+}
+
+#[test]
+fn among_slow_machines_one_can_still_be_far_slower() {
+    let mut cluster = Cluster::new(5);
+    cluster.run(10.0, World { ping: &|_, _| SLOW / 2, ..SOUND });
+    let ping = |from, to| if from == 2 || to == 2 { SLOW * 5 } else { SLOW / 2 };
+    assert_eq!(cluster.run(10.0, World { ping: &ping, ..SOUND }), [(2, Ailment::Network)]);
+}
+
+#[test]
+fn a_slow_zone_goes_at_once_and_a_cut_costs_the_fewest_machines() {
+    let zone = World { ping: &|from, to| slow_if((from % 5 == 1) != (to % 5 == 1)), ..SOUND };
+    assert_eq!(Vec::from_iter(Cluster::new(15).run(2.2, zone).iter().map(|it| it.0)), [1, 6, 11]);
+    let from_two = World { ping: &|from, to| slow_if(from.min(to) == 1 && from.max(to) >= 3), ..SOUND };
+    assert_eq!(Cluster::new(5).run(30.0, from_two), [(1, Ailment::Cut)]);
+    let from_leader = World { ping: &|from, to| slow_if(from + to == 1), ..SOUND };
+    assert_eq!(Cluster::new(5).run(30.0, from_leader), [(1, Ailment::Cut)]);
+}
+
+#[test]
+fn hiccups_are_forgiven_and_frequent_ones_are_not() {
+    let after_hiccups = |apart| {
+        let mut cluster = Cluster::new(5);
+        (0..20).any(|_| !cluster.run(0.2, SECOND_IS_SLOW).is_empty() || !cluster.run(apart, SOUND).is_empty())
+    };
+    assert_eq!([4.0, 0.6].map(after_hiccups), [false, true]);
+}
+
+#[test]
+fn a_machine_that_carries_all_that_any_could_is_busy_and_not_slow() {
+    let carrying = |megabytes: u64| {
+        let bytes_per_second = |machine| if machine == 2 { megabytes << 20 } else { 1 << 20 };
+        Cluster::new(5).run(30.0, World { bytes_per_second: &bytes_per_second, ..SECOND_IS_SLOW })
+    };
+    assert_eq!(carrying(150), []);
+    assert_eq!(carrying(20), [(2, Ailment::Network)]);
+    // Another carries as much, and is prompt.
+    let alike = World { bytes_per_second: &|machine| if machine <= 2 { 150 << 20 } else { 0 }, ..SECOND_IS_SLOW };
+    assert_eq!(Cluster::new(5).run(3.0, alike), [(2, Ailment::Network)]);
+}
+
+#[test]
+fn a_suspect_returns_only_by_carrying_traffic_and_later_after_each_relapse() {
+    let mut cluster = Cluster::new(5);
+    let capped = World { transfer: &|machine| if machine == 2 { SLOW } else { TRANSFER }, ..SOUND };
+    for trial in [10.0, 64.0, 256.0] {
+        assert_eq!(cluster.run(3.0, SECOND_IS_SLOW).len(), 1);
+        assert_eq!(cluster.run(300.0, capped).len(), 1, "with nothing to carry, its pings are prompt");
+        assert_eq!(cluster.run(trial - 0.5, SOUND).len(), 1);
+        assert_eq!(cluster.run(5.0, SOUND), []);
+    }
+}
+
+#[test]
+fn a_slow_disk_concerns_only_the_store() {
+    let mut cluster = Cluster::new(5);
+    assert_eq!(cluster.run(3.0, World { disk: &|machine| slow_if(machine == 3), ..SOUND }), [(3, Ailment::Disk)]);
+    assert!(cluster.catalog.sessions.iter().all(|prober| prober.is_fit()));
+    assert_eq!(cluster.run(15.0, SOUND), []);
+}
+
+#[test]
+fn a_silent_machine_goes_within_a_second_and_soon_returns() {
+    let mut cluster = Cluster::new(5);
+    let silent = World { is_heard: &|machine| machine != 2, ..SECOND_IS_SLOW };
+    assert_eq!(cluster.run(0.7, silent), []);
+    assert_eq!(cluster.run(0.4, silent), [(2, Ailment::Silent)]);
+    assert!(!cluster.catalog.sessions.is_up(cluster.probers[2]));
+    assert_eq!(cluster.run(30.0, silent).len(), 1);
+    assert_eq!(cluster.run(3.0, SOUND), []);
+    assert!(cluster.catalog.sessions.is_fit(cluster.probers[2]));
+}
+
+#[test]
+fn a_leader_that_hears_nobody_blames_nobody() {
+    assert_eq!(Cluster::new(5).run(30.0, World { is_heard: &|machine| machine == 0, ..SOUND }), []);
+}
