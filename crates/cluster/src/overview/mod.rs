@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::Serialize;
+use weir_catalog::health::Verdict;
 use weir_engine::report::{JobReport, RecoveryReport};
 
 pub use self::diagnosis::{Diagnosis, Level};
@@ -70,8 +71,10 @@ pub struct MachineOverview {
     pub leads: Vec<Role>,
     /// Whether its own process answers.
     pub is_up: bool,
-    /// What is amiss with its processes.
+    /// What is amiss with it or its processes.
     pub problems: Vec<String>,
+    /// What it was found to be, if it is a suspect.
+    pub verdict: Option<Verdict>,
     /// Unknown if it does not answer.
     pub disk: Option<DiskReading>,
 }
@@ -118,7 +121,8 @@ impl MachineOverview {
             workers: machine.workers,
             leads: own().filter(|process| process.leader).map(|process| process.role).collect(),
             is_up: own().next().is_some_and(|process| !process.paused),
-            problems: status.ailments.get(&machine.name).cloned().unwrap_or_default(),
+            problems: status.problems_of(&machine.name),
+            verdict: status.suspects.get(&machine.name).copied(),
             disk: status.disks.get(&machine.name).copied(),
         }
     }

@@ -1,7 +1,10 @@
 //! The part of a report that needs a quorum.
 
+use std::collections::BTreeMap;
+
 use weir_catalog::changes::Rewound;
 use weir_catalog::extents::{Census, Health};
+use weir_catalog::health::{ListSuspects, Suspect};
 use weir_catalog::job::{Diary, ImportProgress, ImportState, JobRelease, ReadDiary, Release};
 use weir_catalog::ledger::Head;
 use weir_catalog::log::{Layout, Survey};
@@ -22,6 +25,7 @@ pub(super) struct Catalog {
     pub(super) diary: Diary,
     pub(super) plan: Plan,
     pub(super) release: Release,
+    pub(super) suspects: BTreeMap<String, Suspect>,
 }
 
 impl Catalog {
@@ -41,7 +45,7 @@ impl Catalog {
 }
 
 pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
-    let (sessions, stores, log, epoch, import, diary, plan, release) = tokio::join!(
+    let (sessions, stores, log, epoch, import, diary, plan, release, suspects) = tokio::join!(
         voters.query(ListSessions::default()),
         voters.query(Census),
         voters.query(Survey),
@@ -49,7 +53,8 @@ pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
         voters.query(ImportState),
         voters.query(ReadDiary),
         voters.query(ReadPlan),
-        voters.query(JobRelease)
+        voters.query(JobRelease),
+        voters.query(ListSuspects)
     );
     Ok(Catalog {
         sessions: sessions?,
@@ -60,5 +65,6 @@ pub(super) async fn read_catalog(voters: &Voters) -> Result<Catalog, Rewound> {
         diary: diary?,
         plan: plan?,
         release: release?,
+        suspects: suspects?,
     })
 }

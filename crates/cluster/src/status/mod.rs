@@ -13,6 +13,7 @@ use futures::future::join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::extents::Health;
+use weir_catalog::health::Verdict;
 use weir_catalog::job::{Diary, ImportProgress, Program};
 use weir_catalog::plan::ReadPlan;
 use weir_engine::report::{JobReport, inspect};
@@ -59,6 +60,8 @@ pub struct Status {
     pub awaits_import: bool,
     /// The job's program, unless it is the built-in one. Unknown without a quorum.
     pub program: Option<Program>,
+    /// The machines that were found silent or slow, and have not yet passed their trials.
+    pub suspects: BTreeMap<String, Verdict>,
     /// All that is amiss, in words.
     pub problems: Vec<String>,
     /// The processes that exist.

@@ -1,6 +1,7 @@
 //! What is amiss, in words.
 
 use weir_catalog::extents::Health;
+use weir_catalog::health::{Ailment, Verdict};
 use weir_catalog::job::ImportProgress;
 use weir_engine::report::JobReport;
 use weir_meta::VoterStatus;
@@ -36,8 +37,18 @@ impl Status {
                 machine.nodes().filter_map(describe).collect()
             }
         };
-        self.ailments.extend((!problems.is_empty()).then(|| (name.clone(), problems.clone())));
-        self.problems.extend(problems);
+        self.ailments.extend((!problems.is_empty()).then(|| (name.clone(), problems)));
+        self.suspects.extend(catalog.and_then(|catalog| Some((name.clone(), catalog.suspects.get(name)?.verdict))));
+        self.problems.extend(self.problems_of(name));
+    }
+
+    /// What is amiss with the processes of `machine`, and what it was found to be.
+    pub(crate) fn problems_of(&self, machine: &str) -> Vec<String> {
+        let ailments = self.ailments.get(machine).cloned().unwrap_or_default();
+        // An ailment says why it is silent.
+        let verdict = self.suspects.get(machine).filter(|it| it.ailment != Ailment::Silent || ailments.is_empty());
+        let verdict = verdict.map(|verdict| format!("Machine {machine} {verdict}. {}", consequence(*verdict)));
+        verdict.into_iter().chain(ailments).collect()
     }
 
     pub(super) fn examine_stores(&mut self, health: &Health) {
@@ -52,6 +63,13 @@ impl Status {
         ];
         self.problems
             .extend(counts.iter().filter(|(count, _)| *count > 0).map(|(count, text)| format!("{count} {text}")));
+    }
+}
+
+fn consequence(verdict: Verdict) -> &'static str {
+    match verdict.ailment {
+        Ailment::Disk => "It gets no new copies until it has kept up with trial writes.",
+        _ => "Others do its work until it has kept up with trial traffic.",
     }
 }
 

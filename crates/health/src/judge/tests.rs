@@ -1,9 +1,9 @@
 //! The judge and a real catalog, with probers that are only a function from a link to its delay.
 
+use weir_catalog::Query;
 use weir_catalog::changes::{Outcome, Registration};
 use weir_catalog::health::{Ailment, ListSuspects};
 use weir_catalog::sessions::NodeId;
-use weir_catalog::Query;
 
 use super::*;
 use crate::Ping;

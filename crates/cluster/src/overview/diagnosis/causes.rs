@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
+use weir_catalog::health::Ailment;
 use weir_engine::report::RecoveryReport;
 
-use super::{Finding, Overview, list, outlier, show, show_seconds};
+use super::{Finding, Overview, list, show};
 use crate::{MachineOverview, Role};
 
 /// For this long, a restart may be why the job is behind.
 const RECENTLY_MS: i64 = 60_000;
 /// Restarts this close together have one cause, which the one that was a failure names best.
 pub(super) const INCIDENT_MS: i64 = 15_000;
-const SLOW_SYNC_SECONDS: f64 = 0.2;
 const LEAST_FREE_SHARE: f64 = 0.02;
 
 const START_MACHINES: &str = "Start the machines that are down. No committed data is lost while they keep their disks.";
@@ -82,13 +82,21 @@ pub(super) fn filling_disk(overview: &Overview) -> Option<Finding> {
     Finding::blaming(filling.first()?, format!("the disk is nearly full on {}", list(&filling)), FREE_SPACE)
 }
 
-pub(super) fn slow_disk(overview: &Overview) -> Option<Finding> {
-    let timed = overview.machines.iter().filter_map(|machine| Some((&machine.name, machine.disk?.sync_time?)));
-    let ((name, _), its, usual) = outlier(timed, |(_, took)| took.as_secs_f64())?;
-    (its >= SLOW_SYNC_SECONDS && its >= 5.0 * usual).then_some(())?;
-    let (its, usual) = (show_seconds(its), show_seconds(usual));
-    let clause = format!("the disk of {name} is slow: a write takes {its} there, and {usual} elsewhere");
-    Finding::blaming(name, clause, "Look at that disk, and at what else uses it. If it is failing, drain the machine.")
+pub(super) fn slow_machine(overview: &Overview) -> Option<Finding> {
+    overview.machines.iter().find_map(|machine| {
+        let verdict = machine.verdict?;
+        let advice = match verdict.ailment {
+            Ailment::Silent => return None,
+            Ailment::Disk => "Look at that disk, and at what else uses it. If it is failing, drain the machine.",
+            Ailment::Processor => {
+                "Look at what else runs there, and at its limits. It returns by itself once it keeps up."
+            }
+            Ailment::Network | Ailment::Cut => {
+                "Look at its links, and at what else uses them. It returns by itself once it keeps up."
+            }
+        };
+        Finding::blaming(&machine.name, format!("{} {verdict}", machine.name), advice)
+    })
 }
 
 pub(super) fn no_coordinator(overview: &Overview) -> Option<Finding> {

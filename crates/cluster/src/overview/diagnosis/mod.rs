@@ -57,7 +57,7 @@ const HINDRANCES: &[Check] = &[
     causes::failing_job,
     causes::repeated_failures,
     workers::stalling,
-    causes::slow_disk,
+    causes::slow_machine,
     workers::slow_to_upload,
     workers::slow_at_work,
 ];

@@ -1,3 +1,4 @@
+use weir_catalog::health::{Ailment, Verdict};
 use weir_catalog::job::{Epoch, ReleaseId};
 use weir_engine::report::{BusyWorker, CheckpointReport, HotKey, JobReport, Load, RecoveryReport, WorkerReport};
 
@@ -155,9 +156,10 @@ fn output_stays_late_between_two_late_commits() {
 fn a_disk_is_blamed_before_the_worker_that_waits_for_it() {
     let slow = |overview: &mut Overview| {
         third(overview).upload = milliseconds(8000);
-        overview.machines[1].disk.as_mut().unwrap().sync_time = Some(milliseconds(900));
+        let (waited, usual, harmless) = (milliseconds(900), milliseconds(4), milliseconds(100));
+        overview.machines[1].verdict = Some(Verdict { ailment: Ailment::Disk, waited, usual, harmless });
     };
-    let sentence = "Output is on time, but the disk of m2 is slow: a write takes 900 ms there, and 4 ms elsewhere.";
+    let sentence = "Output is on time, but m2 has a slow disk: a write took 900 ms, where 4 ms is usual.";
     check(slow, Level::Warning, Some("m2"), sentence);
     let sentence = "Output is late (45 s, promised 20 s) because the disk is full on m4.";
     check(|it| late(it).machines[3].disk.as_mut().unwrap().free_bytes = 0, Level::Critical, Some("m4"), sentence);
