@@ -30,9 +30,9 @@ pub enum Victim {
     Plain,
     /// The machine whose broker leads the most partitions.
     Broker,
-    /// The machine of the voters' leader.
+    /// The machine of the voters' leader, which usually has the coordinator too.
     Voter,
-    /// The machine of the job's coordinator.
+    /// The machine of the job's coordinator, which is first moved away from the voters' leader.
     Coordinator,
     /// The whole zone of the voters' leader.
     Zone,
@@ -78,6 +78,9 @@ impl Case {
         trial.input.send_steadily();
         let watch = Watch::start(&simulation, &cluster);
         simulation.until(SECOND * 60, "the first epoch", || watch.has_seen_an_epoch()).await;
+        if self.victim == Victim::Coordinator {
+            part_the_leaders(&simulation, &cluster).await;
+        }
         simulation.sleep(SETTLING).await;
 
         let before: Vec<_> = cluster.machines.iter().map(Machine::usage).collect();
@@ -165,6 +168,17 @@ impl Victim {
             Victim::All => all.collect(),
         }
     }
+}
+
+/// In a new cluster one machine tends to lead both the voters and the job. If so, this makes another take the job over.
+async fn part_the_leaders(simulation: &Simulation, cluster: &Cluster) {
+    let voter = cluster.leading_voter().await.expect("the voters have a leader").machine();
+    let is_apart = async || cluster.query(CurrentCoordinator).await.is_some_and(|it| it.node.machine != voter.name());
+    voter.process("coordinator").stop();
+    while !is_apart().await {
+        simulation.sleep(SECOND).await;
+    }
+    voter.start();
 }
 
 impl fmt::Display for Case {
