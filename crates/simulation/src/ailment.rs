@@ -61,7 +61,7 @@ pub(crate) struct Baseline {
 
 impl Ailment {
     /// Any symptom but silence, with any severity on its scale.
-    pub fn draw(simulation: &Simulation) -> Ailment {
+    pub(crate) fn draw(simulation: &Simulation) -> Ailment {
         let mut symptoms = Symptom::value_variants().to_vec();
         symptoms.retain(|symptom| *symptom != Symptom::Silence);
         let symptom = simulation.pick(&symptoms);

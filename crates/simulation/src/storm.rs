@@ -1,6 +1,6 @@
 //! One seed's faults, kept within the budget of `docs/guarantees.md`.
 //!
-//! Crashes, pauses, cuts and power losses overlap freely. Disks are taken away from one zone at a time: another
+//! Crashes, pauses, cuts, slowness and power losses overlap freely. Disks are taken away from one zone at a time: another
 //! zone's turn comes only once the cluster has been seen whole.
 
 use std::cell::{Cell, RefCell};
@@ -8,11 +8,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join;
 use weir_runtime::Task;
 use weir_runtime::faults::reached;
-use weir_simulator::{DiskFaults, Machine, MachineImage, NetworkFaults, Process, Simulation};
+use weir_simulator::{DiskFaults, Limp, Machine, MachineImage, NetworkFaults, Process, Simulation};
 
-use crate::{Cluster, mangle};
+use crate::ailment::Baseline;
+use crate::{Ailment, Cluster, mangle};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -97,8 +99,31 @@ impl Storm {
                 self.strike(&victim);
             }
         };
-        let _ = simulation.host().timeout(duration, strike).await;
+        let _ = simulation.host().timeout(duration, join(strike, self.keep_slowing(longest_gap))).await;
         self.calm();
+    }
+
+    /// In some seeds, makes machines slow. It has a pace of its own, so as to take no turns from the other faults.
+    async fn keep_slowing(&self, longest_gap: Duration) {
+        let simulation = &self.simulation;
+        if !simulation.chance(0.4) {
+            return;
+        }
+        loop {
+            simulation.sleep(simulation.duration(Duration::ZERO..longest_gap)).await;
+            let victim = self.choose_victim().await.machine();
+            let victims = if simulation.chance(0.1) { self.cluster.machines.clone() } else { vec![victim] };
+            self.slow_down(victims, simulation.duration(Duration::ZERO..SECOND * simulation.pick(&[2, 10, 60])));
+        }
+    }
+
+    fn slow_down(&self, machines: Vec<Machine>, length: Duration) {
+        let (simulation, ailment) = (self.simulation.clone(), Ailment::draw(&self.simulation));
+        tracing::info!("{:?} have {ailment} for {length:?}", machines.iter().map(Machine::name).collect::<Vec<_>>());
+        reached(if ailment.flapping.is_some() { "a-machine-flaps" } else { "a-machine-limps" });
+        let usual = Baseline { usage: machines[0].usage(), time: simulation.elapsed() };
+        let afflicting = async move { ailment.afflict(&simulation, &machines, usual, length).await };
+        self.cures.borrow_mut().push(self.simulation.host().spawn(afflicting));
     }
 
     /// Ends every fault that can be ended.
@@ -110,20 +135,31 @@ impl Storm {
         for machine in &self.cluster.machines {
             machine.set_disk_faults(DiskFaults::default());
             machine.set_link_delay(Duration::ZERO);
+            machine.set_limp(Limp::default());
             machine.resume();
             machine.start();
         }
     }
 
+    /// The machines of a zone that the cluster must be able to do without.
+    fn dispensable_zone(&self) -> Vec<Machine> {
+        let zone = match self.disks.get() {
+            Disks::Whole => self.simulation.number(0..=self.cluster.shape.zones as u64 - 1) as usize,
+            Disks::Lost { zone } | Disks::Corrupted { zone } => zone,
+        };
+        self.cluster.machines.iter().filter(|machine| self.cluster.zone_of(machine) == zone).cloned().collect()
+    }
+
+    /// Makes one zone slow until [`Storm::calm`].
+    pub(crate) fn slow_zone_down(&self) {
+        self.slow_down(self.dispensable_zone(), SECOND * 3600);
+    }
+
     /// Takes one zone away, in one of several ways, until [`Storm::calm`].
     pub(crate) fn take_zone_away(&self) {
         let simulation = &self.simulation;
-        let zone = match self.disks.get() {
-            Disks::Whole => simulation.number(0..=self.cluster.shape.zones as u64 - 1) as usize,
-            Disks::Lost { zone } | Disks::Corrupted { zone } => zone,
-        };
-        let way = simulation.number(0..=10);
-        for machine in self.cluster.machines.iter().filter(|machine| self.cluster.zone_of(machine) == zone) {
+        let (zone, way) = (self.dispensable_zone(), simulation.number(0..=10));
+        for machine in &zone {
             let others = || self.cluster.machines.iter().cloned().chain([simulation.machine("story")]);
             let sicken = |faults| {
                 tracing::info!("the disks of {} sicken: {faults:?}", machine.name());

@@ -21,7 +21,7 @@ const PROMISED_RECOVERY: Duration = Duration::from_secs(60);
 /// Nothing is promised about how soon the cluster is tidy, but it must come to be.
 const EVENTUALLY: Duration = Duration::from_secs(300);
 
-/// One seed: a storm, then progress with one zone away, and then the verdict.
+/// One seed: a storm, then progress with one zone away and perhaps with one slow, and then the verdict.
 pub async fn story(simulation: Simulation) {
     let shape = Shape::draw(&simulation);
     story_of(simulation, shape).await;
@@ -87,6 +87,11 @@ async fn story_of(simulation: Simulation, mut shape: Shape) {
     }
     trial.expect_progress().await;
     storm.calm();
+    if trial.cluster.shape.zones >= 5 && simulation.chance(0.2) {
+        storm.slow_zone_down();
+        trial.expect_progress().await;
+        storm.calm();
+    }
     if let Some(operator) = &operator {
         operator.expect_done().await;
         copies.expect_all_copies();
