@@ -53,12 +53,25 @@ pub enum Kind {
     CorruptDisk,
     /// A machine's clock jumps
     ClockJump,
+    /// A machine's link carries only so many bytes a second
+    NarrowLink,
+    /// A machine loses some of its packets
+    LossyLink,
+    /// A machine's disk reads and writes only so many bytes a second
+    NarrowDisk,
+    /// A machine's processes are stopped and continued, over and over
+    SlowProcessor,
 }
 
 impl Kind {
     /// Its name on the command line.
     pub fn name(self) -> String {
         self.to_possible_value().expect("no kind is hidden").get_name().to_owned()
+    }
+
+    /// Whether its harm builds up, so that it needs time.
+    fn is_gradual(self) -> bool {
+        matches!(self, Kind::NarrowLink | Kind::LossyLink | Kind::NarrowDisk | Kind::SlowProcessor)
     }
 
     fn takes_disks(self) -> bool {
@@ -136,6 +149,10 @@ impl Schedule {
         }
         let is_long = self.rounds.is_multiple_of(25);
         steps.push(if is_long { Step::Wait(LONG_FAULT) } else { self.wait(4000) });
+        if has_kind(&steps, Kind::is_gradual) {
+            let most_ms = *[5000, 20_000, 40_000].choose(&mut self.dice).expect("there is a choice");
+            steps.push(self.wait(most_ms));
+        }
         if self.dice.random_bool(0.6) || has_kind(&steps, |kind| kind == Kind::Zombie) {
             steps.extend([Step::CureAllButOne, Step::AwaitCommits]);
         }

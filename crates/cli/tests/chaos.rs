@@ -25,7 +25,15 @@ fn chaos(options: &str) -> History {
 
 #[test]
 fn every_promise_holds_through_mixed_faults() {
-    chaos("--seed 1 --faults 20");
+    let kinds = "kill-process,kill-machine,kill-all,pause-process,pause-machine,zombie,crash-point,isolate,partition,\
+                 one-way,partial-cut,slow-link,slow-disk,full-disk,empty-disk,old-disk,corrupt-disk,clock-jump";
+    chaos(&format!("--seed 1 --faults 20 --only {kinds}"));
+}
+
+#[test]
+fn every_promise_holds_while_machines_limp() {
+    let verdict = judge(&chaos("--seed 5 --faults 4 --only narrow-link,lossy-link,narrow-disk,slow-processor"));
+    assert_eq!(verdict.faults.len(), 4);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Carries out the schedule, and keeps track of which machines it has harmed.
 
 mod disks;
+mod limps;
 mod processes;
 mod strike;
 mod traps;
@@ -13,7 +14,7 @@ use anyhow::{Context, Result};
 use weir_clients::{Target, block_on};
 use weir_cluster::{Backup, LocalCluster, Process, Role};
 use weir_runtime::Host;
-use weir_runtime::real::injected::{self, Faults};
+use weir_runtime::real::injected::{self, Faults, Hindrance};
 
 use crate::clients::Clients;
 use crate::history::{Event, Recorder};
@@ -45,6 +46,10 @@ struct Patient {
     cut_to: BTreeSet<usize>,
     cut_from: BTreeSet<usize>,
     link_delay: Duration,
+    /// What slows all that it sends to other machines, and all that it gets from them.
+    outward: Vec<Hindrance>,
+    inward: Vec<Hindrance>,
+    duty_cycle: Option<limps::DutyCycle>,
     /// All but the links, which follow from the fields above.
     injected: Faults,
 }
@@ -125,6 +130,7 @@ impl<'a> Nemesis<'a> {
         let is_cured = |process: &Process| cured.iter().any(|&machine| self.machines[machine].name == process.machine);
         self.cluster.processes().iter().filter(|process| is_cured(process)).for_each(Process::resume);
         for machine in cured {
+            self.machines[machine].duty_cycle = None;
             if self.machines[machine].is_down {
                 self.start_machine(machine)?;
             }
@@ -153,6 +159,8 @@ impl<'a> Nemesis<'a> {
                 is_cut_outward: patient.cut_to.contains(&far) || other.cut_from.contains(&near),
                 is_cut_inward: patient.cut_from.contains(&far) || other.cut_to.contains(&near),
                 delay: patient.link_delay + other.link_delay,
+                outward: [&patient.outward[..], &other.inward].concat(),
+                inward: [&other.outward[..], &patient.inward].concat(),
             });
             Faults { links: links.collect(), ..patient.injected.clone() }.save(&self.control_file(near))?;
         }

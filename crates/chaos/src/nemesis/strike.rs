@@ -19,6 +19,12 @@ impl Nemesis<'_> {
         let others: Vec<_> = fault.machines.iter().copied().filter(|&machine| machine != victim).collect();
         let was_down = self.machines[victim].is_down;
 
+        // A duty cycle would wake whatever these freeze.
+        match fault.kind {
+            Kind::PauseProcess | Kind::PauseMachine => self.machines[victim].duty_cycle = None,
+            Kind::Zombie | Kind::CrashPoint => self.machines.iter_mut().for_each(|patient| patient.duty_cycle = None),
+            _ => {}
+        }
         let story = match fault.kind {
             Kind::KillAll => Some(self.kill_all()?),
             Kind::Zombie => self.make_zombie(dice)?,
@@ -40,6 +46,10 @@ impl Nemesis<'_> {
             }
             Kind::SlowLink => Some(self.slow_link(victim, dice)),
             Kind::SlowDisk => Some(self.slow_disk(victim, dice)),
+            Kind::NarrowLink => Some(self.narrow_link(victim, dice)),
+            Kind::LossyLink => Some(self.lose_packets(victim, dice)),
+            Kind::NarrowDisk => Some(self.narrow_disk(victim, dice)),
+            Kind::SlowProcessor => Some(self.slow_processor(victim, dice)?),
             Kind::FullDisk => Some(self.fill_disk(victim)),
             Kind::ClockJump => Some(self.jump_clock(victim, dice)),
         };

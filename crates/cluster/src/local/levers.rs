@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 
 use super::LocalCluster;
+use crate::process::ProcessTable;
 use crate::{Process, Role};
 
 /// How long a process may take to die or stop. It may be waiting for a slow disk.
@@ -79,9 +80,14 @@ impl LocalCluster {
         process.with_context(|| format!("no {role} runs on {machine}"))
     }
 
+    /// A function that lists a machine's processes, which another thread can keep.
+    pub fn lister(&self, machine: &str) -> Result<impl Fn() -> Vec<Process> + Send + use<>> {
+        let (dir, machine) = (self.dir.join(machine), self.current_config().machine(machine)?.clone());
+        Ok(move || ProcessTable::read().machine_in(&machine, &dir))
+    }
+
     fn processes_of(&self, machine: &str) -> Result<Vec<Process>> {
-        self.current_config().machine(machine)?;
-        Ok(self.processes().into_iter().filter(|process| process.machine == machine).collect())
+        Ok(self.lister(machine)?())
     }
 
     /// A machine's own process comes before its children, so it cannot restart them.

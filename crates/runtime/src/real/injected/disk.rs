@@ -7,7 +7,7 @@ use std::rc::Rc;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use super::Control;
+use super::{Control, hindrance};
 use crate::{Disk, Durability, File};
 
 /// A disk, or one of its files.
@@ -48,6 +48,12 @@ impl Disk for Ailing<dyn Disk> {
     }
 }
 
+impl Ailing<dyn File> {
+    async fn transfer(&self, bytes: usize) {
+        hindrance::pass(bytes, || self.control.faults().disk_hindrances.clone()).await;
+    }
+}
+
 #[async_trait(?Send)]
 impl File for Ailing<dyn File> {
     fn length(&self) -> u64 {
@@ -55,6 +61,7 @@ impl File for Ailing<dyn File> {
     }
 
     async fn append(&self, pieces: Vec<Bytes>, durability: Durability) -> io::Result<()> {
+        self.transfer(pieces.iter().map(Bytes::len).sum()).await;
         let faults = self.control.faults();
         if !faults.disk_delay.is_zero() {
             tokio::time::sleep(faults.disk_delay).await;
@@ -69,6 +76,8 @@ impl File for Ailing<dyn File> {
     }
 
     async fn read(&self, ranges: Vec<Range<u64>>) -> io::Result<Vec<Bytes>> {
-        self.sound.read(ranges).await
+        let pieces = self.sound.read(ranges).await?;
+        self.transfer(pieces.iter().map(Bytes::len).sum()).await;
+        Ok(pieces)
     }
 }

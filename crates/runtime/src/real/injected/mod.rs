@@ -4,6 +4,7 @@
 //! runs none of this code.
 
 mod disk;
+mod hindrance;
 mod network;
 
 use std::cell::RefCell;
@@ -18,6 +19,7 @@ use futures::future::LocalBoxFuture;
 use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 
+pub use self::hindrance::{Effect, Flapping, Hindrance};
 use crate::{Address, Connection, Credentials, Disk, Listener, Moment, Platform, Realm, ThreadMain, Tls};
 
 /// The environment variable that names a process's file of [`Faults`].
@@ -34,6 +36,8 @@ pub struct Faults {
     pub is_disk_full: bool,
     /// How much longer each append takes.
     pub disk_delay: Duration,
+    /// What slows the bytes that it reads and writes.
+    pub disk_hindrances: Vec<Hindrance>,
     /// How far ahead its wall clock is.
     pub clock_offset_ms: i64,
     /// Where one of its processes is to freeze.
@@ -51,6 +55,10 @@ pub struct Link {
     pub is_cut_inward: bool,
     /// How much longer each way takes.
     pub delay: Duration,
+    /// What slows the bytes that are sent.
+    pub outward: Vec<Hindrance>,
+    /// The same for those that come back.
+    pub inward: Vec<Hindrance>,
 }
 
 /// Freezes the first process to reach a crash point, with `SIGSTOP`. Whoever set it then kills or wakes that process.
