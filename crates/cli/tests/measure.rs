@@ -2,6 +2,8 @@
 
 mod command;
 
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Output, Stdio};
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -87,4 +89,22 @@ fn barriers_are_measured_without_load() {
     assert_eq!(figure(&report, "/readings"), 0.0);
     fail(cluster.dir(), "measure --dir . --part 1/2", "--start-at");
     fail(cluster.dir(), "measure --dir . --start-at 1000", "has passed");
+}
+
+#[test]
+fn a_run_that_is_told_to_end_early_still_reports() {
+    let cluster = cluster(1);
+    let mut command = Command::new(WEIR);
+    command.args("measure --workload town --meters 1000 --seconds 3600 --warmup 0 --dir".split(' ')).arg(cluster.dir());
+    let mut run = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(run.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().contains("s: epoch")));
+    assert!(Command::new("sh").args(["-c", &format!("kill {}", run.id())]).status().unwrap().success());
+
+    let Output { status, stdout, .. } = run.wait_with_output().unwrap();
+    assert!(status.success(), "{status}: {:#?}", progress.collect::<Vec<_>>());
+    let report: Value = serde_json::from_slice(&stdout).unwrap();
+    assert!((10.0..3000.0).contains(&figure(&report, "/measured_seconds")), "{report:#}");
+    assert!(figure(&report, "/readings") > 0.0 && figure(&report, "/worst_lag_seconds") > 0.0, "{report:#}");
+    succeed(cluster.dir(), "verify --dir .");
 }

@@ -8,11 +8,13 @@ mod tally;
 mod tests;
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, sleep_until, timeout};
 use weir_clients::load::{Acknowledged, Load, Running};
 use weir_clients::{Ledger, Offsets, Target, block_on, offsets_by_epoch};
@@ -34,6 +36,7 @@ const COVERAGE_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Sends this computer's part of a load to the cluster of `config`, and tells its progress on standard error.
 ///
+/// SIGTERM ends the load early, with the usual report.
 /// What goes wrong once the clock has started is in [`Measurement::failure`], beside the figures up to then.
 pub fn measure(config: &Config, options: &MeasureOptions) -> Result<Measurement> {
     options.traffic.check()?;
@@ -129,8 +132,11 @@ impl Run<'_> {
     /// Ends once all is sent and covered, and an epoch has appeared after the end, so that no stall is cut short.
     async fn keep_tally(&self, mut load: Option<Running>, has_poller_failed: impl Fn() -> bool) -> Result<()> {
         let mut ledger = Ledger::new(&Target { patience: COVERAGE_PATIENCE, ..self.target.clone() }, 0);
+        let mut termination = signal(SignalKind::terminate())?;
         loop {
-            sleep(TALLY_INTERVAL).await;
+            if timeout(TALLY_INTERVAL, termination.recv()).await.is_ok() {
+                self.end_early(load.as_ref());
+            }
             ensure!(!has_poller_failed(), "the reader has stopped");
             load.take_if(|load| load.is_finished()).map(Running::finish).transpose()?;
             for (batch, at) in self.receipts.take() {
@@ -150,6 +156,14 @@ impl Run<'_> {
         }
     }
 
+    /// The measured time must end at a sample, and the records that are overdue are still sent, so that their lag counts.
+    fn end_early(&self, load: Option<&Running>) {
+        let measured = &mut self.tally.borrow_mut().measured;
+        measured.end = measured.end.min(series::sample_after(self.start.elapsed().max(measured.start)));
+        eprintln!("The load ends at {:?}. The report follows once the ledger covers it.", measured.end);
+        load.inspect(|load| load.end_at(measured.end));
+    }
+
     async fn coverage(&self, ledger: &mut Ledger, epoch: u64) -> Result<Offsets> {
         let started = Instant::now();
         loop {
@@ -167,13 +181,14 @@ impl Run<'_> {
         let traffic = &self.options.traffic;
         for time in series::schedule(traffic.warmup(), traffic.duration()) {
             sleep_until((self.start + time).into()).await;
-            let (at, is_last) = (self.start.elapsed(), time >= traffic.duration() && self.is_tallied.get());
+            let Range { start, end } = self.tally.borrow().measured;
+            let (at, is_last) = (self.start.elapsed(), time >= end && self.is_tallied.get());
             let observation = match &mut monitor {
                 Some(monitor) => Some(monitor.observe().await),
                 None => None,
             };
             let mut series = self.series.borrow_mut();
-            let is_measured = (traffic.warmup()..=traffic.duration()).contains(&time);
+            let is_measured = (start..=end).contains(&time);
             observation.into_iter().for_each(|observation| series.observe(at, observation, is_measured));
             if is_last || series::has_point(time) {
                 eprintln!("{}", series.add_point(at, &self.tally.borrow()));

@@ -21,6 +21,11 @@ pub(super) fn schedule(warmup: Duration, end: Duration) -> impl Iterator<Item = 
     times.filter(move |time| time.as_secs().is_multiple_of(SAMPLE_SECONDS) || [warmup, end].contains(time))
 }
 
+/// The first time after `time` that is in every schedule.
+pub(super) fn sample_after(time: Duration) -> Duration {
+    Duration::from_secs((time.as_secs() + 1).next_multiple_of(SAMPLE_SECONDS))
+}
+
 pub(super) fn has_point(time: Duration) -> bool {
     !time.is_zero() && time.as_secs().is_multiple_of(POINT_SECONDS)
 }

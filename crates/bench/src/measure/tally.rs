@@ -16,7 +16,7 @@ use crate::tiling::Tiling;
 /// What befell one part's records. Times count from the start of the load.
 pub(super) struct Tally {
     /// The records that were due in this time are measured.
-    measured: Range<Duration>,
+    pub measured: Range<Duration>,
     /// The batches that no epoch was seen to cover.
     waiting: Vec<Acknowledged>,
     pub tiling: Tiling,

@@ -7,8 +7,8 @@ mod town;
 mod workload;
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -56,13 +56,17 @@ pub struct Acknowledged {
 /// A load whose set-up is in the log, and whose clock has not started.
 pub struct Load {
     shards: Vec<(oneshot::Sender<Instant>, JoinHandle<Result<()>>)>,
+    early_end: EarlyEnd,
 }
 
 /// A load that is being sent.
 pub struct Running {
     threads: Vec<JoinHandle<Result<()>>>,
+    early_end: EarlyEnd,
 }
 
+/// Once this is set, records that are due then or later are not sent.
+type EarlyEnd = Arc<OnceLock<Duration>>;
 type Observer = Arc<dyn Fn(Acknowledged) + Send + Sync>;
 
 impl Load {
@@ -74,19 +78,21 @@ impl Load {
     ) -> Result<Load> {
         let observer: Observer = Arc::new(observer);
         let (ready, readiness) = mpsc::sync_channel(plan.producers);
+        let early_end = EarlyEnd::default();
         let start_shard = |index| {
             let (start, started) = oneshot::channel();
-            let shard = Shard { target: target.clone(), plan: plan.clone(), index, observer: observer.clone() };
+            let (observer, early_end) = (observer.clone(), early_end.clone());
+            let shard = Shard { target: target.clone(), plan: plan.clone(), index, observer, early_end };
             let ready = ready.clone();
             (start, thread::spawn(move || crate::block_on(async |host| shard.run(&host, ready, started).await)))
         };
         let shards: Vec<_> = (0..plan.producers).map(start_shard).collect();
         drop(ready);
         if readiness.iter().count() < shards.len() {
-            Running { threads: shards.into_iter().map(|(_, thread)| thread).collect() }.finish()?;
+            Running { threads: shards.into_iter().map(|(_, thread)| thread).collect(), early_end }.finish()?;
             unreachable!("a shard that never became ready has failed");
         }
-        Ok(Load { shards })
+        Ok(Load { shards, early_end })
     }
 
     /// Sends the rest, with `start` as the time 0 of its schedule.
@@ -96,11 +102,16 @@ impl Load {
             let _ = signal.send(start);
             thread
         };
-        Running { threads: self.shards.into_iter().map(release).collect() }
+        Running { threads: self.shards.into_iter().map(release).collect(), early_end: self.early_end }
     }
 }
 
 impl Running {
+    /// Sends only the records that are due before `end`, counted from the start. Only the first call counts.
+    pub fn end_at(&self, end: Duration) {
+        self.early_end.get_or_init(|| end);
+    }
+
     /// Whether [`Running::finish`] would return at once.
     pub fn is_finished(&self) -> bool {
         self.threads.iter().all(JoinHandle::is_finished)
@@ -117,6 +128,7 @@ struct Shard {
     plan: Plan,
     index: usize,
     observer: Observer,
+    early_end: EarlyEnd,
 }
 
 impl Shard {
@@ -151,7 +163,13 @@ impl Shard {
                 (Some(_), None) => anyhow::bail!("the workload printed a set-up line after a timed one"),
                 (Some(start), Some(send_ms)) => match previous {
                     Some((previous_ms, due_micros)) if previous_ms == send_ms => due_micros,
-                    _ => previous.insert((send_ms, self.wait_until_due(start, send_ms).await.as_micros() as u64)).1,
+                    _ => {
+                        let due = self.wait_until_due(start, send_ms).await;
+                        if self.early_end.get().is_some_and(|&end| due >= end) {
+                            break;
+                        }
+                        previous.insert((send_ms, due.as_micros() as u64)).1
+                    }
                 },
             };
             let (topic, key, value) = (topics[line.topic as usize], line.key.as_deref(), line.value.as_deref());
