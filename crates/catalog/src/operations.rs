@@ -172,6 +172,7 @@ queries! {
     // Extents.
     extents::Locate,
     extents::Census,
+    extents::UnfitStores,
     extents::ListCopies,
     extents::NewsFor,
     extents::DutiesSince,

@@ -73,6 +73,10 @@ pub const TRIALS_AFTER_SLOWNESS: [Duration; 3] = [seconds(10), seconds(64), seco
 
 /// How long a role waits for one answer from a process that has no verdict against it.
 pub const UNANSWERED: Duration = seconds(4);
+/// A store's client doubles that while all copies are slow, up to this.
+pub const LONGEST_UNANSWERED: Duration = seconds(32);
+/// How long a process prefers other stores to one that has failed it, and has no verdict.
+pub const FAILED_STORE: Duration = seconds(60);
 
 /// How many ticks make `time`.
 pub(crate) const fn ticks(time: Duration) -> u64 {
@@ -95,4 +99,5 @@ const _: () = {
     assert!(is_shorter(PING, SLOW_MACHINE), "pings that a healed cut has left hanging convict nobody");
     assert!(is_shorter(CYCLE, TRIALS_AFTER_SLOWNESS[0]), "a trial tries every link");
     assert!(is_shorter(SLOW_MACHINE.saturating_add(ELECTION), UNANSWERED), "the verdict comes before any backstop");
+    assert!(is_shorter(LONGEST_UNANSWERED, FAILED_STORE), "a limit that has grown outlasts the calls to other copies");
 };

@@ -26,7 +26,6 @@ pub(crate) async fn run(broker: Rc<Broker>) {
         staging.wait_for_any().await;
         let next_flush = host.now() + until_next_beat(host.wall_clock_ms(), settings.flush_interval);
         let (began, is_hurried) = (host.now(), staging.is_urgent_below(LARGE_FLUSH_BYTES));
-        appender.set_hurried(is_hurried);
         staging.flushing_since.set(Some(began));
         pages = flush(&broker, &appender, staging.take(), &pages, urgency).await;
         staging.flushing_since.set(None);

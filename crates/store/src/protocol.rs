@@ -21,10 +21,6 @@ impl Service for StoreService {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// Answered at once, without touching the disk.
-    Ping,
-    /// Answered once the disk has synced something, so that a stuck disk is not taken for a sound store.
-    Probe,
     /// The payload is the blocks.
     Append { append: Append, signature: u64 },
     /// At most [`PIECE_BLOCKS`] in all.

@@ -159,7 +159,7 @@ impl Extents {
     /// Some copies of one giver that `taker` should have in its place.
     fn moves_for(&self, sessions: &Sessions, taker: StoreId, appetite: Appetite) -> Vec<(ExtentId, Placement)> {
         let is_calm = self.repair_queue.is_empty() && self.absent_stores(sessions).next().is_none();
-        let is_able = self.can_take_copies(sessions, taker);
+        let is_able = self.can_take_copies(sessions, taker) && self.is_fit(taker);
         let Some(shortfall) = self.shortfall(taker, appetite).filter(|_| is_calm && is_able) else { return Vec::new() };
         let givers = self.givers();
         let searches = [Choice::Sealed, Choice::OpenToo].into_iter();
@@ -172,7 +172,8 @@ impl Extents {
     fn givers(&self) -> Vec<StoreId> {
         let mut is_busy = vec![false; self.stores.len()];
         self.moves.values().for_each(|under_way| is_busy[under_way.giver.index()] = true);
-        let idle = self.each_store().filter(|(id, store)| store.is_trusted() && !is_busy[id.index()]);
+        let idle =
+            self.each_store().filter(|(id, store)| store.is_trusted() && self.is_fit(*id) && !is_busy[id.index()]);
         let mut idle: Vec<StoreId> = idle.map(|(id, _)| id).collect();
         idle.sort_by_key(|id| Reverse(self.placed_bytes(*id)));
         let mut givers = Vec::new();

@@ -60,8 +60,4 @@ impl Extents {
     pub(super) fn stays(&self, store: StoreId) -> bool {
         self.stores[store.index()].duty == Duty::Serving
     }
-
-    pub(super) fn leaving_stores(&self) -> Vec<StoreId> {
-        self.each_store().map(|(id, _)| id).filter(|id| !self.stays(*id)).collect()
-    }
 }

@@ -19,6 +19,7 @@
 mod balance;
 mod drain;
 mod duties;
+mod fitness;
 mod objects;
 mod placement;
 mod reading;
@@ -37,6 +38,7 @@ use weir_runtime::faults::{planted, reached, show};
 pub use balance::{Appetite, CanMove, ClaimMoves, Prospect};
 pub use drain::{Load, LoadOf};
 pub use duties::{Duties, DutiesSince, Duty, News, NewsFor};
+pub use fitness::{Fitness, UnfitStores};
 pub use objects::{AllocateObject, DeadObjects};
 pub use placement::Layout;
 pub use reading::{Census, Health, ListCopies, Locate, Location, Replica};
@@ -60,6 +62,8 @@ pub struct Extents {
     extents: BTreeMap<ExtentId, Extent>,
     /// Indexed by [`StoreId`].
     stores: Vec<Store>,
+    /// Worked out when it changes, because every process watches it.
+    unfit: BTreeMap<StoreId, Fitness>,
     layout: Layout,
     holds: BTreeSet<(SessionId, ExtentId)>,
     /// The extents that need another copy, most urgent first.
@@ -114,6 +118,7 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, _context: &Conte
     if let Event::SessionEnded(session) = event {
         catalog.extents.end_session(session);
     }
+    catalog.extents.follow_sessions(&catalog.sessions);
 }
 
 impl Extents {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use weir_runtime::faults::planted;
 
-use super::{Extents, StoreId};
+use super::{AllocateExtent, Extents, StoreId};
 use crate::plan::Duty;
 use crate::sessions::Sessions;
 
@@ -34,39 +34,35 @@ impl Layout {
 }
 
 impl Extents {
-    /// Up to a whole set of stores for a new extent, with the store of machine `home` first.
-    pub(super) fn place(&self, sessions: &Sessions, home: Option<&str>, avoid: &[StoreId], seed: u64) -> Vec<StoreId> {
+    /// Up to a whole set of stores for a new extent, with the store of machine `home` first unless others are better.
+    pub(super) fn place(
+        &self,
+        sessions: &Sessions,
+        home: Option<&str>,
+        request: &AllocateExtent,
+        seed: u64,
+    ) -> Vec<StoreId> {
         let usable = self.each_store().filter(|(_, store)| store.is_ready(sessions) && store.duty != Duty::Removed);
-        let usable = usable.filter(|(id, store)| !store.is_full && !avoid.contains(id));
+        let usable = usable.filter(|(id, store)| !store.is_full && !request.avoid.contains(id));
+        let is_away = |id: StoreId| Some(self.stores[id.index()].machine.as_str()) != home;
         let mut candidates: Vec<StoreId> = usable.map(|(id, _)| id).collect();
-        candidates.sort_by_cached_key(|id| shuffle_key(*id, seed));
-        let at_home = candidates.iter().find(|id| Some(self.stores[id.index()].machine.as_str()) == home);
-        let mut chosen: Vec<StoreId> = at_home.copied().into_iter().collect();
+        candidates.sort_by_cached_key(|id| (is_away(*id), shuffle_key(*id, seed)));
+        let mut chosen = Vec::new();
         while chosen.len() < self.layout.copies() {
-            // The emptier of two drawn at random: the emptiest of all would get every new extent at once.
-            let pick = |fits: &dyn Fn(StoreId, StoreId) -> bool| {
-                let fitting = candidates.iter().filter(|id| chosen.iter().all(|other| fits(**id, *other)));
-                fitting.take(2).min_by_key(|id| self.stores[id.index()].placed_bytes).copied()
+            // Each is worse than all after it, and better than a missing copy.
+            let drawbacks = |id: StoreId| {
+                let shares_zone = chosen.iter().any(|other| self.share_zone(id, *other));
+                (!self.is_fit(id), !self.stays(id), request.dislike.contains(&id), shares_zone)
             };
-            let in_new_zone = pick(&|one, other| !self.share_zone(one, other));
-            let Some(next) = in_new_zone.or_else(|| pick(&|one, other| self.fail_apart(one, other))) else { break };
+            let fitting =
+                candidates.iter().copied().filter(|id| chosen.iter().all(|other| self.fail_apart(*id, *other)));
+            let fewest = fitting.clone().map(drawbacks).min();
+            // The emptier of two drawn at random: the emptiest of all would get every new extent at once.
+            let best = fitting.filter(|id| Some(drawbacks(*id)) == fewest).take(2);
+            let Some(next) = best.min_by_key(|id| (is_away(*id), self.stores[id.index()].placed_bytes)) else { break };
             chosen.push(next);
         }
         chosen
-    }
-
-    /// The stores, but for that of machine `home`, in the zones of those `suspects` that seem well from here.
-    ///
-    /// Whoever cannot reach such a store may have lost its whole zone, and would pay a timeout for each store in it.
-    pub(super) fn neighbours(&self, sessions: &Sessions, home: Option<&str>, suspects: &[StoreId]) -> Vec<StoreId> {
-        if self.layout.zones <= self.layout.copies() {
-            return Vec::new();
-        }
-        let suspects = suspects.iter().filter_map(|id| self.stores.get(id.index()));
-        let unexplained = suspects.filter(|store| store.is_ready(sessions) && !store.is_full);
-        let zones: Vec<_> = unexplained.map(|store| &store.zone).collect();
-        let near = self.each_store().filter(|(_, store)| zones.contains(&&store.zone));
-        near.filter(|(_, store)| Some(store.machine.as_str()) != home).map(|(id, _)| id).collect()
     }
 
     /// Whether copies on these two stores count as two. With too few zones, different machines must do.

@@ -77,8 +77,11 @@ impl Extents {
             let is_source = |copy: &Placement| {
                 copy.state != CopyState::Wanted && sessions.is_up(self.stores[copy.store.index()].session)
             };
-            self.expected_copies(extent).all(|copy| self.fail_apart(copy.store, store))
+            let fits = |taker| self.expected_copies(extent).all(|copy| self.fail_apart(copy.store, taker));
+            let is_better = |other| self.is_fit(other) && self.can_take_copies(sessions, other) && fits(other);
+            fits(store)
                 && extent.copies.iter().any(is_source)
+                && (self.is_fit(store) || !self.each_store().any(|(other, _)| is_better(other)))
         })
     }
 

@@ -105,8 +105,13 @@ impl Extents {
     }
 
     pub(super) fn stop_writes_to(&mut self, store: StoreId) {
+        self.extents_on(store).into_iter().for_each(|extent| self.seal(extent));
+        self.call_off_fetches(store);
+    }
+
+    /// Takes back the copies that `store` is fetching, so that others can claim them.
+    pub(super) fn call_off_fetches(&mut self, store: StoreId) {
         for extent in self.extents_on(store) {
-            self.seal(extent);
             self.drop_copies(extent, |copy| copy.store == store && copy.state == CopyState::Wanted);
             self.review(extent);
         }
@@ -160,6 +165,7 @@ impl Command for JoinAsStore {
             extents.set_layout(self.layout);
         }
         extents.distrust(id);
+        extents.follow_sessions(&catalog.sessions);
         Some(id)
     }
 }

@@ -9,7 +9,6 @@ use crate::{Catalog, Command, Context};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AllocateExtent {
     /// Stores that have just failed the sender. They get no copy, even if that leaves the extent one short.
-    /// The rest of their zones get one only if the other zones are too few.
     pub avoid: Vec<StoreId>,
     /// Stores that failed it a while ago. They get a copy only if the extent would otherwise be short.
     pub dislike: Vec<StoreId>,
@@ -36,13 +35,7 @@ impl Command for AllocateExtent {
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
         let Catalog { extents, sessions, .. } = catalog;
         let home = sessions.get(context.session).map(|session| session.node.machine.as_str());
-        let place = |shunned: &[&[StoreId]]| extents.place(sessions, home, &shunned.concat(), context.index);
-        let neighbours = extents.neighbours(sessions, home, &self.avoid);
-        // Each is shunned more than the next. A store that is leaving is better than no store.
-        let shunned: [&[StoreId]; 4] = [&self.avoid, &extents.leaving_stores(), &self.dislike, &neighbours];
-        let mut attempts = (2..=shunned.len()).rev().map(|count| place(&shunned[..count]));
-        let whole = attempts.find(|stores| stores.len() >= extents.layout.copies());
-        let stores = whole.unwrap_or_else(|| place(&shunned[..1]));
+        let stores = extents.place(sessions, home, &self, context.index);
         let needed = extents.layout.fewest_copies();
         if stores.len() < needed {
             let full = extents.stores.iter().filter(|store| store.is_full).count();

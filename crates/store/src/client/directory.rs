@@ -1,15 +1,16 @@
-//! What this process knows of where extents lie. All of it may be out of date.
+//! What this process knows of where extents lie, and which stores are fit. All of it may be out of date.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
-use weir_catalog::extents::{CopyId, ExtentId, Locate, Location, Replica, ReportDamage, StoreId};
+use weir_catalog::extents::{CopyId, ExtentId, Fitness, Locate, Location, Replica, ReportDamage, StoreId, UnfitStores};
 use weir_catalog::sessions::SessionId;
 use weir_meta::Meta;
-use weir_runtime::Host;
+use weir_runtime::faults::planted;
+use weir_runtime::{Host, Task};
 
-use super::peer::{Peer, Zone};
+use super::peer::Peer;
 
 /// Each takes about 200 bytes.
 const MOST_EXTENTS: usize = 1 << 16;
@@ -19,8 +20,9 @@ pub(super) struct Directory {
     host: Host,
     meta: Meta,
     peers: RefCell<BTreeMap<StoreId, Rc<Peer>>>,
-    zones: RefCell<BTreeMap<String, Rc<Zone>>>,
+    unfit: RefCell<BTreeMap<StoreId, Fitness>>,
     extents: RefCell<BTreeMap<ExtentId, Rc<Copies>>>,
+    _following: Task,
 }
 
 /// A [`Location`], ready for use.
@@ -32,14 +34,17 @@ pub(super) struct Copies {
 
 pub(super) struct Source {
     pub(super) copy: CopyId,
-    pub(super) store: StoreId,
     pub(super) session: SessionId,
     pub(super) peer: Rc<Peer>,
 }
 
 impl Directory {
-    pub(super) fn new(host: Host, meta: Meta) -> Directory {
-        Directory { host, meta, peers: RefCell::default(), zones: RefCell::default(), extents: RefCell::default() }
+    pub(super) fn new(host: &Host, meta: &Meta) -> Rc<Directory> {
+        let (peers, unfit, extents) = Default::default();
+        Rc::new_cyclic(|directory| {
+            let _following = host.spawn(follow_verdicts(meta.clone(), directory.clone()));
+            Directory { host: host.clone(), meta: meta.clone(), peers, unfit, extents, _following }
+        })
     }
 
     pub(super) fn known(&self, extent: ExtentId) -> Option<Rc<Copies>> {
@@ -94,15 +99,25 @@ impl Directory {
         self.peers.borrow().iter().filter(|(_, peer)| is_wanted(peer)).map(|(store, _)| *store).collect()
     }
 
-    fn source(&self, Replica { copy, store, session, address, machine, zone, .. }: Replica) -> Source {
-        let new_peer = || {
-            // No link lies between a process and the store on its own machine.
-            let is_remote = machine != self.meta.identity().machine;
-            let zone = if is_remote { self.zones.borrow_mut().entry(zone).or_default().clone() } else { Rc::default() };
-            Rc::new(Peer::new(&self.host, self.meta.realm(), self.meta.crowd(), address.clone(), zone))
-        };
+    fn source(&self, Replica { copy, store, session, address, .. }: Replica) -> Source {
+        let new_peer = || Rc::new(Peer::new(&self.host, &self.meta, store, address.clone(), self.fitness(store)));
         let peer = self.peers.borrow_mut().entry(store).or_insert_with(new_peer).clone();
         peer.move_to(address);
-        Source { copy, store, session, peer }
+        Source { copy, session, peer }
+    }
+
+    fn fitness(&self, store: StoreId) -> Fitness {
+        self.unfit.borrow().get(&store).copied().unwrap_or(Fitness::Fit)
+    }
+}
+
+/// While nothing changes, this costs a message or two a minute.
+async fn follow_verdicts(meta: Meta, directory: Weak<Directory>) {
+    let mut unfit = BTreeMap::new();
+    while !planted("store-client-ignores-verdicts") {
+        unfit = meta.watch(UnfitStores, &unfit).await;
+        let Some(directory) = directory.upgrade() else { return };
+        directory.unfit.replace(unfit.clone());
+        directory.peers.borrow().values().for_each(|peer| peer.follow(directory.fitness(peer.store)));
     }
 }

@@ -2,7 +2,9 @@
 
 mod appender;
 mod directory;
+mod hedge;
 mod hold;
+mod open_extent;
 mod peer;
 mod reader;
 
@@ -16,6 +18,7 @@ use weir_runtime::Host;
 
 pub use appender::{Appender, AppenderOptions, Written};
 use directory::Directory;
+use hedge::Hedges;
 pub use hold::Hold;
 pub use reader::ReadError;
 
@@ -25,12 +28,13 @@ pub struct Store {
     host: Host,
     meta: Meta,
     directory: Rc<Directory>,
+    hedges: Rc<Hedges>,
 }
 
 impl Store {
     /// A client whose extents are held by the session of `meta`.
     pub fn new(host: Host, meta: Meta) -> Store {
-        Store { directory: Rc::new(Directory::new(host.clone(), meta.clone())), host, meta }
+        Store { directory: Directory::new(&host, &meta), hedges: Rc::default(), host, meta }
     }
 
     /// A writer with extents of its own. An extent is deleted as a whole, so use one for each kind of lifetime.

@@ -1,97 +1,56 @@
-//! Talking to one store, and noticing when it has stopped answering.
+//! Talking to one store, for as long as the catalog finds it fit.
+//!
+//! The judge of health sees only machines, and only the links between their probers. So a process also remembers, for
+//! a short while, the stores that have failed this very process.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use tokio::sync::Semaphore;
-use weir_meta::Crowd;
+use tokio::sync::{Notify, Semaphore};
+use weir_catalog::extents::{Fitness, StoreId};
+use weir_health::timeouts::{FAILED_STORE, LONGEST_UNANSWERED, MEMORY, PING, SLOT, UNANSWERED};
+use weir_meta::Meta;
 use weir_runtime::faults::reached;
-use weir_runtime::rpc::{Client, Realm};
+use weir_runtime::rpc::{CallError, Client};
 use weir_runtime::{Address, Host, Moment};
 
 use crate::protocol::{Refusal, Reply, Request, StoreService};
 
-/// Silence is counted in ticks, not read from the clock, so that a pause of this process is not blamed on a store.
-pub(super) const TICK: Duration = Duration::from_millis(250);
-/// How long a store may answer nothing at all, not even a ping.
-const SILENT_TICKS: u32 = 4;
-/// All workers write at one moment, and a ping waits behind their bytes. So a crowd allows up to this many times more.
-const MOST_CROWDING: u32 = 4;
-/// How long a store that answers pings may take over one request, as when its disk is stuck.
-const STALLED: Duration = Duration::from_secs(4);
-/// The seconds between probes of a suspect. After the last it is forgiven, and the catalog's word on it stands.
-const PROBE_PAUSES: [u64; 8] = [1, 1, 2, 4, 8, 15, 15, 15];
-/// How long others are preferred to a store that failed. One probe says little of its disk.
-const DISLIKED_FOR: Duration = Duration::from_secs(60);
-/// A copy lags if it takes this much longer over a write than the others, and twice as long.
-pub(super) const LAG: Duration = Duration::from_millis(150);
-/// The same, for a writer that is in a hurry.
-pub(super) const HURRIED_LAG: Duration = Duration::from_millis(30);
-/// By how many its lagging writes must lately outnumber its prompt ones for a store to be disliked.
-const MOST_LAGS: u32 = 3;
 /// How many reads may be under way at one store. Each has a reply of up to a mebibyte.
 const MOST_READS: usize = 32;
 /// A connection is closed after one to two times this without use. Extents lie anywhere, so a process would otherwise
 /// end up connected to every store. It is several epochs, so that one which is written to in each stays open.
 const IDLE: Duration = Duration::from_secs(30);
 
-/// A multiple of the time limits. It grows with each failure, so that a slow cluster still makes progress.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Patience(u32);
-
-impl Patience {
-    pub(super) const LEAST: Patience = Patience(1);
-
-    pub(super) fn more(self) -> Patience {
-        // The longest wait must leave time to commit within a minute of a fault.
-        Patience((self.0 * 2).min(8))
-    }
-
-    pub(super) fn less(self) -> Patience {
-        Patience(self.0.div_ceil(2))
-    }
-}
-
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Failure {
-    #[error("the store at {0} cannot be reached")]
-    Disconnected(Address),
-    #[error("the store at {0} did not answer in time")]
-    Slow(Address),
+    #[error(transparent)]
+    Unanswered(CallError),
+    #[error("the store at {0} was found to be slow or gone")]
+    Demoted(Address),
     #[error("the store at {0} refused, because {1}")]
     Refused(Address, Refusal),
 }
 
 pub(super) struct Peer {
     host: Host,
-    realm: Realm,
-    crowding: u32,
+    meta: Meta,
+    pub(super) store: StoreId,
     client: RefCell<Rc<Client<StoreService>>>,
     usage: Cell<Usage>,
-    replies: Cell<u64>,
-    is_suspect: Cell<bool>,
-    zone: Rc<Zone>,
-    lags: Cell<u32>,
+    fitness: Cell<Fitness>,
+    /// Until then, others are preferred to it.
     disliked_until: Cell<Moment>,
+    /// Until then, an extent goes a copy short rather than use it.
+    avoided_until: Cell<Moment>,
+    /// A time limit that has grown, and until when it holds.
+    longer_limit: Cell<(Duration, Moment)>,
+    /// When it last became a worse choice. Whoever chose it before then chooses again.
+    demoted_at: Cell<Moment>,
+    on_demotion: Notify,
     pub(super) reads: Semaphore,
-}
-
-/// What the stores of one zone share. Whoever has lost one of them may have lost all.
-#[derive(Default)]
-pub(super) struct Zone {
-    suspects: Cell<usize>,
-}
-
-/// How likely a call is to go unanswered, least first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Suspicion {
-    None,
-    OfItsZone,
-    OfItself,
 }
 
 /// Of the connection, since [`close_when_idle`] last looked.
@@ -103,109 +62,155 @@ enum Usage {
 }
 
 impl Peer {
-    pub(super) fn new(host: &Host, realm: Realm, crowd: Crowd, address: Address, zone: Rc<Zone>) -> Peer {
+    pub(super) fn new(host: &Host, meta: &Meta, store: StoreId, address: Address, fitness: Fitness) -> Peer {
         Peer {
             host: host.clone(),
-            realm,
-            crowding: crowd.patience().min(MOST_CROWDING),
-            client: RefCell::new(Rc::new(Client::new(host, realm, address))),
+            meta: meta.clone(),
+            store,
+            client: RefCell::new(Rc::new(Client::new(host, meta.realm(), address))),
             usage: Cell::new(Usage::Closed),
-            replies: Cell::new(0),
-            is_suspect: Cell::new(false),
-            zone,
-            lags: Cell::new(0),
+            fitness: Cell::new(fitness),
             disliked_until: Cell::default(),
+            avoided_until: Cell::default(),
+            longer_limit: Cell::default(),
+            demoted_at: Cell::default(),
+            on_demotion: Notify::new(),
             reads: Semaphore::new(MOST_READS),
         }
     }
 
     /// Follows a store to the address that the catalog now gives for it.
     pub(super) fn move_to(&self, address: Address) {
-        if *self.client.borrow().address() != address {
+        if self.address() != address {
             self.reconnect(address);
         }
     }
 
-    /// Whether it has failed this process within the last minute.
-    pub(super) fn is_disliked(&self, now: Moment) -> bool {
-        now < self.disliked_until.get()
-    }
-
-    /// For how much longer. Of stores that have all failed, the one that did so longest ago is the best bet.
-    pub(super) fn dislike(&self, now: Moment) -> Duration {
-        self.disliked_until.get() - now
-    }
-
-    /// Whether it has failed this process, and answered no probe since.
-    pub(super) fn is_suspect(&self) -> bool {
-        self.is_suspect.get()
-    }
-
-    pub(super) fn suspicion(&self) -> Suspicion {
-        match self.zone.suspects.get() {
-            0 => Suspicion::None,
-            _ if self.is_suspect() => Suspicion::OfItself,
-            _ => Suspicion::OfItsZone,
+    /// Takes the catalog's word, whenever that has changed on any store: there may now be a better one than this.
+    pub(super) fn follow(&self, fitness: Fitness) {
+        let before = self.fitness.replace(fitness);
+        if fitness != Fitness::Fit {
+            self.demote();
+        }
+        if fitness < before {
+            // What it did to this process is explained, and over.
+            self.disliked_until.take();
+            self.avoided_until.take();
         }
     }
 
-    /// Waits for a reply for as long as the store shows signs of life. A store that fails becomes a suspect.
+    /// Least is best. Of stores that have all failed this process, the one that did so longest ago is the best bet.
+    pub(super) fn rank(&self) -> (Fitness, Duration) {
+        (self.fitness.get(), self.disliked_until.get() - self.host.now())
+    }
+
+    /// Whether nothing is known against it.
+    pub(super) fn is_preferred(&self) -> bool {
+        self.fitness.get() == Fitness::Fit && !self.is_disliked()
+    }
+
+    pub(super) fn is_disliked(&self) -> bool {
+        self.host.now() < self.disliked_until.get()
+    }
+
+    pub(super) fn is_avoided(&self) -> bool {
+        self.host.now() < self.avoided_until.get()
+    }
+
+    pub(super) fn is_demoted_since(&self, chosen_at: Moment) -> bool {
+        self.demoted_at.get() > chosen_at
+    }
+
+    /// How long a call may take. All of a crowd write at one moment, and each waits behind the others' bytes.
+    pub(super) fn limit(&self) -> Duration {
+        let (longer, until) = self.longer_limit.get();
+        let least = UNANSWERED * self.meta.crowd().patience().min(4);
+        if self.host.now() < until { longer.max(least) } else { least }
+    }
+
+    /// Waits for a reply until `limit`, or until the store is a worse choice than it was at `chosen_at`.
     pub(super) async fn call(
         self: &Rc<Self>,
         request: Request,
         payload: Vec<Bytes>,
-        patience: Patience,
+        chosen_at: Moment,
+        limit: Duration,
     ) -> Result<(Reply, Bytes), Failure> {
-        let client = self.use_client();
-        let started = self.host.now();
-        // Patience is for a store that had to be used although it is slow. Any other is better left at once.
-        let patience = if self.is_disliked(started) { patience } else { Patience::LEAST };
-        let patience = Patience(patience.0.max(self.crowding));
+        let (client, began) = (self.use_client(), self.host.now());
         let outcome = tokio::select! {
             biased;
-            outcome = client.call(&request, payload, STALLED * patience.0) => outcome.ok(),
-            () = self.fall_silent(&client, patience) => None,
+            () = self.demotion(chosen_at, began) => return Err(Failure::Demoted(self.address())),
+            outcome = client.call(&request, payload, limit) => outcome,
         };
-        self.replies.set(self.replies.get() + u64::from(outcome.is_some()));
-        let address = || client.address().clone();
         let failure = match outcome {
-            Some((Reply::Refused(Refusal::Closed), _)) => return Err(Failure::Refused(address(), Refusal::Closed)),
-            Some((Reply::Refused(refusal), _)) => Failure::Refused(address(), refusal),
-            Some(reply) => return Ok(reply),
-            None if self.host.now() - started < TICK => Failure::Disconnected(address()),
-            None => Failure::Slow(address()),
+            Ok((Reply::Refused(Refusal::Closed), _)) => return Err(Failure::Refused(self.address(), Refusal::Closed)),
+            Ok((Reply::Refused(refusal), _)) => Failure::Refused(self.address(), refusal),
+            Ok(reply) => {
+                if self.host.now() - began > UNANSWERED {
+                    self.longer_limit.set((limit, self.host.now() + FAILED_STORE));
+                }
+                return Ok(reply);
+            }
+            Err(CallError::TimedOut(address)) => {
+                self.note_timeout(limit);
+                Failure::Unanswered(CallError::TimedOut(address))
+            }
+            Err(error) => Failure::Unanswered(error),
         };
-        self.suspect();
+        self.dislike();
         Err(failure)
     }
 
-    /// Returns once the store has answered nothing for too long. It costs no messages while replies are prompt.
-    async fn fall_silent(&self, client: &Rc<Client<StoreService>>, patience: Patience) {
-        let mut quiet_ticks = 0;
-        let mut ping = None;
-        while quiet_ticks < SILENT_TICKS * patience.0 {
-            let replies_before = self.replies.get();
-            let mut tick = self.host.sleep(TICK);
-            if quiet_ticks > 0 {
-                let pong =
-                    ping.get_or_insert_with(|| Box::pin(client.call(&Request::Ping, Vec::new(), STALLED * patience.0)));
-                tokio::select! {
-                    biased;
-                    outcome = pong => {
-                        self.replies.set(self.replies.get() + u64::from(outcome.is_ok()));
-                        ping = None;
-                    }
-                    () = &mut tick => tick = Box::pin(async {}),
-                }
-            }
-            tick.await;
-            quiet_ticks = if self.replies.get() == replies_before { quiet_ticks + 1 } else { 0 };
+    async fn demotion(&self, chosen_at: Moment, began: Moment) {
+        while !self.is_demoted_since(chosen_at) {
+            self.on_demotion.notified().await;
         }
-        reached("store-fell-silent");
-        // After a partition heals, TCP may stay silent for minutes. A new connection does not.
-        if Rc::ptr_eq(client, &self.client.borrow()) {
-            self.reconnect(client.address().clone());
+        // A crowd's own requests can keep a store from giving signs of life.
+        let grace = SLOT * (self.meta.crowd().patience() - 1);
+        if self.host.now() < began + grace {
+            self.host.sleep_until(began + grace).await;
         }
+        reached("store-call-abandoned");
+    }
+
+    /// Allows it longer the next time, so that a cluster in which all are slow still makes progress.
+    pub(super) fn note_timeout(&self, limit: Duration) {
+        reached("store-call-timed-out");
+        self.longer_limit.set((LONGEST_UNANSWERED.min(2 * limit), self.host.now() + FAILED_STORE));
+        self.dislike();
+    }
+
+    /// Notes that it has failed this process, or that another store was much quicker.
+    pub(super) fn dislike(&self) {
+        if !self.is_disliked() {
+            self.demote();
+        }
+        self.disliked_until.set(self.host.now() + FAILED_STORE);
+    }
+
+    /// Notes that it has failed a write, after `waited`. It is tried again soon if that is cheap. Its limit stays
+    /// longer only if it cannot be spared.
+    pub(super) fn avoid(&self, waited: Duration, can_be_spared: bool) {
+        if can_be_spared {
+            self.longer_limit.take();
+        }
+        let time = match self.fitness.get() {
+            _ if waited < PING => PING,
+            Fitness::Fit => MEMORY,
+            Fitness::Suspect | Fitness::Down => FAILED_STORE,
+        };
+        self.avoided_until.set(self.host.now() + time);
+    }
+
+    fn demote(&self) {
+        self.demoted_at.set(self.host.now());
+        self.on_demotion.notify_waiters();
+        // Bytes that wait for a slow link are dropped. And after a partition heals, TCP may stay silent for minutes.
+        self.reconnect(self.address());
+    }
+
+    fn address(&self) -> Address {
+        self.client.borrow().address().clone()
     }
 
     fn use_client(self: &Rc<Self>) -> Rc<Client<StoreService>> {
@@ -217,61 +222,7 @@ impl Peer {
 
     /// Lets go of the connection. The next call makes a new one.
     fn reconnect(&self, address: Address) {
-        self.client.replace(Rc::new(Client::new(&self.host, self.realm, address)));
-    }
-
-    fn leave_behind(self: &Rc<Self>) -> Failure {
-        reached("store-left-behind");
-        self.suspect();
-        Failure::Slow(self.client.borrow().address().clone())
-    }
-
-    /// Notes whether it lagged behind the other copies of a write, and says whether that has newly made it disliked.
-    /// One that was disliked already got its copy because there was no better.
-    fn note_lag(&self, has_lagged: bool) -> bool {
-        let now = self.host.now();
-        self.lags.update(|lags| if has_lagged { MOST_LAGS.min(lags + 1) } else { lags.saturating_sub(1) });
-        self.lags.get() == MOST_LAGS && self.disliked_until.replace(now + DISLIKED_FOR) <= now
-    }
-
-    fn suspect(self: &Rc<Self>) {
-        self.disliked_until.set(self.host.now() + DISLIKED_FOR);
-        if !self.is_suspect.replace(true) {
-            self.zone.suspects.update(|count| count + 1);
-            self.host.spawn(probe(self.host.clone(), Rc::downgrade(self))).detach();
-        }
-    }
-}
-
-/// Makes all `calls` at once. When the others have shown how long that takes, the last store gets no patience,
-/// unless it is one of only two and is known to be slow: then there was no better.
-///
-/// Says whether to move on all the same: a store that is slow, but not stuck, would set the pace of every write.
-pub(super) async fn call_all(
-    calls: Vec<(&Rc<Peer>, Request, Vec<Bytes>)>,
-    patience: Patience,
-    lag: Duration,
-) -> Result<bool, Failure> {
-    let mut waiting: Vec<&Rc<Peer>> = calls.iter().map(|(peer, ..)| *peer).collect();
-    let Some(host) = waiting.first().map(|peer| &peer.host) else { return Ok(false) };
-    let (started, count) = (host.now(), calls.len());
-    let call =
-        |(peer, request, payload)| async move { Peer::call(peer, request, payload, patience).await.map(|_| peer) };
-    let mut replies: FuturesUnordered<_> = calls.into_iter().map(call).collect();
-    let mut has_laggard = false;
-    loop {
-        let others_took = host.now() - started;
-        let reply = match waiting[..] {
-            [last] if count > 2 || count == 2 && !last.is_suspect() => {
-                let limit = STALLED * last.crowding.div_ceil(2) + others_took / 4;
-                host.timeout(limit, replies.next()).await.map_err(|_| last.leave_behind())?
-            }
-            _ => replies.next().await,
-        };
-        let Some(done) = reply.transpose()? else { return Ok(has_laggard) };
-        waiting.retain(|peer| !Rc::ptr_eq(peer, done));
-        let is_last = waiting.is_empty() && count > 2;
-        has_laggard = done.note_lag(is_last && host.now() - started > others_took + others_took.max(lag));
+        self.client.replace(Rc::new(Client::new(&self.host, self.meta.realm(), address)));
     }
 }
 
@@ -281,24 +232,8 @@ async fn close_when_idle(host: Host, peer: Weak<Peer>) {
         let Some(peer) = peer.upgrade() else { return };
         let has_calls = Rc::strong_count(&peer.client.borrow()) > 1;
         if peer.usage.replace(Usage::Idle) == Usage::Idle && !has_calls {
-            let address = peer.client.borrow().address().clone();
-            peer.reconnect(address);
+            peer.reconnect(peer.address());
             return peer.usage.set(Usage::Closed);
         }
-    }
-}
-
-/// Clears a suspect once it answers, so that no real request has to find out.
-async fn probe(host: Host, peer: Weak<Peer>) {
-    for seconds in PROBE_PAUSES {
-        host.sleep(Duration::from_secs(seconds)).await;
-        let Some(client) = peer.upgrade().map(|peer| peer.use_client()) else { return };
-        if let Ok((Reply::Done, _)) = client.call(&Request::Probe, Vec::new(), STALLED).await {
-            break;
-        }
-    }
-    if let Some(peer) = peer.upgrade() {
-        peer.is_suspect.set(false);
-        peer.zone.suspects.update(|count| count - 1);
     }
 }

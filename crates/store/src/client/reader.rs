@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{Either, join_all};
 use futures::{StreamExt, stream};
 use weir_catalog::extents::{BLOCK_BYTES, CopyId, ExtentId, Span, StoreId};
 use weir_runtime::faults::{planted, reached};
@@ -13,7 +14,8 @@ use weir_runtime::{Backoff, Moment};
 
 use super::Store;
 use super::directory::{Copies, Source};
-use super::peer::{Patience, Peer, Suspicion};
+use super::hedge::lags_after;
+use super::peer::{Failure, Peer};
 use crate::blocks::{self, PIECE_BLOCKS};
 use crate::protocol::{Reply, Request, Unread};
 
@@ -59,29 +61,29 @@ struct Piece {
 /// What goes to one store in one request.
 struct Batch {
     peer: Rc<Peer>,
-    suspicion: Suspicion,
+    chosen_at: Moment,
     blocks: u64,
     pieces: Vec<(CopyId, Piece)>,
 }
+
+/// Each piece of a batch, with its blocks if they came and are sound.
+type Answers = Vec<(Piece, Option<Bytes>)>;
 
 pub(super) async fn read(store: &Store, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
     let mut missing = cut_into_pieces(store, spans).await?;
     let mut outputs: Vec<_> = spans.iter().map(|span| Vec::with_capacity(span.length as usize)).collect();
     let mut retries = Backoff::new(Duration::from_millis(10), Duration::from_secs(1));
-    let mut patience = Patience::LEAST;
     while !missing.is_empty() {
         let (batches, exhausted) = plan(std::mem::take(&mut missing), store.host.now());
         if batches.is_empty() {
             missing = start_over(store, spans, &exhausted).await?;
             if missing.len() == exhausted.len() {
                 store.host.sleep(retries.next_pause()).await;
-                patience = patience.more();
             }
             continue;
         }
         missing = exhausted;
-        let mut answers =
-            stream::iter(batches).map(|batch| batch.fetch(store, patience)).buffer_unordered(PARALLEL_REQUESTS);
+        let mut answers = stream::iter(batches).map(|batch| batch.fetch(store)).buffer_unordered(PARALLEL_REQUESTS);
         while let Some(answer) = answers.next().await {
             for (piece, stored) in answer {
                 let index = piece.span_index;
@@ -120,15 +122,16 @@ fn plan(pieces: Vec<Piece>, now: Moment) -> (Vec<Batch>, Vec<Piece>) {
     let (mut batches, mut exhausted) = (Vec::<Batch>::new(), Vec::new());
     let mut filling = BTreeMap::<StoreId, usize>::new();
     for piece in pieces {
-        let Some(Source { copy, store, peer, .. }) = piece.next_source(now) else {
+        let Some(Source { copy, peer, .. }) = piece.next_source() else {
             exhausted.push(piece);
             continue;
         };
-        let with_room = filling.get(store).filter(|index| batches[**index].blocks + piece.length() <= PIECE_BLOCKS);
+        let with_room =
+            filling.get(&peer.store).filter(|index| batches[**index].blocks + piece.length() <= PIECE_BLOCKS);
         let index = with_room.copied().unwrap_or(batches.len());
         if index == batches.len() {
-            filling.insert(*store, index);
-            batches.push(Batch { peer: peer.clone(), suspicion: peer.suspicion(), blocks: 0, pieces: Vec::new() });
+            filling.insert(peer.store, index);
+            batches.push(Batch { peer: peer.clone(), chosen_at: now, blocks: 0, pieces: Vec::new() });
         }
         batches[index].blocks += piece.length();
         batches[index].pieces.push((*copy, piece));
@@ -174,25 +177,51 @@ impl Piece {
         self.blocks.end - self.blocks.start
     }
 
-    fn next_source(&self, now: Moment) -> Option<&Source> {
+    fn next_source(&self) -> Option<&Source> {
         let untried = self.copies.sources.iter().filter(|source| !self.tried.contains(&source.copy));
-        untried.min_by_key(|source| (source.peer.suspicion(), source.peer.dislike(now)))
+        untried.min_by_key(|source| source.peer.rank())
     }
 }
 
 impl Batch {
-    /// Each piece, with its blocks if they came and are sound.
-    async fn fetch(self, store: &Store, patience: Patience) -> Vec<(Piece, Option<Bytes>)> {
-        let _room = self.peer.reads.acquire().await;
-        if self.peer.suspicion() > self.suspicion {
-            // It or a neighbour failed while this batch waited, so the next round will prefer another.
-            return self.pieces.into_iter().map(|(_, piece)| (piece, None)).collect();
-        }
+    async fn fetch(self, store: &Store) -> Answers {
+        let room = self.peer.reads.acquire().await;
         let ranges = self.pieces.iter().map(|(copy, piece)| (*copy, piece.blocks.clone())).collect();
-        let (found, mut payload) = match self.peer.call(Request::Read(ranges), Vec::new(), patience).await {
-            Ok((Reply::Read(found), payload)) => (found, payload),
-            _ => (Vec::new(), Bytes::new()),
+        let first = async {
+            let began = store.host.now();
+            let reply = self.peer.call(Request::Read(ranges), Vec::new(), self.chosen_at, self.peer.limit()).await?;
+            store.hedges.note_read(store.host.now() - began);
+            Ok(Either::Left(reply))
         };
+        let laggard = async {
+            store.host.sleep(lags_after(store.hedges.usual_read(), store.meta.crowd())).await;
+            Some(self.peer.clone())
+        };
+        let elsewhere = async |_| self.fetch_elsewhere(store).await.map(Either::Right);
+        let outcome = store.hedges.race(first, laggard, elsewhere).await;
+        drop(room);
+        match outcome {
+            Ok(Either::Left((Reply::Read(found), payload))) => self.verify(store, &found, payload),
+            Ok(Either::Right(answers)) => answers,
+            // The next round chooses again, and this store may still be the best.
+            Err(Failure::Demoted(_)) => self.pieces.into_iter().map(|(_, piece)| (piece, None)).collect(),
+            _ => self.verify(store, &[], Bytes::new()),
+        }
+    }
+
+    /// All of the pieces from other copies, or nothing.
+    async fn fetch_elsewhere(&self, store: &Store) -> Option<Answers> {
+        let moved_on =
+            |(copy, piece): &(CopyId, Piece)| Piece { tried: [&piece.tried[..], &[*copy]].concat(), ..piece.clone() };
+        let (batches, exhausted) = plan(self.pieces.iter().map(moved_on).collect(), store.host.now());
+        if !exhausted.is_empty() {
+            return None;
+        }
+        let answers = join_all(batches.into_iter().map(|batch| Box::pin(batch.fetch(store)))).await.concat();
+        answers.iter().all(|(_, stored)| stored.is_some()).then_some(answers)
+    }
+
+    fn verify(self, store: &Store, found: &[Result<(), Unread>], mut payload: Bytes) -> Answers {
         let mut corrupt = Vec::new();
         let take = |(index, (copy, mut piece)): (usize, (CopyId, Piece))| {
             if found.get(index) == Some(&Ok(())) {

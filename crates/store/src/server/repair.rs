@@ -107,6 +107,8 @@ impl Server {
         });
         let mut reads = std::pin::pin!(reads.buffered(READ_AHEAD));
         while let Some((piece, mut data)) = reads.try_next().await? {
+            // A machine that is busy with repairs must not be taken for a slow one.
+            self.meta.vitals().carry(data.len());
             let stored = blocks::encode(extent, piece.start, piece.end - piece.start, &mut data);
             self.write(copy, piece.start, stored, piece.end == span.blocks().end).await?;
         }

@@ -16,10 +16,6 @@ impl Server {
     pub(super) async fn answer(self: Rc<Self>, request: Request, payload: Bytes) -> (Reply, Vec<Bytes>) {
         self.meta.vitals().carry(payload.len());
         let outcome = match request {
-            Request::Ping => Ok((Reply::Done, Vec::new())),
-            Request::Probe => {
-                self.host.disk().sync_names().await.map(|()| (Reply::Done, Vec::new())).map_err(Refusal::from)
-            }
             Request::Append { append, signature } => {
                 self.append(append, signature, payload).await.map(|()| (Reply::Done, Vec::new()))
             }

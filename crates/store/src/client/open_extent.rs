@@ -1,0 +1,150 @@
+//! Sending one write to every copy of an extent.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use bytes::{Buf, Bytes};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::oneshot;
+use weir_catalog::extents::{BLOCK_BYTES, Span};
+use weir_runtime::faults::planted;
+use weir_runtime::rpc::CallError;
+use weir_runtime::{Moment, Task};
+
+use super::directory::Copies;
+use super::hedge::lags_after;
+use super::peer::{Failure, Peer};
+use super::{Hold, Store, Written};
+use crate::blocks;
+use crate::protocol::{Append, Refusal, Request};
+
+/// How many pieces of one write may be on their way at once.
+const WINDOW: usize = 4;
+
+pub(super) struct OpenExtent {
+    pub(super) hold: Hold,
+    pub(super) copies: Rc<Copies>,
+    /// When the catalog was asked for it.
+    pub(super) chosen_at: Moment,
+    pub(super) blocks: u64,
+    pub(super) is_old: Rc<Cell<bool>>,
+    pub(super) _aging: Task,
+}
+
+/// Where a write names the first store that lags behind the other copies.
+type LagReport = Cell<Option<oneshot::Sender<Rc<Peer>>>>;
+
+impl OpenExtent {
+    pub(super) fn peers(&self) -> impl Iterator<Item = &Rc<Peer>> {
+        self.copies.sources.iter().map(|source| &source.peer)
+    }
+
+    /// Syncs `parts` on every copy. Meanwhile it may name a `laggard`.
+    pub(super) async fn append(
+        mut self,
+        store: &Store,
+        parts: &[Bytes],
+        laggard: oneshot::Sender<Rc<Peer>>,
+    ) -> Result<(OpenExtent, Written), Failure> {
+        let (mut data, laggard) = (Parts::new(parts), Cell::new(Some(laggard)));
+        let extent = self.hold.extent();
+        let length = data.remaining() as u64;
+        // An empty write lies after a block of padding, so that confirming it gives its extent copies like any other.
+        let span = Span { extent, offset: (self.blocks + u64::from(length == 0)) * BLOCK_BYTES, length };
+        let end = span.blocks().end;
+        let sends = blocks::pieces(self.blocks..end).map(|piece| {
+            let stored = blocks::encode(extent, piece.start, piece.end - piece.start, &mut data);
+            let requests = self.copies.sources.iter().enumerate().map(|(number, source)| {
+                let (session, copy) = (source.session, source.copy);
+                let sync = piece.end == end && !(number == 2 && planted("writer-leaves-third-copy-unsynced"));
+                let append = Append { session, extent, copy, first_block: piece.start, sync };
+                Request::Append { append, signature: append.signature(store.meta.cluster()) }
+            });
+            self.call_all(store, requests.collect(), stored, &laggard)
+        });
+        stream::iter(sends).buffered(WINDOW).try_collect::<()>().await?;
+        self.blocks = end;
+        let hold = self.hold.clone();
+        Ok((self, Written { span, hold }))
+    }
+
+    /// Sends each copy its request, all at once.
+    async fn call_all(
+        &self,
+        Store { host, meta, .. }: &Store,
+        requests: Vec<Request>,
+        stored: Bytes,
+        laggard: &LagReport,
+    ) -> Result<(), Failure> {
+        let mut waiting: Vec<_> = self.peers().collect();
+        let (began, count, stored) = (host.now(), waiting.len(), &stored);
+        let limit = self.peers().map(|peer| peer.limit()).max().unwrap_or_default();
+        let calls = self.peers().zip(requests).map(|(peer, request)| async move {
+            (peer, peer.call(request, vec![stored.clone()], self.chosen_at, limit).await)
+        });
+        let mut replies: FuturesUnordered<_> = calls.collect();
+        while !waiting.is_empty() {
+            let mut reply = None;
+            if let ([last], 3..) = (&waiting[..], count) {
+                let due = began + lags_after(host.now() - began, meta.crowd());
+                reply = host.timeout(due - host.now(), replies.select_next_some()).await.ok();
+                // One that was not preferred got its copy because there was no better.
+                if let Some(laggard) = (reply.is_none() && last.is_preferred()).then(|| laggard.take()).flatten() {
+                    _ = laggard.send(Rc::clone(last));
+                }
+            }
+            let (peer, outcome) = match reply {
+                Some(reply) => reply,
+                None => replies.select_next_some().await,
+            };
+            waiting.retain(|other| other.store != peer.store);
+            match &outcome {
+                Ok(_) | Err(Failure::Demoted(_) | Failure::Refused(_, Refusal::Closed)) => {}
+                // All may be slow, or this process's own link may be. That is no reason to write fewer copies.
+                Err(Failure::Unanswered(CallError::TimedOut(_))) if !waiting.is_empty() => {
+                    waiting.iter().for_each(|other| other.note_timeout(limit));
+                }
+                Err(_) => peer.avoid(host.now() - began, count > 2),
+            }
+            outcome?;
+        }
+        Ok(())
+    }
+}
+
+/// Several buffers, read as one.
+struct Parts<'a> {
+    current: &'a [u8],
+    later: &'a [Bytes],
+    remaining: usize,
+}
+
+impl<'a> Parts<'a> {
+    fn new(later: &'a [Bytes]) -> Parts<'a> {
+        let mut parts = Parts { current: &[], later, remaining: later.iter().map(Bytes::len).sum() };
+        parts.advance(0);
+        parts
+    }
+}
+
+impl Buf for Parts<'_> {
+    fn remaining(&self) -> usize {
+        self.remaining
+    }
+
+    fn chunk(&self) -> &[u8] {
+        self.current
+    }
+
+    fn advance(&mut self, mut count: usize) {
+        self.remaining -= count;
+        while count >= self.current.len()
+            && let Some(next) = self.later.split_off_first()
+        {
+            count -= self.current.len();
+            self.current = next;
+        }
+        self.current = &self.current[count..];
+    }
+}
