@@ -71,6 +71,8 @@ pub const TRIALS_AFTER_SLOWNESS: [Duration; 3] = [seconds(10), seconds(64), seco
 
 // Backstops, for what the judge cannot see.
 
+/// A read or a write that waits this long for one store, and far longer than for others, is also tried without it.
+pub const HEDGE: Duration = milliseconds(50);
 /// How long a role waits for one answer from a process that has no verdict against it.
 pub const UNANSWERED: Duration = seconds(4);
 /// A store's client doubles that while all copies are slow, up to this.

@@ -6,7 +6,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_health::timeouts::HARMLESS_WAIT;
+use weir_health::timeouts::{HEDGE, MEMORY};
 use weir_meta::Crowd;
 use weir_runtime::faults::{planted, reached};
 
@@ -28,7 +28,7 @@ pub(super) struct Hedges {
 
 /// After how long a store lags, if others take `usual`.
 pub(super) fn lags_after(usual: Duration, crowd: Crowd) -> Duration {
-    (usual * FACTOR).max(HARMLESS_WAIT * crowd.patience())
+    (usual * FACTOR).max(HEDGE * crowd.patience())
 }
 
 impl Hedges {
@@ -59,7 +59,8 @@ impl Hedges {
             },
             Some((value, laggard)) = hedge => {
                 reached("store-hedge-wins");
-                laggard.dislike();
+                tracing::info!("store {} lagged, and is passed over for a while", laggard.store.0);
+                laggard.dislike(MEMORY);
                 Ok(value)
             }
         };

@@ -157,7 +157,7 @@ impl Peer {
             }
             Err(error) => Failure::Unanswered(error),
         };
-        self.dislike();
+        self.dislike(FAILED_STORE);
         Err(failure)
     }
 
@@ -177,15 +177,15 @@ impl Peer {
     pub(super) fn note_timeout(&self, limit: Duration) {
         reached("store-call-timed-out");
         self.longer_limit.set((LONGEST_UNANSWERED.min(2 * limit), self.host.now() + FAILED_STORE));
-        self.dislike();
+        self.dislike(FAILED_STORE);
     }
 
-    /// Notes that it has failed this process, or that another store was much quicker.
-    pub(super) fn dislike(&self) {
+    /// Prefers others for `time`, because it has failed this process, or another store was much quicker.
+    pub(super) fn dislike(&self, time: Duration) {
         if !self.is_disliked() {
             self.demote();
         }
-        self.disliked_until.set(self.host.now() + FAILED_STORE);
+        self.disliked_until.update(|until| until.max(self.host.now() + time));
     }
 
     /// Notes that it has failed a write, after `waited`. It is tried again soon if that is cheap. Its limit stays
