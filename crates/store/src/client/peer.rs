@@ -106,7 +106,11 @@ impl Peer {
 
     /// Whether nothing is known against it.
     pub(super) fn is_preferred(&self) -> bool {
-        self.fitness.get() == Fitness::Fit && !self.is_disliked()
+        self.is_fit() && !self.is_disliked()
+    }
+
+    pub(super) fn is_fit(&self) -> bool {
+        self.fitness.get() == Fitness::Fit
     }
 
     pub(super) fn is_disliked(&self) -> bool {

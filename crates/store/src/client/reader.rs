@@ -209,12 +209,12 @@ impl Batch {
         }
     }
 
-    /// All of the pieces from other copies, or nothing.
+    /// All of the pieces from other copies on stores that are fit, or nothing.
     async fn fetch_elsewhere(&self, store: &Store) -> Option<Answers> {
         let moved_on =
             |(copy, piece): &(CopyId, Piece)| Piece { tried: [&piece.tried[..], &[*copy]].concat(), ..piece.clone() };
         let (batches, exhausted) = plan(self.pieces.iter().map(moved_on).collect(), store.host.now());
-        if !exhausted.is_empty() {
+        if !exhausted.is_empty() || !batches.iter().all(|batch| batch.peer.is_fit()) {
             return None;
         }
         let answers = join_all(batches.into_iter().map(|batch| Box::pin(batch.fetch(store)))).await.concat();

@@ -103,7 +103,13 @@ fn a_file_that_arrives_before_its_store_hears_of_it_is_not_deleted() {
     check_seeds(0..30, busier_collector);
     assert_caught("store-deletes-live-file", "differ", busier_collector);
     check_seeds(0..30, stale_duties);
-    assert_caught("store-deletes-live-file", "differ", stale_duties);
+    // A writer that hedges passes the late store over, and so gives it too few files to show the bug.
+    let without_hedges = async |simulation: Simulation| {
+        simulation.plant("store-never-hedges");
+        stale_duties(simulation).await;
+    };
+    check_seeds(0..30, without_hedges);
+    assert_caught("store-deletes-live-file", "differ", without_hedges);
 }
 
 /// The catalog's answers to one store are held up again and again, while a writer's blocks get through.
