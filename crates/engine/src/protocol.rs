@@ -37,8 +37,6 @@ pub(crate) enum Hello {
         generation: Generation,
         from: WorkerIndex,
     },
-    /// Only asks for a [`PeerMessage::Pong`].
-    Probe,
 }
 
 /// From the coordinator to a worker.
@@ -48,7 +46,7 @@ pub(crate) enum Order {
     Ping(Duration),
     /// Drop whatever is running, restore, and run as part of this generation.
     Deploy(Box<Deployment>),
-    /// Drop this generation, and answer as to a ping.
+    /// Drop this generation.
     Stop(Generation),
     /// Put the barrier of this epoch behind what the sources have read.
     Inject(Generation, Epoch),
@@ -56,15 +54,6 @@ pub(crate) enum Order {
     Completed(Generation, Epoch),
     /// Some worker's memory is full of this epoch's output, so leave the timers that have not fired for the next.
     Curtail(Generation, Epoch),
-    Probe(Probe),
-}
-
-/// Asks a worker which of some machines it can reach.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Probe {
-    /// With the address of a worker on each.
-    pub machines: Vec<(String, Address)>,
-    pub timeout: Duration,
 }
 
 /// A worker's share of a generation.
@@ -96,8 +85,6 @@ pub(crate) struct Deployment {
 pub(crate) enum Notice {
     Pong(Option<Box<Activity>>),
     About(Generation, Progress),
-    /// Whether each machine of a [`Probe`] answered.
-    Probed(Vec<(String, bool)>),
 }
 
 /// How a worker's generation is getting on.
@@ -144,12 +131,12 @@ pub(crate) enum Failure {
     Other(String),
 }
 
-/// What a worker is doing, as it tells every heartbeat.
+/// What a worker is doing, as it tells whenever it is polled.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Activity {
     /// The time that came with the ping.
     pub asked_at: Duration,
-    /// Only some heartbeats carry them.
+    /// Only some answers carry them.
     pub gauges: Option<Gauges>,
     pub records_read: u64,
     pub backlog: Option<u64>,

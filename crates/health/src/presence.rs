@@ -1,6 +1,7 @@
 //! Which processes are alive.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use weir_catalog::changes::Change;
 use weir_catalog::sessions::{Session, SessionId, Sessions};
@@ -26,6 +27,7 @@ struct Signs {
     connection: Option<ConnectionId>,
     closed_at: Option<u64>,
     no_change_before: u64,
+    longest_silence: Option<Duration>,
 }
 
 impl Presence {
@@ -37,6 +39,13 @@ impl Presence {
     pub fn heard(&mut self, session: SessionId, connection: ConnectionId) {
         let signs = self.signs.entry(session).or_default();
         (signs.heard_at, signs.connection, signs.closed_at) = (self.now, Some(connection), None);
+    }
+
+    /// Takes the word of `session` for how long it may be silent.
+    pub fn allow(&mut self, session: SessionId, longest_silence: Option<Duration>) {
+        if let Some(signs) = self.signs.get_mut(&session) {
+            signs.longest_silence = longest_silence.or(signs.longest_silence);
+        }
     }
 
     pub fn disconnected(&mut self, connection: ConnectionId) {
@@ -70,7 +79,8 @@ impl Signs {
     fn change(&mut self, session: &Session, now: u64, is_machine_silent: bool) -> Option<Change> {
         self.connection.take_if(|_| is_machine_silent);
         let silence = now - self.heard_at;
-        let allowed = ticks((beat(session.node.role) * MISSED_BEATS).max(SILENT_MACHINE * 3 / 2));
+        let usual = (beat(session.node.role) * MISSED_BEATS).max(SILENT_MACHINE * 3 / 2);
+        let allowed = ticks(self.longest_silence.unwrap_or(usual));
         let has_hung_up = self.closed_at.is_some_and(|closed_at| now > closed_at + ticks(RECONNECTING));
         match (session.is_up, is_machine_silent || has_hung_up || silence > allowed) {
             _ if silence > ticks(SESSION) => Some(Change::End(session.id)),

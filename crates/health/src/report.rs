@@ -19,6 +19,8 @@ pub enum Resource {
 pub struct Report {
     /// The time that it covers.
     pub period: Duration,
+    /// For how long it may be silent from now on, if that is not the same for all of its role.
+    pub longest_silence: Option<Duration>,
     /// The bytes that it sent and received.
     pub network_bytes: u64,
     /// The bytes that it wrote and read.

@@ -29,7 +29,7 @@ pub const PING: Duration = seconds(1);
 /// The same for one piece of trial traffic.
 pub const TRANSFER: Duration = seconds(2);
 
-/// How often a process of `role` gives a sign of life. Workers are many, and their coordinator watches them itself.
+/// How often a process of `role` gives a sign of life. For a worker, that is until it has said how many there are.
 pub const fn beat(role: Role) -> Duration {
     match role {
         Role::Prober => ROUND,
@@ -38,12 +38,36 @@ pub const fn beat(role: Role) -> Duration {
     }
 }
 
+/// How often each of so many `workers` does. A crowd's beats would hold up the voters' leader at every checkpoint, so
+/// one of a crowd that is paused by itself is left to [`unanswered_polls`].
+pub const fn worker_beat(workers: usize) -> Duration {
+    if workers <= 64 { milliseconds(500) } else { beat(Role::Worker) }
+}
+
+/// How often the coordinator asks each of so many `workers` what it is doing: at most 500 times a second in all.
+pub const fn poll(workers: usize) -> Duration {
+    longer(milliseconds(400), milliseconds(2 * workers as u64))
+}
+
+// Busy.
+
+/// How often a worker's main thread shows its watchdog that it is free.
+pub const TURN: Duration = milliseconds(400);
+/// How often the watchdog looks.
+pub const LOOK: Duration = milliseconds(250);
+/// With no turn in so many looks, the watchdog beats for the worker, and tells the coordinator that it is busy.
+pub const MISSED_LOOKS: u32 = 2;
+/// For this long after its watchdog's last word a worker counts as busy. It has pings to catch up with.
+pub const STILL_BUSY: Duration = seconds(2);
+
 // Gone.
 
 /// A machine none of whose processes has been heard for this long is silent, unless most others are quiet too.
 pub const SILENT_MACHINE: Duration = seconds(1);
 /// A single process is down once it has missed this many beats.
 pub const MISSED_BEATS: u32 = 3;
+/// A worker may miss one more, in which its watchdog finds the voters' leader.
+pub const WORKERS_MISSED_BEATS: u32 = MISSED_BEATS + 1;
 /// A process whose connection has closed is down unless it is heard from within this.
 pub const RECONNECTING: Duration = milliseconds(700);
 /// How long a new leader takes everybody to have been silent. An election lasts longer, and all search for it meanwhile.
@@ -69,6 +93,17 @@ pub const TRIALS_AFTER_SILENCE: [Duration; 3] = [seconds(1), seconds(16), second
 /// The same for one that was slow.
 pub const TRIALS_AFTER_SLOWNESS: [Duration; 3] = [seconds(10), seconds(64), seconds(256)];
 
+// Choosing the job's workers.
+
+/// A failure of one worker closes its connections, and so fails its peers. They wait this long to say so.
+pub const RIGHT_OF_WAY: Duration = milliseconds(100);
+/// Unless all workers are there, a generation starts only once none has come or gone for this long.
+pub const SETTLING: Duration = milliseconds(300);
+/// The same when the cluster starts, and its processes take longer to appear.
+pub const FIRST_SETTLING: Duration = milliseconds(1500);
+/// The same before a running job takes in workers that have returned.
+pub const RETURNING: Duration = seconds(4);
+
 // Backstops, for what the judge cannot see.
 
 /// A read or a write that waits this long for one store, and far longer than for others, is also tried without it.
@@ -79,6 +114,14 @@ pub const UNANSWERED: Duration = seconds(4);
 pub const LONGEST_UNANSWERED: Duration = seconds(32);
 /// How long a process prefers other stores to one that has failed it, and has no verdict.
 pub const FAILED_STORE: Duration = seconds(60);
+
+/// The same for the coordinator's polls, which are rare among many `workers`.
+pub const fn unanswered_polls(workers: usize) -> Duration {
+    longer(UNANSWERED, poll(workers).saturating_mul(4))
+}
+
+/// A worker closes a connection on which no coordinator has spoken for this long.
+pub const ABANDONED: Duration = seconds(30);
 
 /// How many ticks make `time`.
 pub(crate) const fn ticks(time: Duration) -> u64 {
@@ -94,6 +137,10 @@ const fn is_shorter(one: Duration, other: Duration) -> bool {
     one.as_millis() < other.as_millis()
 }
 
+const fn longer(one: Duration, other: Duration) -> Duration {
+    if is_shorter(one, other) { other } else { one }
+}
+
 const _: () = {
     assert!(is_shorter(ROUND, SLOT), "each slot hears from each prober");
     assert!(is_shorter(ROUND.saturating_mul(MISSED_BEATS), SILENT_MACHINE), "one lost packet is no silence");
@@ -102,4 +149,10 @@ const _: () = {
     assert!(is_shorter(CYCLE, TRIALS_AFTER_SLOWNESS[0]), "a trial tries every link");
     assert!(is_shorter(SLOW_MACHINE.saturating_add(ELECTION), UNANSWERED), "the verdict comes before any backstop");
     assert!(is_shorter(LONGEST_UNANSWERED, FAILED_STORE), "a limit that has grown outlasts the calls to other copies");
+    assert!(is_shorter(TURN, LOOK.saturating_mul(MISSED_LOOKS)), "a worker that is free is not called busy");
+    assert!(is_shorter(LOOK.saturating_mul(MISSED_LOOKS + 1), worker_beat(1).saturating_mul(2)), "a busy one stays up");
+    assert!(is_shorter(worker_beat(1).saturating_mul(WORKERS_MISSED_BEATS), UNANSWERED), "a paused one is down first");
+    assert!(is_shorter(ROUND, SETTLING), "machines that fall silent together cost one generation");
+    assert!(is_shorter(TRIALS_AFTER_SILENCE[0], RETURNING), "and one more when they return together");
+    assert!(is_shorter(poll(4000), ABANDONED), "no worker hangs up on a live coordinator");
 };

@@ -10,7 +10,7 @@ use weir_catalog::changes::{Change, Outcome, Registration, Rewound, Submission};
 use weir_catalog::sessions::{ClusterId, Role, SessionId};
 use weir_catalog::{Command, Query, Tokenizer};
 use weir_consensus::TICK;
-use weir_health::{Orders, timeouts};
+use weir_health::{Orders, Report, timeouts};
 use weir_runtime::rpc::Realm;
 use weir_runtime::{Host, Moment, Task};
 
@@ -256,15 +256,27 @@ impl Shared {
         futures::future::join(self.beat(), OptionFuture::from(keep_bookmark)).await;
     }
 
+    fn beat_interval(&self) -> Duration {
+        match self.identity.role {
+            Role::Worker => timeouts::worker_beat(self.voters.crowd.get().0),
+            // It reports at the end of each round.
+            Role::Prober => timeouts::beat(Role::Prober) * 2,
+            role => timeouts::beat(role),
+        }
+    }
+
     /// Gives a sign of life whenever no other request has, or there is something to report.
     async fn beat(&self) {
-        // A prober reports at the end of each round.
-        let interval = timeouts::beat(self.identity.role) * if self.identity.role == Role::Prober { 2 } else { 1 };
+        let mut interval = self.beat_interval();
         loop {
             let last = self.vitals.news_since().into_iter().fold(self.last_sign_of_life.get(), Moment::min);
             let wait = last + interval - self.host.now();
             if wait.is_zero() || self.host.timeout(wait, self.on_report.notified()).await.is_ok() {
-                self.orders.send_replace(decode(self.ask(Ask::Beat, encode(&self.vitals.take())).await));
+                interval = self.beat_interval();
+                let is_worker = self.identity.role == Role::Worker;
+                let longest_silence = is_worker.then(|| interval * timeouts::WORKERS_MISSED_BEATS);
+                let report = Report { longest_silence, ..self.vitals.take() };
+                self.orders.send_replace(decode(self.ask(Ask::Beat, encode(&report)).await));
             }
         }
     }

@@ -98,9 +98,9 @@ fn the_voters_leader_loses_two_others() {
     });
 }
 
-/// Each attempt to take the two machines back holds up commits, so attempts must grow rare while the cut lasts.
+/// The link is tried without the job, so one machine is left out once, and nothing more happens while the cut lasts.
 #[test]
-fn a_cut_that_lasts_is_retried_less_and_less() {
+fn a_cut_that_lasts_costs_one_generation() {
     check_seeds(0..5, async |simulation| {
         let mut shape = Shape::usual(5);
         shape.job.interval = SECOND;
@@ -111,6 +111,7 @@ fn a_cut_that_lasts_is_retried_less_and_less() {
         let coordinator = trial.cluster.query(CurrentCoordinator).await.expect("it has a coordinator too").node.machine;
         let mut machines = trial.cluster.machines.clone();
         machines.retain(|machine| machine.name() != leader.name() && machine.name() != coordinator);
+        let first = trial.cluster.report().await.unwrap().generation.0;
         cut(&simulation, &machines[..=1]);
         let mut stalls = 0;
         let (mut before, mut was_stalled) = (trial.cluster.query(Head).await, false);
@@ -120,7 +121,9 @@ fn a_cut_that_lasts_is_retried_less_and_less() {
             stalls += u32::from(head == before && !was_stalled);
             (was_stalled, before) = (head == before, head);
         }
-        assert!((1..=4).contains(&stalls), "commits stalled {stalls} times in five minutes");
+        assert!(stalls <= 1, "commits stalled {stalls} times in five minutes");
+        let report = trial.cluster.report().await.unwrap();
+        assert_eq!((report.generation.0 - first, report.workers.len()), (1, 4), "{:#?}", report.recoveries);
         simulation.heal();
         trial.finish().await;
     });

@@ -30,7 +30,7 @@ pub struct Recovery {
     pub failed_release: Option<ReleaseId>,
     /// Whether a source or a sink failed, and not a machine.
     pub is_outside: bool,
-    /// Whether an operator asked for it, so that it came right after a commit.
+    /// Whether it came right after a commit, because an operator asked for it or workers returned.
     pub is_planned: bool,
     /// How long it was until all workers ran again, if they did.
     pub took: Option<Duration>,

@@ -26,7 +26,7 @@ pub use self::program::{JobRelease, OfferFirstProgram, Program, Release, Release
 pub use self::savepoints::{CheckpointWanted, DeleteSavepoint, ListSavepoints, Savepoint, TakeSavepoint};
 pub use self::sinks::{CloseSinks, OpenSinks, SinksToClose};
 use crate::extents::{self, ExtentId, Extents, Span};
-use crate::sessions::{Session, SessionId};
+use crate::sessions::{Role, Session, SessionId};
 use crate::{Catalog, Command, Context, Query};
 
 /// What the catalog knows of the job.
@@ -161,7 +161,8 @@ pub enum Refusal {
     Extent(#[from] extents::Refusal),
 }
 
-/// Makes the sender the coordinator, if it is of the current release and no other is up, and fences the running generation.
+/// Makes the sender the coordinator, if it is of the current release and there is no [other](CurrentCoordinator), and
+/// fences the running generation. A suspect is refused while a fit coordinator is up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClaimJob(pub ReleaseId);
 
@@ -170,18 +171,19 @@ impl Command for ClaimJob {
     type Reply = Result<Generation, Refusal>;
 
     fn apply(self, catalog: &mut Catalog, context: &Context) -> Self::Reply {
-        if catalog.should_hand_over(context.session) {
+        if catalog.should_hand_over(context.session) || catalog.is_needless_suspect(context.session) {
             // One that was taken for dead has stopped leading, but is the coordinator again once it is back.
             // All others would wait for it.
             catalog.job.coordinator.take_if(|session| *session == context.session);
             return Err(Refusal::NotCoordinator);
         }
+        let current = CurrentCoordinator.answer(catalog);
         let job = &mut catalog.job;
         if self.0 != job.release.id && !planted("upgrade-skips-fence") {
             reached("old-program-is-refused");
             return Err(Refusal::Superseded);
         }
-        if job.coordinator.is_some_and(|other| other != context.session && catalog.sessions.is_up(other)) {
+        if current.is_some_and(|other| other.id != context.session) {
             return Err(Refusal::NotCoordinator);
         }
         job.coordinator = Some(context.session);
@@ -189,6 +191,14 @@ impl Command for ClaimJob {
         job.discard_parts(&mut catalog.extents);
         job.generation.0 += 1;
         Ok(job.generation)
+    }
+}
+
+impl Catalog {
+    /// Whether `coordinator` is a suspect that a fit one can replace. It is not asked, as it may be too slow to answer.
+    fn is_needless_suspect(&self, coordinator: SessionId) -> bool {
+        self.sessions.get(coordinator).is_some_and(|session| session.is_suspect)
+            && self.sessions.up(Role::Coordinator).any(Session::is_fit)
     }
 }
 
@@ -267,7 +277,7 @@ impl Job {
     }
 }
 
-/// Asks for the coordinator's session, if it is up.
+/// Asks for the coordinator's session, unless it is down, or is a suspect while a fit coordinator is up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CurrentCoordinator;
 
@@ -275,7 +285,8 @@ impl Query for CurrentCoordinator {
     type Reply = Option<Session>;
 
     fn answer(&self, catalog: &Catalog) -> Option<Session> {
-        catalog.sessions.get(catalog.job.coordinator?).filter(|session| session.is_up).cloned()
+        let session = catalog.sessions.get(catalog.job.coordinator?)?;
+        (session.is_up && !catalog.is_needless_suspect(session.id)).then(|| session.clone())
     }
 }
 

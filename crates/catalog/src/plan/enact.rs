@@ -95,8 +95,8 @@ impl Catalog {
     /// Whether `coordinator` should make way for another, which is then also a reason not to claim the job.
     pub(crate) fn should_hand_over(&self, coordinator: SessionId) -> bool {
         let stands_back = |session: &Session| self.plan.wanted.stands_back(&session.node.machine);
-        self.sessions.get(coordinator).is_some_and(stands_back)
-            && self.sessions.up(Role::Coordinator).any(|other| !stands_back(other))
+        let Some(own) = self.sessions.get(coordinator).filter(|own| stands_back(own)) else { return false };
+        self.sessions.up(Role::Coordinator).any(|other| !stands_back(other) && (own.is_suspect || !other.is_suspect))
     }
 
     /// With no generation to spare, there is no better moment to wait for.

@@ -2,15 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use weir_catalog::sessions::SessionId;
+use weir_health::timeouts::STILL_BUSY;
 use weir_runtime::Moment;
 
 use crate::report::BusyWorker;
-
-/// For this long after its watchdog's last word a worker counts as busy. It has pings to catch up with.
-const LATELY: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(super) struct Busy(BTreeMap<SessionId, (Moment, BusyWorker)>);
@@ -18,7 +15,7 @@ pub(super) struct Busy(BTreeMap<SessionId, (Moment, BusyWorker)>);
 impl Busy {
     pub fn note(&mut self, now: Moment, session: SessionId, worker: BusyWorker) {
         if self.0.insert(session, (now, worker)).is_none() {
-            self.0.retain(|_, (heard_at, _)| now - *heard_at <= LATELY);
+            self.0.retain(|_, (heard_at, _)| now - *heard_at <= STILL_BUSY);
         }
     }
 
@@ -28,7 +25,7 @@ impl Busy {
     }
 
     pub fn contains(&self, now: Moment, session: SessionId) -> bool {
-        self.heard_at(session).is_some_and(|heard_at| now - heard_at <= LATELY)
+        self.heard_at(session).is_some_and(|heard_at| now - heard_at <= STILL_BUSY)
     }
 
     pub fn report(&self, now: Moment) -> Vec<BusyWorker> {

@@ -5,7 +5,6 @@
 
 mod busy;
 mod commit;
-mod cuts;
 mod diary;
 mod freshness;
 mod inputs;
@@ -42,7 +41,7 @@ const RELEASE_PERIOD: Duration = Duration::from_secs(5);
 /// Each sweep of a bucket lists all of it, and each checkpoint leaves about one copy of the hot state behind.
 const CHECKPOINTS_BETWEEN_SWEEPS: u32 = 6;
 
-/// A coordinator whose machine is leaving is refused for as long as another might claim the job.
+/// A coordinator whose machine is slow or leaving is refused for as long as another might claim the job.
 const CLAIM_PAUSE: Duration = Duration::from_millis(100);
 
 /// The state machine, while this process leads.
@@ -204,6 +203,7 @@ impl Shell<'_> {
         let (host, committer) = (&self.environment.host, self.committer);
         let previous = match effect {
             Effect::Send(worker, order) => return self.workers.send(worker, &order),
+            Effect::ReportLink(machines) => return self.environment.meta.vitals().note_broken_link(machines),
             Effect::Enact(enact) => {
                 let meta = self.environment.meta.clone();
                 self.enacting = Some(host.spawn(async move {

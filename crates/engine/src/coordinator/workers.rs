@@ -1,4 +1,4 @@
-//! The coordinator's connections to the workers, and the heartbeats on them.
+//! The coordinator's connections to the workers, on which it asks each what it is doing.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use weir_catalog::sessions::{ListSessions, Role, Session, SessionId};
+use weir_health::timeouts;
 use weir_runtime::{Backoff, Moment, Task};
 
 use super::Leading;
@@ -16,13 +17,9 @@ use super::roster::Member;
 use crate::protocol::{Hello, Notice, Order};
 use crate::{Environment, link};
 
-const SHORTEST_BEAT: Duration = Duration::from_millis(400);
-/// Keeps the coordinator to a few hundred heartbeats a second, however many workers there are.
-const BEAT_PER_WORKER: Duration = Duration::from_millis(2);
-const MISSED_BEATS: u32 = 4;
 /// A busy worker is sent no more than these, since it will answer them all at once.
-const MOST_UNANSWERED_BEATS: u32 = 32;
-/// This many heartbeats share a wake-up. More at once would hold up barriers, and the coordinator's own session.
+const MOST_UNANSWERED_POLLS: u32 = 32;
+/// This many polls share a wake-up. More at once would hold up barriers, and the coordinator's own session.
 const WORKERS_PER_WAKE_UP: usize = 32;
 /// A new coordinator calls its workers one after another, for the same reason.
 const TIME_PER_CALL: Duration = Duration::from_millis(3);
@@ -32,7 +29,7 @@ pub(super) struct Workers {
     leading: Leading,
     events: mpsc::Sender<Event>,
     links: RefCell<BTreeMap<SessionId, Rc<link::Sender>>>,
-    /// Multiplies the number of heartbeats that may be missed.
+    /// Multiplies the time for which a connection may be silent.
     pub patience: Cell<u32>,
     /// How many workers the cluster is meant to have.
     pub expected: Cell<usize>,
@@ -58,13 +55,15 @@ impl Workers {
         }
     }
 
-    /// Keeps in touch with every worker whose session is up.
+    /// Keeps in touch with every worker whose session is up, and tells of the suspects among them.
     pub async fn follow(self: Rc<Self>) -> Infallible {
         let Environment { host, meta, .. } = &self.environment;
         let query = ListSessions { role: Some(Role::Worker) };
         let mut attending: BTreeMap<SessionId, Task<Infallible>> = BTreeMap::new();
         let mut sessions = meta.query(query.clone()).await;
         loop {
+            let suspects = sessions.iter().filter(|it| it.is_suspect).map(|it| it.id).collect();
+            _ = self.events.send(Event::Suspects(suspects)).await;
             let mut before = std::mem::take(&mut attending);
             let mut calls = 0;
             // A worker that has lost the catalog may still answer here, but can finish no checkpoint.
@@ -79,7 +78,7 @@ impl Workers {
             }
             for (session, task) in before {
                 drop(task);
-                self.part_with(session, "its process has ended, or has lost the voters".to_owned()).await;
+                self.part_with(session, "its process has ended, or is silent".to_owned()).await;
             }
             sessions = meta.watch(query.clone(), &sessions).await;
         }
@@ -107,14 +106,14 @@ impl Workers {
             receiver.receive::<Notice>().await?;
             anyhow::Ok((Rc::new(sender), receiver))
         };
-        let (sender, mut receiver) = host.timeout(self.beat() * MISSED_BEATS, greet).await??;
+        let (sender, mut receiver) = host.timeout(self.longest_silence(), greet).await??;
         backoff.reset();
         self.links.borrow_mut().insert(member.session, sender.clone());
         self.events.send(Event::Joined(member.clone())).await?;
 
-        // Silence is counted in beats, not by the clock, so that a coordinator that was paused blames nobody.
+        // Silence is counted in polls, not by the clock, so that a coordinator that was paused blames nobody.
         let (mut missed, mut unanswered, mut busy_at) = (0, 0, self.busy_at(member));
-        let mut next_beat = self.next_beat(member);
+        let mut next_poll = self.next_poll(member);
         loop {
             tokio::select! {
                 biased;
@@ -122,14 +121,14 @@ impl Workers {
                     (missed, unanswered) = (0, 0);
                     self.events.send(Event::Heard(member.session, received?.0)).await?;
                 }
-                () = host.sleep_until(next_beat) => {
+                () = host.sleep_until(next_poll) => {
                     if std::mem::replace(&mut busy_at, self.busy_at(member)) < busy_at {
                         missed = 0;
                     }
-                    anyhow::ensure!(missed < MISSED_BEATS * self.patience.get(), "it has stopped answering");
+                    anyhow::ensure!(self.period() * missed < self.longest_silence(), "its connection is silent");
                     missed += 1;
-                    next_beat = self.next_beat(member);
-                    if unanswered < MOST_UNANSWERED_BEATS {
+                    next_poll = self.next_poll(member);
+                    if unanswered < MOST_UNANSWERED_POLLS {
                         unanswered += 1;
                         sender.send(&Order::Ping(host.now().since_start()));
                     }
@@ -143,14 +142,18 @@ impl Workers {
         self.leading.borrow().as_ref()?.busy.heard_at(member.session)
     }
 
-    fn beat(&self) -> Duration {
-        SHORTEST_BEAT.max(BEAT_PER_WORKER * self.expected.get() as u32)
+    fn period(&self) -> Duration {
+        timeouts::poll(self.expected.get())
     }
 
-    fn next_beat(&self, member: &Member) -> Moment {
+    fn longest_silence(&self) -> Duration {
+        timeouts::unanswered_polls(self.expected.get()) * self.patience.get()
+    }
+
+    fn next_poll(&self, member: &Member) -> Moment {
         let wake_ups = self.expected.get().div_ceil(WORKERS_PER_WAKE_UP).max(1) as u32;
-        let phase = self.beat() / wake_ups * (member.session.0 % u64::from(wake_ups)) as u32;
-        next_multiple(self.environment.host.now(), self.beat(), phase)
+        let phase = self.period() / wake_ups * (member.session.0 % u64::from(wake_ups)) as u32;
+        next_multiple(self.environment.host.now(), self.period(), phase)
     }
 
     async fn part_with(&self, session: SessionId, why: String) {
@@ -162,7 +165,7 @@ impl Workers {
     }
 }
 
-/// The next moment that lies `phase` before a multiple of `period`. Heartbeats of one phase share a wake-up.
+/// The next moment that lies `phase` before a multiple of `period`. Polls of one phase share a wake-up.
 fn next_multiple(now: Moment, period: Duration, phase: Duration) -> Moment {
     let periods = (now.since_start() + phase).as_nanos() / period.as_nanos() + 1;
     Moment::after_start(Duration::from_nanos((periods * period.as_nanos()) as u64) - phase)

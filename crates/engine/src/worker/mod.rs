@@ -5,7 +5,6 @@
 
 mod pace;
 mod peers;
-mod probe;
 mod share;
 mod snapshot;
 mod watchdog;
@@ -15,32 +14,27 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
-use std::time::Duration;
 
 use weir_catalog::job::Generation;
+use weir_health::timeouts::{ABANDONED, RIGHT_OF_WAY};
 use weir_meta::Crowd;
 use weir_runtime::{Connection, Task, faults};
 
 use self::peers::Switchboard;
 use self::share::Share;
 pub(crate) use self::watchdog::Watchdog;
-use crate::protocol::{Deployment, Failure, Hello, Notice, Order, PeerMessage, Probe, Progress};
+use crate::protocol::{Deployment, Failure, Hello, Notice, Order, PeerMessage, Progress};
 use crate::{Environment, Job, link};
-
-/// How long a connection may be silent before it is closed. A live coordinator speaks far more often.
-const SILENCE: Duration = Duration::from_secs(30);
-/// A worker that fails closes its connections, and so all fail. The coordinator should hear the first cause first.
-const RIGHT_OF_WAY: Duration = Duration::from_millis(100);
 
 /// Runs shares of `job` as coordinators ask. Returns if the process must restart.
 pub async fn work(environment: Environment, job: Job) -> anyhow::Result<Infallible> {
     let Environment { host, meta, .. } = environment.clone();
     let address = meta.identity().address.as_ref().expect("a worker has an address");
     let mut listener = host.listen_within(meta.realm(), address, link::LARGEST_MESSAGE).await?;
-    let (newest, deployed, switchboard, probing) = Default::default();
+    let (newest, deployed, switchboard) = Default::default();
     let watchdog = Watchdog::start(&host, &meta);
-    let worker = Rc::new(Worker { environment, job, newest, deployed, switchboard, probing, watchdog });
-    let mut feeding = pin!(worker.watchdog.keep_feeding(&host));
+    let worker = Rc::new(Worker { environment, job, newest, deployed, switchboard, watchdog });
+    let mut feeding = pin!(worker.watchdog.keep_feeding(&host, &meta));
     loop {
         tokio::select! {
             biased;
@@ -67,7 +61,6 @@ struct Worker {
     newest: Cell<Generation>,
     deployed: RefCell<Option<Deployed>>,
     switchboard: Rc<Switchboard>,
-    probing: Cell<Option<Task>>,
     watchdog: Arc<Watchdog>,
 }
 
@@ -97,7 +90,7 @@ impl Worker {
     async fn answer(self: Rc<Self>, connection: Connection) {
         let Environment { host, meta, .. } = &self.environment;
         let (sender, mut receiver) = link::open(host, meta.realm(), connection);
-        match host.timeout(SILENCE, receiver.receive()).await {
+        match host.timeout(ABANDONED, receiver.receive()).await {
             Ok(Ok((Hello::Coordinator(_, program, _), _))) if program != self.environment.settings.program => {
                 faults::reached("worker-refuses-other-program");
                 tracing::warn!("the coordinator is another program, {program:?}, so this worker takes no part");
@@ -105,18 +98,13 @@ impl Worker {
             Ok(Ok((Hello::Coordinator(session, _, address), _))) if session == meta.session() => {
                 self.watchdog.report_to(address);
                 let sender = Rc::new(sender);
-                while let Ok(Ok((order, _))) = host.timeout(SILENCE, receiver.receive()).await {
+                while let Ok(Ok((order, _))) = host.timeout(ABANDONED, receiver.receive()).await {
                     self.obey(order, &sender);
                 }
                 self.deployed.borrow_mut().take_if(|it| it.coordinator.ptr_eq(&Rc::downgrade(&sender)));
             }
             Ok(Ok((Hello::Peer { generation, from }, _))) if generation >= self.newest.get() => {
                 self.switchboard.offer(generation, from, (sender, receiver));
-            }
-            Ok(Ok((Hello::Probe, _))) => {
-                sender.send(&PeerMessage::Pong);
-                // Hanging up first could lose the answer.
-                _ = host.timeout(SILENCE, receiver.receive::<PeerMessage>()).await;
             }
             _ => {}
         }
@@ -128,25 +116,11 @@ impl Worker {
         match order {
             Order::Ping(at) => coordinator.send(&Notice::Pong(running.as_ref().map(|it| Box::new(it.activity(at))))),
             Order::Deploy(deployment) => self.deploy(*deployment, Rc::downgrade(coordinator)),
-            Order::Stop(generation) => {
-                self.deployed.borrow_mut().take_if(|_| share_of(generation).is_some());
-                coordinator.send(&Notice::Pong(None));
-            }
+            Order::Stop(generation) => _ = self.deployed.borrow_mut().take_if(|_| share_of(generation).is_some()),
             Order::Inject(generation, epoch) => _ = share_of(generation).inspect(|share| share.inject(epoch)),
             Order::Completed(generation, epoch) => _ = share_of(generation).inspect(|share| share.completed(epoch)),
             Order::Curtail(generation, epoch) => _ = share_of(generation).inspect(|share| share.curtail(epoch)),
-            Order::Probe(probe) => self.probe(probe, Rc::downgrade(coordinator)),
         }
-    }
-
-    fn probe(&self, probe: Probe, coordinator: Weak<link::Sender>) {
-        let environment = self.environment.clone();
-        self.probing.set(Some(self.environment.host.spawn(async move {
-            let notice = probe::probe(&environment, probe).await;
-            if let Some(coordinator) = coordinator.upgrade() {
-                coordinator.send(&notice);
-            }
-        })));
     }
 
     fn deploy(&self, deployment: Deployment, coordinator: Weak<link::Sender>) {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use tokio::sync::Notify;
 use weir_catalog::job::Generation;
+use weir_health::timeouts::UNANSWERED;
 use weir_runtime::{Address, Task};
 
 use super::Reporter;
@@ -19,9 +20,8 @@ use crate::exchange::{Exchange, Shipment};
 use crate::protocol::{Deployment, Failure, Hello, PeerMessage, Progress, WorkerIndex};
 use crate::{Environment, link};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+/// How often a peer that is waited for is pinged.
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
-const MISSED_PINGS: u32 = 3;
 /// Far more than any worker has peers.
 const MOST_WAITING_CALLS: usize = 4096;
 
@@ -106,7 +106,8 @@ impl Peers {
         self.peers[&peer].0.sender.send_with(&message, payload);
     }
 
-    /// Reports each peer that is waited for and does not answer. Only the coordinator knows whether it is just busy.
+    /// The backstop for a connection that is dead though both machines are fit: reports each peer that is waited for
+    /// and does not answer. Only the coordinator knows whether it is just busy.
     pub async fn watch(&self, reporter: &Reporter, awaited: impl Fn() -> BTreeSet<WorkerIndex>) -> Infallible {
         loop {
             self.context.environment.host.sleep(WATCH_PERIOD).await;
@@ -114,7 +115,9 @@ impl Peers {
                 let peer = &self.peers[&index].0;
                 match peer.silent_periods.replace(peer.silent_periods.get() + 1) {
                     0 => {}
-                    periods if periods <= MISSED_PINGS * self.patience => peer.sender.send(&PeerMessage::Ping),
+                    periods if WATCH_PERIOD * periods < UNANSWERED * self.patience => {
+                        peer.sender.send(&PeerMessage::Ping)
+                    }
                     _ => {
                         peer.silent_periods.set(0);
                         reporter.report(Progress::PeerSilent(index));
@@ -140,7 +143,7 @@ async fn dial(
         Ok((sender, receiver))
     });
     loop {
-        match host.timeout(CONNECT_TIMEOUT * deployment.patience, &mut greet).await {
+        match host.timeout(UNANSWERED * deployment.patience, &mut greet).await {
             Ok(outcome) => return outcome,
             Err(_) => complain(),
         }

@@ -1,6 +1,6 @@
 //! Being busy is not being dead.
 //!
-//! A worker decides on one thread, so an operator that computes for a minute silences all of its heartbeats. A second
+//! A worker decides on one thread, so an operator that computes for a minute silences its session. A second
 //! thread sees that the first has stopped coming round, and speaks for it: it keeps the session, and tells the
 //! coordinator what the worker is busy with. Whatever kills, pauses or cuts off the process silences both threads.
 
@@ -12,23 +12,18 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::sync::Notify;
 use weir_catalog::sessions::SessionId;
+use weir_health::timeouts::{self, LOOK, MISSED_LOOKS, TURN};
 use weir_meta::{Identity, Meta, Voters};
 use weir_runtime::{Address, Host, faults, rpc};
 
 use crate::report::{BusyWorker, Inquiry, Inspection};
 
-/// How often the main thread shows that it comes round.
-const TURN_PERIOD: Duration = Duration::from_millis(400);
-const LOOK_PERIOD: Duration = Duration::from_millis(250);
-/// With no turn in so many looks, the main thread is busy. The coordinator waits twice as long as it takes to say so.
-const MISSED_LOOKS: u32 = 2;
-/// The voters allow a worker's session far longer than this, and a short pause should not trouble them.
-const BEAT_PERIOD: Duration = Duration::from_secs(2);
-
 /// What a worker's main thread shows its watchdog.
 #[derive(Default)]
 pub(crate) struct Watchdog {
     turns: AtomicU64,
+    /// How often the session beats.
+    beat: Mutex<Duration>,
     /// Empty outside the job's code. It keeps its buffer, since it is set for every batch.
     operator: Mutex<String>,
     coordinator: Mutex<Option<Address>>,
@@ -51,10 +46,11 @@ impl Watchdog {
     }
 
     /// Runs on the main thread, for as long as that is free to.
-    pub(super) async fn keep_feeding(&self, host: &Host) -> Infallible {
+    pub(super) async fn keep_feeding(&self, host: &Host, meta: &Meta) -> Infallible {
         loop {
             self.turns.fetch_add(1, Ordering::Relaxed);
-            host.sleep(TURN_PERIOD).await;
+            *lock(&self.beat) = timeouts::worker_beat(meta.crowd().0);
+            host.sleep(TURN).await;
         }
     }
 
@@ -73,7 +69,7 @@ impl Watchdog {
 /// Time is counted in looks, so that a process which was paused does not claim to have been busy.
 async fn keep_looking(host: &Host, identity: &Identity, session: SessionId, watched: Weak<Watchdog>, is_busy: &Notify) {
     let (mut turns, mut missed, mut coordinator) = (0, 0, None);
-    while let Some(watchdog) = host.sleep(LOOK_PERIOD).map(|()| watched.upgrade()).await {
+    while let Some(watchdog) = host.sleep(LOOK).map(|()| watched.upgrade()).await {
         let before = std::mem::replace(&mut turns, watchdog.turns.load(Ordering::Relaxed));
         missed = if turns == before { missed + 1 } else { 0 };
         if missed < MISSED_LOOKS {
@@ -85,8 +81,9 @@ async fn keep_looking(host: &Host, identity: &Identity, session: SessionId, watc
             coordinator = address.map(|it| rpc::Client::<Inspection>::new(host, identity.cluster.realm(), it));
         }
         let operator = Some(lock(&watchdog.operator).clone()).filter(|name| !name.is_empty());
-        let busy = BusyWorker { name: identity.node().to_string(), operator, duration: LOOK_PERIOD * missed };
-        if busy.duration >= BEAT_PERIOD {
+        let busy = BusyWorker { name: identity.node().to_string(), operator, duration: LOOK * missed };
+        // A pause that is shorter than a beat need not trouble the voters.
+        if missed.is_multiple_of((lock(&watchdog.beat).div_duration_f64(LOOK) as u32).max(1)) {
             is_busy.notify_one();
         }
         coordinator.as_ref().inspect(|coordinator| coordinator.tell(&Inquiry::Busy(session, busy), Vec::new()));
@@ -98,7 +95,6 @@ async fn keep_session(host: &Host, identity: &Identity, session: SessionId, is_b
     loop {
         is_busy.notified().await;
         voters.beat_for(session).await;
-        host.sleep(BEAT_PERIOD).await;
     }
 }
 

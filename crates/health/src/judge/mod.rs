@@ -97,6 +97,7 @@ impl Judge {
 
     /// Takes in the `report` of `session`, and says what it is to do next if it is a prober.
     pub fn take_report(&mut self, catalog: &Catalog, session: SessionId, report: &Report) -> Orders {
+        self.presence.allow(session, report.longest_silence);
         let machine = self.machine_of(catalog, session);
         machine.inspect(|&machine| self.weigh(catalog, machine, session, report));
         let transfer = machine.and_then(|machine| self.transfer_wanted_of(machine));

@@ -59,6 +59,7 @@ impl Cluster {
             machines.iter().for_each(|machine| machine.set_link_delay(LINK_DELAY));
         }
         cluster.coordinator.set_message_cost(MESSAGE_COST);
+        cluster.base.voters.run_prober(&cluster.coordinator);
         launch(&cluster.coordinator, Role::Coordinator, 0, COORDINATOR_PORT);
         for number in 0..workers {
             let (machine, index) = (&cluster.workers()[number / WORKERS_PER_MACHINE], number % WORKERS_PER_MACHINE);

@@ -32,16 +32,20 @@ fn a_crowd_of_workers_costs_the_leader_no_election_and_the_job_no_generation() {
 }
 
 #[test]
-fn a_lost_zone_costs_one_generation_though_heartbeats_are_slow() {
+fn a_lost_zone_costs_one_generation_though_workers_beat_rarely() {
     simulate(0, async |simulation| {
-        // Heartbeats are those of a thousand workers. Just before a barrier, peers notice the loss long before they do.
+        // Beats and polls are those of a thousand workers, so the verdict must come before a barrier shows the loss.
         let cluster = Cluster::start_part(&simulation, 80, Settings { workers: 1000, ..Settings::default() }, 0).await;
         cluster.next_commit(80).await;
         simulation.sleep(Duration::from_millis(8500)).await;
         simulation.partition(&cluster.zone());
         let report = cluster.next_commit(64).await;
         assert_eq!(report.recoveries.len(), 2, "{:#?}", report.recoveries);
-        assert!(report.recoveries[1].cause.contains("lost touch"), "heartbeats came first: {:#?}", report.recoveries);
+        assert!(
+            report.recoveries[1].cause.contains("silent or slow"),
+            "a backstop came first: {:#?}",
+            report.recoveries
+        );
     });
 }
 

@@ -1,7 +1,8 @@
 //! The coordinator's decisions: events in, effects out, and no I/O.
 //!
 //! A barrier is never cancelled. Whatever goes wrong, the answer is the same: a new generation, which fences
-//! the old one and starts from the latest complete checkpoint. Timeouts only choose when to do that.
+//! the old one and starts from the latest complete checkpoint. It does not judge who is slow or
+//! gone: it follows the workers' sessions, and their machines' verdicts.
 
 mod notices;
 mod recovery;
@@ -16,11 +17,10 @@ use std::time::Duration;
 use weir_catalog::job::Generation;
 use weir_catalog::plan::{Assignment, Enact};
 use weir_catalog::sessions::SessionId;
-use weir_runtime::{Moment, faults};
+use weir_runtime::Moment;
 
 use self::switch::Switch;
 use super::busy::Busy;
-use super::cuts::Probes;
 use super::freshness::Freshness;
 use super::roster::{Member, Roster};
 use super::run::{Run, Step};
@@ -46,6 +46,8 @@ pub(super) struct Coordinator {
     crowd: Option<usize>,
     /// Generations that have failed since the last commit.
     failures: u32,
+    /// Whether two workers have lost touch with each other since then.
+    has_lost_link: bool,
     /// What the wall clock read when the steady clock started, for reports.
     clock_start_ms: i64,
     report: JobReport,
@@ -70,6 +72,8 @@ enum Phase {
 pub(super) enum Event {
     Joined(Member),
     Left(SessionId, String),
+    /// These are now the workers whose machines have a verdict against them.
+    Suspects(BTreeSet<SessionId>),
     Heard(SessionId, Notice),
     /// The outcome of [`Effect::Recover`].
     Recovered(Generation, Box<Manifest>),
@@ -102,6 +106,8 @@ pub(super) enum Effect {
     Complete(Generation, Box<Manifest>),
     /// Tell the catalog that the plan is in force. It replaces one that is under way.
     Enact(Enact),
+    /// Tell the judge of health that the job's traffic between these machines keeps failing.
+    ReportLink([String; 2]),
 }
 
 /// Why a generation ends.
@@ -140,6 +146,7 @@ impl Coordinator {
             switch: None,
             crowd: None,
             failures: 0,
+            has_lost_link: false,
             clock_start_ms: wall_clock_ms - now.since_start().as_millis() as i64,
             report: JobReport::default(),
             freshness: Freshness::new(wall_clock_ms),
@@ -163,7 +170,14 @@ impl Coordinator {
         match event {
             _ if matches!(self.phase, Phase::Resigned) => return,
             Event::Planned(assignment) => self.replan(now, assignment),
-            Event::Joined(member) => self.roster.join(now, member),
+            Event::Joined(member) => {
+                self.roster.join(now, member);
+                self.leave_suspects(now);
+            }
+            Event::Suspects(suspects) => {
+                self.roster.set_suspects(now, suspects);
+                self.leave_suspects(now);
+            }
             Event::Left(session, why) => self.handle_left(now, session, why),
             Event::Heard(session, notice) => self.handle_notice(now, session, notice),
             Event::Recovered(generation, checkpoint) => {
@@ -212,7 +226,7 @@ impl Coordinator {
         }
     }
 
-    /// By how much to stretch the heartbeats' timeout, so that a machine that is only slow gets a commit done.
+    /// By how much to stretch the backstops, so that a cluster that is slow all over gets a commit done.
     pub fn patience(&self) -> u32 {
         self.failures.saturating_sub(1).clamp(1, 6)
     }
@@ -221,13 +235,8 @@ impl Coordinator {
         let patience = self.patience();
         match &mut self.phase {
             Phase::Preparing { recovered, .. } => {
-                let probes = self.roster.survey(now, patience);
-                if !probes.is_empty() {
-                    faults::reached("coordinator-surveys-links");
-                    return self.send_probes(probes);
-                }
                 let (generation, checkpoint) = recovered.take().expect("there is no deadline before recovery");
-                let run = Run::new(generation, self.roster.choose(now), &checkpoint);
+                let run = Run::new(generation, self.roster.choose(), &checkpoint);
                 let routes = Routes::new(run.members.len(), self.settings.most_direct_workers);
                 let deployments = run.deployments(routes, patience, self.crowd, &checkpoint, &self.parts);
                 for (member, deployment) in run.members.iter().zip(deployments) {
@@ -245,10 +254,6 @@ impl Coordinator {
         }
     }
 
-    fn send_probes(&mut self, probes: Probes) {
-        self.effects.extend(probes.into_iter().map(|(session, probe)| Effect::Send(session, Order::Probe(probe))));
-    }
-
     fn handle_committed(&mut self, now: Moment, decision: Duration, commit: Duration) {
         let committed_at_ms = self.wall_clock_ms(now);
         let Phase::Running(run) = &mut self.phase else { panic!("committed while not running") };
@@ -263,7 +268,8 @@ impl Coordinator {
         let took_ms = report.total.as_millis() as u64;
         tracing::info!(generation = run.generation.0, epoch = run.epoch.0, took_ms, "an epoch is committed");
         push_bounded(&mut self.report.checkpoints, report, KEPT_CHECKPOINTS);
-        (self.report.committed, self.report.problem, self.failures) = (run.epoch, None, 0);
+        (self.report.committed, self.report.problem) = (run.epoch, None);
+        (self.failures, self.has_lost_link) = (0, false);
 
         // However long a checkpoint takes, the next epoch gets time to read something.
         let interval = self.settings.interval;
@@ -276,12 +282,9 @@ impl Coordinator {
             self.retreat(now, setback);
         } else if self.switch.is_some() {
             self.switch_after_commit(now);
-        } else if self.roster.ready_at().is_some_and(|at| at <= now) && self.has_better_workers(now) {
+        } else if self.roster.has_gathered(now) && self.has_better_workers() {
             // Just after a commit, a restart has nothing to do twice.
-            self.restart(now, "more workers are available".to_owned(), Duration::ZERO);
-        } else {
-            let probes = self.roster.retry_links(now);
-            self.send_probes(probes);
+            self.change(now, "more workers are available".to_owned());
         }
     }
 

@@ -1,4 +1,4 @@
-//! What the coordinator makes of a worker's notices, and of its leaving.
+//! What the coordinator makes of a worker's notices, of its leaving, and of a verdict on its machine.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
 
 use super::{Coordinator, Effect, Fault, Phase, Setback, tell_all};
+use crate::coordinator::roster::Member;
 use crate::coordinator::run::Step;
 use crate::protocol::{Failure, Notice, Order, Progress, WorkerIndex};
 
@@ -19,11 +20,18 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn handle_notice(&mut self, now: Moment, session: SessionId, notice: Notice) {
-        self.roster.hear(session);
-        if let Notice::Probed(outcomes) = notice {
-            return self.roster.note_links(session, outcomes);
+    /// Ends a generation that runs on a suspect. Waiting for one more commit could take any time.
+    pub(super) fn leave_suspects(&mut self, now: Moment) {
+        if let Phase::Running(run) = &self.phase
+            && let Some(Member { node, .. }) = self.roster.needless_suspect(&run.members)
+        {
+            faults::reached("job-leaves-a-suspect");
+            let cause = format!("lost {node}: its machine is silent or slow");
+            self.fail(now, Setback { cause, fault: Fault::Cluster });
         }
+    }
+
+    pub(super) fn handle_notice(&mut self, now: Moment, session: SessionId, notice: Notice) {
         // Notices outlive their generations, so stale ones are routine.
         let Phase::Running(run) = &mut self.phase else { return };
         let Some(worker) = run.place_of(session) else { return };
@@ -32,7 +40,7 @@ impl Coordinator {
             Notice::About(generation, progress) if generation == run.generation => {
                 self.handle_progress(now, worker, progress);
             }
-            Notice::About(..) | Notice::Probed(_) => faults::reached("coordinator-ignores-stale-notice"),
+            Notice::About(..) => faults::reached("coordinator-ignores-stale-notice"),
         }
     }
 
@@ -69,33 +77,29 @@ impl Coordinator {
             }
             (Progress::PeerSilent(peer), _) => {
                 if !run.members.get(peer.0).is_some_and(|peer| self.busy.contains(now, peer.session)) {
-                    self.handle_lost_touch(now, [worker, peer], "it does not answer", true);
+                    self.handle_lost_touch(now, [worker, peer], "it does not answer");
                 }
             }
-            (Progress::Failed(failure), _) => self.handle_failure(now, worker, failure),
+            (Progress::Failed(Failure::PeerLost(peer, why)), _) => self.handle_lost_touch(now, [worker, peer], &why),
+            (Progress::Failed(failure), _) => {
+                let cause = format!("on {}, {failure}", run.name(worker));
+                self.fail(now, Setback { cause, fault: Fault::Job });
+            }
             (Progress::Running | Progress::Flooded(_) | Progress::Prepared(..), _) => {}
         }
     }
 
-    fn handle_failure(&mut self, now: Moment, worker: WorkerIndex, failure: Failure) {
+    /// The first time, a new connection is the likely cure. The second, it is something that the probers do not see.
+    fn handle_lost_touch(&mut self, now: Moment, [worker, peer]: [WorkerIndex; 2], why: &str) {
         let Phase::Running(run) = &self.phase else { return };
-        match failure {
-            // A connection that closes is nearly always a crash, so the first costs no survey.
-            Failure::PeerLost(peer, why) => self.handle_lost_touch(now, [worker, peer], &why, self.failures >= 1),
-            failure => {
-                self.fail(now, Setback { cause: format!("on {}, {failure}", run.name(worker)), fault: Fault::Job })
-            }
-        }
-    }
-
-    fn handle_lost_touch(&mut self, now: Moment, [worker, peer]: [WorkerIndex; 2], why: &str, is_suspicious: bool) {
-        let Phase::Running(run) = &self.phase else { return };
-        if let Some(accused) = run.members.get(peer.0).filter(|_| is_suspicious) {
-            self.roster.suspect_link(&run.members[worker.0], accused);
-        }
-        if let Some(accused) = run.members.get(peer.0).filter(|_| self.failures >= 2) {
-            faults::reached("coordinator-benches-worker");
-            self.roster.bench(now, &run.members[worker.0], accused);
+        // Many may complain of one failure while a checkpoint completes.
+        if !matches!(run.step, Step::Completing { .. })
+            && std::mem::replace(&mut self.has_lost_link, true)
+            && let Some(peer) = run.members.get(peer.0)
+        {
+            faults::reached("coordinator-reports-link");
+            self.effects
+                .push_back(Effect::ReportLink([&run.members[worker.0], peer].map(|it| it.node.machine.clone())));
         }
         let cause = format!("{} lost touch with {}: {why}", run.name(worker), run.name(peer));
         self.fail(now, Setback { cause, fault: Fault::Cluster });

@@ -9,7 +9,7 @@ use crate::coordinator::run::{Run, Step};
 use crate::protocol::Order;
 use crate::report::RecoveryReport;
 
-/// After a failure, long enough to hear of the other workers that went with it.
+/// The pause before the next generation doubles with each one that fails.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
@@ -58,7 +58,6 @@ impl Coordinator {
         let preparing = Phase::Preparing { recovered: None, not_before: now + pause };
         match std::mem::replace(&mut self.phase, preparing) {
             Phase::Running(run) => {
-                self.roster.call_roll(now, &run.members, self.patience());
                 tell_all(&mut self.effects, &run, Order::Stop(run.generation));
                 self.effects.push_back(Effect::Recover { after: Duration::ZERO });
             }

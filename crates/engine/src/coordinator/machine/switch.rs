@@ -70,7 +70,7 @@ impl Coordinator {
                 return;
             }
             (switch.is_gathering, switch.until) = (false, now + CLOSING);
-            if !switch.enact.hands_over && !self.has_better_workers(now) {
+            if !switch.enact.hands_over && !self.has_better_workers() {
                 return self.enact();
             }
         }
@@ -109,12 +109,8 @@ impl Coordinator {
         self.prepare(now, Duration::ZERO);
     }
 
-    /// Whether a new generation would have more workers, or be rid of some that the plan does not want.
-    pub(super) fn has_better_workers(&mut self, now: Moment) -> bool {
-        let Phase::Running(run) = &self.phase else { return false };
-        let chosen = self.roster.choose(now);
-        let are_wanted = |members: &[_]| members.iter().all(|member| self.roster.wants(member));
-        (are_wanted(&chosen), chosen.len()) > (are_wanted(&run.members), run.members.len())
+    pub(super) fn has_better_workers(&self) -> bool {
+        matches!(&self.phase, Phase::Running(run) if self.roster.has_better_than(&run.members))
     }
 
     fn enact(&mut self) {
