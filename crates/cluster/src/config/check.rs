@@ -52,8 +52,9 @@ impl Config {
     fn check_ports(&self) -> Result<()> {
         let mut owners = BTreeMap::new();
         for machine in &self.machines {
-            for node in machine.nodes().chain([Role::Machine.into()]) {
-                let (address, owner) = (machine.address(node), format!("{} of \"{}\"", node.name(), machine.name));
+            let nodes = machine.nodes().chain([Role::Machine.into()]).map(|node| (machine.address(node), node.name()));
+            for (address, name) in nodes.chain([(machine.prober_address(), "the prober".to_owned())]) {
+                let owner = format!("{name} of \"{}\"", machine.name);
                 if let Some(other) = owners.insert(address.clone(), owner.clone()) {
                     bail!("{owner} and {other} would both listen on {address}: change the `ports` of one");
                 }
