@@ -31,6 +31,11 @@ pub(crate) enum Letter {
     /// Says nothing, to a voter that needs to see the stamp.
     Notice,
     Raft(Box<RaftMessage>),
+    /// The leader of `term` has stepped down, so the reader need wait only so many ticks before it campaigns.
+    Resignation {
+        term: u64,
+        patience: u8,
+    },
 }
 
 impl Letter {

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use crate::FACTOR;
 use crate::timeouts::{MEMORY, SLOW_MACHINE, slots};
 
 /// A late slot weighs as much as this many prompt ones, so a machine that is late more rarely is never slow.
@@ -19,11 +20,11 @@ pub(crate) struct MachineId(pub usize);
 /// The two ends of a wait. For a disk they are the same.
 pub(crate) type Link = [MachineId; 2];
 
-/// The late links of each slot, oldest first.
+/// The waits of each slot, oldest first: for each link that had any, whether one was late.
 #[derive(Debug, Default)]
 pub(crate) struct Lateness {
-    past: VecDeque<BTreeSet<Link>>,
-    current: BTreeSet<Link>,
+    past: VecDeque<BTreeMap<Link, bool>>,
+    current: BTreeMap<Link, bool>,
 }
 
 /// The machines without which all would be well.
@@ -35,8 +36,8 @@ pub(crate) struct Culprits {
 }
 
 impl Lateness {
-    pub fn note(&mut self, [one, other]: Link) {
-        self.current.insert([one.min(other), one.max(other)]);
+    pub fn note(&mut self, [one, other]: Link, is_late: bool) {
+        *self.current.entry([one.min(other), one.max(other)]).or_default() |= is_late;
     }
 
     pub fn end_slot(&mut self) {
@@ -48,13 +49,13 @@ impl Lateness {
 
     pub fn forget(&mut self, machine: MachineId) {
         for links in self.past.iter_mut().chain([&mut self.current]) {
-            links.retain(|link| !link.contains(&machine));
+            links.retain(|link, _| !link.contains(&machine));
         }
     }
 
     /// The machines with which `machine` has lately been late.
     pub fn partners(&self, machine: MachineId) -> BTreeSet<MachineId> {
-        let links = self.past.iter().flatten().filter(|link| link.contains(&machine));
+        let links = self.past.iter().flat_map(late_links).filter(|link| link.contains(&machine));
         links.flatten().copied().filter(|end| *end != machine).collect()
     }
 
@@ -64,7 +65,8 @@ impl Lateness {
         loop {
             let accounts = self.accounts(&culprits.machines).into_iter().filter(|(_, it)| it.debt >= SLOW / 2);
             match accounts.max_by_key(|(machine, account)| (account.links, Some(*machine) != spared)) {
-                None => return culprits,
+                None if self.stand_out(&culprits.machines) => return culprits,
+                None => return Culprits::default(),
                 Some(_) if culprits.machines.len() == most => return Culprits::default(),
                 Some((machine, account)) => {
                     culprits.machines.insert(machine);
@@ -74,11 +76,26 @@ impl Lateness {
         }
     }
 
+    /// Whether the waits of `machines` were late far more often than all others. If every link is late now and then,
+    /// some machine is always the unluckiest.
+    fn stand_out(&self, machines: &BTreeSet<MachineId>) -> bool {
+        let late_share = |is_theirs| {
+            let waits = self
+                .past
+                .iter()
+                .flatten()
+                .filter(|(link, _)| link.iter().any(|end| machines.contains(end)) == is_theirs);
+            let (all, late) = waits.fold((0, 0), |(all, late), (_, is_late)| (all + 1, late + u32::from(*is_late)));
+            f64::from(late) / f64::from(all.max(1))
+        };
+        !machines.is_empty() && late_share(true) > f64::from(FACTOR) * late_share(false)
+    }
+
     /// As they would be `without` some machines.
     fn accounts(&self, without: &BTreeSet<MachineId>) -> BTreeMap<MachineId, Account> {
         let mut accounts = BTreeMap::<_, Account>::new();
         for links in &self.past {
-            let ends = links.iter().filter(|link| !link.iter().any(|end| without.contains(end))).flatten();
+            let ends = late_links(links).filter(|link| !link.iter().any(|end| without.contains(end))).flatten();
             let mut late = BTreeSet::new();
             for &end in ends {
                 accounts.entry(end).or_default().links += 1;
@@ -91,6 +108,10 @@ impl Lateness {
         }
         accounts
     }
+}
+
+fn late_links(links: &BTreeMap<Link, bool>) -> impl Iterator<Item = &Link> {
+    links.iter().filter(|(_, is_late)| **is_late).map(|(link, _)| link)
 }
 
 #[derive(Clone, Copy, Debug, Default)]

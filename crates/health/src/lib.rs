@@ -18,3 +18,6 @@ pub use judge::Judge;
 pub use presence::ConnectionId;
 pub use report::{Orders, Ping, Report, Resource};
 pub use rounds::Rounds;
+
+/// How many times worse than its peers a machine must be, in any respect, to stand out.
+const FACTOR: u32 = 4;

@@ -11,7 +11,7 @@ use crate::timeouts::{ELECTION, MISSED_BEATS, RECONNECTING, SESSION, SILENT_MACH
 /// A change that has not reached the catalog after so many ticks is proposed again.
 pub(crate) const REPEAT_TICKS: u64 = 10;
 
-/// Names a connection to the voters' leader.
+/// Names a connection to the voters' leader. A later one has a greater id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ConnectionId(pub u64);
 
@@ -38,7 +38,9 @@ impl Presence {
 
     pub fn heard(&mut self, session: SessionId, connection: ConnectionId) {
         let signs = self.signs.entry(session).or_default();
-        (signs.heard_at, signs.connection, signs.closed_at) = (self.now, Some(connection), None);
+        // After a cut, an abandoned connection may deliver its last request, and then close.
+        let open = signs.connection.filter(|_| signs.closed_at.is_none());
+        (signs.heard_at, signs.connection, signs.closed_at) = (self.now, open.max(Some(connection)), None);
     }
 
     /// Takes the word of `session` for how long it may be silent.

@@ -33,7 +33,7 @@ pub struct Report {
     pub is_hurried: bool,
     /// A prober's pings. One that still waits for its answer is in every report.
     pub pings: Vec<Ping>,
-    /// How long a piece of trial traffic took.
+    /// How long a piece of trial traffic took, or would have taken in full.
     pub transfer: Option<(Resource, Duration)>,
     /// Two machines between which real traffic keeps failing, whatever pings say.
     pub broken_link: Option<[String; 2]>,

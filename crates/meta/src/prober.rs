@@ -15,7 +15,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::health::ListProbers;
 use weir_catalog::sessions::SessionId;
-use weir_health::timeouts::{PING, ROUND, TRANSFER};
+use weir_health::timeouts::{HARMLESS_WAIT, PING, ROUND, TRANSFER};
 use weir_health::{Orders, Ping, Resource, Rounds};
 use weir_runtime::rpc::{self, CallError, Client, Service};
 use weir_runtime::{Durability, Host, Moment};
@@ -152,30 +152,37 @@ impl Prober {
         loop {
             _ = orders.changed().await;
             let Some(resource) = orders.borrow_and_update().transfer else { continue };
-            let took = match resource {
-                Resource::Network => self.send_trial().await,
-                Resource::Disk => self.write_trial().await.ok(),
-            };
+            let took = self.transfer(resource).await;
             self.meta.vitals().report.borrow_mut().transfer = took.map(|took| (resource, took));
         }
     }
 
-    async fn send_trial(&self) -> Option<Duration> {
-        let peer = self.peers.borrow()[&self.rounds.borrow().prompt_peer(self.host.random())?].clone();
-        peer.transfers.call(&Nothing, Vec::new(), PING).await.ok()?;
-        let began = self.host.now();
-        match peer.transfers.call(&Nothing, vec![Bytes::from_static(&TRIAL_BYTES)], TRANSFER).await {
-            Ok(_) | Err(CallError::TimedOut(_)) => Some(self.host.now() - began),
-            Err(CallError::Disconnected(_)) => None,
+    /// It works up to the whole size, so that it does not itself choke what is narrow.
+    async fn transfer(&self, resource: Resource) -> Option<Duration> {
+        let peer = self.rounds.borrow().prompt_peer(self.host.random()).map(|it| self.peers.borrow()[&it].clone());
+        if resource == Resource::Network {
+            peer.as_ref()?.transfers.call(&Nothing, Vec::new(), PING).await.ok()?;
         }
+        for parts in [16, 4, 1] {
+            let (began, bytes) = (self.host.now(), Bytes::from_static(&TRIAL_BYTES[..Orders::TRANSFER_BYTES / parts]));
+            match resource {
+                Resource::Network => {
+                    let outcome = peer.as_ref()?.transfers.call(&Nothing, vec![bytes], TRANSFER).await;
+                    (!matches!(outcome, Err(CallError::Disconnected(_)))).then_some(())?
+                }
+                Resource::Disk => self.write(bytes).await.ok()?,
+            }
+            let took = self.host.now() - began;
+            if parts == 1 || took > HARMLESS_WAIT / 2 {
+                return Some(took * parts as u32);
+            }
+        }
+        None
     }
 
-    async fn write_trial(&self) -> io::Result<Duration> {
-        let (disk, began) = (self.host.disk(), self.host.now());
-        let write = async {
-            disk.create(TRIAL_FILE).await?.append(vec![Bytes::from_static(&TRIAL_BYTES)], Durability::Synced).await
-        };
-        let outcome = write.await.map(|()| self.host.now() - began);
+    async fn write(&self, bytes: Bytes) -> io::Result<()> {
+        let disk = self.host.disk();
+        let outcome = async { disk.create(TRIAL_FILE).await?.append(vec![bytes], Durability::Synced).await }.await;
         disk.remove(TRIAL_FILE).await.and(outcome)
     }
 }

@@ -38,6 +38,9 @@ impl Replica {
                 Letter::Probe if heard.is_from_newest => self.answer_probe(from),
                 Letter::Report(report) if heard.is_current => self.take_report(from, report),
                 Letter::Raft(message) if heard.is_current && self.gate.is_open() => self.step(from, *message),
+                Letter::Resignation { term, patience } if heard.is_current && self.gate.is_open() => {
+                    self.take_resignation(from, term, patience)
+                }
                 _ => {}
             }
         }

@@ -1,5 +1,6 @@
 //! What a voter does as time passes. None of it is needed for safety.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use raft::StateRole;
@@ -7,6 +8,7 @@ use weir_runtime::faults::reached;
 
 use super::{LOYAL_TICKS, Replica};
 use crate::outbox::Letter;
+use crate::raft_id;
 
 /// How long a follower waits for its leader. It starts after the others' loyalty has run out.
 const PATIENCE_TICKS: Range<usize> = LOYAL_TICKS + 1..13;
@@ -16,6 +18,8 @@ const STUCK_TICKS: usize = 15;
 const STALLED_DISK_TICKS: u64 = 30;
 /// A reluctant voter, or a leader that has made way, gives the others this long to elect one of themselves.
 const RETIREMENT_TICKS: usize = 40;
+/// After a resignation each voter in turn has this long to be elected.
+const SUCCESSOR_TICKS: u8 = 2;
 
 impl Replica {
     /// Lets one [`TICK`](super::TICK) pass. `random` spreads elections out.
@@ -48,12 +52,27 @@ impl Replica {
         }
     }
 
-    /// Stops leading, and gives the others, if there are any, time to elect one of themselves.
+    /// Stops leading, and has the others, if there are any, elect one of themselves without waiting to miss it.
     pub fn make_way(&mut self) {
-        if self.owner.voters > 1 {
-            reached("leader-is-too-slow");
+        if self.owner.voters == 1 {
+            return;
+        }
+        reached("leader-is-too-slow");
+        let matched = |slot| self.node.raft.prs().get(raft_id(slot)).expect("the voters never change").matched;
+        let mut successors = Vec::from_iter(self.others());
+        successors.sort_by_key(|&slot| Reverse(matched(slot)));
+        for (turn, slot) in (0..).zip(successors) {
+            self.outbox.post(slot, Letter::Resignation { term: self.term(), patience: turn * SUCCESSOR_TICKS });
+        }
+        self.step_down();
+        self.patience = RETIREMENT_TICKS;
+    }
+
+    /// It only ends this voter's loyalty and its wait early. The election is like any other.
+    pub(super) fn take_resignation(&mut self, from: usize, term: u64, patience: u8) {
+        if (term, raft_id(from)) == (self.term(), self.node.raft.leader_id) {
             self.step_down();
-            self.patience = RETIREMENT_TICKS;
+            self.patience = patience.into();
         }
     }
 

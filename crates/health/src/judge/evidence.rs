@@ -1,18 +1,19 @@
 //! Which waits are late, and whether a machine has the excuse of being busy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::Catalog;
-use weir_catalog::sessions::SessionId;
+use weir_catalog::sessions::{Role, SessionId};
 
-use super::{FACTOR, Judge, quantile};
+use super::{Judge, quantile};
+use crate::FACTOR;
 use crate::lateness::MachineId;
-use crate::timeouts::{HARMLESS_TO_PRODUCERS, HARMLESS_WAIT, MEMORY, SLOW_MACHINE, ticks};
+use crate::timeouts::{HARMLESS_TO_PRODUCERS, HARMLESS_WAIT, MEMORY, SLOW_MACHINE, TRANSFER, beat, ticks};
 use crate::{Orders, Ping, Report, Resource};
 
-/// A rate is averaged over about this long.
-const SMOOTHING: Duration = Duration::from_secs(2);
+/// A rate is averaged over about this long, so that a sudden load shows before its machine can be found slow.
+const SMOOTHING: Duration = Duration::from_millis(800);
 /// For this long, what a sound machine was seen to carry stands for what it can.
 const CAPACITY_LIFE: Duration = Duration::from_secs(30);
 /// How many machines are asked for that.
@@ -25,6 +26,8 @@ pub(super) struct Gauge {
     pub latest: Option<(Duration, u64)>,
     /// Its latest wait that was late.
     pub late: Duration,
+    /// The tick until which that counts.
+    late_until: u64,
     /// The bytes a second of each of its processes, and the tick at which that said so.
     rates: BTreeMap<SessionId, (f64, u64)>,
     /// How long its latest trial transfer took while it was sound, and the tick of that.
@@ -33,7 +36,7 @@ pub(super) struct Gauge {
 
 impl Gauge {
     fn carry(&mut self, now: u64, session: SessionId, bytes: u64, period: Duration) {
-        self.rates.retain(|_, (_, at)| now - *at <= ticks(SMOOTHING));
+        self.rates.retain(|_, (_, at)| now - *at <= ticks(SLOW_MACHINE));
         if bytes > 0 && !period.is_zero() {
             let rate = bytes as f64 / period.as_secs_f64();
             let before = self.rates.get(&session).map_or(rate, |(before, _)| *before);
@@ -83,8 +86,8 @@ impl Judge {
         machine.trial.iter_mut().for_each(|trial| trial.note_ping(waited, self.network.usual));
         if machine.is_peer(Resource::Network) {
             machine.pings.insert(peer, waited);
+            self.network.lateness.note([id, peer], is_late);
             if is_late {
-                self.network.lateness.note([id, peer]);
                 [id, peer].into_iter().for_each(|end| self.machines[end.0].network.late = waited);
             }
         }
@@ -95,9 +98,11 @@ impl Judge {
         let machine = &mut self.machines[id.0];
         if machine.is_peer(Resource::Disk) {
             machine.disk.latest = Some((waited, self.presence.now));
+            self.disk.lateness.note([id, id], is_late);
             if is_late {
-                machine.disk.late = waited;
-                self.disk.lateness.note([id, id]);
+                // Stores report less often than slots end, and a long wait has filled all the time between.
+                (machine.disk.late, machine.disk.late_until) =
+                    (waited, self.presence.now + ticks(waited.min(beat(Role::Store))));
             }
         }
     }
@@ -117,6 +122,9 @@ impl Judge {
         for id in (0..self.machines.len()).map(MachineId) {
             let machine = &mut self.machines[id.0];
             machine.stalls = machine.stalls.saturating_sub(1);
+            if now < machine.disk.late_until && machine.is_peer(Resource::Disk) {
+                self.disk.lateness.note([id, id], true);
+            }
             machine.broken_link.take_if(|(_, until)| *until < now);
             if let Some((other, _)) = machine.broken_link.filter(|(other, _)| *other != id) {
                 self.weigh_ping([id, other], SLOW_MACHINE);
@@ -144,13 +152,13 @@ impl Judge {
         self.harmless(resource).max(self.comparison(resource).usual * FACTOR)
     }
 
-    /// Whether `id` is late only because it does more than the `prompt` machines, and about all that any of them could.
+    /// Whether `id` is late only because it does more than the `prompt` machines, and over half of what any of them could.
     pub(super) fn is_busy(&self, id: MachineId, resource: Resource, prompt: impl Fn(MachineId) -> bool) -> bool {
         let rate = self.machines[id.0].gauge(resource).rate();
         let mut others = self.each().filter(|(other, machine)| prompt(*other) && machine.is_peer(resource));
-        let is_matched = others.any(|(_, other)| other.gauge(resource).rate() >= rate * 2.0 / 3.0);
+        let is_matched = others.any(|(_, other)| other.gauge(resource).rate() >= rate);
         let bytes = Orders::TRANSFER_BYTES as f64 * if resource == Resource::Network { 2.0 } else { 1.0 };
-        let is_near_capacity = |usual: Duration| rate * f64::from(FACTOR) * usual.as_secs_f64() >= bytes;
+        let is_near_capacity = |usual: Duration| rate * usual.as_secs_f64() >= bytes / 2.0;
         !is_matched && self.usual_transfer(resource).is_none_or(is_near_capacity)
     }
 
@@ -165,16 +173,24 @@ impl Judge {
         quantile(self.transfers(resource, CAPACITY_LIFE).map(|(_, took)| took), 2)
     }
 
-    pub(super) fn transfer_wanted_of(&self, id: MachineId) -> Option<Resource> {
-        let machine = &self.machines[id.0];
-        let is_wanted = |&resource: &Resource| {
-            let is_curious = self.presence.now < self.comparison(resource).curious_until;
-            let fresh = || self.transfers(resource, CAPACITY_LIFE / 2);
-            is_curious && machine.is_peer(resource) && fresh().count() < WITNESSES && fresh().all(|(it, _)| it != id)
-        };
-        match &machine.trial {
+    pub(super) fn transfer_wanted_of(&mut self, id: MachineId) -> Option<Resource> {
+        match &self.machines[id.0].trial {
             Some(trial) => trial.transfer_wanted(),
-            None => [Resource::Network, Resource::Disk].into_iter().find(is_wanted),
+            None => {
+                [Resource::Network, Resource::Disk].into_iter().find(|&resource| self.call_as_witness(id, resource))
+            }
         }
+    }
+
+    fn call_as_witness(&mut self, id: MachineId, resource: Resource) -> bool {
+        let now = self.presence.now;
+        if now >= self.comparison(resource).curious_until || !self.machines[id.0].is_peer(resource) {
+            return false;
+        }
+        let mut witnesses = BTreeSet::from_iter(self.transfers(resource, CAPACITY_LIFE / 2).map(|(id, _)| id));
+        let asked = &mut self.comparison_mut(resource).asked;
+        asked.retain(|_, at| now - *at < ticks(TRANSFER));
+        witnesses.extend(asked.keys());
+        witnesses.len() < WITNESSES && !witnesses.contains(&id) && asked.insert(id, now).is_none()
     }
 }

@@ -18,10 +18,7 @@ use self::trial::Trial;
 use crate::lateness::{Lateness, MachineId};
 use crate::presence::{ConnectionId, Presence};
 use crate::timeouts::{SILENT_MACHINE, SLOT, ticks};
-use crate::{Orders, Report, Resource};
-
-/// How many times longer than its peers a machine must take to be slow, or quiet to be silent.
-const FACTOR: u32 = 4;
+use crate::{FACTOR, Orders, Report, Resource};
 
 /// Lives as long as one leader of the voters does. All that must outlast that is in the catalog.
 pub struct Judge {
@@ -44,6 +41,8 @@ struct Comparison {
     usual: Duration,
     /// Until this tick, sound machines are asked what they can carry.
     curious_until: u64,
+    /// The ticks at which the last few were.
+    asked: BTreeMap<MachineId, u64>,
 }
 
 #[derive(Default)]
@@ -106,7 +105,7 @@ impl Judge {
 
     /// Takes in for how long the leader's own write has been under way. Its machine may have no store to tell.
     pub fn note_own_disk(&mut self, waited: Duration) {
-        if let Some(&machine) = self.ids.get(&self.own_machine) {
+        if let Some(&machine) = self.ids.get(&self.own_machine).filter(|_| !waited.is_zero()) {
             self.weigh_disk(machine, waited);
         }
     }

@@ -114,6 +114,19 @@ fn nobody_is_slow_if_all_or_most_are() {
 }
 
 #[test]
+fn nobody_is_slow_for_being_the_unluckiest() {
+    let draws = std::cell::Cell::new(1_u64);
+    for (machines, one_in) in [(5, 12), (5, 30), (15, 40), (15, 100), (45, 300)] {
+        let ping = |_, _| {
+            draws.update(|draw| draw.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407));
+            slow_if((draws.get() >> 33).is_multiple_of(one_in))
+        };
+        let mut cluster = Cluster::new(machines);
+        assert!((0..120).all(|_| cluster.run(1.0, World { ping: &ping, ..SOUND }).is_empty()), "{machines}, {one_in}");
+    }
+}
+
+#[test]
 fn among_slow_machines_one_can_still_be_far_slower() {
     let mut cluster = Cluster::new(5);
     cluster.run(10.0, World { ping: &|_, _| SLOW / 2, ..SOUND });

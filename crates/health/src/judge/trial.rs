@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use weir_catalog::health::{Ailment, Suspect};
 
-use super::FACTOR;
+use crate::FACTOR;
 use crate::Resource;
 use crate::timeouts::{HARMLESS_TO_PRODUCERS, TRIALS_AFTER_SILENCE, TRIALS_AFTER_SLOWNESS, slots};
 
@@ -44,7 +44,8 @@ impl Trial {
 
     pub fn note_ping(&mut self, waited: Duration, usual: Duration) {
         if self.resource() == Resource::Network && waited > self.suspect.verdict.harmless.max(usual * FACTOR) {
-            (self.slot.was_late, self.rest) = (true, self.rest.max(1));
+            // The first pings after a silence meet connections that it has left hanging.
+            self.fail(if self.was_only_silent { 2 } else { PENALTY });
         }
     }
 
@@ -55,9 +56,16 @@ impl Trial {
         if took <= HARMLESS_TO_PRODUCERS.max(usual * FACTOR) {
             self.slot.has_carried = true;
         } else {
-            (self.slot.was_late, self.was_only_silent) = (true, false);
-            // With credit to lose, this may have been chance.
-            self.rest = if self.credit == 0 { PENALTY } else { 0 };
+            self.was_only_silent = false;
+            self.fail(PENALTY);
+        }
+    }
+
+    fn fail(&mut self, rest: u32) {
+        self.slot.was_late = true;
+        // With credit to lose, this may have been chance.
+        if self.credit == 0 {
+            self.rest = rest;
         }
     }
 

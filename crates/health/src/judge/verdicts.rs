@@ -6,7 +6,8 @@ use weir_catalog::Catalog;
 use weir_catalog::health::{Ailment, Verdict};
 
 use super::trial::Trial;
-use super::{FACTOR, Judge, Standing};
+use super::{Judge, Standing};
+use crate::FACTOR;
 use crate::Resource;
 use crate::lateness::MachineId;
 use crate::presence::REPEAT_TICKS;
@@ -99,10 +100,13 @@ impl Judge {
                 continue;
             };
             let (resource, has_passed) = (trial.resource(), trial.end_slot(is_present));
+            let needs_witnesses = trial.transfer_wanted().is_some();
             if !is_present {
                 continue;
             }
-            self.be_curious(resource);
+            if needs_witnesses {
+                self.be_curious(resource);
+            }
             // One sound machine has nobody to show what a transfer should take.
             let is_beyond_compare = self.machines.iter().filter(|machine| machine.is_peer(resource)).count() < 2;
             if has_passed || is_beyond_compare {
