@@ -1,0 +1,64 @@
+# Measuring slow machines, before the redesign
+
+Before changing how Weir finds a slow machine, we needed to know what each fault cost, and what it looks like from outside.
+
+## How
+
+Fifteen virtual machines of 2 cores in five zones ran `495a828`, with 40 workers, 200,000 readings a second, 7 days of history and 1 s
+checkpoints. So a machine carried 1.5 times what it does at full size, and a leading broker half. Their network goes through tunnels, and
+their processors differ by up to a factor of two. **Each figure is from one try, and each fault lasted only 20 s**, so a lag near 20 s
+means that the fault's end ended it. `weir verify` passed on all 219 million records. The rows are in
+[docs/runs/slow-machines-before.jsonl](../docs/runs/slow-machines-before.jsonl).
+
+All faults fell on one running cluster, in turn. Such a run has no known length, so `weir measure` can now be ended early, with its report.
+
+| fault | worst lag in s (recoveries during, and after): a plain machine | a leading broker's | the coordinator's |
+| --- | --- | --- | --- |
+| none | 1.3 to 1.5 | | |
+| 300, and 100 Mbit/s | 1.5, 3.4 | | |
+| 30 Mbit/s | 19.4 (1, 0) | 21.6 (3, 1) | 20.8 (3, 1) |
+| 5 Mbit/s | 21.6 (2, 1) | | |
+| loses 2, 5 and 10% of its packets | 2.1, 1.9, 4.2 | | |
+| loses 25% | 12.6 (1, 1) | 21.6 (2, 0) | |
+| delayed by 150 ms | 2.7 | | |
+| 20 disk operations a second | 15.5 | | 15.1 |
+| a disk of 1 MiB/s | 11.9 | | |
+| 30 busy loops | 3.3 | | |
+| stopped for 200 ms, and run for 4 | 15.8 | 20.2 | |
+| cut off | 3.7 (1, 1) | 5.7 (1, 2) | 5.8 (1, 1) |
+| destroyed; its zone cut off | 6.0 (1, 1); 6.3 (1, 2) | | |
+
+The coordinator's machine also had a leading broker each time, and led the voters except at 30 Mbit/s. We had meant two brokers to lead, but slow
+flushes spread the partitions over all seven for most of the run. So the brokers that we struck carried less than planned.
+
+## Where a silent machine's seconds went
+
+| s | |
+| --- | --- |
+| 0.2 to 0.7 | input that the last commit had not covered |
+| 1.8 to 2.1 | until the coordinator gave up on the machine |
+| 0.5 to 0.6 | until a new generation started |
+| 0.35, or 1.2 to 1.6 | until its first barrier. The longer time came with a leading broker, a zone, and one of three machines with no such duty |
+| 0.2, or 1.2 to 2.3 | its first checkpoint. Alignment alone took 1.1 s in four of the five that we looked at, once with no machine missing |
+
+Twice, one worker of a machine that had returned lost its session 13 s later, which cost another recovery. We did not find why.
+
+## What a ping sees
+
+A script sent 32 bytes over idle TCP connections between all pairs, twice a second, beside the job.
+
+| to a machine that is | median, ms | p90 | p99 | worst | share over 100 ms | 1 MiB there and back with no job, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| healthy | 2.5 | 3.4 | 5.8 | 38 | none | 13 |
+| healthy, in a checkpoint | 2.1 | 3.9 | 8.9 | 16 | none | |
+| healthy, draining a backlog | 2.4 | 5.6 | 16 | 47 | none | |
+| capped at 300 Mbit/s | 2.8 | 3.9 | 35 | 43 | none | 61 |
+| 100 Mbit/s | 3.8 | 37 | 220 | 268 | 2% | 171 |
+| 30 Mbit/s | 45 | 471 | 2,101 | 3,597 | 27% | 565 |
+| 5 Mbit/s | 230 | 930 | 3,151 | 3,472 | 92% | 3,574 |
+| losing 10% | 2.1 | 4.6 | 214 | 418 | 9% | 18 |
+| losing 25% | 2.7 | 414 | 847 | 3,325 | 29% | 10,264 (one try) |
+
+**A median hides two faults that do harm.** Loss leaves it where it was, and a link of 30 Mbit/s queues only in bursts. The share of late pings tells
+them from the harmless ones. And with no job, a capped link pings like a healthy one, so only a large transfer shows whether it is mended.
+Disks are alike: at 1 MiB/s the median synced write of 4 KiB still took 0.7 ms, while 2 of 14 took over 2 s.
