@@ -99,7 +99,8 @@ impl Judge {
         self.presence.allow(session, report.longest_silence);
         let machine = self.machine_of(catalog, session);
         machine.inspect(|&machine| self.weigh(catalog, machine, session, report));
-        let transfer = machine.and_then(|machine| self.transfer_wanted_of(machine));
+        let is_prober = catalog.sessions.get(session).is_some_and(|session| session.node.role == Role::Prober);
+        let transfer = machine.filter(|_| is_prober).and_then(|machine| self.transfer_wanted_of(machine));
         Orders { revision: catalog.health.revision(), late_after: self.late_after(Resource::Network), transfer }
     }
 
