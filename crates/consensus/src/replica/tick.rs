@@ -58,6 +58,8 @@ impl Replica {
             return;
         }
         reached("leader-is-too-slow");
+        // An append that came after the resignation would win its reader back.
+        self.settle();
         let matched = |slot| self.node.raft.prs().get(raft_id(slot)).expect("the voters never change").matched;
         let mut successors = Vec::from_iter(self.others());
         successors.sort_by_key(|&slot| Reverse(matched(slot)));
