@@ -40,11 +40,10 @@ impl Lateness {
         *self.current.entry([one.min(other), one.max(other)]).or_default() |= is_late;
     }
 
-    pub fn end_slot(&mut self) {
-        if self.past.len() == slots(MEMORY) as usize {
-            self.past.pop_front();
-        }
-        self.past.push_back(std::mem::take(&mut self.current));
+    /// What was noted since the last call holds for `count` slots.
+    pub fn end_slots(&mut self, count: u32) {
+        self.past.extend(std::iter::repeat_n(std::mem::take(&mut self.current), count as usize));
+        self.past.drain(..self.past.len().saturating_sub(slots(MEMORY) as usize));
     }
 
     pub fn forget(&mut self, machine: MachineId) {

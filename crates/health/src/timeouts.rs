@@ -16,7 +16,7 @@ const fn seconds(count: u64) -> Duration {
 
 // Gathering evidence.
 
-/// The judge counts these, and reads no clock, so a leader that was paused blames nobody.
+/// The judge counts silence in these, so a leader that was paused blames nobody.
 pub const TICK: Duration = milliseconds(100);
 /// How often a prober pings, and reports.
 pub const ROUND: Duration = milliseconds(250);

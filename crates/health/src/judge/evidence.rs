@@ -117,7 +117,7 @@ impl Judge {
         }
     }
 
-    pub(super) fn end_slot(&mut self) {
+    pub(super) fn end_slots(&mut self, count: u32) {
         let now = self.presence.now;
         for id in (0..self.machines.len()).map(MachineId) {
             let machine = &mut self.machines[id.0];
@@ -137,8 +137,8 @@ impl Judge {
         let disks = disks.filter(|(_, at)| now - at < ticks(MEMORY)).map(|(waited, _)| waited);
         (self.network.usual, self.disk.usual) =
             (quantile(pings, 4).unwrap_or_default(), quantile(disks, 2).unwrap_or_default());
-        self.network.lateness.end_slot();
-        self.disk.lateness.end_slot();
+        self.network.lateness.end_slots(count);
+        self.disk.lateness.end_slots(count);
     }
 
     /// The longest wait that does no harm just now.

@@ -17,7 +17,7 @@ use self::evidence::Gauge;
 use self::trial::Trial;
 use crate::lateness::{Lateness, MachineId};
 use crate::presence::{ConnectionId, Presence};
-use crate::timeouts::{SILENT_MACHINE, SLOT, ticks};
+use crate::timeouts::{SILENT_MACHINE, SLOT, SLOW_MACHINE, TICK, ticks};
 use crate::{FACTOR, Orders, Report, Resource};
 
 /// Lives as long as one leader of the voters does. All that must outlast that is in the catalog.
@@ -31,6 +31,8 @@ pub struct Judge {
     disk: Comparison,
     /// Until this tick, a producer counts as held up.
     hurried_until: u64,
+    /// For how long the present slot has lasted.
+    slot_age: Duration,
 }
 
 /// How the machines compare on one resource.
@@ -81,7 +83,7 @@ impl Judge {
     pub fn new(catalog: &Catalog, own_machine: &str) -> Judge {
         let (ids, machines, network, disk) = Default::default();
         let (presence, own_machine) = (Presence::taking_over(&catalog.sessions), own_machine.to_owned());
-        Judge { presence, ids, machines, own_machine, network, disk, hurried_until: 0 }
+        Judge { presence, ids, machines, own_machine, network, disk, hurried_until: 0, slot_age: Duration::ZERO }
     }
 
     /// Notes a sign of life.
@@ -111,8 +113,8 @@ impl Judge {
         }
     }
 
-    /// Lets one [`TICK`](crate::timeouts::TICK) pass, and gives the changes that would bring `catalog` up to date.
-    pub fn tick(&mut self, catalog: &Catalog) -> Vec<Change> {
+    /// Lets one [`TICK`] pass, which `took` so long, and gives the changes that would bring `catalog` up to date.
+    pub fn tick(&mut self, catalog: &Catalog, took: Duration) -> Vec<Change> {
         let silent_after = self.call_roll(catalog);
         let is_silent = |machine: &Machine| machine.silence.is_some_and(|silence| silence >= silent_after);
         let (ids, machines) = (&self.ids, &self.machines);
@@ -121,8 +123,11 @@ impl Judge {
 
         let silent = self.each().filter(|(_, machine)| is_silent(machine)).map(|(id, _)| id).collect();
         let mut verdicts = self.judge_silence(catalog, silent);
-        if self.presence.now.is_multiple_of(ticks(SLOT)) {
-            self.end_slot();
+        // A leader that is slow itself ticks slowly, and must find that out as soon as another would. One pause is no proof.
+        self.slot_age += took.clamp(TICK, SLOW_MACHINE / 2);
+        if let count @ 1.. = self.slot_age.div_duration_f64(SLOT) as u32 {
+            self.slot_age = self.slot_age.saturating_sub(SLOT * count);
+            self.end_slots(count);
             verdicts.extend(self.judge_lateness(Resource::Network));
             verdicts.extend(self.judge_lateness(Resource::Disk));
             verdicts.extend(self.judge_trials());

@@ -7,7 +7,6 @@ use weir_catalog::sessions::NodeId;
 
 use super::*;
 use crate::Ping;
-use crate::timeouts::TICK;
 
 const QUICK: Duration = Duration::from_millis(1);
 const SLOW: Duration = Duration::from_millis(400);
@@ -71,7 +70,7 @@ impl Cluster {
             if self.ticks.is_multiple_of(2) {
                 (0..self.probers.len()).filter(|&it| (world.is_heard)(it)).for_each(|it| self.report(it, world));
             }
-            self.judge.tick(&self.catalog).into_iter().for_each(|change| _ = self.apply(change));
+            self.judge.tick(&self.catalog, TICK).into_iter().for_each(|change| _ = self.apply(change));
         }
         let suspects = ListSuspects.answer(&self.catalog).into_iter();
         let mut suspects = Vec::from_iter(suspects.map(|(name, it)| (name.parse().unwrap(), it.verdict.ailment)));

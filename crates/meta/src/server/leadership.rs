@@ -1,4 +1,5 @@
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::AnyQuery;
@@ -20,7 +21,7 @@ const WATCH_TICKS: u64 = (LONGEST_WATCH.as_millis() / TICK.as_millis()) as u64;
 /// A suspect that was elected all the same may be the only voter that can lead, so it makes way no sooner than this.
 const NEEDED_SUSPECT_TICKS: u64 = 600;
 /// A leader that has found itself slow tries for this long to have that committed, so that its successor knows at once.
-const LAST_WORD_TICKS: u64 = 5;
+const LAST_WORD_MS: u64 = 400;
 const _: () = assert!(TICK.as_millis() == timeouts::TICK.as_millis(), "the judge ticks with the voter");
 /// Callers do not say when they give a watch up, so a connection's oldest make room for its newest.
 const MOST_WATCHES: usize = 64;
@@ -39,8 +40,9 @@ pub(super) struct Leadership {
     watches: BTreeMap<ConnectionId, VecDeque<Watch>>,
     judge: Judge,
     machine: String,
-    /// The tick at which it proposed a verdict on its own machine.
-    self_judged_at: Option<u64>,
+    ticked_at_ms: i64,
+    /// When it proposed a verdict on its own machine.
+    self_judged_at_ms: Option<i64>,
     /// While there is one, only what it takes to start the stores is answered.
     vouching: Option<Vouching>,
     /// Those of the timeline that was last begun.
@@ -82,7 +84,8 @@ impl Leadership {
             watches: BTreeMap::new(),
             judge: Judge::new(catalog, &settings.machine),
             machine: settings.machine.clone(),
-            self_judged_at: None,
+            ticked_at_ms: now_ms,
+            self_judged_at_ms: None,
             vouching: Vouching::begin(catalog, &state.runs(), settings.founding_stores),
             runs: catalog.history.timelines.runs().clone(),
         };
@@ -182,6 +185,7 @@ impl Leadership {
 
     pub fn tick(&mut self, state: &mut State, now_ms: i64) {
         (self.ticks, self.now_ms) = (self.ticks + 1, now_ms);
+        let took = Duration::from_millis(now_ms.abs_diff(std::mem::replace(&mut self.ticked_at_ms, now_ms)));
         if state.catalog.history.halted().is_some() {
             return;
         }
@@ -191,7 +195,7 @@ impl Leadership {
         }
         let time_passes = self.ticks.is_multiple_of(CATALOG_TICKS).then_some(Change::Tick);
         self.judge.note_own_disk(state.replica.disk_wait());
-        for change in self.judge.tick(&state.catalog).into_iter().chain(time_passes) {
+        for change in self.judge.tick(&state.catalog, took).into_iter().chain(time_passes) {
             if let Change::Judge(verdicts) = &change {
                 verdicts.iter().for_each(|(machine, verdict)| self.announce(machine, verdict));
             }
@@ -205,14 +209,14 @@ impl Leadership {
             None => tracing::info!("{machine} has passed its trial"),
         }
         if machine == self.machine {
-            self.self_judged_at = verdict.map(|_| self.self_judged_at.unwrap_or(self.ticks));
+            self.self_judged_at_ms = verdict.map(|_| self.self_judged_at_ms.unwrap_or(self.now_ms));
         }
     }
 
     /// Whether its own machine is slow. `was_suspect` says that it knew so when it was elected.
-    pub fn should_make_way(&self, state: &State, was_suspect: bool) -> bool {
+    pub fn should_make_way(&self, state: &State, was_suspect: bool, now_ms: i64) -> bool {
         let is_suspect = state.catalog.health.suspect(&self.machine).is_some();
-        let is_stuck = self.self_judged_at.is_some_and(|at| self.ticks >= at + LAST_WORD_TICKS);
+        let is_stuck = self.self_judged_at_ms.is_some_and(|at_ms| now_ms.abs_diff(at_ms) >= LAST_WORD_MS);
         (is_suspect || is_stuck) && (!was_suspect || self.ticks >= NEEDED_SUSPECT_TICKS)
     }
 

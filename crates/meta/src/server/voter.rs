@@ -82,7 +82,7 @@ impl Voter {
     pub fn tick(&mut self, random: u64, now_ms: i64) {
         self.state.replica.tick(random);
         if let Some(leadership) = &self.leadership
-            && leadership.should_make_way(&self.state, self.was_suspect)
+            && leadership.should_make_way(&self.state, self.was_suspect, now_ms)
         {
             tracing::warn!("making way, because this voter's machine is slower than the others");
             self.state.replica.make_way();
