@@ -8,8 +8,8 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::oneshot;
 use weir_catalog::extents::{BLOCK_BYTES, Span};
+use weir_health::timeouts::PING;
 use weir_runtime::faults::planted;
-use weir_runtime::rpc::CallError;
 use weir_runtime::{Moment, Task};
 
 use super::directory::Copies;
@@ -102,7 +102,7 @@ impl OpenExtent {
             match &outcome {
                 Ok(_) | Err(Failure::Demoted(_) | Failure::Refused(_, Refusal::Closed)) => {}
                 // All may be slow, or this process's own link may be. That is no reason to write fewer copies.
-                Err(Failure::Unanswered(CallError::TimedOut(_))) if !waiting.is_empty() => {
+                Err(Failure::Unanswered(_)) if !waiting.is_empty() && host.now() - began >= PING => {
                     waiting.iter().for_each(|other| other.note_timeout(limit));
                 }
                 Err(_) => peer.avoid(host.now() - began, count > 2),

@@ -6,6 +6,7 @@ mod chaos;
 mod connections;
 mod damage;
 mod old_disks;
+mod slow_stores;
 mod traps;
 mod zones;
 

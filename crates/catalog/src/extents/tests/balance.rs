@@ -2,7 +2,7 @@ use super::*;
 
 impl Fixture {
     /// A cluster whose stores numbered `empty` were away while `extents` extents were written.
-    fn lopsided(machines: usize, zones: usize, extents: usize, empty: &[usize]) -> Fixture {
+    pub(super) fn lopsided(machines: usize, zones: usize, extents: usize, empty: &[usize]) -> Fixture {
         let mut fixture = Fixture::new(machines, zones);
         let writer = fixture.register(machines, 0, Role::Worker, 0);
         empty.iter().for_each(|store| fixture.execute(fixture.stores[*store], StoreReady { is_full: true }));
@@ -16,7 +16,7 @@ impl Fixture {
     }
 
     /// Has all stores claim moves at once and then finish them, until none finds any. Returns how many were made.
-    fn balance(&mut self) -> usize {
+    pub(super) fn balance(&mut self) -> usize {
         let (mut is_filling, mut moved) = (vec![false; self.stores.len()], 0);
         loop {
             let mut claims = Vec::new();

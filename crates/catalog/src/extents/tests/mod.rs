@@ -1,4 +1,5 @@
 mod balance;
+mod fitness;
 mod plan;
 
 use super::*;

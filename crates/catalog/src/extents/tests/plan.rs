@@ -41,7 +41,7 @@ impl Fixture {
         self.ask(plan::Change::Remove(machine.to_string()))
     }
 
-    fn copies_on(&self, machine: usize) -> u64 {
+    pub(super) fn copies_on(&self, machine: usize) -> u64 {
         LoadOf(machine.to_string()).answer(&self.catalog).copies
     }
 

@@ -1,0 +1,113 @@
+//! Keeping a slow store off the path of writes and reads, without making a busy cluster busier.
+
+use weir_catalog::health::ListSuspects;
+use weir_health::timeouts::UNANSWERED;
+use weir_simulator::{Limp, check_seeds};
+use weir_store::Settings;
+
+use super::*;
+
+/// A cluster whose last machine has no voter, a client there, and a write of which that machine has the copy that is read first.
+async fn start(simulation: &Simulation) -> (SimulatedCluster, Machine, Store, Written) {
+    let cluster = SimulatedCluster::start(simulation, 6).await;
+    let victim = cluster.machines[5].clone();
+    let store = client_on(&cluster, &victim).await;
+    let written = write_alone(&store, pattern(0, 5000)).await;
+    (cluster, victim, store, written)
+}
+
+#[test]
+fn a_verdict_ends_the_calls_that_are_under_way_and_keeps_later_ones_away() {
+    check_seeds(0..10, follow_verdict);
+    assert_caught("store-client-ignores-verdicts", "calls to a store that is down", follow_verdict);
+}
+
+async fn follow_verdict(simulation: Simulation) {
+    simulation.plant("store-never-hedges");
+    let (cluster, victim, store, written) = start(&simulation).await;
+    let [busy, idle] = [(); 2].map(|()| store.appender(AppenderOptions::default()));
+    futures::join!(busy.write(pattern(1, 100)), idle.write(pattern(1, 100)), cluster.store.read(written.span))
+        .2
+        .unwrap();
+    victim.process("store").pause();
+
+    let calls = async { futures::join!(busy.write(pattern(2, 100)), store.read(written.span)).1.unwrap() };
+    simulation.within(UNANSWERED * 3 / 4, "calls to a store that is down", calls).await;
+    let calls = async { futures::join!(idle.write(pattern(2, 100)), cluster.store.read(written.span)).1.unwrap() };
+    simulation.within(SECOND / 4, "an open extent and a known location to leave it", calls).await;
+    assert_eq!(simulation.times_reached("append-failed"), 1);
+}
+
+#[test]
+fn a_store_that_is_too_little_slow_for_a_verdict_is_passed_over() {
+    check_seeds(0..10, pass_over);
+    assert_caught("store-never-hedges", "set the pace", pass_over);
+}
+
+async fn pass_over(simulation: Simulation) {
+    let (cluster, victim, _, written) = start(&simulation).await;
+    let reader = client_on(&cluster, &cluster.machines[0]).await;
+    victim.set_link_delay(SECOND / 25);
+    let began = simulation.elapsed();
+    for tag in 0..50 {
+        let (other, read) = futures::join!(write_alone(&cluster.store, pattern(tag, 100)), reader.read(written.span));
+        assert_eq!(read.unwrap(), pattern(0, 5000));
+        assert_copies_alike(&simulation, &cluster, &other).await;
+    }
+    assert!(simulation.elapsed() - began < 2 * SECOND, "the slow store set the pace");
+    assert_eq!(simulation.times_reached("machine-becomes-a-suspect"), 0);
+}
+
+#[test]
+fn hedges_that_do_not_help_are_few() {
+    const WRITES: u64 = 320;
+    check_seeds(0..3, async |simulation| {
+        // With three machines there is nowhere else to write.
+        let cluster = SimulatedCluster::start(&simulation, 3).await;
+        cluster.machines[2].set_link_delay(SECOND / 25);
+        let appender = cluster.store.appender(AppenderOptions::default());
+        for tag in 0..WRITES {
+            assert_copies_alike(&simulation, &cluster, &appender.write(pattern(tag, 100)).await).await;
+        }
+        let hedges = simulation.times_reached("store-hedges");
+        assert!((1..=WRITES / 16).contains(&hedges), "{hedges} hedges");
+    });
+}
+
+#[test]
+fn a_write_keeps_three_copies_when_all_disks_are_slow() {
+    check_seeds(0..10, async |simulation| {
+        let cluster = SimulatedCluster::start(&simulation, 3).await;
+        // Each copy takes over 6 s.
+        let slow = Limp { disk_throughput: Some(150_000), ..Limp::default() };
+        cluster.machines.iter().for_each(|machine| machine.set_limp(slow));
+        let written = simulation.within(MINUTE, "a write", write_alone(&cluster.store, pattern(1, 1_000_000))).await;
+        assert!(simulation.times_reached("store-call-timed-out") > 0);
+        assert_copies_alike(&simulation, &cluster, &written).await;
+    });
+}
+
+#[test]
+fn repairs_that_fill_the_links_or_the_disks_get_no_sound_machine_a_verdict() {
+    const ZONES: usize = 5;
+    const RATE: Option<u64> = Some(2 << 20);
+    check_seeds(0..8, async |simulation| {
+        let cluster = SimulatedCluster::start_with(&simulation, Settings::new(2 * ZONES, ZONES)).await;
+        let mut kept = Vec::new();
+        for tag in 0..20 {
+            kept.push(write_alone(&cluster.store, vec![tag; 4 << 20].into()).await);
+        }
+        let limps = [Limp { bandwidth: RATE, ..Limp::default() }, Limp { disk_throughput: RATE, ..Limp::default() }];
+        cluster.machines.iter().for_each(|machine| machine.set_limp(limps[simulation.seed() as usize % 2]));
+        // One machine, or its whole zone.
+        let lost = &["m10", "m5"][..=simulation.seed() as usize / 2 % 2];
+        lost.iter().for_each(|name| simulation.machine(name).cut_power());
+        simulation.sleep(5 * SECOND).await;
+        while cluster.health().await.missing_copies > 0 {
+            let suspects = cluster.query(ListSuspects).await;
+            assert!(suspects.keys().all(|name| lost.contains(&name.as_str())), "{suspects:?}");
+            simulation.sleep(SECOND / 4).await;
+        }
+        assert!(simulation.times_reached("copy-repaired") > 0);
+    });
+}
