@@ -66,6 +66,11 @@ impl Store {
         reader::read(self, spans).await
     }
 
+    /// For work that nobody waits for.
+    pub(crate) fn without_hedges(self) -> Store {
+        Store { hedges: Rc::new(Hedges::none()), ..self }
+    }
+
     /// Spares a later read the question of where an extent is.
     pub(crate) fn learn(&self, location: Location) {
         self.directory.learn(location);

@@ -28,6 +28,7 @@ pub use balance::Balancing;
 use files::Files;
 pub use files::{copy_of_file, file_name};
 use inventory::Inventory;
+use repair::Window;
 
 /// How a store behaves.
 #[derive(Clone, Copy, Debug)]
@@ -101,6 +102,7 @@ struct Server {
     id: StoreId,
     files: Files,
     client: Store,
+    window: Window,
     inventory: RefCell<Inventory>,
     news: RefCell<News>,
     /// Damage that the catalog has yet to hear of.
@@ -124,7 +126,8 @@ async fn run(host: &Host, meta: &Meta, settings: Settings) -> Result<std::conver
         settings,
         id: meta.execute(JoinAsStore { layout: settings.layout }).await.ok_or_else(no_address)?,
         files,
-        client: Store::new(host.clone(), meta.clone()),
+        client: Store::new(host.clone(), meta.clone()).without_hedges(),
+        window: Window::new(),
         inventory: RefCell::default(),
         news: RefCell::default(),
         damage: RefCell::default(),

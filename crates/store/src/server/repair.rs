@@ -5,11 +5,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use weir_catalog::extents::{AbandonRepair, BLOCK_BYTES, CanRepair, ClaimRepairs, FinishRepair, Repair, Span};
+use weir_health::timeouts::HARMLESS_WAIT;
 use weir_runtime::faults::crash_point;
 use weir_runtime::{Backoff, Moment};
 
 use super::Server;
+use crate::blocks::PIECE_BLOCKS;
 use crate::protocol::Refusal;
 use crate::{ReadError, Store, blocks};
 
@@ -18,6 +21,32 @@ const PARALLEL_REPAIRS: usize = 4;
 const READ_AHEAD: usize = 2;
 /// A read waits for ever for sources that are away, but other extents need repair too.
 const LONGEST_READ: Duration = Duration::from_secs(10);
+
+/// Limits the bytes that repairs have under way to what the links and the disk take promptly. More would only lengthen
+/// queues, in which the job's traffic waits too, and get a sound machine taken for a slow one.
+pub(super) struct Window {
+    room: Semaphore,
+    /// How much room a block takes. At the most, one whole piece fills the window.
+    weight: Cell<u32>,
+}
+
+impl Window {
+    const MOST_PIECES: u32 = (PARALLEL_REPAIRS * READ_AHEAD) as u32;
+
+    pub(super) fn new() -> Window {
+        let room = Semaphore::new(Window::MOST_PIECES as usize * PIECE_BLOCKS as usize);
+        Window { room, weight: Cell::new(Window::MOST_PIECES) }
+    }
+
+    async fn enter(&self, blocks: u64) -> SemaphorePermit<'_> {
+        self.room.acquire_many(blocks as u32 * self.weight.get()).await.expect("it is never closed")
+    }
+
+    fn note_piece(&self, took: Duration) {
+        let is_prompt = took < HARMLESS_WAIT;
+        self.weight.update(|weight| if is_prompt { weight - 1 } else { weight * 2 }.clamp(1, Window::MOST_PIECES));
+    }
+}
 
 /// Why a copy is fetched.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -99,18 +128,20 @@ impl Server {
             let (offset, length) = (piece.start * BLOCK_BYTES, (piece.end - piece.start) * BLOCK_BYTES);
             let cost = Duration::from_secs_f64(length as f64 / bytes_per_second.max(1) as f64);
             self.host.sleep_until(next_turn.replace(next_turn.get().max(self.host.now()) + cost)).await;
+            let (room, began) = (self.window.enter(piece.end - piece.start).await, self.host.now());
             let client: Store = self.client.clone();
             // A task of its own, so that it makes progress while the piece before it is written.
             let read = self.host.spawn(async move { client.read(Span { extent, offset, length }).await });
             let data = self.host.timeout(LONGEST_READ, read).await.map_err(|_| RepairError::NoSource)??;
-            Ok::<_, RepairError>((piece, data))
+            Ok::<_, RepairError>((piece, data, room, began))
         });
         let mut reads = std::pin::pin!(reads.buffered(READ_AHEAD));
-        while let Some((piece, mut data)) = reads.try_next().await? {
+        while let Some((piece, mut data, _room, began)) = reads.try_next().await? {
             // A machine that is busy with repairs must not be taken for a slow one.
             self.meta.vitals().carry(data.len());
             let stored = blocks::encode(extent, piece.start, piece.end - piece.start, &mut data);
             self.write(copy, piece.start, stored, piece.end == span.blocks().end).await?;
+            self.window.note_piece(self.host.now() - began);
         }
         Ok(())
     }

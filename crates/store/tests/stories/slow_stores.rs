@@ -89,20 +89,8 @@ fn a_write_keeps_three_copies_when_all_disks_are_slow() {
 
 #[test]
 fn repairs_that_fill_the_links_or_the_disks_get_no_sound_machine_a_verdict() {
-    const ZONES: usize = 5;
-    const RATE: Option<u64> = Some(2 << 20);
     check_seeds(0..8, async |simulation| {
-        let cluster = SimulatedCluster::start_with(&simulation, Settings::new(2 * ZONES, ZONES)).await;
-        let mut kept = Vec::new();
-        for tag in 0..20 {
-            kept.push(write_alone(&cluster.store, vec![tag; 4 << 20].into()).await);
-        }
-        let limps = [Limp { bandwidth: RATE, ..Limp::default() }, Limp { disk_throughput: RATE, ..Limp::default() }];
-        cluster.machines.iter().for_each(|machine| machine.set_limp(limps[simulation.seed() as usize % 2]));
-        // One machine, or its whole zone.
-        let lost = &["m10", "m5"][..=simulation.seed() as usize / 2 % 2];
-        lost.iter().for_each(|name| simulation.machine(name).cut_power());
-        simulation.sleep(5 * SECOND).await;
+        let (cluster, lost, _kept) = lose_copies(&simulation).await;
         while cluster.health().await.missing_copies > 0 {
             let suspects = cluster.query(ListSuspects).await;
             assert!(suspects.keys().all(|name| lost.contains(&name.as_str())), "{suspects:?}");
@@ -110,4 +98,38 @@ fn repairs_that_fill_the_links_or_the_disks_get_no_sound_machine_a_verdict() {
         }
         assert!(simulation.times_reached("copy-repaired") > 0);
     });
+}
+
+#[test]
+fn a_machine_that_is_slow_during_repairs_gets_its_verdict() {
+    check_seeds(0..8, async |simulation| {
+        let (cluster, _, _kept) = lose_copies(&simulation).await;
+        simulation.sleep(12 * SECOND).await;
+        simulation.machine("m9").set_link_delay(SECOND / 5);
+        let verdict = async {
+            while !cluster.query(ListSuspects).await.contains_key("m9") {
+                simulation.sleep(SECOND / 4).await;
+            }
+        };
+        let began = simulation.elapsed();
+        simulation.within(MINUTE, "the verdict", verdict).await;
+        println!("TOOK {:?}", simulation.elapsed() - began);
+    });
+}
+
+/// Makes all links narrow, or all disks, and cuts the power of one machine or of its zone.
+async fn lose_copies(simulation: &Simulation) -> (SimulatedCluster, &'static [&'static str], Vec<Written>) {
+    const ZONES: usize = 5;
+    const RATE: Option<u64> = Some(2 << 20);
+    let cluster = SimulatedCluster::start_with(simulation, Settings::new(2 * ZONES, ZONES)).await;
+    let mut kept = Vec::new();
+    for tag in 0..20 {
+        kept.push(write_alone(&cluster.store, vec![tag; 4 << 20].into()).await);
+    }
+    let limps = [Limp { bandwidth: RATE, ..Limp::default() }, Limp { disk_throughput: RATE, ..Limp::default() }];
+    cluster.machines.iter().for_each(|machine| machine.set_limp(limps[simulation.seed() as usize % 2]));
+    let lost = &["m10", "m5"][..=simulation.seed() as usize / 2 % 2];
+    lost.iter().for_each(|name| simulation.machine(name).cut_power());
+    simulation.sleep(5 * SECOND).await;
+    (cluster, lost, kept)
 }
