@@ -6,6 +6,7 @@
 mod balance;
 mod files;
 mod inventory;
+mod pace;
 mod repair;
 mod requests;
 mod scrub;
@@ -28,7 +29,6 @@ pub use balance::Balancing;
 use files::Files;
 pub use files::{copy_of_file, file_name};
 use inventory::Inventory;
-use repair::Window;
 
 /// How a store behaves.
 #[derive(Clone, Copy, Debug)]
@@ -102,7 +102,6 @@ struct Server {
     id: StoreId,
     files: Files,
     client: Store,
-    window: Window,
     inventory: RefCell<Inventory>,
     news: RefCell<News>,
     /// Damage that the catalog has yet to hear of.
@@ -127,7 +126,6 @@ async fn run(host: &Host, meta: &Meta, settings: Settings) -> Result<std::conver
         id: meta.execute(JoinAsStore { layout: settings.layout }).await.ok_or_else(no_address)?,
         files,
         client: Store::new(host.clone(), meta.clone()).without_hedges(),
-        window: Window::new(),
         inventory: RefCell::default(),
         news: RefCell::default(),
         damage: RefCell::default(),

@@ -111,9 +111,7 @@ fn a_machine_that_is_slow_during_repairs_gets_its_verdict() {
                 simulation.sleep(SECOND / 4).await;
             }
         };
-        let began = simulation.elapsed();
-        simulation.within(MINUTE, "the verdict", verdict).await;
-        println!("TOOK {:?}", simulation.elapsed() - began);
+        simulation.within(5 * SECOND, "the verdict", verdict).await;
     });
 }
 
