@@ -1,7 +1,7 @@
 use std::cell::{Cell, RefCell};
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
-use futures::future::LocalBoxFuture;
+use futures::{StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
 use kafka_protocol::messages::{
     CreatePartitionsRequest, CreateTopicsRequest, MetadataRequest, MetadataResponse, TopicName,
     create_partitions_request::CreatePartitionsTopic, create_topics_request::CreatableTopic,
@@ -15,6 +15,9 @@ use crate::security::Security;
 use crate::{Connection, Error, ErrorCode, LeaderEpoch, OutsideKafka, TopicPartition, Versioned};
 
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A question that any broker can answer is also put to the next one after this long, and to a third at most.
+const HEDGE: Duration = Duration::from_millis(200);
+const MOST_ASKED: usize = 3;
 
 /// A handle on one Kafka cluster, for all that is not reading or writing records. Clones are cheap.
 #[derive(Clone)]
@@ -120,6 +123,7 @@ impl Client {
         let mut known = self.brokers.borrow_mut();
         let new: Vec<_> = metadata.brokers.iter().filter(|broker| !known.contains(broker)).cloned().collect();
         known.extend(new);
+        known.sort_by_key(|broker| !metadata.brokers.contains(broker));
         Ok(metadata)
     }
 
@@ -181,14 +185,26 @@ impl Client {
         }
     }
 
+    /// Takes the first answer, so that a broker which has just fallen silent costs no timeout.
     pub(crate) async fn ask_any<R: Versioned>(&self, request: &R, limit: Duration) -> Result<R::Response, Error> {
         if self.unanswered.get() >= self.brokers.borrow().len() {
             self.unanswered.set(0);
             self.consult_directory(limit).await;
         }
-        let outcome = self.ask(&self.first_choice(), request, limit).await;
-        self.unanswered.update(|count| if outcome.is_ok() { 0 } else { count + 1 });
-        outcome
+        let mut unasked = Vec::from_iter(self.brokers.borrow().iter().take(MOST_ASKED).cloned()).into_iter();
+        let ask = async |broker: Address| (self.ask(&broker, request, limit).await, broker);
+        let mut asked = FuturesUnordered::new();
+        loop {
+            asked.extend(unasked.next().map(&ask));
+            let Ok(Some((outcome, broker))) = self.host.timeout(HEDGE, asked.next()).await else { continue };
+            self.unanswered.update(|count| if outcome.is_ok() { 0 } else { count + 1 });
+            if outcome.is_ok() {
+                self.brokers.borrow_mut().sort_by_key(|known| *known != broker);
+            }
+            if outcome.is_ok() || asked.is_empty() {
+                return outcome;
+            }
+        }
     }
 
     /// Makes the brokers that only the directory knows the first choice.

@@ -43,13 +43,7 @@ impl Client {
             }
             let mut offsets = BTreeMap::new();
             for (leader, led) in by_leader(partitions, &metadata)? {
-                let request = list_request(led, position);
-                let response = match self.ask(&leader, &request, limit).await {
-                    // The leader may be out of this client's reach alone, and any of Weir's brokers can answer.
-                    Err(Error::Unanswered(_)) => self.ask_any(&request, limit).await,
-                    response => response,
-                };
-                for topic in response?.topics {
+                for topic in self.ask(&leader, &list_request(led, position), limit).await?.topics {
                     for answer in topic.partitions {
                         let partition = TopicPartition::new(topic.name.as_str(), answer.partition_index);
                         Error::check(answer.error_code, format_args!("to list the offsets of {partition}"))?;

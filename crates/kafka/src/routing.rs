@@ -1,5 +1,6 @@
 //! Keeps each partition with a task that talks to its leader. Consumers and producers share this.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{rc::Rc, time::Duration};
 
@@ -8,16 +9,16 @@ use tokio::sync::Notify;
 use weir_runtime::{Address, Moment};
 
 use crate::client::RETRY_PAUSE;
-use crate::{Client, Error, ErrorCode, Metadata, TopicPartition};
+use crate::{Client, Error, Metadata, TopicPartition};
 
-/// For how long after a failure the leaders are looked up again and again. The cluster may notice a silent broker later
-/// than its client did, and the client should not sit out a second timeout there.
-const WATCHFULNESS: Duration = Duration::from_secs(4);
+/// While a lane's answer is this late, the leaders are looked up this often. The cluster gives up on a silent or slow
+/// broker sooner than a client's timeout may, and the client should follow at once.
+const OVERDUE: Duration = Duration::from_millis(250);
 
 /// The traffic with one broker, for some partitions, which are named by their index in a list.
 pub(crate) trait Lanes {
-    /// Serves `partitions` through `broker`, until something goes wrong or `stop` is notified.
-    async fn serve(&self, broker: &Address, partitions: Vec<usize>, stop: &Notify) -> Result<(), Error>;
+    /// Serves `partitions` through `broker`, until something goes wrong. It may be cancelled at any moment.
+    async fn serve(&self, broker: &Address, partitions: Vec<usize>, due_at: &DueAt) -> Result<(), Error>;
 
     /// Sees `metadata` before it is acted on, and fails if it shows that there is no point in going on.
     fn observe(&self, _metadata: &Metadata) -> Result<(), Error> {
@@ -25,9 +26,13 @@ pub(crate) trait Lanes {
     }
 }
 
+/// When the answer that a lane waits for should be there, if it waits for one.
+pub(crate) type DueAt = Cell<Option<Moment>>;
+
 struct Lane {
     partitions: Vec<usize>,
-    stop: Rc<Notify>,
+    stop: Notify,
+    due_at: DueAt,
 }
 
 /// Runs a lane for each leader of `partitions`, and finds the leaders again whenever a lane ends. A partition is never
@@ -39,8 +44,7 @@ pub(crate) async fn route(client: &Client, partitions: &[TopicPartition], lanes:
         async move { client.host.sleep(pause).then(|()| client.metadata(topics)).await }.boxed_local()
     };
     let mut lookup = Some(look_up(Default::default()));
-    let mut running: BTreeMap<Address, Lane> = BTreeMap::new();
-    let mut watchful_until = Moment::default();
+    let mut running: BTreeMap<Address, Rc<Lane>> = BTreeMap::new();
     let mut endings = FuturesUnordered::new();
     loop {
         tokio::select! {
@@ -53,10 +57,6 @@ pub(crate) async fn route(client: &Client, partitions: &[TopicPartition], lanes:
                     Err(error) => {
                         tracing::debug!(%broker, %error, "leaving a broker");
                         client.suspect(&broker);
-                        // A broker that has handed a partition on has not failed.
-                        if !matches!(error, Error::Refused { code: ErrorCode::NotLeaderOrFollower, .. }) {
-                            watchful_until = client.host.now() + WATCHFULNESS;
-                        }
                         RETRY_PAUSE / 2
                     }
                 };
@@ -67,14 +67,31 @@ pub(crate) async fn route(client: &Client, partitions: &[TopicPartition], lanes:
                     Ok(metadata) => by_leader(partitions.iter().map(|partition| metadata.leader(partition))),
                     Err(error) => return error,
                 };
-                for (broker, led, stop) in reconcile(&mut running, wanted) {
-                    endings.push(async move { (broker.clone(), lanes.serve(&broker, led, &stop).await) });
+                for (broker, lane) in reconcile(&mut running, wanted) {
+                    endings.push(async move { (broker.clone(), lane.run(lanes, &broker).await) });
                 }
                 let served: usize = running.values().map(|lane| lane.partitions.len()).sum();
-                lookup = (served < partitions.len() || client.host.now() < watchful_until).then(|| look_up(RETRY_PAUSE));
+                lookup = (served < partitions.len()).then(|| look_up(RETRY_PAUSE));
+            }
+            () = client.host.sleep(OVERDUE), if lookup.is_none() && !running.is_empty() => {
+                let is_overdue = |lane: &Lane| lane.due_at.get().is_some_and(|at| at + OVERDUE <= client.host.now());
+                for (broker, _) in running.iter().filter(|(_, lane)| is_overdue(lane)) {
+                    client.suspect(broker);
+                    lookup = Some(look_up(Duration::ZERO));
+                }
             }
             // There are no partitions.
             else => std::future::pending().await,
+        }
+    }
+}
+
+impl Lane {
+    async fn run(&self, lanes: &impl Lanes, broker: &Address) -> Result<(), Error> {
+        tokio::select! {
+            biased;
+            () = self.stop.notified() => Ok(()),
+            outcome = lanes.serve(broker, self.partitions.clone(), &self.due_at) => outcome,
         }
     }
 }
@@ -91,9 +108,9 @@ fn by_leader<'a>(leaders: impl Iterator<Item = Option<&'a Address>>) -> BTreeMap
 
 /// Tells lanes with the wrong partitions to stop, and gives the lanes that can start now.
 fn reconcile(
-    running: &mut BTreeMap<Address, Lane>,
+    running: &mut BTreeMap<Address, Rc<Lane>>,
     wanted: BTreeMap<Address, Vec<usize>>,
-) -> Vec<(Address, Vec<usize>, Rc<Notify>)> {
+) -> Vec<(Address, Rc<Lane>)> {
     for (broker, lane) in running.iter() {
         if wanted.get(broker) != Some(&lane.partitions) {
             lane.stop.notify_one();
@@ -103,9 +120,9 @@ fn reconcile(
     let mut starting = Vec::new();
     for (broker, partitions) in wanted {
         if !running.contains_key(&broker) && !partitions.iter().any(|index| busy.contains(index)) {
-            let stop = Rc::new(Notify::new());
-            running.insert(broker.clone(), Lane { partitions: partitions.clone(), stop: stop.clone() });
-            starting.push((broker, partitions, stop));
+            let lane = Rc::new(Lane { partitions, stop: Notify::new(), due_at: DueAt::default() });
+            running.insert(broker.clone(), lane.clone());
+            starting.push((broker, lane));
         }
     }
     starting

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,23 +11,20 @@ use kafka_protocol::messages::{
     fetch_request::{FetchPartition, FetchTopic},
     fetch_response::PartitionData,
 };
-use kafka_protocol::protocol::StrBytes;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 use weir_runtime::{Address, Moment};
 
 use super::ends::{CONFIRMATION_PERIOD, End, Ends};
 use super::epochs::Epochs;
-use super::{ConsumerSettings, DETOUR_RACK, Fetched, READ_COMMITTED};
+use super::{ConsumerSettings, Fetched, READ_COMMITTED};
 use crate::client::{RETRY_PAUSE, by_topic};
-use crate::routing::{Lanes, route};
+use crate::routing::{DueAt, Lanes, route};
 use crate::{Batch, BatchError, Client, Error, ErrorCode, LeaderEpoch, Metadata, TopicPartition, Versioned};
 
 /// The first version of a fetch that names topics by their ids.
 const FETCH_BY_ID: i16 = 13;
 /// As a leader's epoch, this asks the broker to check nothing.
 const ANY_EPOCH: LeaderEpoch = -1;
-/// How often a consumer on a detour looks whether its partitions have a new leader.
-const DETOUR_TIME: Duration = Duration::from_secs(5);
 
 type Output = mpsc::Sender<Result<Vec<Fetched>, Error>>;
 
@@ -44,8 +42,6 @@ pub(super) struct Fetcher {
     ends: Rc<Ends>,
     /// Longer limits, for brokers whose last fetch got no answer in time.
     patience: RefCell<BTreeMap<Address, Duration>>,
-    /// The leaders that have not answered since they last failed to.
-    unreached: RefCell<BTreeSet<Address>>,
     output: Output,
 }
 
@@ -53,16 +49,21 @@ pub(super) struct Fetcher {
 #[derive(Clone, Copy)]
 struct Asked {
     at: Moment,
-    is_detour: bool,
+    is_of_leader: bool,
 }
 
 impl Lanes for Fetcher {
-    async fn serve(&self, broker: &Address, partitions: Vec<usize>, stop: &Notify) -> Result<(), Error> {
-        tokio::select! {
-            biased;
-            () = stop.notified() => Ok(()),
-            outcome = self.fetch_somehow(broker, partitions) => outcome,
+    async fn serve(&self, leader: &Address, partitions: Vec<usize>, due_at: &DueAt) -> Result<(), Error> {
+        let outcome = self.fetch_from(leader, partitions.clone(), Some(due_at)).await;
+        if matches!(outcome, Err(Error::Unanswered(_))) && !self.settings.topic_ids.is_empty() {
+            due_at.set(Some(self.client.host.now()));
+            tokio::select! {
+                biased;
+                () = self.client.reach(leader) => {}
+                never = self.fetch_from_replicas(leader, &partitions) => match never {},
+            }
         }
+        outcome
     }
 
     fn observe(&self, metadata: &Metadata) -> Result<(), Error> {
@@ -92,7 +93,6 @@ impl Fetcher {
             epochs: vec![Cell::new(None); assignment.len()],
             partitions: assignment.into_iter().map(|(partition, _)| partition).collect(),
             patience: Default::default(),
-            unreached: Default::default(),
             settings,
             ends,
             output,
@@ -145,43 +145,33 @@ impl Fetcher {
         Error::Diverged { partition: self.partitions[index].clone(), offset: self.cursors[index].get().0 }
     }
 
-    /// A leader that only this consumer cannot reach stays the leader, so waiting for another would be for ever.
-    async fn fetch_somehow(&self, leader: &Address, partitions: Vec<usize>) -> Result<(), Error> {
-        if self.unreached.borrow().contains(leader) {
-            tokio::select! {
-                biased;
-                () = self.client.reach(leader) => self.unreached.borrow_mut().remove(leader),
-                _ = self.client.host.timeout(DETOUR_TIME, self.detour(leader, &partitions)) => return Ok(()),
-            };
-        }
-        let outcome = self.fetch_from(leader, partitions, "").await;
-        if let Err(Error::Unanswered(_)) = outcome {
-            self.unreached.borrow_mut().insert(leader.clone());
-        }
-        outcome
-    }
-
+    /// Apache Kafka keeps a leader that only this consumer cannot reach, so waiting for another would be for ever.
     /// Errors count for nothing here: only the leader's word on an offset is final.
-    async fn detour(&self, leader: &Address, partitions: &[usize]) {
+    async fn fetch_from_replicas(&self, leader: &Address, partitions: &[usize]) -> Infallible {
         loop {
             self.client.host.sleep(RETRY_PAUSE).await;
             if let Some(other) = self.client.other_than(leader) {
-                let _ = self.fetch_from(&other, partitions.to_vec(), DETOUR_RACK).await;
+                let _ = self.fetch_from(&other, partitions.to_vec(), None).await;
                 self.client.suspect(&other);
             }
         }
     }
 
-    async fn fetch_from(&self, broker: &Address, mut order: Vec<usize>, rack: &'static str) -> Result<(), Error> {
+    /// `due_at` is given if `broker` is the leader.
+    async fn fetch_from(&self, broker: &Address, mut order: Vec<usize>, due_at: Option<&DueAt>) -> Result<(), Error> {
+        let expect_answer = |at| _ = due_at.inspect(|due_at| due_at.set(at));
+        expect_answer(Some(self.client.host.now()));
         let indexes: BTreeMap<_, _> =
             order.iter().map(|&i| ((self.partitions[i].topic.as_str(), self.partitions[i].partition), i)).collect();
         let mut connection = self.patiently(broker, self.client.connect(broker)).await?;
         let version = if self.settings.topic_ids.is_empty() { FetchRequest::VERSION } else { FETCH_BY_ID };
         loop {
             order.iter().try_for_each(|&index| self.check_leader(index))?;
-            let request = self.request(&order).with_rack_id(StrBytes::from_static_str(rack));
-            let asked = Asked { at: self.client.host.now(), is_detour: rack == DETOUR_RACK };
+            let asked = Asked { at: self.client.host.now(), is_of_leader: due_at.is_some() };
+            let request = self.request(&order);
+            expect_answer(Some(asked.at + Duration::from_millis(request.max_wait_ms as u64)));
             let response = self.patiently(broker, connection.call_in(version, &request)).await?;
+            expect_answer(None);
             self.patience.borrow_mut().remove(broker);
             let (stretches, outcome) = self.read(response, &indexes, asked);
             // Partitions that were served go last, so that a size limit starves none.
@@ -264,9 +254,9 @@ impl Fetcher {
             return Err(self.diverged(index));
         }
         let high_watermark = if data.last_stable_offset >= 0 { data.last_stable_offset } else { data.high_watermark };
-        // Any of Weir's brokers knows the end. A replica of Apache Kafka may be cut off from its leader too.
+        // A replica may be cut off from its leader too.
         let epoch = self.epochs[index].get();
-        if !asked.is_detour || epoch.is_none() {
+        if asked.is_of_leader {
             self.ends.hear(index, End { offset: data.high_watermark, epoch }, asked.at);
         }
         let epochs = data.records.clone().filter(|_| epoch.is_some()).map(Epochs::of).unwrap_or_default();

@@ -19,9 +19,6 @@ use self::fetcher::Fetcher;
 use crate::{Batch, Client, Error, LeaderEpoch, TopicId, TopicPartition};
 
 pub(crate) const READ_COMMITTED: i8 = 1;
-/// A fetch that names this as its rack asks a broker for partitions that it does not lead, since their leader is out of
-/// the consumer's reach. Weir's brokers all can serve it, and Apache Kafka's if they have a replica.
-pub const DETOUR_RACK: &str = "weir-detour";
 
 /// Reads assigned partitions from given offsets, with one fetch in flight to each broker.
 ///

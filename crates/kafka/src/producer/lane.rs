@@ -15,7 +15,7 @@ use super::Shared;
 use crate::Error;
 use crate::ErrorCode::{NotEnoughReplicas, NotLeaderOrFollower, UnknownProducerId};
 use crate::client::by_topic;
-use crate::routing::Lanes;
+use crate::routing::{DueAt, Lanes};
 
 /// A broker remembers this many batches for each producer and partition.
 const MAX_IN_FLIGHT: usize = 5;
@@ -31,27 +31,26 @@ struct Lane<'a> {
 }
 
 impl Lanes for Shared {
-    async fn serve(&self, broker: &Address, partitions: Vec<usize>, stop: &Notify) -> Result<(), Error> {
+    async fn serve(&self, broker: &Address, partitions: Vec<usize>, due_at: &DueAt) -> Result<(), Error> {
         let lane = Lane { shared: self, partitions: partitions.into(), in_flight: VecDeque::new(), linger_until: None };
-        tokio::select! {
-            biased;
-            () = stop.notified() => Ok(()),
-            outcome = lane.run(broker) => outcome,
-        }
+        lane.run(broker, due_at).await
     }
 }
 
 impl Lane<'_> {
-    async fn run(mut self, broker: &Address) -> Result<(), Error> {
+    async fn run(mut self, broker: &Address, due_at: &DueAt) -> Result<(), Error> {
         let Shared { client, settings, queues, .. } = self.shared;
         let wake = Rc::new(Notify::new());
         self.partitions.iter().for_each(|&index| queues.borrow_mut()[index].rewind(wake.clone()));
+        due_at.set(Some(client.host.now()));
         let mut connection = client.within(settings.request_timeout, client.connect(broker)).await?;
         loop {
             while self.in_flight.len() < MAX_IN_FLIGHT && self.is_due() {
+                due_at.update(|due_at| due_at.or(Some(client.host.now())));
                 client.within(settings.request_timeout, connection.send(&self.next_request())).await?;
             }
-            let give_up_at = self.in_flight.front().map(|(sent_at, _)| *sent_at + settings.request_timeout);
+            due_at.set(self.in_flight.front().map(|(sent_at, _)| *sent_at));
+            let give_up_at = due_at.get().map(|sent_at| sent_at + settings.request_timeout);
             let has_room = self.in_flight.len() < MAX_IN_FLIGHT;
             let sleep_until = async |moment: Option<Moment>| match moment {
                 Some(moment) => client.host.sleep_until(moment).await,

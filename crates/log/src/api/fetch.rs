@@ -5,11 +5,11 @@ use bytes::Bytes;
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use weir_catalog::log::{PartitionId, Want};
-use weir_kafka::{Batch, DETOUR_RACK, ErrorCode, MOST_FOOTPRINT};
-use weir_runtime::faults::{planted, reached};
+use weir_kafka::{Batch, ErrorCode, MOST_FOOTPRINT};
+use weir_runtime::faults::planted;
 
 use crate::allowance::{Allowance, LOOKUP_WORK};
-use crate::{broker::Broker, door::Guest, history, surplus::size, view::View};
+use crate::{broker::Broker, door::Guest, history, surplus::size};
 
 const LARGEST_RESPONSE: usize = 16 << 20;
 const LONGEST_WAIT_MS: i32 = 30_000;
@@ -33,11 +33,7 @@ pub(super) async fn fetch(
 ) -> Result<FetchResponse> {
     let max_wait = Duration::from_millis(request.max_wait_ms.clamp(0, LONGEST_WAIT_MS) as u64);
     let _ = broker.host.timeout(max_wait, wait_for_records(broker, allowance, &request)).await;
-    if is_detour(&request) {
-        // Nothing tells a broker of records in partitions that it does not lead.
-        reached("log-serves-detour");
-        broker.refresh(&named_in(&request)).await?;
-    } else if !planted("log-trusts-stale-view") {
+    if !planted("log-trusts-stale-view") {
         // A job takes "nothing new" to mean that event time may pass the partition by.
         broker.confirm_layout().await?;
     }
@@ -72,16 +68,11 @@ fn named_in(request: &FetchRequest) -> Vec<(&str, i32)> {
     topics.flat_map(|topic| topic.partitions.iter().map(|asked| (topic.topic.as_str(), asked.partition))).collect()
 }
 
-fn is_detour(request: &FetchRequest) -> bool {
-    request.rack_id.as_str() == DETOUR_RACK
-}
-
 fn resolve(broker: &Broker, request: &FetchRequest) -> Cursors {
     let (view, mut named) = (broker.view.borrow(), BTreeSet::new());
     let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.topic, asked)));
     let cursors = asked.map(|(topic, asked)| {
-        let find = if is_detour(request) { View::find } else { View::find_led };
-        let partition = find(&view, topic, asked.partition)?;
+        let partition = view.find_led(topic, asked.partition)?;
         if !named.insert(partition) {
             return Err(ErrorCode::InvalidRequest);
         }
