@@ -2,8 +2,9 @@ use super::*;
 use crate::changes::Change;
 use crate::extents::DropHold;
 use crate::fixture::Fixture;
+use crate::health::{Ailment, Verdict};
+use crate::plan::{Duty, PlannedMachine};
 use crate::references::Miscounted;
-use crate::sessions::Role;
 use crate::settings::{self, ChangeSettings, Settings};
 
 const RELEASE: ClaimJob = ClaimJob(ReleaseId(0));
@@ -41,6 +42,40 @@ fn one_coordinator_at_a_time_has_the_job_and_each_claim_fences() {
     assert_eq!(fixture.execute(second, RELEASE), Ok(Generation(4)));
     assert_eq!(fixture.execute(first, BeginGeneration), Err(Refusal::NotCoordinator));
     assert_eq!(JobState.answer(&fixture.catalog).coordinator, Some(second));
+}
+
+fn judge(fixture: &mut Fixture, machine: usize, ailment: Ailment) {
+    let (waited, usual, harmless) = Default::default();
+    fixture.change(Change::Judge(vec![(machine.to_string(), Some(Verdict { ailment, waited, usual, harmless }))]));
+}
+
+#[test]
+fn a_suspect_coordinates_only_while_no_fit_coordinator_is_up() {
+    let (mut fixture, [first, second]) = running();
+    let current = |fixture: &Fixture| CurrentCoordinator.answer(&fixture.catalog).map(|session| session.id);
+    judge(&mut fixture, 0, Ailment::Disk);
+    assert_eq!(current(&fixture), Some(first), "a coordinator has no use for its disk");
+    judge(&mut fixture, 0, Ailment::Network);
+    assert_eq!(current(&fixture), None);
+    assert_eq!(fixture.execute(second, RELEASE), Ok(Generation(3)));
+    assert_eq!(fixture.execute(first, BeginGeneration), Err(Refusal::NotCoordinator));
+
+    fixture.change(Change::MarkDown(second));
+    assert_eq!(fixture.execute(first, RELEASE), Ok(Generation(4)));
+    assert_eq!(current(&fixture), Some(first));
+    fixture.change(Change::MarkUp(second));
+    assert_eq!(fixture.execute(first, RELEASE), Err(Refusal::NotCoordinator));
+}
+
+#[test]
+fn a_fit_coordinator_whose_machine_is_leaving_does_not_make_way_for_a_suspect() {
+    let (mut fixture, [first, second]) = running();
+    let leaving = PlannedMachine { name: "0".to_owned(), duty: Duty::Removed, ..PlannedMachine::default() };
+    fixture.catalog.plan.wanted.machines.push(leaving);
+    assert_eq!(fixture.execute(first, RELEASE), Err(Refusal::NotCoordinator));
+    judge(&mut fixture, 1, Ailment::Processor);
+    assert_eq!(fixture.execute(second, RELEASE), Err(Refusal::NotCoordinator));
+    assert_eq!(fixture.execute(first, RELEASE), Ok(Generation(3)));
 }
 
 #[test]

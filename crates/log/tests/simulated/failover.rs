@@ -1,5 +1,5 @@
 use weir_catalog::settings::{ChangeSettings, ReadSettings};
-use weir_kafka::{Consumer, ConsumerSettings, ErrorCode, Position, Producer, ProducerSettings, Sequence};
+use weir_kafka::{Client, Consumer, ConsumerSettings, ErrorCode, Position, Producer, ProducerSettings, Sequence};
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
 
 use crate::world::*;
@@ -127,6 +127,37 @@ fn a_record_gets_through_soon_after_any_machine_falls_silent() {
         round_trip().await;
         simulation.pick(&world.cluster.machines).cut_power();
         simulation.within(seconds(10), "a record for each partition", round_trip()).await;
+    });
+}
+
+#[test]
+fn clients_follow_a_new_leader_without_waiting_for_their_own_timeouts() {
+    check_seeds(0..10, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let settings = ProducerSettings { request_timeout: seconds(60), ..ProducerSettings::default() };
+        let producer = Producer::new(&world.client, settings, &[TOPIC], |_| {}).await.unwrap();
+        let settings = ConsumerSettings { patience: seconds(60), ..ConsumerSettings::default() };
+        let mut consumer = Consumer::new(&world.client, settings, vec![(world.partitions[0].clone(), 0)]);
+        let mut round_trip = async || {
+            producer.send_to(producer.topic(TOPIC).unwrap(), 0, 0, None, None, 0).await;
+            while consumer.next().await.unwrap().batches.is_empty() {}
+        };
+        round_trip().await;
+        world.leader().await.pause();
+        simulation.within(seconds(4), "the next record", round_trip()).await;
+    });
+}
+
+#[test]
+fn a_new_client_loses_no_timeout_to_brokers_that_are_silent() {
+    check_seeds(0..3, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        world.cluster.machines[..2].iter().for_each(|machine| machine.pause());
+        simulation.sleep(seconds(5)).await;
+        for _ in 0..20 {
+            let client = Client::new(&simulation.host(), world.brokers.addresses());
+            simulation.within(seconds(1) / 2, "the leaders", client.metadata(&[TOPIC])).await.unwrap();
+        }
     });
 }
 

@@ -1,0 +1,87 @@
+use weir_health::timeouts::{FIRST_SETTLING, SETTLING};
+
+use super::*;
+
+#[test]
+fn a_generation_starts_once_it_has_recovered_and_all_workers_are_there() {
+    let mut job = Harness::new(2);
+    assert_eq!([job.recover(), job.wait(INTERVAL), job.join(1)], [NOTHING; 3]);
+    assert_eq!(job.join(0), ["deploy 0 to 0 1"]);
+}
+
+#[test]
+fn missing_workers_are_waited_for_briefly_and_for_longer_at_the_first_start() {
+    for (claimed, wait) in [(Generation(1), FIRST_SETTLING), (Generation(2), SETTLING)] {
+        let mut job = Harness::new(2);
+        let settings = job.coordinator.settings.clone();
+        job.coordinator = Coordinator::new(job.now, 0, settings, BTreeSet::new(), claimed, Assignment::default());
+        assert_eq!([job.recover(), job.join(1)].concat(), ["recover"]);
+        assert_eq!(job.after(wait), ["deploy 0 to 1"]);
+    }
+}
+
+#[test]
+fn an_epoch_is_complete_only_when_every_worker_has_prepared_it() {
+    let mut job = Harness::running(3);
+    assert_eq!(job.after(INTERVAL), ["inject 2 to 0 1 2"]);
+    for worker in [2, 0, 2] {
+        assert_eq!(job.hear(worker, prepared(Epoch(2))), NOTHING);
+    }
+    assert_eq!(job.wait(100 * INTERVAL), NOTHING, "a barrier is never given up, or overtaken");
+    assert_eq!(job.hear(1, prepared(Epoch(2))), ["complete 2"]);
+    assert_eq!(job.finish_commit(), ["completed 2 to 0 1 2"]);
+}
+
+#[test]
+fn barriers_keep_their_interval_but_an_epoch_always_gets_time_to_read() {
+    let mut job = Harness::running(1);
+    job.after(INTERVAL);
+    for (checkpoint_takes, pause) in [(3 * SECOND, 7 * SECOND), (30 * SECOND, SECOND)] {
+        job.wait(checkpoint_takes);
+        job.commit();
+        assert_eq!(job.after(pause).len(), 1);
+    }
+}
+
+#[test]
+fn the_first_barrier_comes_when_all_have_caught_up_or_after_half_an_interval() {
+    let mut job = Harness::restoring(2);
+    assert_eq!([job.hear(0, Progress::Running), job.hear(0, Progress::CaughtUp), job.wait(INTERVAL)], [NOTHING; 3]);
+    assert_eq!(job.hear(1, Progress::Running), NOTHING);
+    assert_eq!(job.after(INTERVAL / 2), ["inject 1 to 0 1"]);
+
+    let mut job = Harness::restoring(2);
+    job.hear_all(|| Progress::Running);
+    assert_eq!(job.hear_all(|| Progress::CaughtUp), ["inject 1 to 0 1"]);
+}
+
+#[test]
+fn full_memory_brings_the_barrier_forward_and_curtails_timers_once() {
+    let mut job = Harness::running(2);
+    assert_eq!(job.hear(0, Progress::Crowded(Epoch(2))), ["inject 2 to 0 1"]);
+    assert_eq!(job.hear_all(|| Progress::Flooded(Epoch(2))), ["curtail 2 to 0 1"]);
+    assert_eq!(job.hear(1, Progress::Crowded(Epoch(3))), NOTHING);
+    assert_eq!(job.commit(), ["completed 2 to 0 1", "inject 3 to 0 1"]);
+}
+
+#[test]
+fn notices_of_another_generation_or_epoch_or_of_a_stranger_change_nothing() {
+    let mut job = Harness::running(1);
+    job.join(7);
+    job.after(INTERVAL);
+    let (present, former) = (job.generation, Generation(job.generation.0 - 1));
+    let failed = || Progress::Failed(crate::protocol::Failure::Other("late news".to_owned()));
+    for (worker, generation, progress) in [
+        (0, former, prepared(Epoch(2))),
+        (0, former, failed()),
+        (0, present, prepared(Epoch(1))),
+        (0, present, Progress::Flooded(Epoch(1))),
+        (0, present, Progress::Running),
+        (7, present, prepared(Epoch(2))),
+        (7, present, failed()),
+    ] {
+        assert_eq!(job.handle(Event::Heard(SessionId(worker), Notice::About(generation, progress))), NOTHING);
+    }
+    assert_eq!(job.leave(7), NOTHING);
+    assert_eq!(job.commit(), ["completed 2 to 0"]);
+}

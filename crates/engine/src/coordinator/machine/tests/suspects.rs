@@ -1,0 +1,60 @@
+use weir_health::timeouts::{RETURNING, SETTLING};
+
+use super::*;
+
+/// Of four workers, 2 and 3 are suspects, and the others have just committed epoch 2.
+fn without_a_zone() -> Harness {
+    let mut job = Harness::running(4);
+    assert_eq!(job.suspect(&[2]), ["stop 0 1 2 3", "recover"]);
+    assert_eq!([job.recover(), job.wait(SETTLING / 2), job.suspect(&[2, 3])], [NOTHING; 3]);
+    assert_eq!(job.after(SETTLING), ["deploy 1 to 0 1"]);
+    assert_eq!(job.commit_first_epoch(), ["completed 2 to 0 1"]);
+    job
+}
+
+#[test]
+fn suspects_are_left_at_once_and_for_as_long_as_their_verdicts_stand() {
+    let mut job = without_a_zone();
+    assert!(job.last_recovery().is_failure && job.last_recovery().cause.contains("m2: its machine is silent or slow"));
+    for _ in 0..100 {
+        assert_eq!([job.leave(2), job.join(2)], [NOTHING; 2]);
+        job.after(INTERVAL);
+        assert_eq!(job.commit().len(), 1);
+    }
+}
+
+#[test]
+fn a_suspect_that_comes_and_goes_does_not_delay_the_next_generation() {
+    let mut job = Harness::running(3);
+    job.suspect(&[2]);
+    assert_eq!([job.recover(), job.wait(SETTLING / 2), job.leave(2), job.join(2)], [NOTHING; 4]);
+    assert_eq!(job.after(SETTLING / 2), ["deploy 1 to 0 1"]);
+}
+
+#[test]
+fn machines_that_return_together_cost_one_switch_just_after_a_commit() {
+    let mut job = without_a_zone();
+    assert_eq!([job.suspect(&[3]), job.wait(RETURNING - MILLISECOND)], [NOTHING; 2]);
+    assert_eq!(job.commit_now(), ["completed 3 to 0 1"]);
+    assert_eq!(job.suspect(&[]), NOTHING);
+    assert_eq!(job.commit_now(), ["completed 4 to 0 1", "stop 0 1", "recover"]);
+    assert_eq!(job.recover(), ["deploy 4 to 0 1 2 3"]);
+    assert!(job.last_recovery().is_planned && !job.last_recovery().is_failure);
+}
+
+#[test]
+fn a_machine_that_returns_alone_does_not_wait_long_for_the_other() {
+    let mut job = without_a_zone();
+    assert_eq!([job.suspect(&[3]), job.wait(RETURNING)], [NOTHING; 2]);
+    assert_eq!(job.commit_now(), ["completed 3 to 0 1", "stop 0 1", "recover"]);
+    assert_eq!(job.recover(), ["deploy 3 to 0 1 2"]);
+}
+
+#[test]
+fn suspects_run_the_job_only_while_there_is_nobody_else() {
+    let mut job = Harness::running(2);
+    assert_eq!([job.suspect(&[0, 1]), job.wait(RETURNING)], [NOTHING; 2]);
+    assert_eq!(job.commit_now(), ["completed 2 to 0 1"]);
+    assert_eq!([job.leave(1), job.recover(), job.wait(SETTLING)].concat(), ["stop 0 1", "recover", "deploy 2 to 0"]);
+    assert_eq!([job.join(5), job.recover(), job.wait(SETTLING)].concat(), ["stop 0", "recover", "deploy 2 to 5"]);
+}
