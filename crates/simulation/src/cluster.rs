@@ -26,7 +26,6 @@ use crate::{Operator, Output, Shape, SimulatedBucket};
 
 const PROBER_PORT: u16 = 6999;
 const COORDINATOR_PORT: u16 = 7200;
-const FIRST_WORKER_PORT: u16 = 7300;
 /// How many machines run a broker, a ledger node and a coordinator.
 const MOST_SERVERS: usize = 5;
 const STATUS_LIMIT: Duration = Duration::from_millis(200);
@@ -56,6 +55,8 @@ impl Cluster {
     pub const STORE_PORT: u16 = 7100;
     /// Where brokers listen.
     pub const KAFKA_PORT: u16 = 9092;
+    /// Where each machine's first worker listens.
+    pub const FIRST_WORKER_PORT: u16 = 7300;
 
     pub(crate) async fn start(simulation: &Simulation, shape: Shape, output: &Rc<Output>) -> Cluster {
         let host = simulation.host();
@@ -88,11 +89,11 @@ impl Cluster {
         }
         for (number, machine) in cluster.machines.iter().cycle().take(cluster.shape.job.workers).enumerate() {
             let index = (number / cluster.machines.len()) as u16;
-            cluster.run_job(machine, Role::Worker, index.into(), FIRST_WORKER_PORT + index);
+            cluster.run_job(machine, Role::Worker, index.into(), Self::FIRST_WORKER_PORT + index);
         }
         for machine in cluster.machines.iter().filter(|_| cluster.shape.is_changeable) {
             for index in cluster.founding_workers(machine)..Operator::MOST_WORKERS {
-                cluster.run_job(machine, Role::Worker, index.into(), FIRST_WORKER_PORT + index);
+                cluster.run_job(machine, Role::Worker, index.into(), Self::FIRST_WORKER_PORT + index);
             }
         }
         cluster

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use weir_catalog::job::CurrentCoordinator;
 use weir_catalog::ledger::Head;
-use weir_simulation::{Shape, Trial};
+use weir_simulation::{Cluster, Shape, Trial};
 use weir_simulator::{DiskFaults, Machine, Simulation, check_seeds};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -98,33 +98,63 @@ fn the_voters_leader_loses_two_others() {
     });
 }
 
+/// Does `harm` for five minutes, given the coordinator's machine and then those that lead nothing.
+///
+/// Gives how often commits stalled, how many generations began, and how many workers ran at the end.
+async fn cost_of(simulation: &Simulation, harm: fn(&Simulation, &Machine, &[Machine])) -> (u32, u64, usize) {
+    let mut shape = Shape::usual(5);
+    shape.job.interval = SECOND;
+    let trial = Trial::start(simulation, shape).await;
+    trial.expect_progress().await;
+
+    let leader = trial.cluster.leading_voter().await.expect("a cluster that commits has a leader").machine();
+    let coordinator = trial.cluster.query(CurrentCoordinator).await.expect("it has a coordinator too").node.machine;
+    let mut machines = trial.cluster.machines.clone();
+    machines.retain(|machine| machine.name() != leader.name() && machine.name() != coordinator);
+    let first = trial.cluster.report().await.unwrap().generation.0;
+    harm(simulation, &simulation.machine(&coordinator), &machines);
+    let mut stalls = 0;
+    let (mut before, mut was_stalled) = (trial.cluster.query(Head).await, false);
+    for _ in 0..100 {
+        simulation.sleep(SECOND * 3).await;
+        let head = trial.cluster.query(Head).await;
+        stalls += u32::from(head == before && !was_stalled);
+        (was_stalled, before) = (head == before, head);
+    }
+    assert!(!was_stalled, "commits have not resumed");
+    let report = trial.cluster.report().await.unwrap();
+    simulation.heal();
+    trial.finish().await;
+    (stalls, report.generation.0 - first, report.workers.len())
+}
+
 /// The link is tried without the job, so one machine is left out once, and nothing more happens while the cut lasts.
 #[test]
 fn a_cut_that_lasts_costs_one_generation() {
     check_seeds(0..5, async |simulation| {
-        let mut shape = Shape::usual(5);
-        shape.job.interval = SECOND;
-        let trial = Trial::start(&simulation, shape).await;
-        trial.expect_progress().await;
+        let cost = cost_of(&simulation, |simulation, _, machines| cut(simulation, &machines[..=1])).await;
+        assert!(matches!(cost, (0..=1, 1, 4)), "{cost:?}");
+    });
+}
 
-        let leader = trial.cluster.leading_voter().await.expect("a cluster that commits has a leader").machine();
-        let coordinator = trial.cluster.query(CurrentCoordinator).await.expect("it has a coordinator too").node.machine;
-        let mut machines = trial.cluster.machines.clone();
-        machines.retain(|machine| machine.name() != leader.name() && machine.name() != coordinator);
-        let first = trial.cluster.report().await.unwrap().generation.0;
-        cut(&simulation, &machines[..=1]);
-        let mut stalls = 0;
-        let (mut before, mut was_stalled) = (trial.cluster.query(Head).await, false);
-        for _ in 0..100 {
-            simulation.sleep(SECOND * 3).await;
-            let head = trial.cluster.query(Head).await;
-            stalls += u32::from(head == before && !was_stalled);
-            (was_stalled, before) = (head == before, head);
-        }
-        assert!(stalls <= 1, "commits stalled {stalls} times in five minutes");
-        let report = trial.cluster.report().await.unwrap();
-        assert_eq!((report.generation.0 - first, report.workers.len()), (1, 4), "{:#?}", report.recoveries);
-        simulation.heal();
-        trial.finish().await;
+/// Each attempt to take the machine back holds up commits, so attempts must grow rare.
+#[test]
+fn a_cut_between_workers_that_lets_pings_pass_is_retried_less_and_less() {
+    check_seeds(0..3, async |simulation| {
+        let cost = cost_of(&simulation, |simulation, _, machines| {
+            simulation.block_port(&machines[0], &machines[1], Cluster::FIRST_WORKER_PORT);
+        });
+        let cost = cost.await;
+        assert!(matches!(cost, (1..=4, _, 4)), "{cost:?}");
+    });
+}
+
+#[test]
+fn a_worker_that_only_the_coordinator_cannot_reach_is_left_out_once() {
+    check_seeds(0..3, async |simulation| {
+        let cost = cost_of(&simulation, |simulation, coordinator, machines| {
+            simulation.block_port(coordinator, &machines[0], Cluster::FIRST_WORKER_PORT);
+        });
+        assert_eq!(cost.await, (1, 1, 4));
     });
 }

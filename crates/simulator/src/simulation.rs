@@ -149,6 +149,11 @@ impl Simulation {
         }
     }
 
+    /// The same for the connections to `port` on either machine, as a wrong rule in a firewall would.
+    pub fn block_port(&self, from: &Machine, to: &Machine, port: u16) {
+        self.world.network.blocked_ports.borrow_mut().insert((from.state.number, to.state.number, port));
+    }
+
     /// Cuts `side` off from every other machine but the story's, both ways, on top of earlier cuts.
     pub fn partition(&self, side: &[Machine]) {
         tracing::info!("{:?} are cut off", side.iter().map(Machine::name).collect::<Vec<_>>());
@@ -183,6 +188,7 @@ impl Simulation {
     pub fn heal(&self) {
         tracing::info!("the network heals");
         self.world.network.cuts.take();
+        self.world.network.blocked_ports.take();
         self.world.network.retransmit(&self.world);
     }
 }

@@ -59,6 +59,8 @@ pub(crate) struct Network {
     pub(crate) never_repeated: RefCell<BTreeSet<u16>>,
     /// Pairs of machines of which the first cannot reach the second.
     pub(crate) cuts: RefCell<BTreeSet<(usize, usize)>>,
+    /// The same for the connections to one port.
+    pub(crate) blocked_ports: RefCell<BTreeSet<(usize, usize, u16)>>,
     pub(crate) tap: RefCell<Option<Tap>>,
     /// Sockets whose next packet could not get through.
     held: RefCell<Vec<Socket>>,
@@ -73,6 +75,7 @@ impl Default for Network {
             socket_buffer: Cell::new(256 << 10),
             never_repeated: RefCell::default(),
             cuts: RefCell::default(),
+            blocked_ports: RefCell::default(),
             tap: RefCell::default(),
             held: RefCell::default(),
         }
@@ -92,8 +95,10 @@ impl Network {
         self.tap.take();
     }
 
-    fn can_pass(&self, from: &MachineState, to: &MachineState) -> bool {
-        to.has_power.get() && !self.cuts.borrow().contains(&(from.number, to.number))
+    fn can_pass(&self, from: &MachineState, to: &MachineState, port: u16) -> bool {
+        to.has_power.get()
+            && !self.cuts.borrow().contains(&(from.number, to.number))
+            && !self.blocked_ports.borrow().contains(&(from.number, to.number, port))
     }
 }
 
@@ -161,7 +166,8 @@ pub(crate) async fn connect(life: &Rc<Life>, address: &Address, largest_frame: u
     let server = server.ok_or(io::ErrorKind::ConnectionRefused)?;
     world.sleep(client.interface.connect(world.now()) + latency(world, client, &server)).await;
     greet(world, client, &server).await;
-    while !(life.is_alive() && world.network.can_pass(client, &server) && world.network.can_pass(&server, client)) {
+    let can_pass = |from, to| world.network.can_pass(from, to, address.port);
+    while !(life.is_alive() && can_pass(client, &server) && can_pass(&server, client)) {
         world.sleep(RETRANSMISSION).await;
     }
     let port = server.ports.borrow().get(&address.port).cloned();
@@ -184,9 +190,9 @@ async fn greet(world: &Rc<World>, from: &MachineState, to: &MachineState) {
 }
 
 /// Brings `frame` to whoever listens on a port now, from a client that hangs up at once.
-fn repeat(world: &World, client: &Rc<MachineState>, server: &MachineState, port: u16, frame: Bytes) {
-    let port = server.ports.borrow().get(&port).cloned();
-    if let Some(port) = port.filter(|_| world.network.can_pass(client, server)) {
+fn repeat(world: &World, client: &Rc<MachineState>, server: &MachineState, number: u16, frame: Bytes) {
+    let port = server.ports.borrow().get(&number).cloned();
+    if let Some(port) = port.filter(|_| world.network.can_pass(client, server, number)) {
         let socket = port.admit(client, usize::MAX);
         socket.transmit_frame(frame, Duration::ZERO);
         socket.close();

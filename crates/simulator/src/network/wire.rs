@@ -167,7 +167,7 @@ impl Socket {
     /// Hands the peer the packets that are due, and comes back for the rest.
     pub(super) fn deliver(self) {
         let (world, (from, to)) = (&self.wire.world, self.route());
-        if !world.network.can_pass(from, to) {
+        if !world.network.can_pass(from, to, self.wire.port) {
             return world.network.held.borrow_mut().push(self.clone());
         }
         if world.now() < self.end().flow.busy_until {
