@@ -47,6 +47,9 @@ pub struct Options {
     /// Only faults of these kinds [default: all]
     #[arg(long, value_delimiter = ',', value_name = "KIND,...")]
     only: Vec<Kind>,
+    /// The longest that a narrow or lossy link, a narrow disk or a slow processor is drawn to last
+    #[arg(long, default_value = "40s", value_parser = humantime::parse_duration)]
+    longest_limp: Duration,
     /// How many meters. Each reports every 10 s
     #[arg(long, default_value_t = 20_000)]
     meters: u64,
@@ -112,7 +115,7 @@ fn record(weir: &Path, options: &Options, dir: &Path) -> Result<()> {
 
     let mut nemesis = Nemesis::start(&cluster, &target, &recorder)?;
     let clients = Clients::start(&target, &recorder, options.meters, seed);
-    let mut rounds = schedule::draw(seed, options.machines.into(), &options.only);
+    let mut rounds = schedule::draw(seed, options.machines.into(), &options.only, options.longest_limp);
     let mut outcome = nemesis.await_commits(&clients);
     while outcome.is_ok() && nemesis.faults() < options.faults {
         outcome = nemesis.play(&rounds.next().expect("a schedule has no end"), &clients);

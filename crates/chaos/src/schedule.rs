@@ -112,7 +112,12 @@ const LONG_FAULT: Duration = Duration::from_secs(65);
 const ROLES: [Role; 6] = [Role::Meta, Role::Store, Role::Log, Role::Ledger, Role::Coordinator, Role::Worker];
 
 /// Rounds without end. Each starts and finishes with a cluster that is whole.
-pub(crate) fn draw(seed: u64, machines: usize, only: &[Kind]) -> impl Iterator<Item = Vec<Step>> + use<> {
+pub(crate) fn draw(
+    seed: u64,
+    machines: usize,
+    only: &[Kind],
+    longest_limp: Duration,
+) -> impl Iterator<Item = Vec<Step>> + use<> {
     let mut kinds = if only.is_empty() { Kind::value_variants() } else { only }.to_vec();
     // There are far more crash points and roles than machines.
     for favoured in [Kind::CrashPoint, Kind::CrashPoint, Kind::KillProcess] {
@@ -120,7 +125,8 @@ pub(crate) fn draw(seed: u64, machines: usize, only: &[Kind]) -> impl Iterator<I
     }
     let mut dice = SmallRng::seed_from_u64(seed);
     let corruptible = dice.random_range(0..machines);
-    let mut schedule = Schedule { dice, machines, kinds, deck: Vec::new(), corruptible, backed_up: None, rounds: 0 };
+    let mut schedule =
+        Schedule { dice, machines, kinds, longest_limp, deck: Vec::new(), corruptible, backed_up: None, rounds: 0 };
     std::iter::repeat_with(move || schedule.round())
 }
 
@@ -128,6 +134,7 @@ struct Schedule {
     dice: SmallRng,
     machines: usize,
     kinds: Vec<Kind>,
+    longest_limp: Duration,
     /// Kinds are dealt like cards, so that a short run has nearly all of them.
     deck: Vec<Kind>,
     corruptible: usize,
@@ -150,8 +157,8 @@ impl Schedule {
         let is_long = self.rounds.is_multiple_of(25);
         steps.push(if is_long { Step::Wait(LONG_FAULT) } else { self.wait(4000) });
         if has_kind(&steps, Kind::is_gradual) {
-            let most_ms = *[5000, 20_000, 40_000].choose(&mut self.dice).expect("there is a choice");
-            steps.push(self.wait(most_ms));
+            let longest = self.longest_limp / *[8, 2, 1].choose(&mut self.dice).expect("there is a choice");
+            steps.push(self.wait(longest.as_millis().max(1) as u64));
         }
         if self.dice.random_bool(0.6) || has_kind(&steps, |kind| kind == Kind::Zombie) {
             steps.extend([Step::CureAllButOne, Step::AwaitCommits]);

@@ -32,7 +32,8 @@ fn every_promise_holds_through_mixed_faults() {
 
 #[test]
 fn every_promise_holds_while_machines_limp() {
-    let verdict = judge(&chaos("--seed 5 --faults 4 --only narrow-link,lossy-link,narrow-disk,slow-processor"));
+    let kinds = "narrow-link,lossy-link,narrow-disk,slow-processor";
+    let verdict = judge(&chaos(&format!("--seed 5 --faults 4 --longest-limp 10s --only {kinds}")));
     assert_eq!(verdict.faults.len(), 4);
 }
 

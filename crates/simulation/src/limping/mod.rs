@@ -9,7 +9,7 @@ use clap::ValueEnum;
 use weir_catalog::job::CurrentCoordinator;
 use weir_kafka::{Client, TopicPartition};
 use weir_oracle::Topic;
-use weir_simulator::{Machine, Simulation};
+use weir_simulator::{Machine, Simulation, Usage};
 
 use crate::ailment::Baseline;
 use crate::{Ailment, Cluster, Shape, Symptom, Trial};
@@ -89,7 +89,7 @@ impl Case {
         // Seeds differ in where the fault falls between two checkpoints.
         simulation.sleep(simulation.duration(Duration::ZERO..self.interval)).await;
         let victims = self.victim.find(&simulation, &cluster).await;
-        let usage = victims.iter().map(|&victim| usages[victim]).max_by_key(|usage| usage.sent);
+        let usage = victims.iter().map(|&victim| usages[victim]).reduce(most_of_each);
         let usual = Baseline { usage: usage.expect("there is a victim"), time: BASELINE };
         let victims: Vec<_> = victims.into_iter().map(|victim| cluster.machines[victim].clone()).collect();
 
@@ -167,6 +167,16 @@ impl Victim {
             }
             Victim::All => all.collect(),
         }
+    }
+}
+
+fn most_of_each(one: Usage, other: Usage) -> Usage {
+    Usage {
+        sent: one.sent.max(other.sent),
+        received: one.received.max(other.received),
+        disk_bytes: one.disk_bytes.max(other.disk_bytes),
+        disk_operations: one.disk_operations.max(other.disk_operations),
+        processor: one.processor.max(other.processor),
     }
 }
 
