@@ -12,7 +12,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
-use weir_catalog::extents::{AllocateObject, Location, Span};
+use weir_catalog::extents::{AllocateObject, Location, Span, StoreId};
 use weir_meta::Meta;
 use weir_runtime::Host;
 
@@ -71,8 +71,9 @@ impl Store {
         Store { hedges: Rc::new(Hedges::none()), ..self }
     }
 
-    /// Spares a later read the question of where an extent is.
-    pub(crate) fn learn(&self, location: Location) {
-        self.directory.learn(location);
+    /// Spares a later read the question of where an extent is, and says which store it would ask first.
+    pub(crate) fn learn(&self, location: Location) -> Option<StoreId> {
+        let copies = self.directory.learn(location);
+        copies.sources.iter().map(|source| &source.peer).min_by_key(|peer| peer.rank()).map(|peer| peer.store)
     }
 }

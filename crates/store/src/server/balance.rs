@@ -6,6 +6,7 @@ use std::time::Duration;
 use weir_catalog::extents::{Appetite, CanMove, ClaimMoves};
 
 use super::Server;
+use super::pace::Pace;
 use super::repair::Purpose;
 
 /// The rest after each claim. It bounds the commands and the syncs that small extents cost.
@@ -33,17 +34,18 @@ impl Default for Balancing {
 impl Server {
     /// A task apart from the repairer, which therefore never waits for a move.
     pub(super) async fn balance(self: Rc<Self>) {
-        let Balancing { slack_bytes, period, .. } = self.settings.balancing;
+        let Balancing { slack_bytes, bytes_per_second, period } = self.settings.balancing;
         let mut is_filling = false;
         loop {
             // Stores that started together should not all ask together.
             self.host.sleep(period / 2 + period * (self.host.random() % 100) as u32 / 100).await;
+            let pace = Pace::new(&self.host, bytes_per_second);
             while self.has_room_to_spare().await {
                 let appetite = Appetite { slack_bytes, is_filling, seed: self.host.random() };
                 let prospect = self.meta.query(CanMove(self.id, appetite)).await;
                 is_filling = prospect.is_short;
                 if !prospect.has_moves
-                    || !self.fetch_all(self.meta.execute(ClaimMoves(appetite)).await, Purpose::Move).await
+                    || !self.fetch_all(self.meta.execute(ClaimMoves(appetite)).await, Purpose::Move, &pace).await
                 {
                     break;
                 }

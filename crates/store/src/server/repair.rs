@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_catalog::extents::{AbandonRepair, BLOCK_BYTES, CanRepair, ClaimRepairs, FinishRepair, Repair, Span};
-use weir_runtime::faults::crash_point;
 use weir_runtime::Backoff;
+use weir_runtime::faults::crash_point;
 
 use super::Server;
 use super::pace::Pace;
 use crate::protocol::Refusal;
-use crate::{ReadError, Store, blocks};
+use crate::{ReadError, blocks};
 
 const PARALLEL_REPAIRS: usize = 4;
 /// How many pieces of one copy are fetched while an earlier one is written.
@@ -44,14 +44,19 @@ impl Server {
     /// Claims and fetches copies whenever the catalog has any that this store could take.
     pub(super) async fn repair(self: Rc<Self>) {
         let mut pauses = Backoff::new(Duration::from_millis(250), Duration::from_secs(4));
+        let new_pace = || Pace::new(&self.host, self.settings.repair_bytes_per_second);
+        let mut pace = new_pace();
         loop {
             while !self.news.borrow().has_repairs {
                 pauses.reset();
+                pace = new_pace();
                 self.wake_repairer.notified().await;
             }
             let seed = self.host.random();
             let can_repair = self.meta.query(CanRepair { store: self.id, seed }).await;
-            if can_repair && self.fetch_all(self.meta.execute(ClaimRepairs { seed }).await, Purpose::Repair).await {
+            if can_repair
+                && self.fetch_all(self.meta.execute(ClaimRepairs { seed }).await, Purpose::Repair, &pace).await
+            {
                 pauses.reset();
             } else {
                 self.host.sleep(pauses.next_pause()).await;
@@ -60,15 +65,10 @@ impl Server {
     }
 
     /// Whether any of them succeeded.
-    pub(super) async fn fetch_all(&self, repairs: Vec<Repair>, purpose: Purpose) -> bool {
-        let bytes_per_second = match purpose {
-            Purpose::Repair => self.settings.repair_bytes_per_second,
-            Purpose::Move => self.settings.balancing.bytes_per_second,
-        };
-        let pace = Pace::new(&self.host, bytes_per_second);
+    pub(super) async fn fetch_all(&self, repairs: Vec<Repair>, purpose: Purpose, pace: &Rc<Pace>) -> bool {
         let fetch = async |repair: Repair| {
             let names = (repair.span.extent, repair.copy);
-            let outcome = self.fetch(repair, purpose, &pace).await;
+            let outcome = self.fetch(repair, purpose, pace).await;
             (names, outcome.inspect_err(|error| tracing::warn!("cannot copy {} for now: {error}", names.0)).is_ok())
         };
         let outcomes: Vec<_> = stream::iter(repairs).map(fetch).buffer_unordered(PARALLEL_REPAIRS).collect().await;
@@ -88,29 +88,34 @@ impl Server {
     }
 
     /// Reads as any client does, so each block is verified, and comes from whichever copy still has it.
-    async fn fetch(&self, repair: Repair, purpose: Purpose, pace: &Pace) -> Result<(), RepairError> {
+    async fn fetch(&self, repair: Repair, purpose: Purpose, pace: &Rc<Pace>) -> Result<(), RepairError> {
         let Repair { copy, span, sources } = repair;
-        self.client.learn(sources);
+        let source = self.client.learn(sources).unwrap_or(self.id);
         let extent = span.extent;
         let reads = stream::iter(pace.pieces(span.blocks())).map(async |piece| {
             if purpose == Purpose::Move && !self.is_calm() {
                 return Err(RepairError::GaveWay);
             }
-            let (offset, length) = (piece.start * BLOCK_BYTES, (piece.end - piece.start) * BLOCK_BYTES);
-            let turn = pace.begin(piece.end - piece.start).await;
-            let client: Store = self.client.clone();
+            let count = piece.end - piece.start;
+            let span = Span { extent, offset: piece.start * BLOCK_BYTES, length: count * BLOCK_BYTES };
+            pace.wait_for_turn(count).await;
+            let (host, client, pace) = (self.host.clone(), self.client.clone(), pace.clone());
             // A task of its own, so that it makes progress while the piece before it is written.
-            let read = self.host.spawn(async move { client.read(Span { extent, offset, length }).await });
-            let data = self.host.timeout(LONGEST_READ, read).await.map_err(|_| RepairError::NoSource)??;
-            Ok::<_, RepairError>((piece, data, turn))
+            let read = async move {
+                pace.reads.run(source, count, async { host.timeout(LONGEST_READ, client.read(span)).await }).await
+            };
+            let data = self.host.spawn(read).await.map_err(|_| RepairError::NoSource)??;
+            Ok::<_, RepairError>((piece, data))
         });
         let mut reads = std::pin::pin!(reads.buffered(READ_AHEAD));
-        while let Some((piece, mut data, turn)) = reads.try_next().await? {
+        while let Some((piece, mut data)) = reads.try_next().await? {
             // A machine that is busy with repairs must not be taken for a slow one.
             self.meta.vitals().carry(data.len());
-            let stored = blocks::encode(extent, piece.start, piece.end - piece.start, &mut data);
-            self.write(copy, piece.start, stored, piece.end == span.blocks().end).await?;
-            pace.finish(turn);
+            let count = piece.end - piece.start;
+            let stored = blocks::encode(extent, piece.start, count, &mut data);
+            pace.writes
+                .run(self.id, count, self.write(copy, piece.start, stored, piece.end == span.blocks().end))
+                .await?;
         }
         Ok(())
     }

@@ -115,6 +115,25 @@ fn a_machine_that_is_slow_during_repairs_gets_its_verdict() {
     });
 }
 
+#[test]
+fn a_repair_keeps_to_its_rate_on_sound_links_and_is_not_starved_by_a_delay() {
+    // At the full rate, the copy takes 0.64 s. A delay that begins during it looks like a queue at first.
+    for (delay, limit) in [(Duration::ZERO, SECOND * 3 / 4), (SECOND / 50, 8 * SECOND)] {
+        check_seeds(0..3, async move |simulation| {
+            let cluster = SimulatedCluster::start(&simulation, 4).await;
+            let written = write_alone(&cluster.store, vec![1; 64 << 20].into()).await;
+            simulation.machine(&replicas(&cluster, written.span.extent).await[0].machine).cut_power();
+            let (appends, before) = (|| simulation.times_reached("store-after-append"), simulation.elapsed());
+            let appended = appends();
+            while appends() == appended && simulation.elapsed() < before + MINUTE {
+                simulation.sleep(SECOND / 1000).await;
+            }
+            cluster.machines.iter().for_each(|machine| machine.set_link_delay(delay));
+            simulation.until(limit, "the repair", || simulation.times_reached("copy-repaired") > 0).await;
+        });
+    }
+}
+
 /// Makes all links narrow, or all disks, and cuts the power of one machine or of its zone.
 async fn lose_copies(simulation: &Simulation) -> (SimulatedCluster, &'static [&'static str], Vec<Written>) {
     const ZONES: usize = 5;
