@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use clap::{Args, ValueEnum};
 use weir_simulation::{Ailment, Case, Cost, Symptom, Victim};
-use weir_simulator::{Failure, try_simulate};
+use weir_simulator::{Failure, Simulation, try_simulate};
 
 /// Each list is separated by commas.
 #[derive(Args)]
@@ -32,6 +32,9 @@ pub struct Sweep {
     /// How many seconds of load come at once as the fault begins.
     #[arg(long, default_value_t = 0)]
     backlog: u64,
+    /// Planted bugs, to see what a mechanism is worth by switching it off.
+    #[arg(long, value_delimiter = ',')]
+    plant: Vec<String>,
     /// The seed of every run.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -54,8 +57,12 @@ impl Sweep {
         let (next_case, printed) = (AtomicUsize::new(0), Mutex::new(0));
         let work = || {
             while let Some(Run { case, outcome }) = cases.get(next_case.fetch_add(1, Ordering::Relaxed)) {
-                let case = *case;
-                outcome.get_or_init(|| try_simulate(self.seed, async move |it| case.run(it).await).map(|it| it.value));
+                let (case, bugs) = (*case, self.plant.clone());
+                let story = async move |simulation: Simulation| {
+                    bugs.iter().for_each(|bug| simulation.plant(bug));
+                    case.run(simulation).await
+                };
+                outcome.get_or_init(|| try_simulate(self.seed, story).map(|it| it.value));
                 let mut printed = printed.lock().expect("printing does not panic");
                 while let Some(row) = rows.get(*printed).and_then(|row| describe(row)) {
                     println!("{row}");
