@@ -12,6 +12,8 @@ use crate::timeouts::{MEMORY, SLOW_MACHINE, slots};
 /// A late slot weighs as much as this many prompt ones, so a machine that is late more rarely is never slow.
 const WEIGHT: u32 = 5;
 const SLOW: u32 = WEIGHT * slots(SLOW_MACHINE);
+/// A count of chance events seldom lies further than this many standard deviations from what is to be expected.
+const DEVIATIONS: f64 = 3.0;
 
 /// A machine's number, in the judge's own list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,7 +78,7 @@ impl Lateness {
     }
 
     /// Whether the waits of `machines` were late far more often than all others. If every link is late now and then,
-    /// some machine is always the unluckiest.
+    /// some machine is always the unluckiest, so the others count as late as they might have been with worse luck.
     fn stand_out(&self, machines: &BTreeSet<MachineId>) -> bool {
         let late_share = |is_theirs| {
             let waits = self
@@ -85,7 +87,8 @@ impl Lateness {
                 .flatten()
                 .filter(|(link, _)| link.iter().any(|end| machines.contains(end)) == is_theirs);
             let (all, late) = waits.fold((0, 0), |(all, late), (_, is_late)| (all + 1, late + u32::from(*is_late)));
-            f64::from(late) / f64::from(all.max(1))
+            let luck = if is_theirs { 0.0 } else { DEVIATIONS * f64::from(late).sqrt() };
+            (f64::from(late) + luck) / f64::from(all.max(1))
         };
         !machines.is_empty() && late_share(true) > f64::from(FACTOR) * late_share(false)
     }

@@ -61,15 +61,15 @@ impl Presence {
         self.signs.get(&session).map_or(0, |signs| self.now - signs.heard_at)
     }
 
-    /// The changes that would bring `sessions` into line with what has been heard.
-    pub fn tick(&mut self, sessions: &Sessions, is_silent: impl Fn(&str) -> bool) -> Vec<Change> {
+    /// The changes that would bring `sessions` into line with what has been heard. Each has `slack` more ticks than usual.
+    pub fn tick(&mut self, sessions: &Sessions, slack: u64, is_silent: impl Fn(&str) -> bool) -> Vec<Change> {
         self.now += 1;
         let now = self.now;
         self.signs.retain(|&session, _| sessions.get(session).is_some());
         let judge = |session: &Session| {
             let signs = self.signs.entry(session.id).or_insert(Signs { heard_at: now, ..Signs::default() });
             let is_silent = is_silent(&session.node.machine);
-            let change = signs.change(session, now, is_silent).filter(|_| signs.no_change_before <= now)?;
+            let change = signs.change(session, now, slack, is_silent).filter(|_| signs.no_change_before <= now)?;
             signs.no_change_before = now + REPEAT_TICKS;
             Some(change)
         };
@@ -78,12 +78,12 @@ impl Presence {
 }
 
 impl Signs {
-    fn change(&mut self, session: &Session, now: u64, is_machine_silent: bool) -> Option<Change> {
+    fn change(&mut self, session: &Session, now: u64, slack: u64, is_machine_silent: bool) -> Option<Change> {
         self.connection.take_if(|_| is_machine_silent);
         let silence = now - self.heard_at;
         let usual = (beat(session.node.role) * MISSED_BEATS).max(SILENT_MACHINE * 3 / 2);
-        let allowed = ticks(self.longest_silence.unwrap_or(usual));
-        let has_hung_up = self.closed_at.is_some_and(|closed_at| now > closed_at + ticks(RECONNECTING));
+        let allowed = ticks(self.longest_silence.unwrap_or(usual)) + slack;
+        let has_hung_up = self.closed_at.is_some_and(|closed_at| now > closed_at + ticks(RECONNECTING) + slack);
         match (session.is_up, is_machine_silent || has_hung_up || silence > allowed) {
             _ if silence > ticks(SESSION) => Some(Change::End(session.id)),
             (true, true) => Some(Change::MarkDown(session.id)),

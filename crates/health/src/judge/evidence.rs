@@ -6,7 +6,7 @@ use std::time::Duration;
 use weir_catalog::Catalog;
 use weir_catalog::sessions::{Role, SessionId};
 
-use super::{Judge, quantile};
+use super::{Comparison, Judge, Machine, quantile};
 use crate::FACTOR;
 use crate::lateness::MachineId;
 use crate::timeouts::{HARMLESS_TO_PRODUCERS, HARMLESS_WAIT, MEMORY, SLOW_MACHINE, TRANSFER, beat, ticks};
@@ -14,10 +14,23 @@ use crate::{Orders, Ping, Report, Resource};
 
 /// A rate is averaged over about this long, so that a sudden load shows before its machine can be found slow.
 const SMOOTHING: Duration = Duration::from_millis(800);
-/// For this long, what a sound machine was seen to carry stands for what it can.
-const CAPACITY_LIFE: Duration = Duration::from_secs(30);
-/// How many machines are asked for that.
+/// How many sound machines are asked to show what they can carry.
 const WITNESSES: usize = 3;
+
+/// The worst of some recent waits. It halves in about three seconds.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Peak(Duration);
+
+impl Peak {
+    pub fn note(&mut self, waited: Duration) {
+        // One long pause of the whole cluster must not blind the judge for long.
+        self.0 = self.0.max(waited.min(TRANSFER));
+    }
+
+    fn fade(&mut self) {
+        self.0 -= self.0 / 16;
+    }
+}
 
 /// One machine's use of one resource.
 #[derive(Default)]
@@ -58,6 +71,7 @@ impl Judge {
         let machine = &mut self.machines[id.0];
         machine.network.carry(now, session, report.network_bytes, report.period);
         machine.disk.carry(now, session, report.disk_bytes, report.period);
+        machine.longest_stall.note(report.stall);
         if report.stall > late_after / 2 {
             machine.stalls = (machine.stalls + 2).min(2 * FACTOR);
         }
@@ -122,6 +136,8 @@ impl Judge {
         for id in (0..self.machines.len()).map(MachineId) {
             let machine = &mut self.machines[id.0];
             machine.stalls = machine.stalls.saturating_sub(1);
+            machine.longest_stall.fade();
+            machine.longest_gap.fade();
             if now < machine.disk.late_until && machine.is_peer(Resource::Disk) {
                 self.disk.lateness.note([id, id], true);
             }
@@ -137,6 +153,13 @@ impl Judge {
         let disks = disks.filter(|(_, at)| now - at < ticks(MEMORY)).map(|(waited, _)| waited);
         (self.network.usual, self.disk.usual) =
             (quantile(pings, 4).unwrap_or_default(), quantile(disks, 2).unwrap_or_default());
+        let median = |peak: fn(&Machine) -> Peak| quantile(peers(Resource::Network).map(|it| peak(it).0), 2);
+        self.usual_stall = median(|machine| machine.longest_stall).unwrap_or_default();
+        self.usual_gap = median(|machine| machine.longest_gap).unwrap_or_default();
+        for resource in [Resource::Network, Resource::Disk] {
+            let quickest = self.transfers(resource, MEMORY).map(|(_, took)| took).min();
+            self.comparison_mut(resource).quickest_transfer = quickest.unwrap_or_default();
+        }
         self.network.lateness.end_slots(count);
         self.disk.lateness.end_slots(count);
     }
@@ -147,19 +170,23 @@ impl Judge {
         if is_hurried { HARMLESS_TO_PRODUCERS } else { HARMLESS_WAIT }
     }
 
-    /// A wait is late if it does harm, and is far longer than most machines'.
+    /// A wait is late if it does harm, is far longer than most machines', and could not befall any of them: by a stall
+    /// at each end, or behind one piece of traffic.
     pub(super) fn late_after(&self, resource: Resource) -> Duration {
-        self.harmless(resource).max(self.comparison(resource).usual * FACTOR)
+        let Comparison { usual, quickest_transfer, .. } = *self.comparison(resource);
+        self.harmless(resource).max(usual * FACTOR).max(self.usual_stall * 2).max(quickest_transfer)
     }
 
     /// Whether `id` is late only because it does more than the `prompt` machines, and over half of what any of them could.
+    /// Until they have shown what they can, it may be.
     pub(super) fn is_busy(&self, id: MachineId, resource: Resource, prompt: impl Fn(MachineId) -> bool) -> bool {
         let rate = self.machines[id.0].gauge(resource).rate();
         let mut others = self.each().filter(|(other, machine)| prompt(*other) && machine.is_peer(resource));
         let is_matched = others.any(|(_, other)| other.gauge(resource).rate() >= rate);
         let bytes = Orders::TRANSFER_BYTES as f64 * if resource == Resource::Network { 2.0 } else { 1.0 };
-        let is_near_capacity = |usual: Duration| rate * usual.as_secs_f64() >= bytes / 2.0;
-        !is_matched && self.usual_transfer(resource).is_none_or(is_near_capacity)
+        let is_beyond_them = |usual: Duration| !is_matched && rate * usual.as_secs_f64() >= bytes / 2.0;
+        let is_ordinary = self.machines[id.0].gauge(resource).late <= self.late_after(resource);
+        is_ordinary || self.usual_transfer(resource).is_none_or(is_beyond_them)
     }
 
     fn transfers(&self, resource: Resource, life: Duration) -> impl Iterator<Item = (MachineId, Duration)> {
@@ -170,7 +197,7 @@ impl Judge {
 
     /// How long a piece of trial traffic takes a sound machine.
     fn usual_transfer(&self, resource: Resource) -> Option<Duration> {
-        quantile(self.transfers(resource, CAPACITY_LIFE).map(|(_, took)| took), 2)
+        quantile(self.transfers(resource, MEMORY).map(|(_, took)| took), 2)
     }
 
     pub(super) fn transfer_wanted_of(&mut self, id: MachineId) -> Option<Resource> {
@@ -187,7 +214,7 @@ impl Judge {
         if now >= self.comparison(resource).curious_until || !self.machines[id.0].is_peer(resource) {
             return false;
         }
-        let mut witnesses = BTreeSet::from_iter(self.transfers(resource, CAPACITY_LIFE / 2).map(|(id, _)| id));
+        let mut witnesses = BTreeSet::from_iter(self.transfers(resource, MEMORY / 2).map(|(id, _)| id));
         let asked = &mut self.comparison_mut(resource).asked;
         asked.retain(|_, at| now - *at < ticks(TRANSFER));
         witnesses.extend(asked.keys());

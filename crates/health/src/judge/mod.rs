@@ -13,7 +13,7 @@ use weir_catalog::Catalog;
 use weir_catalog::changes::Change;
 use weir_catalog::sessions::{Role, SessionId};
 
-use self::evidence::Gauge;
+use self::evidence::{Gauge, Peak};
 use self::trial::Trial;
 use crate::lateness::{Lateness, MachineId};
 use crate::presence::{ConnectionId, Presence};
@@ -33,6 +33,10 @@ pub struct Judge {
     hurried_until: u64,
     /// For how long the present slot has lasted.
     slot_age: Duration,
+    /// For how long most machines have lately been kept from the processor.
+    usual_stall: Duration,
+    /// By how much most probers' reports have lately been overdue.
+    usual_gap: Duration,
 }
 
 /// How the machines compare on one resource.
@@ -41,6 +45,8 @@ struct Comparison {
     lateness: Lateness,
     /// What a wait takes on most machines.
     usual: Duration,
+    /// The least that a piece of trial traffic has lately taken a sound machine, if any was asked.
+    quickest_transfer: Duration,
     /// Until this tick, sound machines are asked what they can carry.
     curious_until: u64,
     /// The ticks at which the last few were.
@@ -59,6 +65,11 @@ struct Machine {
     pings: BTreeMap<MachineId, Duration>,
     /// Rises with each slot in which it was kept from the processor, and falls otherwise.
     stalls: u32,
+    longest_stall: Peak,
+    /// The tick of its prober's last report to this judge.
+    reported_at: Option<u64>,
+    /// By how much those reports have been overdue.
+    longest_gap: Peak,
     /// Until this tick, its link to the other machine counts as late.
     broken_link: Option<(MachineId, u64)>,
     trial: Option<Trial>,
@@ -81,9 +92,9 @@ enum Standing {
 impl Judge {
     /// The judge of a voter on `own_machine` that has just become the leader.
     pub fn new(catalog: &Catalog, own_machine: &str) -> Judge {
-        let (ids, machines, network, disk) = Default::default();
+        let (ids, machines, network, disk, hurried_until, slot_age, usual_stall, usual_gap) = Default::default();
         let (presence, own_machine) = (Presence::taking_over(&catalog.sessions), own_machine.to_owned());
-        Judge { presence, ids, machines, own_machine, network, disk, hurried_until: 0, slot_age: Duration::ZERO }
+        Judge { presence, ids, machines, own_machine, network, disk, hurried_until, slot_age, usual_stall, usual_gap }
     }
 
     /// Notes a sign of life.
@@ -102,7 +113,12 @@ impl Judge {
         let machine = self.machine_of(catalog, session);
         machine.inspect(|&machine| self.weigh(catalog, machine, session, report));
         let is_prober = catalog.sessions.get(session).is_some_and(|session| session.node.role == Role::Prober);
-        let transfer = machine.filter(|_| is_prober).and_then(|machine| self.transfer_wanted_of(machine));
+        let probed = machine.filter(|_| is_prober);
+        if let Some(machine) = probed.map(|id| &mut self.machines[id.0]) {
+            let gap = machine.reported_at.replace(self.presence.now).map_or(0, |before| self.presence.now - before);
+            machine.longest_gap.note((TICK * gap as u32).saturating_sub(SLOT));
+        }
+        let transfer = probed.and_then(|machine| self.transfer_wanted_of(machine));
         Orders { revision: catalog.health.revision(), late_after: self.late_after(Resource::Network), transfer }
     }
 
@@ -115,11 +131,13 @@ impl Judge {
 
     /// Lets one [`TICK`] pass, which `took` so long, and gives the changes that would bring `catalog` up to date.
     pub fn tick(&mut self, catalog: &Catalog, took: Duration) -> Vec<Change> {
-        let silent_after = self.call_roll(catalog);
+        // Where most machines are heard only fitfully, one that is quiet for a little longer is no worse.
+        let slack = ticks(self.usual_gap * FACTOR);
+        let silent_after = self.call_roll(catalog) + slack;
         let is_silent = |machine: &Machine| machine.silence.is_some_and(|silence| silence >= silent_after);
         let (ids, machines) = (&self.ids, &self.machines);
         let is_named_silent = |name: &str| ids.get(name).is_some_and(|id| is_silent(&machines[id.0]));
-        let mut changes = self.presence.tick(&catalog.sessions, is_named_silent);
+        let mut changes = self.presence.tick(&catalog.sessions, slack, is_named_silent);
 
         let silent = self.each().filter(|(_, machine)| is_silent(machine)).map(|(id, _)| id).collect();
         let mut verdicts = self.judge_silence(catalog, silent);
