@@ -183,7 +183,8 @@ impl Command for ClaimJob {
             reached("old-program-is-refused");
             return Err(Refusal::Superseded);
         }
-        if current.is_some_and(|other| other.id != context.session) {
+        // One that is still taken for dead would lose the job to the next such at once.
+        if current.is_some_and(|other| other.id != context.session) || !catalog.sessions.is_up(context.session) {
             return Err(Refusal::NotCoordinator);
         }
         job.coordinator = Some(context.session);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use weir_catalog::Catalog;
 use weir_catalog::sessions::{Role, SessionId};
 
-use super::{Comparison, Judge, Machine, quantile};
+use super::{Judge, Machine, quantile};
 use crate::FACTOR;
 use crate::lateness::MachineId;
 use crate::timeouts::{HARMLESS_TO_PRODUCERS, HARMLESS_WAIT, MEMORY, SLOW_MACHINE, TRANSFER, beat, ticks};
@@ -64,7 +64,7 @@ impl Gauge {
 
 impl Judge {
     pub(super) fn weigh(&mut self, catalog: &Catalog, id: MachineId, session: SessionId, report: &Report) {
-        let (now, late_after) = (self.presence.now, self.late_after(Resource::Network));
+        let now = self.presence.now;
         if report.is_hurried {
             self.hurried_until = now + ticks(SLOW_MACHINE);
         }
@@ -72,9 +72,6 @@ impl Judge {
         machine.network.carry(now, session, report.network_bytes, report.period);
         machine.disk.carry(now, session, report.disk_bytes, report.period);
         machine.longest_stall.note(report.stall);
-        if report.stall > late_after / 2 {
-            machine.stalls = (machine.stalls + 2).min(2 * FACTOR);
-        }
         if let Some(waited) = report.disk_wait {
             self.weigh_disk(id, waited);
         }
@@ -122,7 +119,7 @@ impl Judge {
     }
 
     fn weigh_transfer(&mut self, id: MachineId, resource: Resource, took: Duration) {
-        let usual = self.usual_transfer(resource);
+        let usual = self.comparison(resource).usual_transfer;
         let machine = &mut self.machines[id.0];
         if machine.is_peer(resource) {
             machine.gauge_mut(resource).transfer = Some((took, self.presence.now));
@@ -135,7 +132,6 @@ impl Judge {
         let now = self.presence.now;
         for id in (0..self.machines.len()).map(MachineId) {
             let machine = &mut self.machines[id.0];
-            machine.stalls = machine.stalls.saturating_sub(1);
             machine.longest_stall.fade();
             machine.longest_gap.fade();
             if now < machine.disk.late_until && machine.is_peer(Resource::Disk) {
@@ -157,8 +153,8 @@ impl Judge {
         self.usual_stall = median(|machine| machine.longest_stall).unwrap_or_default();
         self.usual_gap = median(|machine| machine.longest_gap).unwrap_or_default();
         for resource in [Resource::Network, Resource::Disk] {
-            let quickest = self.transfers(resource, MEMORY).map(|(_, took)| took).min();
-            self.comparison_mut(resource).quickest_transfer = quickest.unwrap_or_default();
+            let usual = quantile(self.transfers(resource, MEMORY).map(|(_, took)| took), 2);
+            self.comparison_mut(resource).usual_transfer = usual;
         }
         self.network.lateness.end_slots(count);
         self.disk.lateness.end_slots(count);
@@ -173,31 +169,38 @@ impl Judge {
     /// A wait is late if it does harm, is far longer than most machines', and could not befall any of them: by a stall
     /// at each end, or behind one piece of traffic.
     pub(super) fn late_after(&self, resource: Resource) -> Duration {
-        let Comparison { usual, quickest_transfer, .. } = *self.comparison(resource);
-        self.harmless(resource).max(usual * FACTOR).max(self.usual_stall * 2).max(quickest_transfer)
+        let chance = (self.usual_stall * 2).max(self.comparison(resource).usual_transfer.unwrap_or_default());
+        self.harmless(resource).max(self.comparison(resource).usual * FACTOR).max(chance)
     }
 
-    /// Whether `id` is late only because it does more than the `prompt` machines, and over half of what any of them could.
+    /// Whether `id` is late only because it does more than the prompt machines, and over half of what any of them could.
     /// Until they have shown what they can, it may be.
-    pub(super) fn is_busy(&self, id: MachineId, resource: Resource, prompt: impl Fn(MachineId) -> bool) -> bool {
+    pub(super) fn is_busy(&self, id: MachineId, resource: Resource) -> bool {
         let rate = self.machines[id.0].gauge(resource).rate();
-        let mut others = self.each().filter(|(other, machine)| prompt(*other) && machine.is_peer(resource));
+        let mut others = self.each().filter(|(other, _)| self.can_witness(*other, resource));
         let is_matched = others.any(|(_, other)| other.gauge(resource).rate() >= rate);
         let bytes = Orders::TRANSFER_BYTES as f64 * if resource == Resource::Network { 2.0 } else { 1.0 };
         let is_beyond_them = |usual: Duration| !is_matched && rate * usual.as_secs_f64() >= bytes / 2.0;
         let is_ordinary = self.machines[id.0].gauge(resource).late <= self.late_after(resource);
-        is_ordinary || self.usual_transfer(resource).is_none_or(is_beyond_them)
+        // A leader that stalls would take too long to question the others.
+        let is_unexplained = !is_matched || !self.is_stalling(id);
+        is_ordinary || self.comparison(resource).usual_transfer.map_or(is_unexplained, is_beyond_them)
+    }
+
+    /// Whether `id` is kept from the processor for long enough to explain a good part of a late ping.
+    pub(super) fn is_stalling(&self, id: MachineId) -> bool {
+        let machine = &self.machines[id.0];
+        machine.longest_stall.0 > (self.late_after(Resource::Network) / 2).max(machine.network.late / (2 * FACTOR))
+    }
+
+    fn can_witness(&self, id: MachineId, resource: Resource) -> bool {
+        self.machines[id.0].is_peer(resource) && !self.comparison(resource).culprits.contains(&id)
     }
 
     fn transfers(&self, resource: Resource, life: Duration) -> impl Iterator<Item = (MachineId, Duration)> {
-        let peers = self.each().filter(move |(_, machine)| machine.is_peer(resource));
+        let peers = self.each().filter(move |(id, _)| self.can_witness(*id, resource));
         let known = peers.filter_map(move |(id, machine)| Some((id, machine.gauge(resource).transfer?)));
         known.filter(move |(_, (_, at))| self.presence.now - at < ticks(life)).map(|(id, (took, _))| (id, took))
-    }
-
-    /// How long a piece of trial traffic takes a sound machine.
-    fn usual_transfer(&self, resource: Resource) -> Option<Duration> {
-        quantile(self.transfers(resource, MEMORY).map(|(_, took)| took), 2)
     }
 
     pub(super) fn transfer_wanted_of(&mut self, id: MachineId) -> Option<Resource> {
@@ -211,7 +214,7 @@ impl Judge {
 
     fn call_as_witness(&mut self, id: MachineId, resource: Resource) -> bool {
         let now = self.presence.now;
-        if now >= self.comparison(resource).curious_until || !self.machines[id.0].is_peer(resource) {
+        if now >= self.comparison(resource).curious_until || !self.can_witness(id, resource) {
             return false;
         }
         let mut witnesses = BTreeSet::from_iter(self.transfers(resource, MEMORY / 2).map(|(id, _)| id));

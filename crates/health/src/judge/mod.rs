@@ -6,7 +6,7 @@ mod tests;
 mod trial;
 mod verdicts;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::Catalog;
@@ -45,8 +45,10 @@ struct Comparison {
     lateness: Lateness,
     /// What a wait takes on most machines.
     usual: Duration,
-    /// The least that a piece of trial traffic has lately taken a sound machine, if any was asked.
-    quickest_transfer: Duration,
+    /// What a piece of trial traffic takes them, if they have lately been asked.
+    usual_transfer: Option<Duration>,
+    /// The machines that would explain what is late. They are no measure for anybody.
+    culprits: BTreeSet<MachineId>,
     /// Until this tick, sound machines are asked what they can carry.
     curious_until: u64,
     /// The ticks at which the last few were.
@@ -63,8 +65,7 @@ struct Machine {
     disk: Gauge,
     /// The latest wait of its pings to each other machine.
     pings: BTreeMap<MachineId, Duration>,
-    /// Rises with each slot in which it was kept from the processor, and falls otherwise.
-    stalls: u32,
+    /// For how long it has been kept from the processor.
     longest_stall: Peak,
     /// The tick of its prober's last report to this judge.
     reported_at: Option<u64>,

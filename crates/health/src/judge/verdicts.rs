@@ -7,7 +7,6 @@ use weir_catalog::health::{Ailment, Verdict};
 
 use super::trial::Trial;
 use super::{Judge, Standing};
-use crate::FACTOR;
 use crate::Resource;
 use crate::lateness::MachineId;
 use crate::presence::REPEAT_TICKS;
@@ -66,7 +65,8 @@ impl Judge {
         if !culprits.machines.is_empty() {
             self.be_curious(resource);
         }
-        let is_slow = |id: &MachineId| !self.is_busy(*id, resource, |other| !culprits.machines.contains(&other));
+        self.comparison_mut(resource).culprits = culprits.machines.clone();
+        let is_slow = |id: &MachineId| !self.is_busy(*id, resource);
         let slow = Vec::from_iter(culprits.machines.iter().copied().filter(|id| culprits.is_proven && is_slow(id)));
         slow.into_iter().filter_map(|id| self.pronounce(id, Some(self.diagnose(id, resource, peers)))).collect()
     }
@@ -76,7 +76,7 @@ impl Judge {
         let waited = machine.gauge(resource).late;
         let ailment = match resource {
             Resource::Disk => Ailment::Disk,
-            _ if machine.stalls >= FACTOR => Ailment::Processor,
+            _ if self.is_stalling(id) => Ailment::Processor,
             _ if waited >= PING / 4
                 && self.network.lateness.partners(id).len() + 1 < peers
                 && self.has_prompt_link(id) =>
