@@ -12,6 +12,8 @@ use crate::timeouts::{MEMORY, SLOW_MACHINE, slots};
 /// A late slot weighs as much as this many prompt ones, so a machine that is late more rarely is never slow.
 const WEIGHT: u32 = 5;
 const SLOW: u32 = WEIGHT * slots(SLOW_MACHINE);
+/// A cut is told by this many slots, all of which lie after its start.
+const CUT_SLOTS: usize = slots(SLOW_MACHINE) as usize - 1;
 /// A count of chance events seldom lies further than this many standard deviations from what is to be expected.
 const DEVIATIONS: f64 = 3.0;
 
@@ -54,10 +56,14 @@ impl Lateness {
         }
     }
 
-    /// The machines with which `machine` has lately been late.
-    pub fn partners(&self, machine: MachineId) -> BTreeSet<MachineId> {
-        let links = self.past.iter().flat_map(late_links).filter(|link| link.contains(&machine));
-        links.flatten().copied().filter(|end| *end != machine).collect()
+    /// Whether some links of `machine` have just been late every time, and the others never. A link that is narrow or
+    /// loses packets is late now and then.
+    pub fn is_cut(&self, machine: MachineId) -> bool {
+        let mut outcomes = BTreeMap::<Link, Vec<bool>>::new();
+        let waits = self.past.iter().rev().take(CUT_SLOTS).flatten().filter(|(link, _)| link.contains(&machine));
+        waits.for_each(|(link, is_late)| outcomes.entry(*link).or_default().push(*is_late));
+        let (late, prompt): (Vec<_>, Vec<_>) = outcomes.into_values().partition(|it| it.contains(&true));
+        !prompt.is_empty() && !late.is_empty() && late.iter().all(|it| it.len() > 1 && !it.contains(&false))
     }
 
     /// Of two that would do equally, `spared` stays. Gives nobody if it would take more than `most`.

@@ -29,7 +29,6 @@ fn check<const COUNT: usize>(cases: [Case; COUNT]) {
 }
 
 #[test]
-#[ignore = "slow machines are not yet judged against their peers"]
 fn a_slow_link_costs_little() {
     check([
         Case { interval: SECOND * 10, ..case(Symptom::Bandwidth, 0.4, Victim::Broker) },
@@ -40,7 +39,6 @@ fn a_slow_link_costs_little() {
 }
 
 #[test]
-#[ignore = "slow machines are not yet judged against their peers"]
 fn a_slow_disk_or_processor_costs_little() {
     check([
         case(Symptom::DiskThroughput, 0.4, Victim::Plain),
@@ -51,7 +49,6 @@ fn a_slow_disk_or_processor_costs_little() {
 }
 
 #[test]
-#[ignore = "slow machines are not yet judged against their peers"]
 fn silence_and_flapping_cost_little() {
     check([
         case(Symptom::Silence, 1.0, Victim::Coordinator),
@@ -62,7 +59,6 @@ fn silence_and_flapping_cost_little() {
 }
 
 #[test]
-#[ignore = "slow machines are not yet judged against their peers"]
 fn nobody_is_dropped_if_all_are_slow_or_behind() {
     check([
         case(Symptom::Delay, 75.0, Victim::All),

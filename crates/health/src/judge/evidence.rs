@@ -94,7 +94,9 @@ impl Judge {
         }
         let is_late = waited > self.late_after(Resource::Network);
         let machine = &mut self.machines[id.0];
-        machine.trial.iter_mut().for_each(|trial| trial.note_ping(waited, self.network.usual));
+        if machine.trial.as_mut().is_some_and(|trial| trial.note_ping(waited, self.network.usual)) {
+            machine.network.late = waited;
+        }
         if machine.is_peer(Resource::Network) {
             machine.pings.insert(peer, waited);
             self.network.lateness.note([id, peer], is_late);
@@ -105,7 +107,8 @@ impl Judge {
     }
 
     pub(super) fn weigh_disk(&mut self, id: MachineId, waited: Duration) {
-        let is_late = waited > self.late_after(Resource::Disk);
+        // A process that is kept from running starts its write late, and hears of it late.
+        let is_late = waited > self.late_after(Resource::Disk) + self.machines[id.0].longest_stall.0 * 2;
         let machine = &mut self.machines[id.0];
         if machine.is_peer(Resource::Disk) {
             machine.disk.latest = Some((waited, self.presence.now));

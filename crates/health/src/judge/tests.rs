@@ -28,6 +28,7 @@ struct World<'a> {
     transfer: &'a dyn Fn(usize) -> Duration,
     disk: &'a dyn Fn(usize) -> Duration,
     bytes_per_second: &'a dyn Fn(usize) -> u64,
+    stall: &'a dyn Fn(usize) -> Duration,
     is_heard: &'a dyn Fn(usize) -> bool,
 }
 
@@ -36,6 +37,7 @@ const SOUND: World = World {
     transfer: &|_| TRANSFER,
     disk: &|_| QUICK,
     bytes_per_second: &|_| 1 << 20,
+    stall: &|_| Duration::ZERO,
     is_heard: &|_| true,
 };
 
@@ -83,6 +85,7 @@ impl Cluster {
         let report = Report {
             period: 2 * TICK,
             network_bytes: (world.bytes_per_second)(machine) / 5,
+            stall: (world.stall)(machine),
             disk_wait: Some((world.disk)(machine)),
             pings: self.probers.iter().enumerate().filter(|(peer, _)| *peer != machine).map(ping).collect(),
             transfer: self.orders[machine].transfer.map(|resource| (resource, (world.transfer)(machine))),
@@ -200,4 +203,43 @@ fn a_silent_machine_goes_within_a_second_and_soon_returns() {
 #[test]
 fn a_leader_that_hears_nobody_blames_nobody() {
     assert_eq!(Cluster::new(5).run(30.0, World { is_heard: &|machine| machine == 0, ..SOUND }), []);
+}
+
+#[test]
+fn a_wait_that_could_befall_any_machine_is_not_late() {
+    // All links are narrow, and one happens to have a queue.
+    assert_eq!(Cluster::new(5).run(60.0, World { transfer: &|_| SLOW * 2, ..SECOND_IS_SLOW }), []);
+    assert_eq!(Cluster::new(5).run(60.0, World { stall: &|_| SLOW, ..SECOND_IS_SLOW }), []);
+}
+
+#[test]
+fn where_all_are_heard_fitfully_none_is_silent_for_a_longer_gap() {
+    let mut cluster = Cluster::new(5);
+    for _ in 0..3 {
+        cluster.run(0.8, World { is_heard: &|_| false, ..SOUND });
+        cluster.run(0.2, SOUND);
+    }
+    let silent = World { is_heard: &|machine| machine != 2, ..SOUND };
+    assert_eq!(cluster.run(1.8, silent), []);
+    assert!(cluster.catalog.sessions.is_up(cluster.probers[2]));
+    assert_eq!(cluster.run(2.0, silent), [(2, Ailment::Silent)]);
+}
+
+#[test]
+fn the_verdict_says_what_is_slow() {
+    let stall = |machine| slow_if(machine == 2);
+    let starved = World { stall: &stall, disk: &stall, ..SECOND_IS_SLOW };
+    assert_eq!(Cluster::new(5).run(3.0, starved), [(2, Ailment::Processor)]);
+
+    // Some of a lossy machine's links are lucky.
+    let draws = std::cell::Cell::new(0);
+    let ping = |from, to| {
+        draws.update(|draw| draw + usize::from(from == 2));
+        slow_if(from == 2 && to < 10 && draws.get().is_multiple_of(5))
+    };
+    assert_eq!(Cluster::new(15).run(5.0, World { ping: &ping, ..SOUND }), [(2, Ailment::Network)]);
+
+    let mut cluster = Cluster::new(5);
+    assert_eq!(cluster.run(2.0, World { is_heard: &|machine| machine != 2, ..starved }), [(2, Ailment::Silent)]);
+    assert_eq!(cluster.run(5.0, starved), [(2, Ailment::Processor)]);
 }

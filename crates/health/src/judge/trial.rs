@@ -6,7 +6,7 @@ use weir_catalog::health::{Ailment, Suspect};
 
 use crate::FACTOR;
 use crate::Resource;
-use crate::timeouts::{HARMLESS_TO_PRODUCERS, TRIALS_AFTER_SILENCE, TRIALS_AFTER_SLOWNESS, slots};
+use crate::timeouts::{HARMLESS_TO_PRODUCERS, SLOW_MACHINE, TRIALS_AFTER_SILENCE, TRIALS_AFTER_SLOWNESS, slots};
 
 /// A late slot undoes this many good ones. That is stricter than a verdict is, so nobody returns just to be dropped.
 const PENALTY: u32 = 8;
@@ -18,6 +18,8 @@ pub(super) struct Trial {
     /// How many slots it has to its credit.
     credit: u32,
     slot: Slot,
+    /// How many slots have had late pings since it last had any credit.
+    late_slots: u32,
     /// It is sent no trial traffic for so many more slots, since it would only fail again.
     rest: u32,
 }
@@ -26,12 +28,13 @@ pub(super) struct Trial {
 struct Slot {
     has_carried: bool,
     was_late: bool,
+    had_late_ping: bool,
 }
 
 impl Trial {
     pub fn new(suspect: Suspect) -> Trial {
         let was_only_silent = suspect.verdict.ailment == Ailment::Silent;
-        Trial { suspect, was_only_silent, credit: 0, slot: Slot::default(), rest: 0 }
+        Trial { suspect, was_only_silent, credit: 0, slot: Slot::default(), late_slots: 0, rest: 0 }
     }
 
     pub fn resource(&self) -> Resource {
@@ -42,11 +45,21 @@ impl Trial {
         (self.rest == 0).then(|| self.resource())
     }
 
-    pub fn note_ping(&mut self, waited: Duration, usual: Duration) {
-        if self.resource() == Resource::Network && waited > self.suspect.verdict.harmless.max(usual * FACTOR) {
+    /// Whether it was found silent, but is heard and slow. Its verdict should then say that.
+    pub fn is_more_than_silent(&self) -> bool {
+        self.suspect.verdict.ailment == Ailment::Silent && self.late_slots >= 2 * slots(SLOW_MACHINE)
+    }
+
+    /// Says whether the ping was late.
+    pub fn note_ping(&mut self, waited: Duration, usual: Duration) -> bool {
+        let is_late =
+            self.resource() == Resource::Network && waited > self.suspect.verdict.harmless.max(usual * FACTOR);
+        if is_late {
+            self.slot.had_late_ping = true;
             // The first pings after a silence meet connections that it has left hanging.
             self.fail(if self.was_only_silent { 2 } else { PENALTY });
         }
+        is_late
     }
 
     pub fn note_transfer(&mut self, resource: Resource, took: Duration, usual: Duration) {
@@ -71,13 +84,14 @@ impl Trial {
 
     /// Ends a slot, and says whether the suspect has passed.
     pub fn end_slot(&mut self, is_present: bool) -> bool {
-        let Slot { has_carried, was_late } = std::mem::take(&mut self.slot);
+        let Slot { has_carried, was_late, had_late_ping } = std::mem::take(&mut self.slot);
         self.rest = self.rest.saturating_sub(1);
         self.credit = match is_present {
             false => 0,
             true if was_late => self.credit.saturating_sub(PENALTY),
             true => self.credit + u32::from(has_carried),
         };
+        self.late_slots = if self.credit > 0 { 0 } else { self.late_slots + u32::from(had_late_ping) };
         let lengths = if self.was_only_silent { TRIALS_AFTER_SILENCE } else { TRIALS_AFTER_SLOWNESS };
         self.credit >= slots(lengths[usize::from(self.suspect.relapses).min(lengths.len() - 1)])
     }

@@ -10,7 +10,7 @@ use super::{Judge, Standing};
 use crate::Resource;
 use crate::lateness::MachineId;
 use crate::presence::REPEAT_TICKS;
-use crate::timeouts::{HARMLESS_WAIT, PING, SILENT_MACHINE, SLOW_MACHINE, TICK, ticks};
+use crate::timeouts::{HARMLESS_WAIT, SILENT_MACHINE, SLOW_MACHINE, TICK, ticks};
 
 /// Each machine with its new verdict, or with none if it is cleared.
 type Verdicts = Vec<(String, Option<Verdict>)>;
@@ -68,28 +68,19 @@ impl Judge {
         self.comparison_mut(resource).culprits = culprits.machines.clone();
         let is_slow = |id: &MachineId| !self.is_busy(*id, resource);
         let slow = Vec::from_iter(culprits.machines.iter().copied().filter(|id| culprits.is_proven && is_slow(id)));
-        slow.into_iter().filter_map(|id| self.pronounce(id, Some(self.diagnose(id, resource, peers)))).collect()
+        slow.into_iter().filter_map(|id| self.pronounce(id, Some(self.diagnose(id, resource)))).collect()
     }
 
-    fn diagnose(&self, id: MachineId, resource: Resource, peers: usize) -> Verdict {
+    fn diagnose(&self, id: MachineId, resource: Resource) -> Verdict {
         let machine = &self.machines[id.0];
         let waited = machine.gauge(resource).late;
         let ailment = match resource {
             Resource::Disk => Ailment::Disk,
             _ if self.is_stalling(id) => Ailment::Processor,
-            _ if waited >= PING / 4
-                && self.network.lateness.partners(id).len() + 1 < peers
-                && self.has_prompt_link(id) =>
-            {
-                Ailment::Cut
-            }
+            _ if self.network.lateness.is_cut(id) => Ailment::Cut,
             _ => Ailment::Network,
         };
         Verdict { ailment, waited, usual: self.comparison(resource).usual, harmless: self.harmless(resource) }
-    }
-
-    fn has_prompt_link(&self, id: MachineId) -> bool {
-        self.machines[id.0].pings.values().any(|waited| *waited <= self.late_after(Resource::Network))
     }
 
     pub(super) fn judge_trials(&mut self) -> Verdicts {
@@ -100,7 +91,7 @@ impl Judge {
                 continue;
             };
             let (resource, has_passed) = (trial.resource(), trial.end_slot(is_present));
-            let needs_witnesses = trial.transfer_wanted().is_some();
+            let (needs_witnesses, is_slow_too) = (trial.transfer_wanted().is_some(), trial.is_more_than_silent());
             if !is_present {
                 continue;
             }
@@ -111,6 +102,8 @@ impl Judge {
             let is_beyond_compare = self.machines.iter().filter(|machine| machine.is_peer(resource)).count() < 2;
             if has_passed || is_beyond_compare {
                 verdicts.extend(self.pronounce(id, None));
+            } else if is_slow_too {
+                verdicts.extend(self.pronounce(id, Some(self.diagnose(id, resource))));
             }
         }
         verdicts

@@ -58,7 +58,7 @@ pub struct Case {
 /// What a [`Case`] cost. Its bills were right.
 #[derive(Clone, Copy, Debug)]
 pub struct Cost {
-    /// The longest time from a record's sending until its epoch was visible, of those sent during the fault.
+    /// The longest time from a record's sending until its epoch was visible, of those sent during the fault or just before.
     pub lag: Duration,
     /// The same of those sent in the minute after it.
     pub lag_at_return: Duration,
@@ -86,15 +86,17 @@ impl Case {
         let before: Vec<_> = cluster.machines.iter().map(Machine::usage).collect();
         simulation.sleep(BASELINE).await;
         let usages: Vec<_> = cluster.machines.iter().zip(before).map(|(it, before)| it.usage() - before).collect();
+        // What was sent before the fault, and is not yet committed, waits longest.
+        let first = trial.input.sent();
         // Seeds differ in where the fault falls between two checkpoints.
-        simulation.sleep(simulation.duration(Duration::ZERO..self.interval)).await;
+        simulation.sleep(self.interval + simulation.duration(Duration::ZERO..self.interval)).await;
         let victims = self.victim.find(&simulation, &cluster).await;
         let usage = victims.iter().map(|&victim| usages[victim]).reduce(most_of_each);
         let usual = Baseline { usage: usage.expect("there is a victim"), time: BASELINE };
         let victims: Vec<_> = victims.into_iter().map(|victim| cluster.machines[victim].clone()).collect();
 
         tracing::info!("the fault begins: {self}. In {BASELINE:?}, {} had {:?}", victims[0].name(), usual.usage);
-        let (first, at_first) = (trial.input.sent(), watch.recoveries());
+        let at_first = watch.recoveries();
         trial.input.add_backlog(self.backlog);
         self.ailment.afflict(&simulation, &victims, usual, FAULT).await;
         tracing::info!("the fault ends");
@@ -125,9 +127,11 @@ impl Case {
             _ if is_silent => (5, 8),
             _ => (8, 8),
         };
+        // The return of a machine that flaps may fall between two of its bad spells.
+        let most_during = if self.ailment.flapping.is_some() { 3 - cost.recoveries_at_return.min(1) } else { 2 };
         cost.lag <= SECOND * longest_lag
             && cost.lag_at_return <= SECOND * longest_at_return
-            && cost.recoveries <= 2
+            && cost.recoveries <= most_during
             && cost.recoveries_at_return <= 1
     }
 
