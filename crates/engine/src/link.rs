@@ -17,7 +17,7 @@ pub(crate) const LARGEST_MESSAGE: usize = 256 << 20;
 /// Names this protocol and its version.
 const TAG: [u8; 4] = *b"WEN2";
 
-/// Credit and heartbeats keep far fewer messages than this in flight, unless the other end has stopped reading.
+/// Credit and polls keep far fewer messages than this in flight, unless the other end has stopped reading.
 const SEND_QUEUE: usize = 4096;
 
 pub(crate) struct Sender {

@@ -12,7 +12,7 @@ use weir::{Current, Interrupt, Operator, Output, Pipeline, State};
 use weir_simulator::{Process, Simulation, check_seeds};
 use weir_testing::TestCluster;
 
-/// Longer than heartbeats, peers' pings, a worker's session and its connection to the coordinator may be silent.
+/// Longer than polls, peers' pings, a worker's session and its connection to the coordinator may be silent.
 const LONG: Duration = Duration::from_secs(90);
 const SLOW_NUMBER: u64 = 13;
 

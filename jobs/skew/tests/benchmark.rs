@@ -29,7 +29,7 @@ fn status_names_the_hot_meter() {
     expect_one_with(&complaints, &["whose `meters` has", "on the channel from worker", "hottest key is 7777777"]);
 }
 
-/// A full batch would take the slow worker ten seconds, which is five times its heartbeats' timeout.
+/// A full batch would take the slow worker ten seconds, which is five times as long as it may be silent.
 #[test]
 fn a_very_slow_worker_is_named_and_is_not_taken_for_dead() {
     let complaints = complaints("--cases slow-receiver --designs fixed --rate 600 --work 2ms");

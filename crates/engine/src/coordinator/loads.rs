@@ -1,4 +1,4 @@
-//! Turns the counts that ride on heartbeats into rates. The sums are made only when somebody asks.
+//! Turns the counts that ride on the answers to polls into rates. The sums are made only when somebody asks.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;

@@ -9,7 +9,7 @@ use weir_runtime::Host;
 
 use super::{Contents, Saved, Snapshot};
 
-/// A few milliseconds' worth, so that heartbeats go on.
+/// A few milliseconds' worth, so that polls are answered.
 const ENTRIES_AT_A_TIME: usize = 8192;
 
 pub(crate) trait Indexed: 'static {

@@ -28,7 +28,7 @@ pub(crate) trait Input {
 pub(crate) struct SourceInput<S: Source> {
     source: Rc<S>,
     reader: Option<S::Reader>,
-    /// Read, but not handed on. A slow operator gets a large read in small helpings, so heartbeats go on.
+    /// Read, but not handed on. A slow operator gets a large read in small helpings, so polls are answered.
     unfed: std::collections::VecDeque<S::Record>,
     output: Rc<Pipe<S::Record>>,
 }

@@ -63,7 +63,7 @@ pub struct Load {
     pub busy: f32,
     /// The share of the time for which it has held its sources back, because some worker takes no more.
     pub backpressure: f32,
-    /// One heartbeat in four has taken it at least this long to answer.
+    /// One poll in four has taken it at least this long to answer.
     pub answer_time: Duration,
     /// The quickest answer, which is about the round trip to the coordinator.
     pub quickest_answer: Duration,

@@ -4,7 +4,7 @@ use weir_runtime::Moment;
 
 use crate::protocol::StageTimes;
 
-/// Far below any heartbeat's timeout, and far above what a full batch takes through quick operators.
+/// Far below any limit on a worker's silence, and far above what a full batch takes through quick operators.
 const LONGEST_HELPING: Duration = Duration::from_millis(20);
 
 /// How many records one stage is given at a time.

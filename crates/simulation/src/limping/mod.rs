@@ -22,6 +22,8 @@ const BASELINE: Duration = Duration::from_secs(10);
 const FAULT: Duration = Duration::from_secs(120);
 /// For so long after the fault, lag and recoveries are put down to the machine's return.
 const RETURN: Duration = Duration::from_secs(60);
+/// So many machines have 120 workers, which are a crowd: they beat seldom, and wait longer for answers.
+const FULL_SIZE: usize = 45;
 
 /// Where a fault strikes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -43,7 +45,7 @@ pub enum Victim {
 /// One run of the sweep.
 #[derive(Clone, Copy, Debug)]
 pub struct Case {
-    /// The size of the cluster, which has five zones and a worker on each machine.
+    /// The size of the cluster, which has five zones and a worker on each machine, or 8 on 3 from 45 machines on.
     pub machines: usize,
     /// The time between checkpoints.
     pub interval: Duration,
@@ -113,7 +115,7 @@ impl Case {
             lag_at_return: worst_lag(middle..last),
             recoveries: at_middle - at_first,
             recoveries_at_return: at_last - at_middle,
-            workers_missing: self.machines - workers,
+            workers_missing: self.workers() - workers,
         }
     }
 
@@ -135,8 +137,12 @@ impl Case {
             && cost.recoveries_at_return <= 1
     }
 
+    fn workers(&self) -> usize {
+        if self.machines < FULL_SIZE { self.machines } else { self.machines * 8 / 3 }
+    }
+
     fn shape(&self) -> Shape {
-        let mut shape = Shape::usual(self.machines);
+        let mut shape = Shape::usual(self.workers());
         (shape.machines, shape.store) = (self.machines, weir_store::Settings::new(self.machines, shape.zones));
         (shape.job.interval, shape.job.partitions) = (self.interval, self.machines as _);
         // Readers of whole tables would make the load uneven.

@@ -1,4 +1,4 @@
-//! What a worker tells of its load. All of it is counted by the batch, and rides on a heartbeat now and then.
+//! What a worker tells of its load. All of it is counted by the batch, and rides on an answer to a poll now and then.
 
 use std::cell::Cell;
 use std::time::Duration;

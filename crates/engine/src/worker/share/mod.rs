@@ -26,7 +26,7 @@ use crate::pipeline::contain_panics;
 use crate::protocol::{Activity, Deployment, EdgeId, Failure, Progress, Queue, Stage};
 use crate::{Environment, Job};
 
-/// The loop lets sockets and heartbeats have their turn after this long, or this many rounds.
+/// The loop lets sockets and timers have their turn after this long, or this many rounds.
 const TIME_SLICE: Duration = Duration::from_millis(1);
 const ROUNDS_IN_A_SLICE: usize = 32;
 const FLUSH_PERIOD: Duration = Duration::from_millis(500);
