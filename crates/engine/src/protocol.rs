@@ -54,6 +54,8 @@ pub(crate) enum Order {
     Completed(Generation, Epoch),
     /// Some worker's memory is full of this epoch's output, so leave the timers that have not fired for the next.
     Curtail(Generation, Epoch),
+    /// The voter in this slot leads. One of a crowd beats seldom, and would find that out only when it is in a hurry.
+    Follow(usize),
 }
 
 /// A worker's share of a generation.

@@ -93,6 +93,18 @@ impl Voters {
         self.ask(Some(session), Ask::Beat, Bytes::new()).await;
     }
 
+    /// The slot that last answered as the leader.
+    pub fn leader(&self) -> usize {
+        self.leader.get()
+    }
+
+    /// Takes another process's word for who leads, to save a search. If it is wrong, that costs one.
+    pub fn follow(&self, slot: usize) {
+        if slot < self.clients.len() {
+            self.note_leader(slot);
+        }
+    }
+
     /// Asks until a leader answers.
     pub(crate) async fn ask(&self, session: Option<SessionId>, ask: Ask, payload: Bytes) -> Outcome {
         tokio::select! {

@@ -132,3 +132,19 @@ fn the_job_waits_for_an_unreadable_checkpoint_and_does_not_fall_back() {
         trial.finish().await;
     });
 }
+
+/// So many workers beat seldom, and are slow to look for a new leader. That must not be left until they restore.
+#[test]
+fn a_crowd_restores_at_once_after_the_voters_leader_falls_silent() {
+    check_seeds(0..3, async |simulation| {
+        let trial = start(&simulation, 80).await;
+        trial.expect_progress().await;
+        let leader = trial.cluster.leading_voter().await.expect("a cluster that commits has a leader").machine();
+        simulation.partition(&[leader]);
+        simulation.sleep(SECOND * 5).await;
+        let recovery = trial.cluster.report().await.unwrap().recoveries.pop_back().unwrap();
+        assert!(recovery.is_failure && recovery.took.is_some_and(|took| took < SECOND / 2), "{recovery:?}");
+        simulation.heal();
+        trial.finish().await;
+    });
+}

@@ -17,7 +17,10 @@ pub(super) struct Roster {
     suspects: BTreeSet<SessionId>,
     /// When a worker last came or went, or was suspected or cleared.
     changed_at: Moment,
-    is_first_start: bool,
+    /// When a worker was last suspected or cleared, whether or not it had been reached.
+    judged_at: Moment,
+    /// Whether the workers' processes may be starting: for the first time, or with a new program.
+    are_starting: bool,
 }
 
 /// A worker's process.
@@ -29,8 +32,8 @@ pub(super) struct Member {
 }
 
 impl Roster {
-    pub fn new(expected: usize, is_first_start: bool) -> Roster {
-        Roster { expected, is_first_start, ..Roster::default() }
+    pub fn new(expected: usize, are_starting: bool) -> Roster {
+        Roster { expected, are_starting, ..Roster::default() }
     }
 
     /// Takes the plan's word for which workers there should be, unless it has none.
@@ -59,7 +62,9 @@ impl Roster {
         if self.suspects.symmetric_difference(&suspects).any(|session| self.workers.contains_key(session)) {
             self.changed_at = now;
         }
-        self.suspects = suspects;
+        if self.suspects != suspects {
+            (self.suspects, self.judged_at) = (suspects, now);
+        }
     }
 
     /// A suspect that keeps coming and going must not keep the others waiting.
@@ -71,12 +76,21 @@ impl Roster {
 
     /// Whether every worker that should be there is, and is fit.
     pub fn is_complete(&self) -> bool {
-        self.workers.values().filter(|member| self.reluctance(member) == (false, false)).count() >= self.expected
+        self.count_welcome() >= self.expected
+    }
+
+    fn count_welcome(&self) -> usize {
+        self.workers.values().filter(|member| self.reluctance(member) == (false, false)).count()
     }
 
     /// When a generation may start without waiting for more news. `None` while there are no workers.
     pub fn ready_at(&self) -> Option<Moment> {
-        let settled_at = self.changed_at + if self.is_first_start { FIRST_SETTLING } else { SETTLING };
+        let settled_at = if self.count_welcome() + self.suspects.len() >= self.expected {
+            // Verdicts explain all who are missing, so only more verdicts are worth waiting for.
+            self.changed_at.min(self.judged_at) + SETTLING
+        } else {
+            self.changed_at + if self.are_starting { FIRST_SETTLING } else { SETTLING }
+        };
         (!self.workers.is_empty()).then(|| if self.is_complete() { Moment::default() } else { settled_at })
     }
 
@@ -98,7 +112,7 @@ impl Roster {
 
     /// The workers to run on. Those of one machine are neighbours, so that first hops tend to stay on it.
     pub fn choose(&mut self) -> Vec<Member> {
-        self.is_first_start = false;
+        self.are_starting = false;
         let mut members: Vec<_> = self.best().cloned().collect();
         members.sort_by(|one, other| one.node.cmp(&other.node));
         members

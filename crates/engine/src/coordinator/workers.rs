@@ -28,11 +28,17 @@ pub(super) struct Workers {
     environment: Environment,
     leading: Leading,
     events: mpsc::Sender<Event>,
-    links: RefCell<BTreeMap<SessionId, Rc<link::Sender>>>,
+    links: RefCell<BTreeMap<SessionId, Link>>,
     /// Multiplies the time for which a connection may be silent.
     pub patience: Cell<u32>,
     /// How many workers the cluster is meant to have.
     pub expected: Cell<usize>,
+}
+
+struct Link {
+    sender: link::Sender,
+    /// The voters' leader that the worker was last told of.
+    leader: Cell<Option<usize>>,
 }
 
 impl Workers {
@@ -51,7 +57,11 @@ impl Workers {
     /// An order that cannot be sent is dropped, and the worker is then reported as having left.
     pub fn send(&self, worker: SessionId, order: &Order) {
         if let Some(link) = self.links.borrow().get(&worker) {
-            link.send(order);
+            let leader = self.environment.meta.voters().leader();
+            if link.leader.replace(Some(leader)) != Some(leader) {
+                link.sender.send(&Order::Follow(leader));
+            }
+            link.sender.send(order);
         }
     }
 
@@ -104,11 +114,11 @@ impl Workers {
             sender.send(&Hello::Coordinator(member.session, settings.program.clone(), own_address));
             sender.send(&Order::Ping(host.now().since_start()));
             receiver.receive::<Notice>().await?;
-            anyhow::Ok((Rc::new(sender), receiver))
+            anyhow::Ok((sender, receiver))
         };
         let (sender, mut receiver) = host.timeout(self.longest_silence(), greet).await??;
         backoff.reset();
-        self.links.borrow_mut().insert(member.session, sender.clone());
+        self.links.borrow_mut().insert(member.session, Link { sender, leader: Cell::new(None) });
         self.events.send(Event::Joined(member.clone())).await?;
 
         // Silence is counted in polls, not by the clock, so that a coordinator that was paused blames nobody.
@@ -130,7 +140,7 @@ impl Workers {
                     next_poll = self.next_poll(member);
                     if unanswered < MOST_UNANSWERED_POLLS {
                         unanswered += 1;
-                        sender.send(&Order::Ping(host.now().since_start()));
+                        self.send(member.session, &Order::Ping(host.now().since_start()));
                     }
                 }
             }

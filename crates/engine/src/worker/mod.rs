@@ -120,6 +120,7 @@ impl Worker {
             Order::Inject(generation, epoch) => _ = share_of(generation).inspect(|share| share.inject(epoch)),
             Order::Completed(generation, epoch) => _ = share_of(generation).inspect(|share| share.completed(epoch)),
             Order::Curtail(generation, epoch) => _ = share_of(generation).inspect(|share| share.curtail(epoch)),
+            Order::Follow(slot) => self.environment.meta.voters().follow(slot),
         }
     }
 

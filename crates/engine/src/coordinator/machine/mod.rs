@@ -138,8 +138,9 @@ impl Coordinator {
         assignment: Assignment,
     ) -> Coordinator {
         let is_first_start = claimed == Generation(1);
+        let is_planned = assignment.handed_over_at.is_some_and(|last| last.0 + 1 == claimed.0);
         let mut coordinator = Coordinator {
-            roster: Roster::new(settings.workers, is_first_start),
+            roster: Roster::new(settings.workers, is_first_start || is_planned),
             settings,
             parts,
             phase: Phase::Preparing { recovered: None, not_before: now },
@@ -153,7 +154,7 @@ impl Coordinator {
             busy: Busy::default(),
             effects: VecDeque::new(),
         };
-        if assignment.handed_over_at.is_some_and(|last| last.0 + 1 == claimed.0) {
+        if is_planned {
             coordinator.change(now, assignment.reason.clone());
         } else if is_first_start {
             coordinator.restart(now, "the job is starting".to_owned(), Duration::ZERO);

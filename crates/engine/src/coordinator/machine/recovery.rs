@@ -39,7 +39,9 @@ impl Coordinator {
     }
 
     pub(super) fn restart(&mut self, now: Moment, cause: String, pause: Duration) {
-        let (generation, epoch) = (self.report.generation.0, self.report.committed.0);
+        // A new coordinator knows neither yet.
+        let generation = Some(self.report.generation.0).filter(|&generation| generation > 0);
+        let epoch = generation.map(|_| self.report.committed.0);
         tracing::warn!(generation, epoch, "going back to the latest checkpoint: {cause}");
         let recovery = RecoveryReport {
             began_at_ms: self.wall_clock_ms(now),

@@ -67,7 +67,7 @@ impl Harness {
                 Effect::Send(_, Order::Inject(_, epoch)) => format!("inject {} to", epoch.0),
                 Effect::Send(_, Order::Completed(_, epoch)) => format!("completed {} to", epoch.0),
                 Effect::Send(_, Order::Curtail(_, epoch)) => format!("curtail {} to", epoch.0),
-                Effect::Send(_, Order::Ping(_)) => unreachable!("the shell polls"),
+                Effect::Send(_, Order::Ping(_) | Order::Follow(_)) => unreachable!("only the shell says that"),
                 Effect::Recover { after } if after.is_zero() => "recover".to_owned(),
                 Effect::Recover { after } => format!("recover after {after:?}"),
                 Effect::Complete(_, manifest) => format!("complete {}", manifest.epoch.0),

@@ -32,6 +32,13 @@ fn a_suspect_that_comes_and_goes_does_not_delay_the_next_generation() {
 }
 
 #[test]
+fn a_new_coordinator_calls_its_workers_while_it_waits_for_more_verdicts() {
+    let mut job = Harness::new(3);
+    assert_eq!([job.suspect(&[2]), job.recover(), job.wait(SETTLING / 2), job.join(0), job.join(1)], [NOTHING; 5]);
+    assert_eq!(job.after(SETTLING / 2), ["deploy 0 to 0 1"]);
+}
+
+#[test]
 fn machines_that_return_together_cost_one_switch_just_after_a_commit() {
     let mut job = without_a_zone();
     assert_eq!([job.suspect(&[3]), job.wait(RETURNING - MILLISECOND)], [NOTHING; 2]);
