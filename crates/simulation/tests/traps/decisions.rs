@@ -207,16 +207,26 @@ fn coordinators_that_keep_dying_wait_for_a_checkpoint_that_cannot_be_read_for_a_
 /// Only two seeds in a thousand hold a pre-commit up for so long.
 #[test]
 fn a_pre_commit_that_arrives_after_the_next_recovery_is_refused() {
-    let story = async |simulation: Simulation| {
-        let trial = running(&simulation, Shape::usual(5)).await;
+    async fn hold_up_a_pre_commit(simulation: &Simulation) -> Trial {
+        let trial = running(simulation, Shape::usual(5)).await;
         let world = simulation.clone();
         simulation.at_crash_point("ledger-before-prepare", move |worker| world.isolate(&worker.machine()));
         let before = simulation.times_reached("ledger-before-prepare");
         simulation
             .until(SECOND * 20, "a pre-commit", || simulation.times_reached("ledger-before-prepare") > before)
             .await;
+        trial
+    }
+    check_seeds(0..6, async |simulation| {
+        let trial = hold_up_a_pre_commit(&simulation).await;
         simulation.sleep(simulation.duration(SECOND * 2..SECOND * 15)).await;
         simulation.heal();
+        conclude(trial).await;
+    });
+    // By then its epoch is committed, which is reason enough to refuse it. Until that, there is only the fence.
+    let story = async |simulation: Simulation| {
+        let (trial, world) = (hold_up_a_pre_commit(&simulation).await, simulation.clone());
+        strike(&simulation, "coordinator-after-aborts", move |_| world.heal()).await;
         conclude(trial).await;
     };
     check_seeds(0..6, story);
