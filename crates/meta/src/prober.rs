@@ -24,6 +24,8 @@ use crate::{Identity, Meta};
 
 const TRIAL_FILE: &str = "trial";
 static TRIAL_BYTES: [u8; Orders::TRANSFER_BYTES] = [0; Orders::TRANSFER_BYTES];
+/// The computing that goes with a piece of trial traffic.
+const TRIAL_WORK: Duration = Duration::from_millis(16);
 /// Between a session that has ended and the next.
 const REJOINING_PAUSE: Duration = Duration::from_secs(1);
 
@@ -172,7 +174,11 @@ impl Prober {
                 }
                 Resource::Disk => self.write(bytes).await.ok()?,
             }
-            let took = self.host.now() - began;
+            let mut took = self.host.now() - began;
+            if resource == Resource::Network {
+                // A machine with a small quota of processor time is prompt for as long as it is idle.
+                took = took.max(self.host.wait_for_processor(TRIAL_WORK / parts as u32).await);
+            }
             if parts == 1 || took > HARMLESS_WAIT / 2 {
                 return Some(took * parts as u32);
             }

@@ -50,6 +50,17 @@ impl Host {
         self.0.yield_now()
     }
 
+    /// Keeps the processor busy for `work`, and says for how much longer this thread had to wait for it.
+    pub async fn wait_for_processor(&self, work: Duration) -> Duration {
+        // A slice in which the thread was preempted counts as done, so each is short.
+        const SLICE: Duration = Duration::from_micros(50);
+        let began = self.now();
+        for _ in 0..work.div_duration_f64(SLICE) as u32 {
+            self.0.spin_until(self.now() + SLICE).await;
+        }
+        (self.now() - began).saturating_sub(work)
+    }
+
     /// Runs `future` for at most `limit`, and then cancels it.
     pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Result<T, TimedOut> {
         match select(pin!(future), self.sleep(limit)).await {
@@ -157,6 +168,11 @@ pub trait Platform {
     fn sleep_until(&self, deadline: Moment) -> LocalBoxFuture<'static, ()>;
     /// See [`Host::yield_now`].
     fn yield_now(&self) -> LocalBoxFuture<'static, ()>;
+    /// Keeps the processor busy, and then yields.
+    fn spin_until(&self, deadline: Moment) -> LocalBoxFuture<'static, ()> {
+        while self.now() < deadline {}
+        self.yield_now()
+    }
     /// Runs `future` until it ends or the process does.
     fn spawn(&self, future: LocalBoxFuture<'static, ()>);
     /// See [`Host::spawn_thread`].

@@ -42,6 +42,10 @@ impl Platform for SimulatedPlatform {
         self.sleep_until(self.now() + self.0.process.machine.yield_time.get())
     }
 
+    fn spin_until(&self, deadline: Moment) -> LocalBoxFuture<'static, ()> {
+        self.sleep_until(deadline)
+    }
+
     fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
         self.0.world.executor.spawn(&self.0, self.1, future);
     }

@@ -185,8 +185,8 @@ impl Judge {
         let bytes = Orders::TRANSFER_BYTES as f64 * if resource == Resource::Network { 2.0 } else { 1.0 };
         let is_beyond_them = |usual: Duration| !is_matched && rate * usual.as_secs_f64() >= bytes / 2.0;
         let is_ordinary = self.machines[id.0].gauge(resource).late <= self.late_after(resource);
-        // A leader that stalls would take too long to question the others.
-        let is_unexplained = !is_matched || !self.is_stalling(id);
+        // A leader that stands still for long would take too long to question the others.
+        let is_unexplained = !is_matched || self.machines[id.0].longest_stall.0 <= HARMLESS_WAIT;
         is_ordinary || self.comparison(resource).usual_transfer.map_or(is_unexplained, is_beyond_them)
     }
 
