@@ -43,7 +43,7 @@ impl Platform for SimulatedPlatform {
     }
 
     fn spin_until(&self, deadline: Moment) -> LocalBoxFuture<'static, ()> {
-        self.sleep_until(deadline)
+        Box::pin(self.0.world.sleep(deadline - self.now()))
     }
 
     fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
