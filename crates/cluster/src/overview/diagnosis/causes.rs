@@ -95,8 +95,17 @@ pub(super) fn slow_machine(overview: &Overview) -> Option<Finding> {
                 "Look at its links, and at what else uses them. It returns by itself once it keeps up."
             }
         };
-        Finding::blaming(&machine.name, format!("{} {verdict}", machine.name), advice)
+        let mut clause = format!("{} {verdict}", machine.name);
+        let planned = planned_workers(overview);
+        if let Some(running) = overview.job.as_ref().map(|job| job.workers.len()).filter(|&it| it < planned) {
+            clause += &format!(", and the job runs on {running} of its {planned} workers");
+        }
+        Finding::blaming(&machine.name, clause, advice)
     })
+}
+
+pub(super) fn planned_workers(overview: &Overview) -> usize {
+    overview.machines.iter().map(|machine| usize::from(machine.workers)).sum()
 }
 
 pub(super) fn no_coordinator(overview: &Overview) -> Option<Finding> {
@@ -142,7 +151,7 @@ pub(super) fn remedy(failure: &RecoveryReport) -> &'static str {
 
 /// A worker that runs out of memory ends without a word, so its loss is all that the coordinator can report.
 fn advise(cause: &str, otherwise: &'static str) -> &'static str {
-    if cause.starts_with("lost worker ") { CHECK_MEMORY } else { otherwise }
+    if cause.starts_with("lost worker ") && !cause.ends_with("silent or slow") { CHECK_MEMORY } else { otherwise }
 }
 
 pub(super) fn recent_recovery(overview: &Overview) -> Option<Finding> {

@@ -6,7 +6,7 @@
 use weir_catalog::job::Epoch;
 use weir_engine::report::JobReport;
 
-use super::causes::{INCIDENT_MS, names, remedy, since};
+use super::causes::{INCIDENT_MS, names, planned_workers, remedy, since};
 use super::{Check, Finding, Overview, list};
 
 pub(super) const REQUIRED: &[Check] =
@@ -47,7 +47,7 @@ fn all_workers_run(overview: &Overview) -> Option<Finding> {
         let own = workers.iter().filter(|worker| worker.name.ends_with(&format!(" of {}", machine.name)));
         own.count() < machine.workers.into()
     });
-    let planned: usize = overview.machines.iter().map(|machine| usize::from(machine.workers)).sum();
+    let planned = planned_workers(overview);
     let clause =
         format!("the job runs on {} of its {planned} workers, without those of {}", workers.len(), list(&short));
     let advice = "Workers join after the next commit. If this lasts, some machines cannot reach each other: look at the \

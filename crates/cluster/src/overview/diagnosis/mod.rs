@@ -55,9 +55,9 @@ const HINDRANCES: &[Check] = &[
     causes::no_coordinator,
     workers::in_one_long_step,
     causes::failing_job,
+    causes::slow_machine,
     causes::repeated_failures,
     workers::stalling,
-    causes::slow_machine,
     workers::slow_to_upload,
     workers::slow_at_work,
 ];

@@ -166,6 +166,19 @@ fn a_disk_is_blamed_before_the_worker_that_waits_for_it() {
 }
 
 #[test]
+fn a_verdict_is_named_before_the_failures_that_led_to_it() {
+    let cut = |overview: &mut Overview| {
+        [20, 15, 10].into_iter().for_each(|seconds_ago| fail(overview, seconds_ago));
+        job(overview).workers.remove(2);
+        let (waited, usual, harmless) = Default::default();
+        overview.machines[2].verdict = Some(Verdict { ailment: Ailment::Cut, waited, usual, harmless });
+    };
+    let sentence = "Output is on time, but m3 does not reach some of the other machines, and the job runs on 4 of its 5 \
+                    workers.";
+    check(cut, Level::Warning, Some("m3"), sentence);
+}
+
+#[test]
 fn what_stops_the_job_is_said_plainly() {
     let lose_majority = |overview: &mut Overview| {
         overview.has_quorum = false;
