@@ -56,6 +56,8 @@ pub enum Ailment {
     Silent,
     /// It does not reach some of the others.
     Cut,
+    /// Its workers keep losing touch with those of another machine. Pings need not show that, so neither does a trial.
+    Workers,
     /// Its links are slow, full, or lose packets.
     Network,
     /// Its processes are kept from running.
@@ -145,6 +147,7 @@ impl fmt::Display for Verdict {
         match self.ailment {
             Ailment::Silent => write!(out, "fell silent"),
             Ailment::Cut => write!(out, "does not reach some of the other machines"),
+            Ailment::Workers => write!(out, "has workers that keep losing touch with another machine's"),
             Ailment::Network => write!(out, "has a slow network: a ping took {waited} ms, where {usual} ms is usual"),
             Ailment::Processor => {
                 write!(out, "is short of processor time: an answer took {waited} ms, where {usual} ms is usual")

@@ -89,9 +89,11 @@ pub const MEMORY: Duration = seconds(15);
 // Coming back.
 
 /// How long a machine that was silent must carry trial traffic: the first time, and after each relapse.
-pub const TRIALS_AFTER_SILENCE: [Duration; 3] = [seconds(1), seconds(16), seconds(64)];
+pub const TRIALS_AFTER_SILENCE: [Duration; 3] = [seconds(1), seconds(16), seconds(40)];
 /// The same for one that was slow.
-pub const TRIALS_AFTER_SLOWNESS: [Duration; 3] = [seconds(10), seconds(64), seconds(256)];
+pub const TRIALS_AFTER_SLOWNESS: [Duration; 2] = [seconds(10), seconds(40)];
+/// The same for one whose fault a trial cannot see. Only the job can try it, and each try holds up commits.
+pub const BLIND_TRIALS: [Duration; 3] = [seconds(10), seconds(64), seconds(256)];
 
 // Choosing the job's workers.
 
@@ -147,6 +149,7 @@ const _: () = {
     assert!(is_shorter(SILENT_MACHINE, SLOW_MACHINE), "a dead machine is not first taken for a slow one");
     assert!(is_shorter(PING, SLOW_MACHINE), "pings that a healed cut has left hanging convict nobody");
     assert!(is_shorter(CYCLE, TRIALS_AFTER_SLOWNESS[0]), "a trial tries every link");
+    assert!(is_shorter(TRIALS_AFTER_SLOWNESS[1], seconds(60)), "a machine that is mended is back within a minute");
     assert!(is_shorter(SLOW_MACHINE.saturating_add(ELECTION), UNANSWERED), "the verdict comes before any backstop");
     assert!(is_shorter(LONGEST_UNANSWERED, FAILED_STORE), "a limit that has grown outlasts the calls to other copies");
     assert!(is_shorter(TURN, LOOK.saturating_mul(MISSED_LOOKS)), "a worker that is free is not called busy");

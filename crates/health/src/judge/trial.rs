@@ -6,7 +6,9 @@ use weir_catalog::health::{Ailment, Suspect};
 
 use crate::FACTOR;
 use crate::Resource;
-use crate::timeouts::{HARMLESS_TO_PRODUCERS, SLOW_MACHINE, TRIALS_AFTER_SILENCE, TRIALS_AFTER_SLOWNESS, slots};
+use crate::timeouts::{
+    BLIND_TRIALS, HARMLESS_TO_PRODUCERS, SLOW_MACHINE, TRIALS_AFTER_SILENCE, TRIALS_AFTER_SLOWNESS, slots,
+};
 
 /// A late slot undoes this many good ones. That is stricter than a verdict is, so nobody returns just to be dropped.
 const PENALTY: u32 = 8;
@@ -92,7 +94,11 @@ impl Trial {
             true => self.credit + u32::from(has_carried),
         };
         self.late_slots = if self.credit > 0 { 0 } else { self.late_slots + u32::from(had_late_ping) };
-        let lengths = if self.was_only_silent { TRIALS_AFTER_SILENCE } else { TRIALS_AFTER_SLOWNESS };
+        let lengths: &[_] = match self.suspect.verdict.ailment {
+            _ if self.was_only_silent => &TRIALS_AFTER_SILENCE,
+            Ailment::Workers => &BLIND_TRIALS,
+            _ => &TRIALS_AFTER_SLOWNESS,
+        };
         self.credit >= slots(lengths[usize::from(self.suspect.relapses).min(lengths.len() - 1)])
     }
 }

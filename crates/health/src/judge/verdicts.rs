@@ -74,9 +74,11 @@ impl Judge {
     fn diagnose(&self, id: MachineId, resource: Resource) -> Verdict {
         let machine = &self.machines[id.0];
         let waited = machine.gauge(resource).late;
+        let is_reported = |(one, it): (_, &super::Machine)| it.broken_link.is_some_and(|to| one == id || to.0 == id);
         let ailment = match resource {
             Resource::Disk => Ailment::Disk,
             _ if self.is_stalling(id) => Ailment::Processor,
+            _ if self.each().any(is_reported) => Ailment::Workers,
             _ if self.network.lateness.is_cut(id) => Ailment::Cut,
             _ => Ailment::Network,
         };

@@ -91,6 +91,9 @@ pub(super) fn slow_machine(overview: &Overview) -> Option<Finding> {
             Ailment::Processor => {
                 "Look at what else runs there, and at its limits. It returns by itself once it keeps up."
             }
+            Ailment::Workers => {
+                "Look for a firewall between the workers' ports. It is tried again, less and less often."
+            }
             Ailment::Network | Ailment::Cut => {
                 "Look at its links, and at what else uses them. It returns by itself once it keeps up."
             }
