@@ -96,7 +96,7 @@ Zero failures in 500 bounds the rate near 3 in 500 for this mix of faults, if th
 - While a partial cut lasts, the workers that were left out are tried again, and each time commits stop for some 12 s.
   That was every 40 s, six stalls in five simulated minutes. The wait now doubles up to 320 s, which makes at most
   four. The price is that the job may run short of two machines for that long after the cut has healed.
-  That is now only the last resort: links are [surveyed](scale.md), and tried again without stopping the job.
+  That is now only the last resort: [pings](../docs/slow-machines.md) find a cut, and try it again without stopping the job.
 - Standing aside rests on timing, so an overloaded machine might do it needlessly. That would cost a recovery and no
   data. It counts ticks and not seconds to make this rare, and we have not measured how rare at full load.
 - Clock jumps are of at most an hour, and no run is long enough for retention to delete anything.

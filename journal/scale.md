@@ -48,6 +48,9 @@ The load was 100 records a second for each worker before, and 2 after. Both make
 
 ## A lost zone cost two generations
 
+The roll call below is gone: the coordinator now [follows one judge's verdicts](shorter-recovery.md), and the test is
+`a_lost_zone_costs_one_generation_though_workers_beat_rarely`.
+
 On real machines, cutting off a zone of a 1,000-worker cluster took 23 s. Peers notice silence in 4 s, but at that size
 the coordinator's heartbeats take 8 s. So the next generation was deployed onto the dead zone, and failed too.
 
@@ -68,6 +71,8 @@ The tests are in `crates/store/tests/stories/basics.rs`, and each fails without 
 `a_crowd_does_not_leave_a_store_that_is_busy_for_two_seconds` and `a_crowd_that_wants_the_same_bytes_reads_from_all_three_copies`.
 
 ## A few machines lost one zone
+
+The survey below is gone too. The [probers' pings](../docs/slow-machines.md) find such cuts, and the judge chooses whom to leave out.
 
 On 125 real machines, after a zone's partition had healed, three machines stayed cut off from most of that zone. They reached
 everybody else. Generation after generation failed, each on another pair, and nothing was committed for 76 s (a kill of all

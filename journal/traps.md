@@ -105,7 +105,7 @@ X is `engine/src/exchange/tests.rs`, B is `testing/tests/alignment.rs`.
 | --- | --- | --- |
 | 1 | One slow consumer of 64 inputs | X `queues_bounded_in_time_keep_a_barrier_quick_where_fixed_ones_do_not`; `jobs/skew/tests/benchmark.rs` on real processes |
 | 2, 3 | One slow sender; no credit for the last | X `the_last_of_64_senders_still_gets_credit_and_the_others_cannot_fill_memory_meanwhile` |
-| 4 | One channel blocks a shared socket | X `a_blocked_stage_does_not_hold_up_another_on_the_same_connection`. Heartbeats have their own connection |
+| 4 | One channel blocks a shared socket | X `a_blocked_stage_does_not_hold_up_another_on_the_same_connection`. The coordinator's polls have their own connection |
 | 5 | Reading past a barrier | X `records_that_share_a_message_with_a_barrier_wait_behind_it`; B `a_barrier_that_falls_inside_a_read_leaves_the_rest_for_the_next_epoch` |
 | 6 | Late barriers of an abandoned checkpoint | Cannot happen: each generation has its own connections, and never cancels a barrier |
 | 7 | Frames lost or repeated across a reconnect | A broken link ends the generation. X `a_barrier_exposes_a_lost_parcel`, `a_barrier_exposes_a_repeated_parcel` |
