@@ -52,6 +52,11 @@ the simulator with 45 machines and 120 workers, when one machine that leads the 
 Each cost one recovery, and its return one more, with 1.3 to 1.6 s of lag where 1.1 s is usual. These count only records sent after the fault began, so add up to
 a second. The simulator's state is small, so add a restore too.
 
+## Returning
+
+A return is a planned change just after a commit, so nothing is read twice. On real machines the lag then stayed under 1.6 s. But one zone's return cost two
+changes, because one of its machines had relapsed and its trial was 15 s longer. While others are on trial, the coordinator now waits 20 s for them, not 4.
+
 ## What we left
 
 - **The election and the second of silence.** Shorter ones would let a lost packet or two cost a recovery.

@@ -105,6 +105,8 @@ pub const SETTLING: Duration = milliseconds(300);
 pub const FIRST_SETTLING: Duration = milliseconds(1500);
 /// The same before a running job takes in workers that have returned.
 pub const RETURNING: Duration = seconds(4);
+/// The same while others are there, but still on trial.
+pub const RETURNING_SUSPECTS: Duration = seconds(20);
 
 // Backstops, for what the judge cannot see.
 
@@ -157,5 +159,6 @@ const _: () = {
     assert!(is_shorter(worker_beat(1).saturating_mul(WORKERS_MISSED_BEATS), UNANSWERED), "a paused one is down first");
     assert!(is_shorter(ROUND, SETTLING), "machines that fall silent together cost one generation");
     assert!(is_shorter(TRIALS_AFTER_SILENCE[0], RETURNING), "and one more when they return together");
+    assert!(is_shorter(TRIALS_AFTER_SILENCE[1], RETURNING_SUSPECTS), "even if one of them has relapsed");
     assert!(is_shorter(poll(4000), ABANDONED), "no worker hangs up on a live coordinator");
 };

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_catalog::sessions::{NodeId, SessionId};
-use weir_health::timeouts::{FIRST_SETTLING, RETURNING, SETTLING};
+use weir_health::timeouts::{FIRST_SETTLING, RETURNING, RETURNING_SUSPECTS, SETTLING};
 use weir_runtime::{Address, Moment};
 
 /// The workers that the coordinator is in touch with.
@@ -96,7 +96,8 @@ impl Roster {
 
     /// Whether workers that return together have had the time to. A running job is in no hurry to take them.
     pub fn has_gathered(&self, now: Moment) -> bool {
-        self.is_complete() || now >= self.changed_at + RETURNING
+        let is_any_on_trial = self.suspects.iter().any(|session| self.workers.contains_key(session));
+        self.is_complete() || now >= self.changed_at + if is_any_on_trial { RETURNING_SUSPECTS } else { RETURNING }
     }
 
     /// One of `members` that is a suspect, if the job can do without suspects.

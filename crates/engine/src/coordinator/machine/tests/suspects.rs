@@ -1,4 +1,4 @@
-use weir_health::timeouts::{RETURNING, SETTLING};
+use weir_health::timeouts::{RETURNING, RETURNING_SUSPECTS, SETTLING};
 
 use super::*;
 
@@ -52,9 +52,18 @@ fn machines_that_return_together_cost_one_switch_just_after_a_commit() {
 #[test]
 fn a_machine_that_returns_alone_does_not_wait_long_for_the_other() {
     let mut job = without_a_zone();
-    assert_eq!([job.suspect(&[3]), job.wait(RETURNING)], [NOTHING; 2]);
+    assert_eq!([job.leave(3), job.suspect(&[3]), job.wait(RETURNING)], [NOTHING; 3]);
     assert_eq!(job.commit_now(), ["completed 3 to 0 1", "stop 0 1", "recover"]);
     assert_eq!(job.recover(), ["deploy 3 to 0 1 2"]);
+}
+
+#[test]
+fn it_waits_longer_for_one_that_is_on_trial_but_not_for_ever() {
+    let mut job = without_a_zone();
+    assert_eq!([job.suspect(&[3]), job.wait(RETURNING_SUSPECTS - MILLISECOND)].concat(), ["inject 3 to 0 1"]);
+    assert_eq!([job.commit(), job.wait(MILLISECOND)].concat(), ["completed 3 to 0 1"]);
+    assert_eq!(job.commit_now(), ["completed 4 to 0 1", "stop 0 1", "recover"]);
+    assert_eq!(job.recover(), ["deploy 4 to 0 1 2"]);
 }
 
 #[test]
