@@ -42,32 +42,33 @@ enum Fault {
     StoppedMs(u64),
 }
 
-/// Whether it befalls all machines, and the fault. Each sends and receives about 900 kB a second.
-const CASES: &[(bool, Fault)] = &[
-    (false, Fault::None),
-    (false, Fault::Dead),
-    (false, Fault::KilobytesASecond(2000)),
-    (false, Fault::KilobytesASecond(600)),
-    (false, Fault::KilobytesASecond(300)),
-    (false, Fault::KilobytesASecond(50)),
-    (false, Fault::LossPercent(1)),
-    (false, Fault::LossPercent(5)),
-    (false, Fault::LossPercent(25)),
-    (false, Fault::DelayMs(20)),
-    (false, Fault::DelayMs(40)),
-    (false, Fault::DelayMs(150)),
-    (false, Fault::DiskOperations(100)),
-    (false, Fault::DiskOperations(50)),
-    (false, Fault::DiskOperations(20)),
-    (false, Fault::DiskDelayMs(50)),
-    (false, Fault::DiskDelayMs(500)),
-    (false, Fault::StoppedMs(50)),
-    (false, Fault::StoppedMs(200)),
-    (true, Fault::KilobytesASecond(1200)),
-    (true, Fault::KilobytesASecond(600)),
-    (true, Fault::DiskOperations(100)),
-    (true, Fault::DiskDelayMs(300)),
-    (true, Fault::LossPercent(1)),
+/// How many machines it befalls, and the fault. Each sends and receives about 900 kB a second.
+const CASES: &[(usize, Fault)] = &[
+    (1, Fault::None),
+    (1, Fault::Dead),
+    (2, Fault::Dead),
+    (1, Fault::KilobytesASecond(2000)),
+    (1, Fault::KilobytesASecond(600)),
+    (1, Fault::KilobytesASecond(300)),
+    (1, Fault::KilobytesASecond(50)),
+    (1, Fault::LossPercent(1)),
+    (1, Fault::LossPercent(5)),
+    (1, Fault::LossPercent(25)),
+    (1, Fault::DelayMs(20)),
+    (1, Fault::DelayMs(40)),
+    (1, Fault::DelayMs(150)),
+    (1, Fault::DiskOperations(100)),
+    (1, Fault::DiskOperations(50)),
+    (1, Fault::DiskOperations(20)),
+    (1, Fault::DiskDelayMs(50)),
+    (1, Fault::DiskDelayMs(500)),
+    (1, Fault::StoppedMs(50)),
+    (1, Fault::StoppedMs(200)),
+    (MACHINES, Fault::KilobytesASecond(1200)),
+    (MACHINES, Fault::KilobytesASecond(600)),
+    (MACHINES, Fault::DiskOperations(100)),
+    (MACHINES, Fault::DiskDelayMs(300)),
+    (MACHINES, Fault::LossPercent(1)),
 ];
 
 impl Fault {
@@ -105,17 +106,17 @@ fn main() {
     let wanted = std::env::args().nth(1).unwrap_or_default();
     println!("Lags are in ms: the worst, and the 99th percentile. All but the worst are means of {SEEDS} seeds.\n");
     println!("| fault | way | writes | reads | useful MB | sent MB | hedges | verdicts |");
-    for &(is_of_all, fault) in CASES {
-        let name = format!("{}{fault:?}", if is_of_all { "all: " } else { "" });
+    for &(victims, fault) in CASES {
+        let name = format!("{victims} of {MACHINES}: {fault:?}");
         if name.contains(&wanted) {
-            let rows = WAYS.map(|(way, off)| (way, std::thread::spawn(move || row(is_of_all, fault, off))));
+            let rows = WAYS.map(|(way, off)| (way, std::thread::spawn(move || row(victims, fault, off))));
             rows.into_iter().for_each(|(way, row)| println!("| {name} | {way} | {} |", row.join().expect("it passes")));
         }
     }
 }
 
-fn row(is_of_all: bool, fault: Fault, off: &'static [&str]) -> String {
-    let run = |seed| simulate(seed, async move |simulation| measure(simulation, is_of_all, fault, off).await).value;
+fn row(victims: usize, fault: Fault, off: &'static [&str]) -> String {
+    let run = |seed| simulate(seed, async move |simulation| measure(simulation, victims, fault, off).await).value;
     let runs: Vec<_> = (0..SEEDS).map(run).collect();
     let worst = |column: usize| runs.iter().map(|run| run[column]).max().unwrap_or(0);
     let mean = |column: usize| runs.iter().map(|run| run[column]).sum::<u64>() / SEEDS;
@@ -128,7 +129,7 @@ fn row(is_of_all: bool, fault: Fault, off: &'static [&str]) -> String {
     )
 }
 
-async fn measure(simulation: Simulation, is_of_all: bool, fault: Fault, off: &[&str]) -> [u64; 8] {
+async fn measure(simulation: Simulation, victims: usize, fault: Fault, off: &[&str]) -> [u64; 8] {
     off.iter().for_each(|name| simulation.plant(name));
     let cluster = SimulatedCluster::start(&simulation, MACHINES).await;
     let record = Rc::new(RefCell::new(Record::default()));
@@ -150,7 +151,7 @@ async fn measure(simulation: Simulation, is_of_all: bool, fault: Fault, off: &[&
     let sent_before = sent();
     record.borrow_mut().lags = Default::default();
     record.borrow_mut().useful_bytes = 0;
-    cluster.machines[if is_of_all { 0 } else { MACHINES - 1 }..].iter().for_each(|machine| fault.impose(machine));
+    cluster.machines[MACHINES - victims..].iter().for_each(|machine| fault.impose(machine));
     simulation.sleep(FAULT).await;
 
     let Record { lags, useful_bytes, .. } = &mut *record.borrow_mut();
