@@ -22,7 +22,6 @@ const MOST_OWED: u32 = 10;
 /// A process's budget for hedges.
 #[derive(Default)]
 pub(super) struct Hedges {
-    is_forbidden: bool,
     debt: Cell<u32>,
     usual_read: Cell<Duration>,
 }
@@ -33,10 +32,6 @@ pub(super) fn lags_after(usual: Duration, crowd: Crowd) -> Duration {
 }
 
 impl Hedges {
-    pub(super) fn none() -> Hedges {
-        Hedges { is_forbidden: true, ..Hedges::default() }
-    }
-
     /// Waits for `first`. Once `laggard` names a store, `second` runs too, and stands in for `first` if it succeeds sooner.
     pub(super) async fn race<T, E, Second: Future<Output = Option<T>>>(
         &self,
@@ -48,7 +43,7 @@ impl Hedges {
         let charged = Cell::new(0);
         let hedge = async {
             let laggard = laggard.await?;
-            if self.is_forbidden || self.debt.get() + PRICE > MOST_OWED * PRICE || planted("store-never-hedges") {
+            if self.debt.get() + PRICE > MOST_OWED * PRICE || planted("store-never-hedges") {
                 return None;
             }
             reached("store-hedges");

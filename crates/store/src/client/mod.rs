@@ -66,11 +66,6 @@ impl Store {
         reader::read(self, spans).await
     }
 
-    /// For work that nobody waits for.
-    pub(crate) fn without_hedges(self) -> Store {
-        Store { hedges: Rc::new(Hedges::none()), ..self }
-    }
-
     /// Spares a later read the question of where an extent is, and says which store it would ask first.
     pub(crate) fn learn(&self, location: Location) -> Option<StoreId> {
         let copies = self.directory.learn(location);

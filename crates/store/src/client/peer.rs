@@ -149,12 +149,7 @@ impl Peer {
         let failure = match outcome {
             Ok((Reply::Refused(Refusal::Closed), _)) => return Err(Failure::Refused(self.address(), Refusal::Closed)),
             Ok((Reply::Refused(refusal), _)) => Failure::Refused(self.address(), refusal),
-            Ok(reply) => {
-                if self.host.now() - began > UNANSWERED {
-                    self.longer_limit.set((limit, self.host.now() + FAILED_STORE));
-                }
-                return Ok(reply);
-            }
+            Ok(reply) => return Ok(reply),
             Err(CallError::TimedOut(address)) => {
                 self.note_timeout(limit);
                 Failure::Unanswered(CallError::TimedOut(address))

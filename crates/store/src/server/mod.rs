@@ -125,7 +125,7 @@ async fn run(host: &Host, meta: &Meta, settings: Settings) -> Result<std::conver
         settings,
         id: meta.execute(JoinAsStore { layout: settings.layout }).await.ok_or_else(no_address)?,
         files,
-        client: Store::new(host.clone(), meta.clone()).without_hedges(),
+        client: Store::new(host.clone(), meta.clone()),
         inventory: RefCell::default(),
         news: RefCell::default(),
         damage: RefCell::default(),
