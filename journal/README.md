@@ -14,6 +14,7 @@ ones to quote.
 | [old-disks](old-disks.md) | when most of them do: timelines, and stores that vouch for the catalog |
 | [careless-operator](careless-operator.md) | an operator's mistakes, made on purpose: wrong files, deleted files, old disks and absurd settings |
 | [extents](extents.md) | bulk storage, and what a byte costs |
+| [slow-copies](slow-copies.md) | moving away from a slow store, hedging, and repairs that make no queue |
 | [balance](balance.md) | moving copies back to an emptied store |
 | [s3](s3.md) | snapshots in a bucket, and deleting from it with no clock and no fence |
 | **The log and the ledger** | |

@@ -23,6 +23,7 @@ see the measurements.
   outage would give up on all the others at once.
 - **Silence and slowness are told apart.** After 250 ms without a reply, a client pings. A store that answers
   nothing fails in a second, and one that answers only pings in four. Both limits double while attempts keep failing.
+  (Verdicts and hedges have [since replaced](slow-copies.md) these pings.)
 
 With 100,000 extents from 1,000 writers on 128 stores, each store had 2,309 to 2,424 copies, and the catalog's part
 was 5.1 MB (`crates/catalog/src/extents/tests/mod.rs`).

@@ -37,6 +37,8 @@ We had not foreseen the last row. With the other three mended, flushes still too
 
 Now all 160 seeds, from 60 to 400 ms, end with less than a second's records waiting after 30 s. With all links slow, no leader moves.
 
+The rule for a lagging copy has [since given way](slow-copies.md) to verdicts and hedges.
+
 ## What we did not choose
 
 None of these was built.

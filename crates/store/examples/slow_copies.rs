@@ -3,6 +3,7 @@
 //! `cargo run --release -p weir-store --example slow_copies [PART-OF-A-FAULT'S-NAME]` prints a table. Eight of nine
 //! machines each write ten times a second, as a broker flushes, and read as often what any of them wrote. The ninth stops
 //! writing, as if its roles had left it, and is slow for half a minute. Its store is the first choice for a tenth of the reads.
+//! Some faults befall more machines than the ninth. Under each way the catalog gives a suspect no new copies.
 
 use std::cell::RefCell;
 use std::rc::Rc;
