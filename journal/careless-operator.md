@@ -287,3 +287,41 @@ Not tried: a custom job's own importer, builds from different sources, disks fil
   an upgrade that is accepted must run. The stand-in cannot lead the job to another system, since the job compares identities again whenever it starts.
 - **Every import first learns the job's digest from the catalog,** and uses only that program. We had exempted the built-in job there too.
 - The status says when too few machines have offered a first program. A rolling restart keeps the old `weir` on every machine.
+
+## An eighth round
+
+This was at `5544f23`, on loopback, with three to seven machines running. Nothing was mended in this round.
+
+### What broke
+
+- **An overwritten program still does a savepoint's export.** `weir savepoint export` runs whatever lies at the job's path, `weir` included, and compares no digest.
+  Our build had never been deployed, and forgot all but the last price of a tariff when it loaded them. The cluster that began from its export billed 2 where the right bill was 3, under "All is well".
+- **`weir set` accepts a half-restored copy of PostgreSQL, and then there is no way back.** Our copy lacked its indexes. The job decided an epoch there that it could not publish, and
+  `weir set` said that the epoch was completed. Going back to the untouched server was accepted too, but that lacked the epoch's transactions. We dropped the broken copy and made it again,
+  and the job was stopped for good. Finishing the restore instead mended it. For the same reason a dump that is one epoch old is accepted and stops the job, though going back mends that.
+- **A script as the job's program hides the real one.** Only the script is named and copied. After its program was overwritten and the machines restarted, a bill was wrong under "All is well".
+  Nothing refuses a script, and no document warns of one.
+
+### What held
+
+With the program lost and PostgreSQL moved, `weir set --job` and `weir upgrade` got the job going. Stand-ins without the job's sink led it to an empty database and to the built-in ledger: it committed
+to neither, and `weir set` led it back. Machines that ran no part of the job kept the first `weir` through two replacements, and ran it after a rescale.
+
+A job's own importer gave right totals after a panic, an upgrade in its midst, and changes of the bucket during it and between its parts. Disks that filled before the first checkpoint
+lost nothing, and the job began once they had grown. With 30 days of history for 20,000 meters, and 16 MiB a worker, every bill was right through upgrades, a wiped disk, a rescale and killing everything.
+
+### Lesser things
+
+- Offers of a first program are counted only when one arrives. With five of ten machines up, we rescaled to those and removed the others. The job did not start, and the status advised
+  starting machines, though none was down. `weir restart` mended it.
+- `1a35bc4` changed the journal's encoding and not its version. Voters of the other build panic, and the status says that an election takes seconds. A rolling restart from `7571470` sticks at the first machine.
+  Going back to the build that wrote the journal lost nothing.
+- `weir set --job` takes a stand-in from another source, and one that lacks the sink, which checks nothing. `weir rescale` advises `--job`, which it does not have.
+- A new `postgres.user` is accepted though it cannot finish the old one's prepared transactions. Going back mends that, and so does a superuser.
+- Billing's import joins parts that two builds made. A job of one's own refuses that.
+- An importer that exits with 0 halfway is reported as "Imported", though the job goes on waiting.
+- `weir restart` waits in vain for a job that awaits its import. It does not follow a symbolic link that now leads to another `weir`.
+- Before the first checkpoint, the status advises a shorter `retention` for full disks, which frees nothing.
+- No test became less strict in `5544f23`. None covers the report of too few offers, or the old `weir` on a machine without a part of the job. None demands again that a rolling restart ends while the job cannot run.
+
+Not tried: real power cuts, Apache Kafka, secured clusters, a stand-in for a bucket's check, a catalog's snapshot from another source, and state of many gigabytes.
