@@ -325,3 +325,24 @@ lost nothing, and the job began once they had grown. With 30 days of history for
 - No test became less strict in `5544f23`. None covers the report of too few offers, or the old `weir` on a machine without a part of the job. None demands again that a rolling restart ends while the job cannot run.
 
 Not tried: real power cuts, Apache Kafka, secured clusters, a stand-in for a bucket's check, a catalog's snapshot from another source, and state of many gigabytes.
+
+### What was done about it
+
+Each round had found a sibling of the last one's fix, so this time we looked for the one place that all of a kind must pass.
+
+- **One type starts a job's program.** Workers, coordinators, look-ups, imports, exports and the checks of `weir set` and `weir upgrade` each built their own command. Now only `weir::program::Vouched`
+  can, and it is had by comparing a file's digest with a release's or a savepoint's. A program that nobody has deployed can only be asked to check something. An import, which can
+  also run within `weir`, compares its own image with the catalog. That keeps two builds from making parts of one import, too.
+- **A process checks that it is the file that was named.** That refuses a compiled launcher, and a file that is replaced between being read and being run. It compares inode and
+  times first, so a worker does not hash its program at each start. Scripts are refused before they run. Three tests that used scripts as jobs now use compiled programs.
+- **Publishing is rehearsed before every epoch is prepared.** A check in `weir set` alone would miss a database that is replaced under the same address, and one in each generation would
+  miss a restore between two barriers. A list of what to look for would miss what we had not thought of, so the server runs publishing's statements on no rows. That also covers rights, and a publication that wants a replica identity.
+  We did not rehearse with the epoch's own rows, which would double the slowest step. So constraints on current rows are refused outright, and triggers are left to their owner.
+  The fence does not rehearse: an epoch that is decided must be published if it can be.
+- **A server must have a decided epoch's transactions**, prepared or committed, and the user must be able to finish them. An epoch can still be decided between that check and the change, and going back mends that.
+- **A copy of the bucket must have the savepoints' objects** too. Nothing is decided about a bucket before it is written, and nothing at all about Apache Kafka, which is only read.
+- Offers are counted whenever the plan changes. A stand-in must be of the same source, and have what it checks. `weir restart` fails after a minute if the job does not run.
+- **Versions were raised** for the journal, the machine's folder, checkpoints, exports, and the messages to voters, stores, workers and the coordinator. Checkpoints and exports had changed
+  unnoticed too. A test now keeps a mark of the types behind most of these, and fails when one changes.
+
+Left as they were: an importer that exits with 0 halfway, the advice of `weir rescale` and that on full disks, and symbolic links.

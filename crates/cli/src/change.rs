@@ -1,5 +1,6 @@
 //! The commands that change the shape of a running cluster. Each puts its change in the plan, and then only watches.
 
+use std::cell::RefCell;
 use std::env::current_exe;
 use std::time::{Duration, Instant};
 
@@ -113,7 +114,7 @@ impl Command {
                 )?)
             }
             Command::Restart { cancel: false, watch } => {
-                watch.change(&Request::Restart, |progress| Ok(progress.restart.clone().or(progress.job.clone())))?;
+                restart(&watch)?;
                 Ok(say!("The restart is over.")?)
             }
             Command::Restart { cancel: true, watch } => {
@@ -125,6 +126,8 @@ impl Command {
 }
 
 const PLAN_PATH: &str = "/api/plan";
+/// For how long `weir restart` waits for a job that does not run, unless it is given a timeout.
+const JOB_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Watch {
     /// Asks for a change, and prints what `remaining` makes of the progress until that is nothing.
@@ -170,6 +173,27 @@ fn until(progress: &Progress, name: &str, duty: Duty) -> Result<Option<String>> 
     let machine = find(progress, name)?;
     ensure!(machine.planned.duty == duty, "somebody else has since changed the plan for {name}");
     Ok(machine.remaining.clone().or(progress.job.clone()))
+}
+
+/// The machines wait for a job that cannot run, lest the restart be what broke it. The command does not wait with them.
+fn restart(watch: &Watch) -> Result<()> {
+    let last_progress = RefCell::new((None, Instant::now()));
+    let remaining = |progress: &Progress| {
+        let (turn, since) = &mut *last_progress.borrow_mut();
+        match &progress.job {
+            Some(problem) if *turn == progress.restart && watch.timeout.is_none() => ensure!(
+                since.elapsed() < JOB_PATIENCE,
+                "the job does not run: {problem}. See `weir status`. {}",
+                match turn {
+                    Some(_) => "The restart goes on by itself once it does, unless you run `weir restart --cancel`",
+                    None => "Every machine has restarted",
+                }
+            ),
+            _ => (*turn, *since) = (progress.restart.clone(), Instant::now()),
+        }
+        Ok(progress.restart.clone().or(progress.job.clone()))
+    };
+    watch.change(&Request::Restart, remaining).map(drop)
 }
 
 fn drain(name: &str, watch: &Watch) -> Result<()> {

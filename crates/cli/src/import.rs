@@ -6,7 +6,6 @@ use std::hash::Hasher;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -21,7 +20,7 @@ use weir_oracle::History;
 use crate::clients::read_meters;
 use crate::job::ask_here;
 use crate::output::{say, unless_reader_left};
-use crate::program::{check_build, deployed};
+use crate::program::deployed;
 
 #[derive(Args)]
 pub struct Import {
@@ -82,10 +81,7 @@ impl Import {
         if let Some(folder) = &self.savepoint {
             let options = Options { threads: self.origin.import_threads, part: None };
             let question = Question::Import { folder: folder.clone(), is_new_input: self.new_input, options };
-            return Ok(say!(
-                "Imported the state of {}.",
-                ask_here(&config, Some(&deployed(&config)?.map_or_else(current_exe, Ok)?), &question)?.epoch
-            )?);
+            return Ok(say!("Imported the state of {}.", ask_here(&config, &deployed(&config)?, &question)?.epoch)?);
         }
         let is_awaited = config.settings.awaits_import;
         ensure!(self.part.is_none() || is_awaited, "--part needs a cluster that was made with --awaits-import");
@@ -144,7 +140,8 @@ impl Input {
             self.source.hash().map(|input| ImportPart { index, plan: ImportPlan { parts, input } })
         };
         let options = Options { threads: self.threads, part: part.map(identify).transpose()? };
-        match (&self.source, &deployed(config)?) {
+        let program = deployed(config)?;
+        match (&self.source, Some(program.path()).filter(|_| !program.is_own_image())) {
             (Source::MadeUp(history, meters), None) => weir_bench::import_history(config, *history, meters, options)?,
             (Source::MadeUp(..), Some(job)) => {
                 bail!("--history is for the billing job of this `weir`, and the cluster runs {}", job.display())
@@ -155,12 +152,8 @@ impl Input {
                 weir::import::run(&config.import_launch(options.part), options, weir_billing::billing, fill)?;
             }
             (Source::Files(files), Some(job)) => {
-                check_build(job)?;
-                let mut command = Command::new(job);
-                let mut launch = config.import_launch(options.part);
-                launch.program.digest = Some(weir_cluster::machine::digest_of(job)?);
-                command.arg("import").env(weir::Launch::VARIABLE, launch.to_variable());
-                command.args(["--options", &serde_json::to_string(&options)?, "--"]).args(files);
+                let mut command = program.command(&config.import_launch(options.part), Default::default())?;
+                command.args(["import", "--options", &serde_json::to_string(&options)?, "--"]).args(files);
                 let status = command.status().with_context(|| format!("cannot run {}", job.display()))?;
                 ensure!(status.success(), "the job's import failed ({status})");
             }

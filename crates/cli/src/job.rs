@@ -1,7 +1,6 @@
 //! `weir upgrade`, `weir savepoint` and `weir lookup`.
 
 use std::collections::BTreeMap;
-use std::env::current_exe;
 use std::path::{Path, PathBuf, absolute};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -9,13 +8,14 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use weir::ask::{Origin, Question};
+use weir::program::Vouched;
+use weir_catalog::job::Refusal;
 use weir_cluster::Config;
 use weir_cluster::job::{self, Found, Release, Upgraded};
-use weir_cluster::machine::digest_of;
 use weir_console::Target;
 
 use crate::output::say;
-use crate::program::check_build;
+use crate::program::find;
 
 #[derive(Args)]
 pub struct Upgrade {
@@ -68,7 +68,7 @@ pub enum Savepoint {
         savepoint: Named,
         /// The folder
         folder: PathBuf,
-        /// A program that has all of the savepoint's states [default: the job's]
+        /// A copy of the program that took it, or of the one that the job runs [default: wherever either was deployed from]
         #[arg(long, value_name = "PATH")]
         job: Option<PathBuf>,
     },
@@ -97,11 +97,9 @@ impl Savepoint {
                 target.client()?.post("/api/savepoints/delete", &json!({ "name": name }))
             }
             Savepoint::Export { savepoint: Named { target, name }, folder, job } => {
-                let release: Release = target.client()?.get("/api/release")?;
-                let job =
-                    job.or(release.program.map(|program| PathBuf::from(program.path)).filter(|path| path.exists()));
+                let program = exporter(&target, &name, job.map(absolute).transpose()?.as_deref())?;
                 let question = Question::Export { savepoint: name, folder: absolute(&folder)? };
-                let origin = ask_here(&target.config()?.as_the_cluster_has_it()?, job.as_deref(), &question)?;
+                let origin = ask_here(&target.config()?.as_the_cluster_has_it()?, &program, &question)?;
                 say!("Exported {} to {}.", origin.epoch, folder.display())?;
                 Ok(say!("Its offsets, and so the records that it has counted, are in savepoint.json.")?)
             }
@@ -115,14 +113,30 @@ fn show_savepoint(name: &str, taken: Option<job::Savepoint>) -> Result<()> {
     Ok(say!("{name}: {}, taken at {}", taken.checkpoint.epoch, humantime::format_rfc3339_seconds(time))?)
 }
 
-/// Has `job`, or else the program that `config` names, export or import on this computer.
-pub fn ask_here(config: &Config, job: Option<&Path>, question: &Question) -> Result<Origin> {
-    let program = job.or(config.settings.job.as_deref()).map_or_else(current_exe, absolute)?;
-    check_build(&program)?;
+/// The program that took the savepoint `name`, or else the one that the job runs now. Any other might misread it.
+fn exporter(target: &Target, name: &str, file: Option<&Path>) -> Result<Vouched> {
+    let client = target.client()?;
+    let mut savepoints: BTreeMap<String, Option<job::Savepoint>> = client.get("/api/savepoints")?;
+    let taken = savepoints.remove(name).ok_or_else(|| Refusal::NoSuchSavepoint(name.to_owned()))?;
+    let taken = taken.with_context(|| format!("the savepoint `{name}` still waits for a checkpoint"))?;
+    let release: Release = client.get("/api/release")?;
+    let mut programs = Vec::from_iter(taken.program.into_iter().chain(release.program));
+    programs.dedup_by(|one, other| (&one.digest, &one.path) == (&other.digest, &other.path));
+    let found = programs.iter().find_map(|program| find(program, file).transpose());
+    found.with_context(|| {
+        let each = Vec::from_iter(programs.iter().map(|it| format!("{}, once at {}", it.digest, it.path)));
+        format!(
+            "nothing was exported. That takes the program with the SHA-256 {}. Give a copy with --job: the machines \
+             keep one of the job's in `programs/`",
+            each.join(", or ")
+        )
+    })?
+}
+
+/// Has `program` export or import on this computer.
+pub fn ask_here(config: &Config, program: &Vouched, question: &Question) -> Result<Origin> {
     config.operator_credentials()?;
-    let mut launch = config.import_launch(None);
-    launch.program.digest = Some(digest_of(&program)?);
-    Question::answer_in(&question.command(&program, &launch)?.output()?.stdout)
+    Question::answer_in(&question.command(program, &config.import_launch(None))?.output()?.stdout)
 }
 
 #[derive(Args)]

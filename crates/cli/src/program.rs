@@ -1,10 +1,11 @@
 //! What can be known of a job's program without the cluster running it.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use weir::program::{Image, OWN_IMAGE, Vouched};
 use weir_catalog::job::Program;
 use weir_cluster::machine::digest_of;
 use weir_cluster::{Config, Status};
@@ -13,8 +14,12 @@ use weir_cluster::{Config, Status};
 const NAMING_PATIENCE: Duration = Duration::from_secs(120);
 const NAMING_PAUSE: Duration = Duration::from_millis(300);
 
-/// Fails if `job` cannot be run, or says that it was built from another source of Weir than this program.
+/// Fails if `job` cannot be run, is a script, or says that it was built from another source of Weir than this program.
 pub fn check_build(job: &Path) -> Result<()> {
+    check_source(Image::read(job)?.on_trial()?.path())
+}
+
+fn check_source(job: &Path) -> Result<()> {
     let shown = job.display();
     let answer = Command::new(job).arg("--version").output();
     let answer = answer.with_context(|| format!("cannot run {shown}: build the job, and give its program's path"))?;
@@ -37,25 +42,30 @@ pub fn undeployed(Program { path, digest, .. }: &Program) -> Option<String> {
     })
 }
 
-/// The file of the job's program on this computer, unless it is this very `weir`. It must be the one that the job runs.
-pub fn deployed(config: &Config) -> Result<Option<PathBuf>> {
+/// The job's program on this computer.
+pub fn deployed(config: &Config) -> Result<Vouched> {
     let began = Instant::now();
     let program = loop {
         let status = Status::of(config);
         match status.program {
             Some(program) => break program,
-            None if config.workers() == 0 => return Ok(config.settings.job.clone()),
-            None => ensure!(began.elapsed() < NAMING_PATIENCE, "nothing was done. {}", status.problems.join(" ")),
+            None => {
+                ensure!(config.workers() > 0, "nothing was done. The cluster has no workers, and so no job");
+                ensure!(began.elapsed() < NAMING_PATIENCE, "nothing was done. {}", status.problems.join(" "));
+            }
         }
         std::thread::sleep(NAMING_PAUSE);
     };
-    let is_it = |path: &Path| digest_of(path).is_ok_and(|digest| digest == program.digest);
-    if is_it("/proc/self/exe".as_ref()) {
-        return Ok(None);
-    }
     let Program { path, digest, .. } = &program;
     let advice =
         || undeployed(&program).unwrap_or(format!("Put the job's program, with the SHA-256 {digest}, at {path}."));
-    ensure!(is_it(path.as_ref()), "nothing was done. {}", advice());
-    Ok(Some(path.into()))
+    find(&program, None)?.with_context(|| format!("nothing was done. {}", advice()))
+}
+
+/// `program`, if it is the `file` that is given, or else this very `weir` or still at its path.
+pub fn find(program: &Program, file: Option<&Path>) -> Result<Option<Vouched>> {
+    let files = file.map_or(vec![OWN_IMAGE.as_ref(), program.path.as_ref()], |file| vec![file]);
+    let found = files.into_iter().find_map(|file| Image::read(file).ok()?.vouched_by(program).ok());
+    found.iter().filter(|found| !found.is_own_image()).try_for_each(|found| check_source(found.path()))?;
+    Ok(found)
 }

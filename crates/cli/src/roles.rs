@@ -70,7 +70,7 @@ impl Command {
             Command::Coordinator | Command::Worker => billing(),
             Command::Ask { question } => {
                 let question: weir::ask::Question = serde_json::from_str(&question)?;
-                question.answer_aloud(&weir::Launch::from_environment()?, weir_billing::billing);
+                question.answer_aloud(weir_billing::billing);
                 Ok(())
             }
         }

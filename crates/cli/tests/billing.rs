@@ -3,7 +3,6 @@
 mod command;
 
 use std::io::{BufRead, BufReader};
-use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -101,15 +100,12 @@ fn verify_says_when_changes_have_expired() {
 
 #[test]
 fn a_job_may_be_a_program_of_its_own() {
-    let folder = tempfile::tempdir().unwrap();
-    let job = folder.path().join("job");
-    std::fs::write(&job, format!("#!/bin/sh\necho \"my own $1\"\nexec '{WEIR}' \"$@\"\n")).unwrap();
-    std::fs::set_permissions(&job, std::fs::Permissions::from_mode(0o755)).unwrap();
-    let logs = cluster(Settings { job: Some(job), ..Settings::default() }).log_tails(100);
-    assert!(
-        logs.contains("m1 coordinator: my own coordinator") && logs.contains("m2 worker-0: my own worker"),
-        "{logs}"
-    );
+    let job = std::path::Path::new(WEIR).with_file_name("examples/billing-next");
+    let cluster = cluster(Settings { job: Some(job), ..Settings::default() });
+    for (machine, role) in [("m1", weir_cluster::Role::Coordinator), ("m2", weir_cluster::Role::Worker)] {
+        let file = std::fs::read_link(format!("/proc/{}/exe", cluster.process(machine, role).unwrap().pid)).unwrap();
+        assert!(file.ends_with("billing-next"), "{file:?}");
+    }
 }
 
 #[test]

@@ -10,9 +10,10 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use weir::Launch;
 use weir::ask::{Changes, Question};
 pub use weir::ask::{Found, Lookup};
-use weir::{Launch, ProgramId};
+use weir::program::Vouched;
 use weir_catalog::job::{
     DeleteSavepoint, Epoch, Generation, ImportProgress, ImportState, JobRelease, LatestCheckpoint, ListSavepoints,
     ReleaseId,
@@ -72,8 +73,9 @@ pub async fn upgrade(site: &Site, Upgrade { path, drops, is_rehearsal }: Upgrade
         "give the program's absolute path, which must be the same on every machine"
     );
     let here = site.machine().name;
-    let digest = site.programs.digest_of(Path::new(&path)).await;
-    let program = Program { digest: digest.with_context(|| format!("nothing was changed: on {here}"))?, path, drops };
+    let image =
+        site.programs.read(Path::new(&path)).await.with_context(|| format!("nothing was changed: on {here}"))?;
+    let program = Program { digest: image.digest().to_owned(), path, drops };
     let outcome = prepare_and_ask(site, &program, is_rehearsal).await;
     let (release, mut upgraded) = match outcome {
         Ok((Some(release), upgraded)) => (release, upgraded),
@@ -92,9 +94,8 @@ pub async fn upgrade(site: &Site, Upgrade { path, drops, is_rehearsal }: Upgrade
 
 async fn prepare_and_ask(site: &Site, program: &Program, is_rehearsal: bool) -> Result<(Option<ReleaseId>, Upgraded)> {
     let copy = site.programs.keep(program).await?;
-    let id = ProgramId { digest: Some(program.digest.clone()), ..ProgramId::default() };
     let question = Question::Check { build: weir::BUILD.to_owned(), drops: program.drops.clone() };
-    let check = async || ask::<stored::Fit>(site, &copy, &launch(site, &id), &question).await;
+    let check = async || ask::<stored::Fit>(site, &copy, &launch(site), &question).await;
     let changes = check().await?.changes;
     let absent = distribute(site, program).await?;
     let upgraded =
@@ -166,8 +167,8 @@ pub async fn release(site: &Site) -> Result<Release> {
 /// One key's state in a complete checkpoint. A process of its own reads it, so the job never waits.
 pub async fn look_up(site: &Site, lookup: Lookup) -> Result<Found> {
     ensure!(lookup.most <= MOST_ENTRIES, "a look-up gives at most {MOST_ENTRIES} entries of each state");
-    let (path, id) = site.find_program(&release(site).await?).await?;
-    ask(site, &path, &launch(site, &id), &Question::LookUp(lookup)).await
+    let program = site.find_program(&release(site).await?).await?;
+    ask(site, &program, &launch(site), &Question::LookUp(lookup)).await
 }
 
 /// The savepoints by name. `None` waits for the next checkpoint.
@@ -199,33 +200,31 @@ pub(crate) async fn check_systems(
     systems: stored::Systems,
     workers: u32,
 ) -> Result<Option<Generation>> {
-    let (path, id) = match checker {
-        Some(path) => {
-            let digest = Some(site.programs.digest_of(path).await?);
-            (path.to_owned(), ProgramId { digest, ..ProgramId::default() })
-        }
+    let program = match checker {
+        Some(path) => site.programs.read(path).await?.on_trial()?,
         None => site.find_program(&release(site).await?).await.context(STAND_IN)?,
     };
-    let launch = Launch { workers: workers as usize, ..launch(site, &id) };
-    let question = Question::CheckSystems { settings: Box::new(settings.clone()), systems };
-    let printed = put(site, &path, &launch, &question).await.context(STAND_IN)?;
+    let launch = Launch { workers: workers as usize, ..launch(site) };
+    let stand_in = checker.map(|_| weir::BUILD.to_owned());
+    let question = Question::CheckSystems { settings: Box::new(settings.clone()), systems, stand_in };
+    let printed = put(site, &program, &launch, &question).await.context(STAND_IN)?;
     ensure!(!printed.is_empty(), "{STAND_IN}: it gave no answer");
     Question::answer_in(&printed)
 }
 
 const STAND_IN: &str = "the program cannot check this (`weir set --job PATH` has another do so)";
 
-fn launch(site: &Site, program: &ProgramId) -> Launch {
+fn launch(site: &Site) -> Launch {
     let config = site.config();
-    Launch { program: program.clone(), ..config.launch(tool(site), config.credentials_folder(&site.machine())) }
+    config.launch(tool(site), config.credentials_folder(&site.machine()))
 }
 
-async fn ask<T: DeserializeOwned>(site: &Site, program: &Path, launch: &Launch, question: &Question) -> Result<T> {
+async fn ask<T: DeserializeOwned>(site: &Site, program: &Vouched, launch: &Launch, question: &Question) -> Result<T> {
     Question::answer_in(&put(site, program, launch, question).await?)
 }
 
 /// Gives what `program` prints when it is asked.
-async fn put(site: &Site, program: &Path, launch: &Launch, question: &Question) -> Result<Vec<u8>> {
+async fn put(site: &Site, program: &Vouched, launch: &Launch, question: &Question) -> Result<Vec<u8>> {
     let turns = if matches!(question, Question::LookUp(_)) { &site.looking } else { &site.checking };
     let _turn = turns.acquire().await?;
     let mut command = tokio::process::Command::from(question.command(program, launch)?);

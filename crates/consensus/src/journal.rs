@@ -27,7 +27,7 @@ pub struct Owner {
 
 /// It covers what the entries and the snapshot hold too: the catalog's commands and state, and so also how the extents
 /// that the catalog names are laid out.
-const FORMAT: Format = Format { name: "the voter's journal", version: 2 };
+const FORMAT: Format = Format { name: "the voter's journal", version: 3 };
 
 /// The journal is sound, but not for this voter to read.
 #[derive(Debug, thiserror::Error)]
@@ -164,10 +164,10 @@ mod tests {
         let owner = Owner { cluster: 1, voters: 3, slot: 0 };
         assert!(read(owner, &founding_journal(owner)).is_ok());
         let mut journal = Vec::new();
-        Record::Format(1).add_to(&mut journal);
+        Record::Format(2).add_to(&mut journal);
         journal.extend(b"whatever that version writes");
         let refusal = read(owner, &journal).err().expect("it is refused").to_string();
-        assert!(refusal.starts_with("the voter's journal has format 1,"), "{refusal}");
+        assert!(refusal.starts_with("the voter's journal has format 2,"), "{refusal}");
     }
 
     #[test]

@@ -90,7 +90,7 @@ pub(crate) struct WorkerSnapshot {
     pub counts: Counts,
 }
 
-const FORMAT: Format = Format { name: "the checkpoint", version: 4 };
+const FORMAT: Format = Format { name: "the checkpoint", version: 5 };
 /// An encoded manifest begins with a line of this, its own version, and that of the state which it lists.
 const HEADING: &str = "weir checkpoint ";
 
@@ -214,7 +214,7 @@ mod tests {
     fn a_manifest_or_state_of_another_format_is_refused() {
         assert!(Manifest::decode(&Manifest::default().encode()).is_ok());
         let refusal = |bytes: &[u8]| Manifest::decode(bytes).unwrap_err().to_string();
-        assert!(refusal(b"weir checkpoint 2\n").starts_with("the checkpoint has format 2,"));
-        assert!(refusal(b"weir checkpoint 4 9\n").starts_with("the job's saved state has format 9,"));
+        assert!(refusal(b"weir checkpoint 4 1\n").starts_with("the checkpoint has format 4,"));
+        assert!(refusal(b"weir checkpoint 5 9\n").starts_with("the job's saved state has format 9,"));
     }
 }

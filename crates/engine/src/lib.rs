@@ -10,6 +10,8 @@ pub mod connections;
 mod coordinator;
 mod dataflow;
 mod exchange;
+#[cfg(test)]
+mod formats;
 pub mod import;
 mod layout;
 mod link;

@@ -8,6 +8,7 @@
 
 mod copy;
 mod names;
+mod readiness;
 mod session;
 mod setup;
 mod tables;
@@ -17,7 +18,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
 use tokio_postgres::error::SqlState;
@@ -94,13 +95,17 @@ impl Sink for PostgresSink {
     fn pre_commit(&self, transaction: Transaction) -> LocalBoxFuture<'static, Result<()>> {
         let take = |buffer: &mut RowBuffer| std::mem::replace(buffer, RowBuffer::new(buffer.schema().clone()));
         let written: Vec<_> = self.buffers.borrow_mut().iter_mut().map(take).collect();
-        let (server, owner) = (self.server.clone(), self.owner.clone());
+        let (server, owner, schemas) = (self.server.clone(), self.owner.clone(), self.schemas());
         Box::pin(async move {
             let Transaction { generation, epoch, writer } = transaction;
             let prepare = async |session: &Session| {
                 session
                     .run(&format!("BEGIN; SELECT enter('{owner}', {}, {}, {writer})", generation.0, epoch.0))
                     .await?;
+                // No epoch is decided without this writer. The database may have been replaced since the last.
+                if writer == 0 {
+                    readiness::rehearse_epoch(session, transaction, &schemas).await?;
+                }
                 copy::send(&server.host, session, transaction, written).await?;
                 faults::crash_point("postgres-before-prepare");
                 session.run(&format!("PREPARE TRANSACTION '{}'", owner.transaction(transaction))).await?;
@@ -128,15 +133,10 @@ impl Sink for PostgresSink {
         Some("PostgreSQL".to_owned())
     }
 
-    async fn check_holds(&self, latest: Epoch) -> Result<()> {
+    async fn check_holds(&self, latest: Epoch, transactions: &[Transaction]) -> Result<()> {
         let schema = &self.server.connection.schema;
-        let check = async |session: &Session| {
-            let Some(visible) = setup::visible_epoch(session, schema).await? else {
-                bail!("the schema `{schema}` has none of the job's output, so this is not the job's database");
-            };
-            ensure!(visible.next() >= latest, "the job is at {latest}, and this database only at {visible}");
-            Ok(())
-        };
+        let check =
+            async |session: &Session| readiness::check_holds(session, schema, &self.owner, latest, transactions).await;
         self.server.call("weir:check", check).await
     }
 

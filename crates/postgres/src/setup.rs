@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use weir_ledger::{Epoch, TableSchema};
+use anyhow::{Result, anyhow, ensure};
+use weir_ledger::TableSchema;
 
 use crate::names::{Owner, private_schema, quote};
+use crate::readiness;
 use crate::session::Session;
 use crate::tables::{self, View};
 
@@ -60,20 +61,16 @@ pub(crate) async fn check_schema(
     let (claim, mut known) = (missing_claim(session, schema, owner).await?, Vec::new());
     if claim.is_none() {
         session.run(&format!("SELECT check_fence(job, '{owner}', fence) FROM job")).await?;
+        readiness::rehearse(session).await?;
         known = session.run(KNOWN_TABLES).await?;
     }
     let trial: String = claim.into_iter().chain(declarations(schema, tables, known)?).collect();
     session.run(&format!("BEGIN; {trial} ROLLBACK")).await.map(drop)
 }
 
-/// The newest epoch that readers see, if the schema has been claimed.
-pub(crate) async fn visible_epoch(session: &Session, schema: &str) -> Result<Option<Epoch>> {
-    let found = session.run(&format!("SELECT to_regclass('{}.job')", private_schema(schema))).await?;
-    if found[0][0].is_empty() {
-        return Ok(None);
-    }
-    let job = session.run("SELECT head FROM job").await?.pop().context("the sink's table `job` is empty")?;
-    Ok(Some(Epoch(job[0].parse()?)))
+/// Whether the sink's own tables exist.
+pub(crate) async fn is_claimed(session: &Session, schema: &str) -> Result<bool> {
+    Ok(!session.run(&format!("SELECT to_regclass('{}.job')", private_schema(schema))).await?[0][0].is_empty())
 }
 
 /// Makes again the views that somebody has dropped, and their schema. The tables behind them have lost nothing.

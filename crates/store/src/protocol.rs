@@ -13,7 +13,7 @@ use crate::blocks::{PIECE_BLOCKS, STORED_BYTES};
 pub(crate) struct StoreService;
 
 impl Service for StoreService {
-    const TAG: [u8; 4] = *b"sto1";
+    const TAG: [u8; 4] = *b"sto2";
     const LARGEST_MESSAGE: usize = PIECE_BLOCKS as usize * STORED_BYTES + (64 << 10);
     type Request = Request;
     type Reply = Reply;

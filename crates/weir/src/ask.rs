@@ -4,18 +4,20 @@
 //! its refusal as one last line of JSON.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use weir_catalog::job::ReleaseId;
 use weir_catalog::settings::Settings;
 pub use weir_engine::stored::{Changes, Fit, Found, Lookup, Origin};
-use weir_engine::stored::{Systems, check_fit, check_systems, look_up};
+use weir_engine::stored::{Systems, check_fit, check_stand_in, check_systems, look_up};
 use weir_engine::{Job, Pipeline};
 
 use crate::import::{self, Import, in_session};
+use crate::program::Vouched;
 use crate::{BUILD, Launch, export};
 
 /// One request to a job's program.
@@ -34,6 +36,8 @@ pub enum Question {
         settings: Box<Settings>,
         /// Which to ask.
         systems: Systems,
+        /// If it only stands in for the job's program: the asker's [`BUILD`], which must be its own too.
+        stand_in: Option<String>,
     },
     /// The answer is a [`Found`].
     LookUp(Lookup),
@@ -57,9 +61,16 @@ pub enum Question {
 
 impl Question {
     /// What asks it of `program`. `launch` has the identity of a tool.
-    pub fn command(&self, program: &Path, launch: &Launch) -> Result<Command> {
-        let mut command = Command::new(program);
-        command.args(["ask", "--question", &serde_json::to_string(self)?]).env(Launch::VARIABLE, launch.to_variable());
+    pub fn command(&self, program: &Vouched, launch: &Launch) -> Result<Command> {
+        let mut command = match self {
+            Question::Check { .. } | Question::CheckSystems { .. } => {
+                program.command_to_check(launch, ReleaseId::default())
+            }
+            Question::LookUp(_) | Question::Export { .. } | Question::Import { .. } => {
+                program.command(launch, ReleaseId::default())?
+            }
+        };
+        command.args(["ask", "--question", &serde_json::to_string(self)?]);
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::inherit());
         Ok(command)
     }
@@ -74,15 +85,24 @@ impl Question {
     }
 
     /// Does what is asked of the job that `lay_out` describes, and prints the outcome.
-    pub fn answer_aloud(self, launch: &Launch, lay_out: impl Fn(&Pipeline) + Clone + Sync + 'static) {
+    pub fn answer_aloud(self, lay_out: impl Fn(&Pipeline) + Clone + Sync + 'static) {
+        let launch = &match Launch::from_environment() {
+            Ok(launch) => launch,
+            Err(error) => return print::<()>(Err(error)),
+        };
         let job = Job::new(lay_out.clone());
         match self {
-            Question::Check { build, .. } if build != BUILD => print::<Fit>(Err(anyhow::anyhow!(
-                "the program was built with Weir {BUILD}, and the cluster runs Weir {build}. Nothing was changed. \
+            Question::Check { build, .. } | Question::CheckSystems { stand_in: Some(build), .. } if build != BUILD => {
+                print::<Fit>(Err(anyhow::anyhow!(
+                    "the program was built with Weir {BUILD}, and the cluster runs Weir {build}. Nothing was changed. \
                  Build it again from the same source"
-            ))),
+                )))
+            }
             Question::Check { drops, .. } => print(in_session(launch, async |it| check_fit(it, &job, &drops).await)),
-            Question::CheckSystems { settings, systems } => print(in_session(launch, async |it| {
+            Question::CheckSystems { settings, systems, stand_in } => print(in_session(launch, async |it| {
+                if stand_in.is_some() {
+                    check_stand_in(it, &job, systems).await?;
+                }
                 check_systems(&launch.environment_under(&settings, &it.host, it.meta.clone()), &job, systems).await
             })),
             Question::LookUp(lookup) => print(in_session(launch, async |it| look_up(it, &job, &lookup).await)),

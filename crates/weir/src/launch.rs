@@ -15,6 +15,7 @@ use weir_runtime::{Address, Credentials, Host};
 
 use crate::ask::Question;
 use crate::import::{self, Import};
+use crate::program::{Stamp, check_own_image};
 use crate::s3::S3Objects;
 
 /// Tells this source of Weir from all others. A job's program prints it for `--version`, and `weir up` compares it.
@@ -40,21 +41,21 @@ impl Launch {
     /// The environment variable that carries it. It holds the cluster's id, and any user can read a command line.
     pub const VARIABLE: &str = "WEIR_LAUNCH";
 
-    /// What this process was told.
+    /// What this process was told. Fails unless it runs the very file that was [vouched for](crate::program).
     pub fn from_environment() -> anyhow::Result<Launch> {
-        let text = std::env::var(Launch::VARIABLE).ok();
-        let text = text.context("only Weir can start a job's program: use `weir up --dir D --job PATH`")?;
-        serde_json::from_str(&text).context("the machine and the job's program are of different builds of Weir")
+        let (launch, stamp) = Launch::told()?;
+        check_own_image(&launch.program, stamp).map(|()| launch)
     }
 
     /// The machine that started this process, if one did.
     pub fn machine() -> Option<String> {
-        Launch::from_environment().ok().map(|launch| launch.identity.machine)
+        Launch::told().ok().map(|(launch, _)| launch.identity.machine)
     }
 
-    /// The value for [`Launch::VARIABLE`].
-    pub fn to_variable(&self) -> String {
-        serde_json::to_string(self).expect("settings can always be written as JSON")
+    fn told() -> anyhow::Result<(Launch, Stamp)> {
+        let text = std::env::var(Launch::VARIABLE).ok();
+        let text = text.context("only Weir can start a job's program: use `weir up --dir D --job PATH`")?;
+        serde_json::from_str(&text).context("the machine and the job's program are of different builds of Weir")
     }
 
     /// Runs `main` on this thread, on a host that the cluster trusts.
@@ -165,12 +166,11 @@ fn serve(
     Arguments { role, question, .. }: Arguments,
     lay_out: impl Fn(&Pipeline) + Clone + Sync + 'static,
 ) -> ExitCode {
-    let outcome = Launch::from_environment().and_then(|launch| {
-        let Some(question) = question else { return launch.serve(Job::new(lay_out)).map(drop) };
-        question.answer_aloud(&launch, lay_out);
-        Ok(())
-    });
-    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    if let Some(question) = question {
+        question.answer_aloud(lay_out);
+        return ExitCode::SUCCESS;
+    }
+    let Err(error) = Launch::from_environment().and_then(|launch| launch.serve(Job::new(lay_out)));
     tracing::error!("the {role} stops: {error:#}");
     ExitCode::FAILURE
 }

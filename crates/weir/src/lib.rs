@@ -74,6 +74,7 @@ mod launch;
 pub mod ledger;
 pub mod log;
 pub mod logs;
+pub mod program;
 mod s3;
 
 pub use anyhow::{Error, Result};

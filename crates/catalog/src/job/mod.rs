@@ -47,8 +47,8 @@ pub struct Job {
     /// The generation that completed the latest checkpoint. An import counts as generation 0.
     completed_by: Option<Generation>,
     release: Release,
-    /// The digest that each machine has offered as the first program's, until that is named.
-    offers: BTreeMap<String, String>,
+    /// What each machine has offered as the first program, until that is named.
+    offers: BTreeMap<String, Program>,
     sinks: sinks::Sinks,
     savepoints: savepoints::Savepoints,
     checkpoints_asked_for: u64,
@@ -248,7 +248,7 @@ impl Command for CompleteCheckpoint {
             return Err(Refusal::OutOfTurn(checkpoint.epoch));
         }
         job.adopt(checkpoint, needed, extents)?;
-        job.pin(Savepoint { checkpoint, taken_at_ms: context.now_ms }, extents);
+        job.pin(Savepoint { checkpoint, taken_at_ms: context.now_ms, program: job.release.program.clone() }, extents);
         catalog.switch_program();
         Ok(())
     }

@@ -63,18 +63,10 @@ pub struct OfferFirstProgram {
 impl Command for OfferFirstProgram {
     type Reply = ();
 
-    fn apply(self, Catalog { job, plan, .. }: &mut Catalog, _context: &Context) {
-        if job.release.program.is_some() {
-            return;
-        }
-        job.offers.insert(self.machine, self.program.digest.clone());
-        let runs_job = |machine: &&PlannedMachine| {
-            machine.duty == Duty::Serving && (machine.workers > 0 || machine.roles.contains(&Role::Coordinator))
-        };
-        let offers = Vec::from_iter(plan.wanted.machines.iter().filter(runs_job).map(|it| job.offers.get(&it.name)));
-        if 2 * offers.iter().filter(|offer| **offer == Some(&self.program.digest)).count() > offers.len() {
-            job.offers.clear();
-            (job.release.id.0, job.release.program) = (job.release.id.0 + 1, Some(self.program));
+    fn apply(self, catalog: &mut Catalog, _context: &Context) {
+        if catalog.job.release.program.is_none() {
+            catalog.job.offers.insert(self.machine, self.program);
+            catalog.count_offers();
         }
     }
 }
@@ -134,6 +126,23 @@ impl Job {
 }
 
 impl Catalog {
+    /// Names the first program if most of the job's machines have offered it. A change of the plan can bring that about.
+    pub(crate) fn count_offers(&mut self) {
+        let Catalog { job, plan, .. } = self;
+        if job.release.program.is_some() {
+            return job.offers.clear();
+        }
+        let runs_job = |machine: &&PlannedMachine| {
+            machine.duty == Duty::Serving && (machine.workers > 0 || machine.roles.contains(&Role::Coordinator))
+        };
+        let offers = Vec::from_iter(plan.wanted.machines.iter().filter(runs_job).map(|it| job.offers.get(&it.name)));
+        let votes = |program: &Program| offers.iter().flatten().filter(|it| it.digest == program.digest).count();
+        if let Some(&program) = offers.iter().flatten().find(|program| 2 * votes(program) > offers.len()) {
+            (job.release.id.0, job.release.program) = (job.release.id.0 + 1, Some(program.clone()));
+            job.offers.clear();
+        }
+    }
+
     /// Lets a program that is waiting take over, and fences the old one.
     pub(super) fn switch_program(&mut self) {
         let job = &mut self.job;

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, Job, Refusal};
+use super::{Checkpoint, Job, Program, Refusal};
 use crate::extents::{ExtentId, Extents};
 use crate::{Catalog, Command, Context, Query};
 
@@ -15,12 +15,14 @@ pub(super) const MOST_SAVEPOINTS: usize = 32;
 const LONGEST_NAME: usize = 64;
 
 /// A checkpoint that is kept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Savepoint {
     /// Which.
     pub checkpoint: Checkpoint,
     /// When it was completed, in milliseconds since 1970.
     pub taken_at_ms: i64,
+    /// The program that took it.
+    pub program: Option<Program>,
 }
 
 /// By name. `None` waits for the next checkpoint.
@@ -68,7 +70,7 @@ impl Job {
     pub(super) fn pin(&mut self, savepoint: Savepoint, extents: &mut Extents) {
         for waiting in self.savepoints.values_mut().filter(|taken| taken.is_none()) {
             self.extents.iter().for_each(|&extent| extents.retain(extent));
-            *waiting = Some((savepoint, self.extents.clone()));
+            *waiting = Some((savepoint.clone(), self.extents.clone()));
         }
     }
 
@@ -86,7 +88,7 @@ impl Query for ListSavepoints {
 
     fn answer(&self, catalog: &Catalog) -> Self::Reply {
         let savepoints = catalog.job.savepoints.iter();
-        savepoints.map(|(name, taken)| (name.clone(), taken.as_ref().map(|(savepoint, _)| *savepoint))).collect()
+        savepoints.map(|(name, taken)| (name.clone(), taken.as_ref().map(|(savepoint, _)| savepoint.clone()))).collect()
     }
 }
 

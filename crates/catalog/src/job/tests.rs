@@ -146,3 +146,17 @@ fn the_first_program_is_the_one_that_most_machines_have_and_stays_so() {
         assert_eq!(offer(machine, digest).as_deref(), Some("right"));
     }
 }
+
+#[test]
+fn offers_are_counted_again_when_the_job_gets_fewer_machines() {
+    let mut fixture = Fixture::new(3, 3);
+    let planned = |name: &str| crate::plan::PlannedMachine { name: name.into(), workers: 1, ..Default::default() };
+    let machines = ["m1", "m2"].map(planned).into();
+    fixture.execute(fixture.stores[0], settings::Found { machines, settings: Settings::default() });
+    let program = Program { path: "/job".into(), digest: "right".into(), drops: BTreeSet::new() };
+    fixture.execute(fixture.stores[0], OfferFirstProgram { machine: "m1".into(), program: program.clone() });
+    assert_eq!(JobRelease.answer(&fixture.catalog).program, None);
+    fixture.catalog.plan.wanted.machines[1].workers = 0;
+    fixture.catalog.revise_plan();
+    assert_eq!(JobRelease.answer(&fixture.catalog).program, Some(program));
+}

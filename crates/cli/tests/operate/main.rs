@@ -4,6 +4,8 @@ mod changes;
 #[path = "../command/mod.rs"]
 #[allow(dead_code)]
 mod command;
+#[path = "../compiled/mod.rs"]
+mod compiled;
 mod console;
 mod doors;
 mod folders;
@@ -11,6 +13,7 @@ mod health;
 mod http;
 #[path = "../jars/mod.rs"]
 mod jars;
+mod programs;
 mod settings;
 mod stale_files;
 mod strangers;

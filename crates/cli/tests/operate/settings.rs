@@ -125,3 +125,19 @@ fn snapshots_move_to_a_bucket_but_never_away_from_it() {
     fail(dir, "set s3.prefix elsewhere --dir .", "is missing");
     assert!(succeed(dir, "verify --dir .").starts_with("Every bill is right"));
 }
+
+#[test]
+fn a_copy_of_the_bucket_must_have_the_savepoints_too() {
+    let (server, cluster) = (S3Server::start(), three_machines(""));
+    let dir = cluster.dir();
+    succeed(dir, &format!("set s3 {} --dir .", inline(&server.section())));
+    await_commits(&cluster);
+    succeed(dir, "savepoint take --dir . early");
+    let early = server.objects();
+    succeed(dir, "set worker_memory_mib 64 --dir .");
+    succeed(dir, "set interval 1h --dir .");
+    succeed(dir, "savepoint take --dir . late");
+
+    early.iter().for_each(|object| _ = std::fs::remove_file(object));
+    fail(dir, "set s3.region eu-west-1 --dir .", "cannot read the savepoint `early`");
+}

@@ -21,8 +21,7 @@ fn a_stranger_cannot_change_an_open_cluster_or_have_it_run_a_program() {
     let cluster = LocalCluster::temporary(WEIR, &Layout { workers: 1, ..one_machine(false) }).unwrap();
     let folder = tempfile::tempdir().unwrap();
     let (program, trace) = (folder.path().join("program"), folder.path().join("ran"));
-    fs::write(&program, format!("#!/bin/sh\ntouch {}\n", trace.display())).unwrap();
-    fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
+    crate::compiled::compile(&program, &format!("std::fs::File::create({trace:?}).unwrap();"));
     let upgrade = json!({ "path": program, "is_rehearsal": true });
 
     for route in weir_console::routes().into_iter().filter(|route| route.access == Access::Administer) {

@@ -18,22 +18,22 @@ const RECORDS: &str = r#"
     printf -- '-1\tcontracts\t17\t0\t{"meter":17,"from":0,"until":900000,"account":5,"tariff":1}\n'
     for at in 0 10 900 1800; do printf '0\treadings\t17\t9000000\t{"meter":17,"at":%d,"milli_wh":100}\n' $at; done"#;
 
-fn layout(layout: Layout) -> Layout {
+pub fn layout(layout: Layout) -> Layout {
     let settings = Settings { interval: Duration::from_millis(500), partitions: 3, ..layout.settings };
     Layout { machines: 3, workers: 3, settings, ..layout }
 }
 
-fn cluster(changes: Layout) -> LocalCluster {
+pub fn cluster(changes: Layout) -> LocalCluster {
     LocalCluster::temporary(WEIR, &layout(changes)).unwrap()
 }
 
 /// A cluster whose job begins with `program`.
-fn layout_of(program: &Path) -> Layout {
+pub fn layout_of(program: &Path) -> Layout {
     Layout { settings: Settings { job: Some(program.into()), ..Settings::default() }, ..Layout::default() }
 }
 
 /// Replaces the file `name` in `dir` with a copy of `original` that has another `ending`, and so another digest.
-fn install(dir: &Path, original: &str, name: &str, ending: &str) {
+pub fn install(dir: &Path, original: &str, name: &str, ending: &str) {
     let script = format!("cp {original} draft && printf '{ending}' >> draft && mv draft {name}");
     assert!(Command::new("sh").args(["-c", &script]).current_dir(dir).status().unwrap().success());
 }
@@ -59,13 +59,13 @@ fn build_of(process: &Process) -> String {
     digest_of(format!("/proc/{}/exe", process.pid).as_ref()).unwrap()
 }
 
-fn goes_on(cluster: &LocalCluster) {
+pub fn goes_on(cluster: &LocalCluster) {
     let before = cluster.wait_until_whole(Duration::from_secs(120)).unwrap().epoch;
     wait_until(|| cluster.status().epoch > before.map(|epoch| epoch + 3));
 }
 
 /// A copy of the example, which `cargo test --workspace` builds, that the test may spoil.
-fn next_program(dir: &Path) -> PathBuf {
+pub fn next_program(dir: &Path) -> PathBuf {
     let (built, copy) = (Path::new(WEIR).with_file_name("examples/billing-next"), dir.join("next"));
     // A process of its own copies it: a file that any child of this one has open for writing cannot be run.
     let is_copied = Command::new("cp").args([&built, &copy]).status().unwrap().success();
@@ -289,7 +289,7 @@ fn a_savepoint_can_be_looked_into_and_starts_another_cluster() {
         fs::write(path, sound).unwrap();
     };
     spoil("exported/state-1", |bytes| [&bytes[..9], &[!bytes[9]], &bytes[10..]].concat(), "it is damaged");
-    spoil("exported/savepoint.json", |_| br#"{"format": 1}"#.to_vec(), "the exported savepoint has format 1");
+    spoil("exported/savepoint.json", |_| br#"{"format": 2}"#.to_vec(), "the exported savepoint has format 2");
     succeed(new.dir(), &import);
     assert_eq!(states(new.dir(), "aggregate 17"), meter);
 
@@ -308,12 +308,12 @@ fn a_folder_or_a_description_of_another_format_is_left_alone() {
     let dir = tempfile::tempdir().unwrap();
     let dir = dir.path();
     fs::create_dir(dir.join("m1")).unwrap();
-    fs::write(dir.join("m1/format"), "1\n").unwrap();
+    fs::write(dir.join("m1/format"), "2\n").unwrap();
     let config = "id = \"0123456789abcdef0123456789abcdef\"\n[[machine]]\nname = \"m1\"\nhost = \"127.0.0.1\"\n\
                   roles = [\"meta\", \"store\", \"log\", \"ledger\"]\n";
     fs::write(dir.join("cluster.toml"), config).unwrap();
     for command in ["format", "machine"] {
-        fail(dir, &format!("{command} --config cluster.toml --name m1 --dir m1"), "the machine's folder has format 1");
+        fail(dir, &format!("{command} --config cluster.toml --name m1 --dir m1"), "the machine's folder has format 2");
     }
     assert_eq!(fs::read_dir(dir.join("m1")).unwrap().count(), 1);
 
@@ -328,7 +328,7 @@ fn a_folder_or_a_description_of_another_format_is_left_alone() {
     fail(dir, "status --config cluster.toml", "cluster.toml has format 2");
 }
 
-fn wait_until(condition: impl Fn() -> bool) {
+pub fn wait_until(condition: impl Fn() -> bool) {
     let began = Instant::now();
     while !condition() {
         assert!(began.elapsed() < Duration::from_secs(60), "it did not happen in a minute");

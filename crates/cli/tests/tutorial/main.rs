@@ -5,6 +5,8 @@
 
 #[path = "../command/mod.rs"]
 mod command;
+#[path = "../compiled/mod.rs"]
+mod compiled;
 mod new;
 mod shell;
 

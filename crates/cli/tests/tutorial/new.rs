@@ -47,11 +47,9 @@ fn a_job_depends_on_the_source_that_it_is_given() {
 fn a_program_of_another_build_starts_no_cluster() {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("job"), "#!/bin/sh\necho weir-job 0123\n").unwrap();
-    fail(&folder, "up --dir data --job job", "build the job, and give its program's path");
+    fail(&folder, "up --dir data --job job", "is a script");
 
-    // Another process writes the program: one of ours that was just forked could still hold it open for writing.
-    let installed = std::process::Command::new("install").args(["job", "old-job"]).current_dir(&folder).status();
-    assert!(installed.unwrap().success());
+    crate::compiled::compile(&folder.path().join("old-job"), r#"println!("weir-job 0123");"#);
     let complaint = format!("was built with Weir 0123, and this command with Weir {}", weir::BUILD);
     fail(&folder, "up --dir data --job old-job", &complaint);
     assert!(!folder.path().join("data").exists());

@@ -37,8 +37,6 @@ use supervisor::{Code, Program};
 use crate::config::{remember_founding, remember_plan, remembered_plan};
 use crate::{Config, Machine, Node, Role};
 
-/// The running `weir`, even if its file has been replaced. So a machine runs one build until it restarts.
-const OWN_IMAGE: &str = "/proc/self/exe";
 const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// How long a machine that is not in `cluster.toml` waits to hear that it was added.
 const ADDED_PATIENCE: Duration = Duration::from_secs(5);

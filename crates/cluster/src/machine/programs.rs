@@ -9,21 +9,19 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::unix::fs::MetadataExt;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
-use ring::digest;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, OnceCell, watch};
-use weir::ProgramId;
+use weir::program::{Image, OWN_IMAGE, Vouched};
 use weir_catalog::job::{JobRelease, OfferFirstProgram, Program, Release, ReleaseId};
 use weir_meta::Voters;
 
-use super::{OWN_IMAGE, Site};
+use super::Site;
 
 /// A catalog that has stopped stays so until it is restarted.
 const HALTED_PAUSE: Duration = Duration::from_secs(5);
@@ -46,24 +44,21 @@ pub enum ProgramReport {
 /// One machine's programs.
 pub(crate) struct Programs {
     folder: PathBuf,
-    /// The digest of the running `weir`.
-    own_digest: OnceCell<String>,
+    /// The running `weir`.
+    own_image: OnceCell<Image>,
     /// How the last attempt to start one of the job's processes went.
     pub(super) report: RefCell<ProgramReport>,
     /// As last heard. Until then it is release 0, which the catalog fences if it is out of date.
     release: watch::Sender<Release>,
     expected: Notify,
     /// The file that was last hashed. The lock also keeps two copies from being made at once.
-    hashed: Mutex<Option<(Stamp, String)>>,
+    hashed: Mutex<Option<Image>>,
 }
-
-/// Changes whenever a file does.
-type Stamp = (u64, u64, i64, i64, u64);
 
 impl Programs {
     pub fn new(dir: &Path) -> Programs {
-        let (own_digest, report, release, expected, hashed) = Default::default();
-        Programs { folder: dir.join("programs"), own_digest, report, release, expected, hashed }
+        let (own_image, report, release, expected, hashed) = Default::default();
+        Programs { folder: dir.join("programs"), own_image, report, release, expected, hashed }
     }
 
     /// Follows the catalog, and removes the copies that it no longer names.
@@ -119,35 +114,35 @@ impl Programs {
         search
     }
 
-    async fn own_digest(&self) -> Result<&String> {
-        self.own_digest.get_or_try_init(|| self.digest_of(OWN_IMAGE.as_ref())).await
+    async fn own_image(&self) -> Result<&Image> {
+        self.own_image.get_or_try_init(|| self.read(OWN_IMAGE.as_ref())).await
     }
 
     /// Copies the running `weir` if it is the job's program, since the machine is about to become another.
     pub async fn keep_own_image(&self) -> Result<()> {
-        let own = self.own_digest().await?;
-        let Some(program) = self.release().program.filter(|program| program.digest == *own) else { return Ok(()) };
+        let own = self.own_image().await?.digest();
+        let Some(program) = self.release().program.filter(|program| program.digest == own) else { return Ok(()) };
         self.keep_from(OWN_IMAGE.into(), &program).await.map(drop)
     }
 
     /// This machine's copy of `program`, which is made if there is no sound one.
-    pub async fn keep(&self, program: &Program) -> Result<PathBuf> {
+    pub async fn keep(&self, program: &Program) -> Result<Vouched> {
         self.keep_from(program.path.clone().into(), program).await
     }
 
-    async fn keep_from(&self, original: PathBuf, program: &Program) -> Result<PathBuf> {
+    async fn keep_from(&self, original: PathBuf, program: &Program) -> Result<Vouched> {
         let Program { path, digest, .. } = program.clone();
         ensure!(digest.len() == 64 && digest.bytes().all(|it| it.is_ascii_hexdigit()), "that is not a SHA-256");
         let copy = self.folder.join(&digest).join(Path::new(&path).file_name().context("that is not a file's path")?);
         let mut hashed = self.hashed.lock().await;
-        if !hash_if_changed(&mut hashed, &copy).await.is_ok_and(|found| found == digest) {
-            let copy = copy.clone();
-            tokio::task::spawn_blocking(move || copy_exactly(&original, &digest, &copy)).await??;
+        if !hash_if_changed(&mut hashed, &copy).await.is_ok_and(|found| found.digest() == digest) {
+            let (copy, program) = (copy.clone(), program.clone());
+            tokio::task::spawn_blocking(move || copy_exactly(&original, &program, &copy)).await??;
         }
-        Ok(copy)
+        hash_if_changed(&mut hashed, &copy).await?.vouched_by(program)
     }
 
-    pub async fn digest_of(&self, path: &Path) -> Result<String> {
+    pub async fn read(&self, path: &Path) -> Result<Image> {
         hash_if_changed(&mut *self.hashed.lock().await, path).await
     }
 
@@ -163,16 +158,18 @@ impl Programs {
 }
 
 impl Site {
-    /// The file to run for `release`, and what to tell it that it is.
-    pub(crate) async fn find_program(&self, release: &Release) -> Result<(PathBuf, ProgramId)> {
+    /// The file to run for `release`.
+    pub(crate) async fn find_program(&self, release: &Release) -> Result<Vouched> {
         let program = release.program.as_ref().context("the job has no program yet: see `weir status`")?;
         let Program { path, digest, .. } = program;
-        let is_own_image = self.config().settings.job.is_none() && self.programs.own_digest().await? == digest;
+        if self.config().settings.job.is_none()
+            && let Ok(own) = self.programs.own_image().await?.vouched_by(program)
+        {
+            return Ok(own);
+        }
         let advice =
             || format!("put the file with the SHA-256 {digest} at {path}, or deploy another with `weir upgrade`");
-        let file =
-            if is_own_image { OWN_IMAGE.into() } else { self.programs.keep(program).await.with_context(advice)? };
-        Ok((file, ProgramId { release: release.id, digest: Some(digest.clone()) }))
+        self.programs.keep(program).await.with_context(advice)
     }
 
     /// Offers the catalog this machine's file as the job's first program, and again whenever the file changes.
@@ -195,49 +192,35 @@ impl Site {
     }
 
     async fn first_program(&self) -> Result<Program> {
-        let program =
-            |path: &Path, digest| Program { path: path.to_string_lossy().into(), digest, drops: BTreeSet::new() };
-        let Some(path) = &self.config().settings.job else {
-            return Ok(program(&self.weir, self.programs.own_digest().await?.clone()));
+        let program = |path: &Path, image: &Image| Program {
+            path: path.to_string_lossy().into(),
+            digest: image.digest().to_owned(),
+            drops: BTreeSet::new(),
         };
-        let program = program(path, self.programs.digest_of(path).await?);
+        let Some(path) = &self.config().settings.job else {
+            return Ok(program(&self.weir, self.programs.own_image().await?));
+        };
+        let program = program(path, &self.programs.read(path).await?);
         self.programs.keep(&program).await.map(|_| program)
     }
 }
 
-async fn hash_if_changed(hashed: &mut Option<(Stamp, String)>, path: &Path) -> Result<String> {
-    let file = fs::metadata(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let stamp = (file.dev(), file.ino(), file.ctime(), file.ctime_nsec(), file.len());
-    if let Some((_, digest)) = hashed.as_ref().filter(|(known, _)| *known == stamp) {
-        return Ok(digest.clone());
+async fn hash_if_changed(hashed: &mut Option<Image>, path: &Path) -> Result<Image> {
+    if let Some(image) = hashed.as_ref().filter(|image| image.is_still_at(path)) {
+        return Ok(image.clone());
     }
     let path = path.to_owned();
-    let digest = tokio::task::spawn_blocking(move || digest_of(&path)).await??;
-    *hashed = Some((stamp, digest.clone()));
-    Ok(digest)
+    Ok(hashed.insert(tokio::task::spawn_blocking(move || Image::read(&path)).await??).clone())
 }
 
 /// The SHA-256 of a program's file, as `sha256sum` prints it.
 pub fn digest_of(path: &Path) -> Result<String> {
-    let hash = || {
-        ensure!(fs::metadata(path)?.is_file(), "it is not a file");
-        let (mut file, mut hasher) = (File::open(path)?, digest::Context::new(&digest::SHA256));
-        let mut buffer = vec![0; 1 << 16];
-        while let length @ 1.. = file.read(&mut buffer)? {
-            hasher.update(&buffer[..length]);
-        }
-        Ok(hasher.finish().as_ref().iter().map(|byte| format!("{byte:02x}")).collect())
-    };
-    hash().with_context(|| format!("cannot read {}", path.display()))
+    Ok(Image::read(path)?.digest().to_owned())
 }
 
 /// The copy is hashed too, since the original may be changing.
-fn copy_exactly(original: &Path, digest: &str, copy: &Path) -> Result<()> {
-    let check = |path: &Path| {
-        let found = digest_of(path)?;
-        ensure!(found == digest, "{} is another file, with the SHA-256 {found}", original.display());
-        Ok(())
-    };
+fn copy_exactly(original: &Path, program: &Program, copy: &Path) -> Result<()> {
+    let check = |path: &Path| Image::read(path)?.vouched_by(program);
     check(original)?;
     let draft = copy.with_file_name(".draft");
     let write = || -> io::Result<()> {

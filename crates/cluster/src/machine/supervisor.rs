@@ -2,7 +2,6 @@
 
 use std::ffi::OsString;
 use std::io;
-use std::path::Path;
 use std::process::{ExitStatus, Stdio};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -11,10 +10,11 @@ use anyhow::{Context, Result};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tokio::process::Command;
 use weir::Launch;
+use weir::program::OWN_IMAGE;
 use weir_allocator::HEAP_TUNING;
 
+use super::Site;
 use super::folder::{Folder, open_log};
-use super::{OWN_IMAGE, Site};
 use crate::config::{Config, Node};
 use crate::process::NODE_VARIABLE;
 
@@ -43,14 +43,18 @@ impl Program {
     pub async fn keep_running(&self, folder: &Folder) {
         match &self.code {
             Code::Weir(cluster) => {
-                self.repeat(async || self.run_once(folder, OWN_IMAGE.as_ref(), (Config::VARIABLE, cluster)).await).await
+                let run = async || {
+                    let mut command = Command::new(OWN_IMAGE);
+                    command.arg0("weir").env(Config::VARIABLE, cluster);
+                    self.run_once(folder, command).await
+                };
+                self.repeat(run).await
             }
             Code::Job(site, launch) => loop {
                 let release = site.programs.release();
                 let run = async || {
-                    let (path, program) = site.programs.reporting(site.find_program(&release).await)?;
-                    let launch = Launch { program, ..Launch::clone(launch) }.to_variable();
-                    self.run_once(folder, &path, (Launch::VARIABLE, &launch)).await
+                    let program = site.programs.reporting(site.find_program(&release).await)?;
+                    self.run_once(folder, program.command(launch, release.id)?.into()).await
                 };
                 let keep_running = async {
                     if release.program.is_none() {
@@ -85,17 +89,12 @@ impl Program {
         }
     }
 
-    async fn run_once(&self, folder: &Folder, path: &Path, (variable, told): (&str, &str)) -> Result<ExitStatus> {
+    async fn run_once(&self, folder: &Folder, mut command: Command) -> Result<ExitStatus> {
         let name = self.node.name();
         let home = folder.home_of(self.node)?;
         let log = open_log(&folder.path, &name)?;
 
-        let mut command = Command::new(path);
-        if path == OWN_IMAGE {
-            command.arg0("weir");
-        }
         command.args(&self.arguments).current_dir(home).env(NODE_VARIABLE, &name).kill_on_drop(true);
-        command.env(variable, told);
         if std::env::var_os(HEAP_TUNING.0).is_none() {
             command.env(HEAP_TUNING.0, HEAP_TUNING.1);
         }
@@ -103,6 +102,7 @@ impl Program {
         // The lock is an empty file. Holding it open keeps the folder locked until this child, too, is gone.
         command.stdin(Stdio::from(folder.lock.try_clone()?));
         die_with_this_thread(&mut command);
+        let path = command.as_std().get_program().to_owned();
         Ok(command.spawn().with_context(|| format!("cannot run {}", path.display()))?.wait().await?)
     }
 }

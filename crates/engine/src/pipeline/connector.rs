@@ -123,8 +123,8 @@ pub trait Sink: 'static {
     }
 
     /// Before the job is led to this store by another address: fails unless it is the one that has the job's output up
-    /// to `latest`, of which the last epoch may still be pre-committed. It must change nothing.
-    async fn check_holds(&self, _latest: Epoch) -> anyhow::Result<()> {
+    /// to `latest`, of which the last epoch may still be pre-committed, as all of `transactions`. It must change nothing.
+    async fn check_holds(&self, _latest: Epoch, _transactions: &[Transaction]) -> anyhow::Result<()> {
         Ok(())
     }
 

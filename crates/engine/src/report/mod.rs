@@ -198,7 +198,7 @@ pub(crate) enum Inquiry {
 }
 
 impl rpc::Service for Inspection {
-    const TAG: [u8; 4] = *b"WJR3";
+    const TAG: [u8; 4] = *b"WJR4";
     const LARGEST_MESSAGE: usize = 16 << 20;
     type Request = Inquiry;
     type Reply = Option<JobReport>;

@@ -17,7 +17,7 @@ use weir_catalog::job::{Checkpoint, Epoch, Generation, LatestCheckpoint, ListSav
 pub use self::export::{Export, Origin};
 pub use self::lookup::{Found, FoundEntry, FoundState, Lookup, look_up};
 pub use self::requests::{change_settings, settings, take_savepoint, upgrade};
-pub use self::systems::{Systems, check_systems};
+pub use self::systems::{Systems, check_stand_in, check_systems};
 use crate::checkpoint::{Manifest, check_none_expired};
 pub use crate::dataflow::Entry;
 use crate::dataflow::{Context, Dataflow};

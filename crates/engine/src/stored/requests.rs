@@ -68,7 +68,7 @@ pub async fn take_savepoint(meta: &Meta, name: &str) -> Result<Savepoint> {
     let mut savepoints = meta.query(ListSavepoints).await;
     loop {
         if let Some(taken) = savepoints.get(name).context("somebody has just deleted the savepoint")? {
-            return Ok(*taken);
+            return Ok(taken.clone());
         }
         savepoints = meta.watch(ListSavepoints, &savepoints).await;
     }

@@ -5,14 +5,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::extents::Span;
-use weir_catalog::job::Generation;
+use weir_catalog::job::{Generation, ListSavepoints};
 use weir_state::Files;
 
-use super::{Program, read, with_latest};
+use super::{PATIENCE, Program, read, with_latest};
 use crate::checkpoint::Manifest;
 use crate::{Environment, Job, Sink};
 
@@ -41,15 +41,22 @@ pub async fn check_systems(environment: &Environment, job: &Job, systems: System
         let Some((checkpoint, generation)) = latest else { return Ok((Manifest::default(), None)) };
         let manifest = read(environment, checkpoint).await?;
         if systems.bucket {
-            // A copy of the bucket may lack some objects.
-            let objects = manifest.extents().into_iter().filter(|extent| extent.is_object());
-            let beginnings: Vec<_> = objects.map(|extent| Span { extent, offset: 0, length: 1 }).collect();
-            environment.depot().read_many(&beginnings).await?;
+            check_objects(environment, &manifest).await?;
         }
         Ok((manifest, Some(generation)))
     });
     let (mut manifest, generation) = latest.await?;
 
+    if systems.bucket {
+        for (name, savepoint) in environment.meta.query(ListSavepoints).await {
+            let Some(savepoint) = savepoint else { continue };
+            let check = async { check_objects(environment, &read(environment, savepoint.checkpoint).await?).await };
+            let checked = environment.host.timeout(PATIENCE, check).await.context("the bucket does not answer");
+            checked
+                .and_then(|it| it)
+                .with_context(|| format!("cannot read the savepoint `{name}` from that bucket"))?;
+        }
+    }
     for (name, source) in outline.sources.iter().filter(|_| systems.sources) {
         let identity = source.identity().await.with_context(|| format!("cannot open the source `{name}`"))?;
         manifest.check_source(name, identity.as_ref())?;
@@ -65,11 +72,33 @@ pub async fn check_systems(environment: &Environment, job: &Job, systems: System
     Ok(generation)
 }
 
+/// A copy of the bucket may lack some objects.
+async fn check_objects(environment: &Environment, manifest: &Manifest) -> Result<()> {
+    let objects = manifest.extents().into_iter().filter(|extent| extent.is_object());
+    let beginnings: Vec<_> = objects.map(|extent| Span { extent, offset: 0, length: 1 }).collect();
+    Ok(environment.depot().read_many(&beginnings).await.map(drop)?)
+}
+
+/// Fails unless `job` has all that the latest checkpoint has in these `systems`. It would pass over what it lacks.
+pub async fn check_stand_in(environment: &Environment, job: &Job, systems: Systems) -> Result<()> {
+    let own = Program::new(environment, job)?.layout;
+    let needed = with_latest(environment, async |latest| match latest {
+        Some((checkpoint, _)) => Ok(read(environment, checkpoint).await?.layout),
+        None => Ok(Default::default()),
+    });
+    let needed = needed.await?;
+    let sources = needed.sources.difference(&own.sources).filter(|_| systems.sources);
+    let tables = needed.tables.keys().filter(|name| !own.tables.contains_key(*name));
+    let outputs = needed.sinks.difference(&own.sinks).chain(tables).filter(|_| systems.sinks);
+    let Some(name) = sources.chain(outputs).next() else { return Ok(()) };
+    bail!("this program cannot check for the job's, since it lacks `{name}`. Nothing was changed")
+}
+
 /// Fails unless `sink` would take the job's output, and has all that was ever committed under its `name`.
 pub(super) async fn check_sink(manifest: &mut Manifest, name: &str, sink: &dyn Sink) -> Result<()> {
     manifest.admit_sink(name, sink)?;
     sink.check().await?;
     let in_use = manifest.transactions.contains_key(name).then_some(manifest.epoch);
     let Some(latest) = in_use.or(manifest.former_sinks.get(name).copied()) else { return Ok(()) };
-    sink.check_holds(latest).await
+    sink.check_holds(latest, manifest.transactions.get(name).map_or(&[], Vec::as_slice)).await
 }

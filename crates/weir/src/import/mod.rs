@@ -39,7 +39,7 @@ use anyhow::{Context, Result};
 use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot};
 use weir_catalog::TokenRange;
-use weir_catalog::job::{DiscardParts, ImportProgress};
+use weir_catalog::job::{DiscardParts, ImportProgress, JobRelease};
 pub use weir_catalog::job::{ImportPart, ImportPlan};
 use weir_engine::import::{BuiltShare, announce, build_share, join_parts, publish, shares_of, stage};
 pub use weir_engine::import::{Import, ImportedArchive, ImportedState};
@@ -50,6 +50,7 @@ use weir_runtime::Host;
 pub use self::lines::read_lines;
 use self::progress::Progress;
 use crate::Launch;
+use crate::program::{Image, OWN_IMAGE};
 
 /// More would mostly wait for the stores.
 const MOST_THREADS_BY_DEFAULT: usize = 8;
@@ -68,12 +69,16 @@ pub struct Options {
 /// Builds the first state of the job that `lay_out` describes with `fill`, and lets the job start from it.
 ///
 /// `launch` has the identity of a tool. This blocks, and shows its progress on standard error.
+/// It fails unless this process runs the job's program.
 pub fn run(
     launch: &Launch,
     Options { threads, part }: Options,
     lay_out: impl Fn(&Pipeline) + Clone + Sync + 'static,
     fill: impl AsyncFn(&Import) -> Result<()> + Sync,
 ) -> Result<()> {
+    let (image, mut launch) = (Image::read(OWN_IMAGE.as_ref())?, launch.clone());
+    launch.program.digest = Some(image.digest().to_owned());
+    let launch = &launch;
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let shares = threads.map_or(cores.min(MOST_THREADS_BY_DEFAULT), NonZero::get);
     anyhow::ensure!(shares <= 1024, "an import can use at most 1,024 threads");
@@ -82,6 +87,9 @@ pub fn run(
     let builder = &Builder { launch, progress: &progress, lay_out, fill };
     std::thread::scope(|scope| {
         in_session(launch, async |environment| {
+            if let Some(program) = environment.meta.query(JobRelease).await.program {
+                image.vouched_by(&program).context("nothing was imported, since the job runs another program")?;
+            }
             announce(environment, part).await?;
             environment.check_bucket(None).await?;
             // Dropping the senders tells the threads to let go of what they wrote, or to stop writing it.

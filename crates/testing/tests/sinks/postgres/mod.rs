@@ -3,6 +3,7 @@
 mod conformance;
 mod failures;
 mod hazards;
+mod readiness;
 mod tables;
 
 use std::cell::RefCell;

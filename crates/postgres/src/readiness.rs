@@ -1,0 +1,69 @@
+//! Whether a server could publish an epoch: one that is yet to be decided, or one that has been.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use weir_engine::Transaction;
+use weir_ledger::{Epoch, TableSchema};
+
+use crate::names::{Owner, quote};
+use crate::session::Session;
+use crate::setup;
+
+const UNFIT: &str = "it could not publish an epoch (see docs/postgres.md)";
+
+/// Fails unless the sink's tables and functions are whole, and this user may use them. It needs no transaction.
+pub(crate) async fn rehearse(session: &Session) -> Result<()> {
+    session.run(include_str!("rehearsal.sql")).await.map(drop).context(UNFIT)
+}
+
+/// Within the transaction `own`, before it is prepared: fails unless its epoch could be published with all of `tables`.
+pub(crate) async fn rehearse_epoch(session: &Session, own: Transaction, tables: &[Arc<TableSchema>]) -> Result<()> {
+    // A prepared transaction would keep the rehearsal's locks.
+    session.run("SAVEPOINT rehearsal").await?;
+    rehearse(session).await?;
+    let known = session.run("ROLLBACK TO rehearsal; SELECT name FROM tables").await?;
+    if let Some(table) = tables.iter().find(|table| !known.iter().any(|row| row[0] == table.name)) {
+        bail!("{UNFIT}: the sink's table `tables` lacks `{}`", table.name);
+    }
+    let strays = format!("SELECT epoch FROM receipts WHERE generation < {} LIMIT 1", own.generation.0);
+    let Some(stray) = session.run(&strays).await?.pop() else { return Ok(()) };
+    bail!("{UNFIT}: a prepared transaction of epoch {} that no checkpoint holds was committed by hand", stray[0])
+}
+
+/// Fails unless the server shows `latest`, or has all of its `transactions` and would let this user finish them.
+pub(crate) async fn check_holds(
+    session: &Session,
+    schema: &str,
+    owner: &Owner,
+    latest: Epoch,
+    transactions: &[Transaction],
+) -> Result<()> {
+    // The job may be running. A transaction moves from each of these three places to the next, so none is missed.
+    let prepared = format!(
+        "SELECT gid, owner, owner = current_user OR current_setting('is_superuser')::boolean FROM pg_prepared_xacts
+         WHERE database = current_database() AND starts_with(gid, {})",
+        quote(&format!("{owner}:"))
+    );
+    let prepared = session.run(&prepared).await?;
+    ensure!(
+        setup::is_claimed(session, schema).await?,
+        "the schema `{schema}` has none of the job's output, so this is not the job's database"
+    );
+    let receipts = session.run(&format!("SELECT generation, writer FROM receipts WHERE epoch = {}", latest.0)).await?;
+    let job = session.run("SELECT head FROM job").await?.pop().context("the sink's table `job` is empty")?;
+    let visible = Epoch(job[0].parse()?);
+
+    if let Some(row) = prepared.iter().find(|row| row[2] != "t") {
+        bail!("only `{}` or a superuser could finish the job's prepared transaction {}", row[1], row[0]);
+    }
+    let is_there = |transaction: &Transaction| {
+        receipts.contains(&vec![transaction.generation.0.to_string(), transaction.writer.to_string()])
+            || prepared.iter().any(|row| row[0] == owner.transaction(*transaction))
+    };
+    ensure!(
+        visible >= latest || visible.next() == latest && !transactions.is_empty() && transactions.iter().all(is_there),
+        "the job is at {latest}, and this database only at {visible}, without the prepared transactions of the rest"
+    );
+    Ok(())
+}
