@@ -52,6 +52,12 @@ the simulator with 45 machines and 120 workers, when one machine that leads the 
 Each cost one recovery, and its return one more, with 1.3 to 1.6 s of lag where 1.1 s is usual. These count only records sent after the fault began, so add up to
 a second. The simulator's state is small, so add a restore too.
 
+## Later in a run
+
+The figures above are from young clusters. After 20 minutes of repairs and balancing, a silent machine cost up to 9.7 s on real machines, in stalls of exactly 3 s,
+which is how long a connection may take. A reader remembered copies that had since moved, and the only one left was on the dead store. It now asks the catalog
+before it tries an unfit store. The simulator shows that case, but no real run has confirmed the cure.
+
 ## Returning
 
 A return is a planned change just after a commit, so nothing is read twice. On real machines the lag then stayed under 1.6 s. But one zone's return cost two

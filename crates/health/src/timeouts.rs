@@ -81,6 +81,11 @@ pub const SESSION: Duration = seconds(60);
 pub const HARMLESS_WAIT: Duration = milliseconds(100);
 /// The same for the network, while it holds up a producer of small batches, which can have only five under way.
 pub const HARMLESS_TO_PRODUCERS: Duration = milliseconds(30);
+/// How many times longer the voters' leader may keep a ping waiting, with so many `workers`. They all turn to it at each
+/// checkpoint, and any other leader would fare the same.
+pub fn leaders_allowance(workers: usize) -> u32 {
+    (workers / 64).clamp(1, 8) as u32
+}
 /// A machine that is late all the time is slow after this. One that is late now and then takes longer.
 pub const SLOW_MACHINE: Duration = milliseconds(1800);
 /// How far back lateness is remembered.

@@ -9,7 +9,9 @@ use weir_catalog::sessions::{Role, SessionId};
 use super::{Judge, Machine, quantile};
 use crate::FACTOR;
 use crate::lateness::MachineId;
-use crate::timeouts::{HARMLESS_TO_PRODUCERS, HARMLESS_WAIT, MEMORY, SLOW_MACHINE, TRANSFER, beat, ticks};
+use crate::timeouts::{
+    HARMLESS_TO_PRODUCERS, HARMLESS_WAIT, MEMORY, SLOW_MACHINE, TRANSFER, beat, leaders_allowance, ticks,
+};
 use crate::{Orders, Ping, Report, Resource};
 
 /// A rate is averaged over about this long, so that a sudden load shows before its machine can be found slow.
@@ -92,7 +94,9 @@ impl Judge {
         if !self.machines[peer.0].is_peer(Resource::Network) {
             return;
         }
-        let is_late = waited > self.late_after(Resource::Network);
+        let is_of_leader = [id, peer].iter().any(|end| self.machines[end.0].name == self.own_machine);
+        let allowance = if is_of_leader { leaders_allowance(self.workers) } else { 1 };
+        let is_late = waited > self.late_after(Resource::Network) * allowance;
         let machine = &mut self.machines[id.0];
         if machine.trial.as_mut().is_some_and(|trial| trial.note_ping(waited, self.network.usual)) {
             machine.network.late = waited;

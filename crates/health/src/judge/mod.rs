@@ -27,6 +27,8 @@ pub struct Judge {
     ids: BTreeMap<String, MachineId>,
     machines: Vec<Machine>,
     own_machine: String,
+    /// How many have a session.
+    workers: usize,
     network: Comparison,
     disk: Comparison,
     /// Until this tick, a producer counts as held up.
@@ -95,7 +97,19 @@ impl Judge {
     pub fn new(catalog: &Catalog, own_machine: &str) -> Judge {
         let (ids, machines, network, disk, hurried_until, slot_age, usual_stall, usual_gap) = Default::default();
         let (presence, own_machine) = (Presence::taking_over(&catalog.sessions), own_machine.to_owned());
-        Judge { presence, ids, machines, own_machine, network, disk, hurried_until, slot_age, usual_stall, usual_gap }
+        Judge {
+            presence,
+            workers: 0,
+            ids,
+            machines,
+            own_machine,
+            network,
+            disk,
+            hurried_until,
+            slot_age,
+            usual_stall,
+            usual_gap,
+        }
     }
 
     /// Notes a sign of life.
@@ -157,6 +171,7 @@ impl Judge {
 
     /// Brings each machine's silence and standing up to date, and says after how many ticks one is silent.
     fn call_roll(&mut self, catalog: &Catalog) -> u64 {
+        self.workers = catalog.sessions.iter().filter(|session| session.node.role == Role::Worker).count();
         self.machines.iter_mut().for_each(|machine| machine.silence = None);
         for prober in catalog.sessions.iter().filter(|session| session.node.role == Role::Prober) {
             let name = &prober.node.machine;
