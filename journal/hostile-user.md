@@ -273,3 +273,44 @@ lz4's rules were only read. We killed no machine, and tried no really slow disk,
 
 With the same 44 requests and slowed stores, the broker peaked at 877 MB, and the other user waited 3.2 s at most and was never refused. Uncompressed, it was 389 MB and 3.0 s.
 Each ran once, on a lightly optimised build. While its producer waits for an answer, a staged request is counted twice, which errs on the safe side.
+
+## A seventh round
+
+This was a release build of `5544f23`, on three machines on one busy computer. Each process could have 6 GiB. Each finding was seen at least twice, on a secured cluster. We mended nothing.
+
+### What broke
+
+**A reader can crash a broker with fetches that wait for the stores.** What a fetch has gathered by then counts towards nobody's memory, and with small batches that is
+several megabytes for each connection. We found two ways, each behind 150,000 batches of one record. The broker restarted at once, and the job was on time afterwards.
+
+| each connection's one fetch | what it holds while it waits | outcome |
+| --- | --- | --- |
+| names a partition in the tail, and one in the stores | a handle for each batch from the tail | with 1,500 connections, an allocation failed after 16 s, and after 12 s |
+| names old batches that each have their own entry in the index | those entries, which are read before the user's limit on reading applies | with 1,000, one failed after 21 s, and another run peaked at 5.1 GB. With 2,000 more after that, 6 s |
+
+A producer gets an entry for each batch by putting refused ones in between. A quiet topic gets them by itself.
+
+**One producer's large requests shut out a user who has many producers.** Users get the staging queue in turn, but a turn is one request, whether of 30 MB or of 130 bytes, and
+the large one fills the queue again. So the other user gets about one request into each flush. One user sent 30 MB on each of four connections, about 280 MB a second. The other sent a record a
+second on each of 200. Alone it waited 0.1 to 0.2 s. Beside the first, five or six of its requests a second were stored, and four in five were refused after 5 s, with a message that blames the stores.
+The status said that all was well. With four connections it was never refused. Before the last fix, all who waited were let in together (read, not run).
+
+**A client that may write and read can leave gigabytes in a broker.** A batch in the tail is a slice of its whole flush. If the tail drops it while a fetch waits for the stores, and the answer
+has no room for it, it goes to the surplus, which counts only the slice. After 80 such fetches behind flushes of 20 MB, and with every connection closed, the broker had 1.6 GB, and 67 MB without
+those fetches. The surplus keeps 256 stretches, so the bound is about 8 GB (not run).
+
+### What held
+
+- **The limit on what a fetch expands to.** Java, librdkafka, franz-go, sarama and kafka-python each read all of 980,578 records, at the right offsets and with the right values, while a leading broker was
+  killed twice, and then again from the start. The batches had all five codecs and false values for the leader's epoch. Fifty had 33 MB each, and one had 970,000 records. No client passed 1 GB.
+- **lz4.** Of 4,000 frames made by hand, with every size of block, checksums, stored blocks and matches near a block's end, three were refused. The five clients read the rest.
+- **The job,** behind 80,000 tiny batches that lay 4 kB apart, with all brokers and workers killed. It was on time within seconds, and `weir verify` found every bill right.
+- **SQL.** Of 14,076 random queries over `NULL`, `NaN`, `-0` and equal intervals, with correlated subqueries, rows, outer joins, frames and grouping sets, 13,235 had PostgreSQL's answer, and the rest were refused.
+- **The tests** of the last fix only gained cases, and the one assertion that it replaced is stricter. We read them, and did not run them.
+
+Two small things are left. `BETWEEN SYMMETRIC` is refused as an unknown function. And the last fix gave a stored field a meaning without raising a format's version: an
+older build's batch has whatever its producer sent there, so -1 gets it a fetch to itself, and 0 no limit (read, not run).
+
+### Not checked
+
+A really slow disk, Apache Kafka, the loss of a whole machine, the internal ports and logins. The five clients read only from an open cluster, and without groups. The SQL did not use the ledger's tables.
