@@ -314,3 +314,40 @@ older build's batch has whatever its producer sent there, so -1 gets it a fetch 
 ### Not checked
 
 A really slow disk, Apache Kafka, the loss of a whole machine, the internal ports and logins. The five clients read only from an open cluster, and without groups. The SQL did not use the ledger's tables.
+
+### What was done about it
+
+Each earlier fix counted one more thing, and the next round found another that was not counted. So these remove the thing, or take the room first.
+
+- **A fetch does all its waiting before it takes anything from the tail,** and then makes its answer without a pause. Charging for each handle would have left the flushes that they keep in memory.
+- **A read of old records takes one of its user's 32 slots before it asks the index,** and an entry counts for at least the block that reading it costs. So a fetch of 1 MiB has 256 entries at most.
+- **Only whole entries that were read from the stores outlive a request,** as a `Stretch`, which knows their full size and cannot be made of a slice. The surplus now counts those sizes, and may have 32 MiB.
+- **Users share flushes by bytes,** and each has room of its own in the queue. With one user, the order and the limits are as before.
+
+We then went through every wait in the broker's requests, and every cache and shared line, and found more.
+
+| what | before | what was done |
+| --- | --- | --- |
+| **Hanging up gave a user's room back,** while the stores went on reading for it | with 300 hang-ups a second, another user's writes took 2.3 s | such work is an `Errand`, which keeps its slot and runs to its end. 0.08 s |
+| **A large group's offsets were throttled after a voter had sent them,** and so not at all for a reader who hung up | the voters' leader reached 4.2 GB in 12 s, all writes failed, and the job was late | the voter first says how large the group is, and the reader pays for that. 89 MB, and no write failed |
+| Fetches that gave up on the stores together all made their answers before any evicted connection had closed | 833 MiB in a simulation, where the user may have 32 | each takes its turn first. 38 MiB |
+| The tail kept room for as many batches as each partition ever had in it | 11 MiB for a tail of 1 MiB and 32 partitions | it gives room back. 1.4 MiB |
+| A commit that waited held two uncounted copies of its notes | 86 MiB, where the user may have 32 | one copy, which counts. 29 MiB |
+| Anybody's `ListOffsets` woke all waiting fetches, at their users' expense | 100 times in 100 | only news does |
+
+**A wrong guess.** We took the crash with many entries for mended when its test passed. The attack still reached 4.1 GB, by way of the third row. The tests in
+`crates/log/tests/memory.rs` ask the allocator, since the broker's own count is what has been wrong each time. Each of the twelve new tests failed before its fix.
+
+| the attack, once each | before | after |
+| --- | --- | --- |
+| 1,500 fetches of the tail and the stores | the broker aborted | 805 MB, where unread answers may have 512 MiB |
+| 2,000 fetches of many entries | the broker aborted | 694 MB |
+| 200 small producers beside a large one | four in five refused | none of 2,738 refused, and 0.6 s at worst |
+| 40 fetches behind flushes of 20 MB | 20 MB stayed for each | 20 MB in all |
+
+With 100,000 readings a second, and both builds running at once, the brokers did 2.34 million readings for each second of CPU before, and 2.43 million after. For a backlog
+it was 36 and 32 million, in runs of under two seconds, in which the workers, whose code is the same, differed by as much.
+
+**What remains.** Nothing limits all users together. A command, or a question about partitions' ends, still gives up its place when its client hangs up. They are small or paid for
+beforehand, and 500 to 800 such hang-ups a second delayed another user by 0.45 s at most. Every flush wakes every waiting fetch. On an open cluster, many connections that
+announce large requests at the same moment each get address space before the greediest is closed (read, not run).

@@ -20,6 +20,30 @@ pub(crate) struct Cost {
     pub cpu: Duration,
 }
 
+/// Measures the memory of the whole process, for a test that is no fuzz target. Only one may be in use at a time.
+pub struct MemoryMeter {
+    bytes_at_start: usize,
+}
+
+impl MemoryMeter {
+    /// Counts from what is in use now.
+    pub fn start() -> MemoryMeter {
+        let bytes_at_start = BYTES_IN_USE.load(Relaxed);
+        PEAK_BYTES.store(bytes_at_start, Relaxed);
+        MemoryMeter { bytes_at_start }
+    }
+
+    /// The most that has been in use beyond that.
+    pub fn peak_bytes(&self) -> usize {
+        PEAK_BYTES.load(Relaxed).saturating_sub(self.bytes_at_start)
+    }
+
+    /// How much less is in use now.
+    pub fn freed_bytes(&self) -> usize {
+        self.bytes_at_start.saturating_sub(BYTES_IN_USE.load(Relaxed))
+    }
+}
+
 /// Does `work`, and says what is wrong if it panics or costs more than `allowed`.
 pub(crate) fn check(allowed: Cost, mut work: impl FnMut()) -> Result<(), String> {
     let mut attempts = 0;
@@ -44,10 +68,9 @@ fn measure(work: impl FnOnce()) -> Option<Cost> {
             report(panic);
         }));
     });
-    let (panics, bytes, cpu) = (PANICS.load(Relaxed), BYTES_IN_USE.load(Relaxed), cpu_time());
-    PEAK_BYTES.store(bytes, Relaxed);
+    let (panics, memory, cpu) = (PANICS.load(Relaxed), MemoryMeter::start(), cpu_time());
     let outcome = panic::catch_unwind(AssertUnwindSafe(work));
-    let cost = Cost { memory_bytes: PEAK_BYTES.load(Relaxed).saturating_sub(bytes), cpu: cpu_time() - cpu };
+    let cost = Cost { memory_bytes: memory.peak_bytes(), cpu: cpu_time() - cpu };
     (outcome.is_ok() && PANICS.load(Relaxed) == panics).then_some(cost)
 }
 

@@ -16,6 +16,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use self::cost::Cost;
+pub use self::cost::MemoryMeter;
 
 /// What an input may cost: a fixed part, and a part for each of its bytes.
 #[derive(Clone, Copy, Debug)]

@@ -2,14 +2,14 @@
 //!
 //! A user's connections share one [`Allowance`]. So do the cluster's machines, and all clients of an open cluster.
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
-use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use weir_catalog::log::UserId;
 use weir_runtime::Host;
 use weir_runtime::faults::reached;
 
-use crate::memory::MemoryPool;
+use crate::{memory::MemoryPool, staging::Place};
 
 /// For the requests of a user who has logged in. As much again is for what they are decoded to, and for answers.
 const REQUEST_BYTES: usize = 256 << 20;
@@ -21,6 +21,8 @@ pub(crate) const LOOKUP_WORK: usize = 64;
 const THROTTLED_WORK_PER_SECOND: f64 = (64 << 20) as f64;
 /// Flushes share the broker's few places for commands.
 const CATALOG_CALLS: usize = 8;
+/// Each holds a few megabytes at most of the index, and a few of the places for reads that all users share.
+const HISTORY_READS: usize = 32;
 const STORE_READ_BYTES: usize = 128 << 20;
 
 pub(crate) struct Allowance {
@@ -28,16 +30,24 @@ pub(crate) struct Allowance {
     pub memory: Rc<MemoryPool>,
     /// Further requests wait in their sockets. The trusted have none: on an open cluster, one could keep all waiting.
     pub request_bytes: Option<Semaphore>,
-    /// The user's requests wait here to be staged, so that other users wait behind only one of them.
-    pub staging_line: Mutex<()>,
+    /// The user's requests wait here to be staged. It guards the place of the last one that was.
+    pub staging_line: Mutex<Place>,
     host: Host,
     /// Since the thread was last given up on this user's account.
     work: Cell<usize>,
     turns: Mutex<()>,
     /// One line for each kind of [`Work`].
     throttles: [Mutex<()>; 2],
-    catalog_calls: Semaphore,
+    catalog_calls: Arc<Semaphore>,
+    history_reads: Arc<Semaphore>,
     store_read_bytes: Semaphore,
+}
+
+/// One of the few calls that a user may have under way. An [`Errand`](crate::errand::Errand) can own it.
+pub(crate) struct Slot {
+    _permit: OwnedSemaphorePermit,
+    /// Or a user who closed every connection would get a new one.
+    pub allowance: Rc<Allowance>,
 }
 
 /// What is throttled. Each kind has a line of its own, since on an open cluster all clients share these.
@@ -55,12 +65,13 @@ impl Allowance {
             user: UserId::TRUSTED,
             memory: MemoryPool::new(memory_bytes),
             request_bytes: None,
-            staging_line: Mutex::new(()),
+            staging_line: Mutex::default(),
             host: host.clone(),
             work: Cell::new(0),
             turns: Mutex::new(()),
             throttles: Default::default(),
-            catalog_calls: Semaphore::new(CATALOG_CALLS),
+            catalog_calls: Arc::new(Semaphore::new(CATALOG_CALLS)),
+            history_reads: Arc::new(Semaphore::new(HISTORY_READS)),
             store_read_bytes: Semaphore::new(STORE_READ_BYTES),
         }
     }
@@ -97,8 +108,17 @@ impl Allowance {
     }
 
     /// To be held during a command, or a query whose answer may be large.
-    pub async fn catalog_call(&self) -> SemaphorePermit<'_> {
-        self.catalog_calls.acquire().await.expect("it is never closed")
+    pub async fn catalog_call(self: &Rc<Self>) -> Slot {
+        self.slot(&self.catalog_calls).await
+    }
+
+    /// To be held from before the index is asked for old records, until they have been read.
+    pub async fn history_read(self: &Rc<Self>) -> Slot {
+        self.slot(&self.history_reads).await
+    }
+
+    async fn slot(self: &Rc<Self>, slots: &Arc<Semaphore>) -> Slot {
+        Slot { _permit: slots.clone().acquire_owned().await.expect("it is never closed"), allowance: self.clone() }
     }
 
     /// To be held while `bytes` are read from the stores.

@@ -110,8 +110,10 @@ impl Broker {
                 self.catch_up(version).await;
                 self.layout_current_until.update(|until| until.max(asked_at + LAYOUT_LIFE));
                 for (partition, bounds) in bounds {
-                    self.view.borrow_mut().advance(partition, bounds);
-                    self.news.notify_waiters();
+                    // Any client can cause this, and the users whose fetches are woken pay for that.
+                    if self.view.borrow_mut().advance(partition, bounds) {
+                        self.news.notify_waiters();
+                    }
                 }
                 // Otherwise a topic is new to this broker, and was not asked about.
                 if known() == asked {

@@ -48,7 +48,7 @@ pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, guest: Guest
 }
 
 async fn read<'a>(
-    broker: &'a Broker,
+    broker: &'a Rc<Broker>,
     guest: &'a Guest,
     receiver: &mut dyn FrameReceiver,
     pace: &'a RefCell<Pace>,

@@ -142,8 +142,8 @@ fn foresee(broker: &Broker, batches: &[StagedBatch]) -> Vec<Fate> {
 fn publish(broker: &Broker, chunk: Bytes, batches: &[StagedBatch], fates: &[Fate]) {
     let (mut view, mut tail) = (broker.view.borrow_mut(), broker.tail.borrow_mut());
     // A slice keeps the whole chunk in memory, while the tail counts only the slice.
-    let refused = batches.iter().zip(fates).filter(|(_, fate)| !matches!(fate, Fate::Appended(_)));
-    let is_sparse = refused.map(|(staged, _)| staged.bytes as usize).sum::<usize>() > chunk.len() / 8;
+    let appended = batches.iter().zip(fates).filter(|(_, fate)| matches!(fate, Fate::Appended(_)));
+    let is_sparse = appended.map(|(staged, _)| staged.bytes as usize).sum::<usize>() < chunk.len() / 8 * 7;
     let mut chunk = BytesMut::from(chunk);
     for (staged, fate) in batches.iter().zip(fates) {
         let mut bytes = chunk.split_to(staged.bytes as usize);

@@ -1,15 +1,15 @@
 //! Reads records from the stores, by way of the index.
 
-use std::time::Duration;
+use std::{rc::Rc, time::Duration};
 
-use bytes::{Bytes, BytesMut};
 use weir_catalog::log::{Entry, FindRecords, Page, StagedPage, Want};
-use weir_kafka::{Batch, ErrorCode};
+use weir_kafka::ErrorCode;
 use weir_runtime::Format;
 use weir_runtime::faults::reached;
 use weir_store::ReadError;
 
-use crate::{allowance::Allowance, broker::Broker};
+use crate::allowance::{Allowance, Slot};
+use crate::{broker::Broker, door::Guest, errand::Errand, memory::Held, stretch::Stretch};
 
 const PAGE_FORMAT: Format = Format { name: "a page of the log's index", version: 1 };
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -20,16 +20,28 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// The reading stops with the entry that passes `most_bytes`, so later wants may get fewer batches or none.
 ///
 /// However many the wants, this takes one query, and then one round of reads for each level of the index.
-pub(crate) async fn read(
-    broker: &Broker,
-    allowance: &Allowance,
+///
+/// Nothing is gathered before the user has room for it, and the answer counts towards the guest's memory.
+pub(crate) async fn read<'a>(
+    broker: &Rc<Broker>,
+    Guest { allowance, memory, .. }: &'a Guest,
     wants: &[Want],
     most_bytes: u64,
-) -> Result<Vec<Vec<Batch>>, ErrorCode> {
+) -> Result<(Vec<Stretch>, Held<'a>), ErrorCode> {
+    let reading = async {
+        let slot = allowance.history_read().await;
+        Errand::new(&broker.host, read_in(slot, broker.clone(), wants.to_vec(), most_bytes)).await
+    };
+    let stretches = broker.host.timeout(PATIENCE, reading).await.unwrap_or(Err(ErrorCode::NotLeaderOrFollower))?;
+    let held = memory.hold(stretches.iter().map(Stretch::memory_bytes).sum());
+    Ok((stretches, held))
+}
+
+async fn read_in(slot: Slot, broker: Rc<Broker>, wants: Vec<Want>, most_bytes: u64) -> Result<Vec<Stretch>, ErrorCode> {
     let reading = async {
         loop {
-            match read_once(broker, allowance, wants, most_bytes).await {
-                Ok(batches) => return Ok(batches),
+            match read_once(&broker, &slot.allowance, &wants, most_bytes).await {
+                Ok(stretches) => return Ok(stretches),
                 // Retention overtook the read. The catalog will say so.
                 Err(ReadError::Gone { .. }) => broker.host.sleep(Duration::from_millis(100)).await,
                 Err(error) => {
@@ -47,7 +59,7 @@ async fn read_once(
     allowance: &Allowance,
     wants: &[Want],
     most_bytes: u64,
-) -> Result<Vec<Vec<Batch>>, ReadError> {
+) -> Result<Vec<Stretch>, ReadError> {
     reached("log-reads-history");
     let mut selections = Vec::new();
     for (want, (bounds, entries)) in wants.iter().zip(broker.meta.query(FindRecords(wants.to_vec())).await) {
@@ -60,18 +72,20 @@ async fn read_once(
     // However little is wanted, each entry is read whole, and can be as large as a batch.
     let mut bytes = 0;
     for entries in &mut selections {
-        entries.retain(|entry| (bytes < most_bytes).then(|| bytes += entry.bytes).is_some());
+        entries.retain(|entry| (bytes < most_bytes).then(|| bytes += entry.read_bytes()).is_some());
     }
     let _reading = allowance.store_read(bytes).await;
     let spans: Vec<_> = selections.iter().flatten().map(|entry| entry.span).collect();
-    let mut stretches = broker.store.read_many(&spans).await?.into_iter();
+    let mut buffers = broker.store.read_many(&spans).await?.into_iter();
     allowance.take_turn().await;
     allowance.charge(bytes as usize);
-    let batches = wants.iter().zip(&selections).map(|(want, entries)| {
-        let batches = entries.iter().zip(stretches.by_ref()).flat_map(|(entry, bytes)| place_batches(entry, bytes));
-        batches.filter(|batch| batch.next_offset() > want.offset).collect()
+    let stretches = wants.iter().zip(&selections).map(|(want, entries)| {
+        let mut stretch = Stretch::default();
+        entries.iter().zip(buffers.by_ref()).for_each(|(entry, bytes)| stretch.push(entry, bytes));
+        stretch.skip_to(want.offset);
+        stretch
     });
-    Ok(batches.collect())
+    Ok(stretches.collect())
 }
 
 /// Replaces each page among `selections` with those of its entries that are needed.
@@ -90,21 +104,6 @@ async fn descend(broker: &Broker, wants: &[Want], selections: &mut [Vec<Entry>])
         *selection = want.select(entries);
     }
     Ok(())
-}
-
-/// Batches are stored before they have offsets, and so get them whenever they are read.
-fn place_batches(entry: &Entry, bytes: Bytes) -> Vec<Batch> {
-    let mut bytes = BytesMut::from(bytes);
-    let (mut batches, mut offset) = (Vec::new(), entry.base_offset);
-    while !bytes.is_empty() {
-        let mut one = bytes.split_to(Batch::size_of_first(&bytes).expect("an entry holds whole batches"));
-        Batch::place(&mut one, offset);
-        let batch = Batch::split_from(&mut one.freeze()).ok().flatten().expect("the batch was validated");
-        offset = batch.next_offset();
-        batches.push(batch);
-    }
-    assert_eq!(offset, entry.next_offset, "the index does not match the batches of {entry:?}");
-    batches
 }
 
 pub(crate) fn encode_page(Page { partition, entries }: &Page) -> (StagedPage, Vec<u8>) {

@@ -14,6 +14,7 @@ mod api;
 mod broker;
 mod connection;
 mod door;
+mod errand;
 mod expansion;
 mod flusher;
 mod group;
@@ -24,6 +25,7 @@ mod pace;
 #[cfg(feature = "simulator")]
 mod simulated;
 mod staging;
+mod stretch;
 mod surplus;
 mod tail;
 mod view;

@@ -1,10 +1,14 @@
 //! Valid batches that wait for a flush.
+//!
+//! Users share the flushes by bytes, whatever the size of their requests (self-clocked fair queueing). Each request gets a
+//! [`Place`], which is its size beyond that of its user's last one, and flushes take requests in the order of their places.
+//! No user waits for room that another holds.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tokio::sync::{Mutex, Notify, oneshot};
+use tokio::sync::{Notify, oneshot};
 use weir_catalog::log::{Fate, StagedBatch};
 use weir_runtime::Moment;
 
@@ -13,17 +17,23 @@ use crate::{allowance::Allowance, memory::Pinned};
 /// What a batch counts for beyond its size. This keeps a flush of tiny batches from making a huge command.
 const BATCH_OVERHEAD_BYTES: usize = 256;
 
+/// How many bytes will have been flushed, for each user who always has some waiting, once a request has been.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place(u64);
+
 pub(crate) struct Staging {
     flush_bytes: usize,
-    requests: RefCell<VecDeque<Request>>,
+    /// By place, and then in order of arrival.
+    requests: RefCell<BTreeMap<(Place, u64), Request>>,
+    arrivals: Cell<u64>,
+    /// The place of the last request that a flush took. A user who was idle starts here, and so has saved nothing up.
+    front: Cell<Place>,
     bytes: Cell<usize>,
     /// Whether the next flush should start without waiting for its time.
     is_urgent: Cell<bool>,
     /// Wakes the flusher.
     changed: Notify,
-    /// Those who wait for room: one request of each user at most.
-    line: Mutex<()>,
-    /// Wakes the first of them.
+    /// Wakes those who wait for room: one request of each user at most.
     drained: Notify,
     /// When the flush that is under way began.
     pub flushing_since: Cell<Option<Moment>>,
@@ -47,11 +57,11 @@ pub(crate) struct Request {
 
 impl Staging {
     pub fn new(flush_bytes: usize) -> Staging {
-        let (requests, bytes, is_urgent, changed, line, drained, flushing_since) = Default::default();
-        Staging { flush_bytes, requests, bytes, is_urgent, changed, line, drained, flushing_since }
+        let (requests, arrivals, front, bytes, is_urgent, changed, drained, flushing_since) = Default::default();
+        Staging { flush_bytes, requests, arrivals, front, bytes, is_urgent, changed, drained, flushing_since }
     }
 
-    /// Waits for room, which users get in turn, and queues `batches`, which keep `memory_bytes` in memory.
+    /// Waits until the user has room, and queues `batches`, which keep `memory_bytes` in memory.
     ///
     /// The answer gives their fates, in order.
     pub async fn push(
@@ -61,16 +71,16 @@ impl Staging {
         memory_bytes: usize,
         is_urgent: bool,
     ) -> oneshot::Receiver<Vec<Fate>> {
-        let _first_of_user = allowance.staging_line.lock().await;
-        let _first_of_all = self.line.lock().await;
-        while self.bytes.get() >= 4 * self.flush_bytes {
+        let mut place = allowance.staging_line.lock().await;
+        while *place >= self.front.get().after(4 * self.flush_bytes) {
             self.drained.notified().await;
         }
         let (fates, answer) = oneshot::channel();
         let memory = allowance.memory.pin(memory_bytes + batches.len() * BATCH_OVERHEAD_BYTES);
         let request = Request { batches, fates, memory };
         let was_empty = self.bytes.replace(self.bytes.get() + request.cost()) == 0;
-        self.requests.borrow_mut().push_back(request);
+        *place = self.front.get().max(*place).after(request.cost());
+        self.requests.borrow_mut().insert((*place, self.arrivals.replace(self.arrivals.get() + 1)), request);
         self.is_urgent.set(self.is_urgent.get() || is_urgent || self.bytes.get() >= self.flush_bytes);
         if was_empty || self.is_urgent.get() {
             self.changed.notify_waiters();
@@ -99,10 +109,13 @@ impl Staging {
         }
     }
 
-    /// The oldest requests, up to about twice the size that starts a flush.
+    /// The first requests, up to about twice the size that starts a flush.
     pub fn take(&self) -> Vec<Request> {
         let (mut taken, mut bytes) = (Vec::new(), 0);
-        while let Some(request) = self.requests.borrow_mut().pop_front_if(|_| bytes < 2 * self.flush_bytes) {
+        while bytes < 2 * self.flush_bytes
+            && let Some(((place, _), request)) = self.requests.borrow_mut().pop_first()
+        {
+            self.front.set(place);
             bytes += request.cost();
             taken.push(request);
         }
@@ -110,6 +123,12 @@ impl Staging {
         self.is_urgent.set(self.bytes.get() > 0);
         self.drained.notify_waiters();
         taken
+    }
+}
+
+impl Place {
+    fn after(self, bytes: usize) -> Place {
+        Place(self.0 + bytes as u64)
     }
 }
 
@@ -121,13 +140,57 @@ impl Request {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::future::join_all;
+    use weir_runtime::Host;
     use weir_simulator::check_seeds;
 
     use super::*;
 
     #[test]
-    fn users_get_room_in_turn_and_pay_until_the_flush_is_over() {
+    fn all_of_a_users_small_requests_share_the_next_flush_beside_anothers_large_ones() {
+        check_seeds(0..1, async |simulation| {
+            let (host, staging) = (simulation.host(), Staging::new(4 << 20));
+            let [hog, other] = ["hog", "other"].map(|name| Allowance::for_user(&host, name, 0));
+            let requests = [vec![(&hog, 30 << 20); 4], vec![(&other, 400); 200]].concat();
+            let flushes = flush_all(&host, &staging, &requests).await;
+            assert_eq!(Vec::from_iter(flushes.iter().map(Vec::len)), [201, 1, 1, 1]);
+        });
+    }
+
+    #[test]
+    fn busy_users_get_equal_bytes_whatever_the_size_of_their_requests() {
+        for (large, small) in [(30_000, 400), (4_000, 3_000), (1_000, 10)] {
+            check_seeds(0..1, async move |simulation| {
+                let (host, staging) = (simulation.host(), Staging::new(4_000));
+                let [one, other] = ["one", "other"].map(|name| Allowance::for_user(&host, name, 0));
+                let requests = [vec![(&one, large); 300_000 / large], vec![(&other, small); 300_000 / small]].concat();
+                let mut lead = 0;
+                for cost in flush_all(&host, &staging, &requests).await.iter().flatten().map(Request::cost) {
+                    lead += if cost == large { cost as isize } else { -(cost as isize) };
+                    assert!(lead.unsigned_abs() <= large + small, "one is {lead} bytes ahead");
+                }
+            });
+        }
+    }
+
+    /// Pushes all `requests` at once, and gives what each flush takes.
+    async fn flush_all(host: &Host, staging: &Staging, requests: &[(&Allowance, usize)]) -> Vec<Vec<Request>> {
+        let pushes = join_all(requests.iter().map(|&(user, bytes)| staging.push(user, Vec::new(), bytes, false)));
+        let flushes = async {
+            let mut flushes = Vec::new();
+            while flushes.iter().map(Vec::len).sum::<usize>() < requests.len() {
+                host.sleep(Duration::from_millis(100)).await;
+                flushes.push(staging.take());
+            }
+            flushes
+        };
+        futures::join!(pushes, flushes).1
+    }
+
+    #[test]
+    fn no_user_waits_for_anothers_room_and_each_pays_until_the_flush_is_over() {
         check_seeds(0..1, async |simulation| {
             let (host, staging) = (simulation.host(), Staging::new(10));
             let [hog, other] = ["hog", "other"].map(|name| Allowance::for_user(&host, name, 0));
@@ -142,7 +205,7 @@ mod tests {
                 taken
             };
             let (_, taken) = futures::join!(pushes, flushes);
-            assert_eq!(Vec::from_iter(taken.iter().map(Request::cost)), [100, 101, 50, 102, 103]);
+            assert_eq!(Vec::from_iter(taken.iter().map(Request::cost)), [50, 100, 101, 102, 103]);
             assert!(!hog.memory.is_empty());
             drop(taken);
             assert!(hog.memory.is_empty());

@@ -1,9 +1,10 @@
 use std::collections::VecDeque;
 
 use weir_catalog::log::PartitionId;
-use weir_kafka::Batch;
 
-const MOST_BYTES: usize = 16 << 20;
+use crate::stretch::Stretch;
+
+const MOST_BYTES: usize = 32 << 20;
 const MOST_STRETCHES: usize = 256;
 
 /// Batches that were read from the stores for a fetch, but did not fit its response.
@@ -12,54 +13,72 @@ const MOST_STRETCHES: usize = 256;
 /// starts just there, and would read that entry again.
 #[derive(Default)]
 pub(crate) struct Surplus {
-    /// Oldest first. None is empty.
-    stretches: VecDeque<(PartitionId, Vec<Batch>)>,
+    /// Oldest first, each with the partition and the offset at which it starts.
+    stretches: VecDeque<((PartitionId, i64), Stretch)>,
     bytes: usize,
 }
 
 impl Surplus {
-    /// Keeps neighbouring `batches`, at the cost of the oldest that nobody has come back for.
-    pub fn keep(&mut self, partition: PartitionId, batches: Vec<Batch>) {
-        if batches.is_empty() {
-            return;
-        }
-        self.bytes += size(&batches);
-        self.stretches.push_back((partition, batches));
+    /// Keeps `stretch`, at the cost of the oldest that nobody has come back for.
+    pub fn keep(&mut self, partition: PartitionId, stretch: Stretch) {
+        let Some(first) = stretch.first() else { return };
+        self.bytes += stretch.memory_bytes();
+        self.stretches.push_back(((partition, first.base_offset()), stretch));
         while self.bytes > MOST_BYTES || self.stretches.len() > MOST_STRETCHES {
             self.remove(0);
         }
     }
 
-    /// Gives up the stretch that starts at `offset`, if there is one.
-    pub fn take(&mut self, partition: PartitionId, offset: i64) -> Option<Vec<Batch>> {
-        let place = self.stretches.iter().position(|(of, all)| *of == partition && all[0].base_offset() == offset)?;
-        Some(self.remove(place))
+    /// The stretch that starts at `offset`, if there is one.
+    pub fn get(&self, partition: PartitionId, offset: i64) -> Option<&Stretch> {
+        self.find(partition, offset).map(|place| &self.stretches[place].1)
     }
 
-    fn remove(&mut self, place: usize) -> Vec<Batch> {
-        let (_, batches) = self.stretches.remove(place).expect("the bytes belong to some stretch");
-        self.bytes -= size(&batches);
-        batches
+    /// Gives that stretch up.
+    pub fn take(&mut self, partition: PartitionId, offset: i64) -> Option<Stretch> {
+        self.find(partition, offset).map(|place| self.remove(place))
     }
-}
 
-pub(crate) fn size(batches: &[Batch]) -> usize {
-    batches.iter().map(|batch| batch.bytes().len()).sum()
+    fn find(&self, partition: PartitionId, offset: i64) -> Option<usize> {
+        self.stretches.iter().position(|(start, _)| *start == (partition, offset))
+    }
+
+    fn remove(&mut self, place: usize) -> Stretch {
+        let (_, stretch) = self.stretches.remove(place).expect("the bytes belong to some stretch");
+        self.bytes -= stretch.memory_bytes();
+        stretch
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use weir_catalog::log::Entry;
     use weir_kafka::{BatchBuilder, Compression};
 
     use super::*;
 
     #[test]
-    fn a_stretch_is_given_once_for_its_own_offset_and_the_oldest_make_room() {
-        let mut builder = BatchBuilder::default();
-        builder.push(0, None, Some(&vec![0; MOST_BYTES / 4]));
-        let (batch, mut surplus) = (builder.finish(Compression::None, None), Surplus::default());
-        (0..4).for_each(|partition| surplus.keep(PartitionId(partition), vec![batch.clone()]));
+    fn a_stretch_is_given_once_for_its_own_offset_and_the_oldest_make_room_even_for_what_was_skipped() {
+        let mut surplus = Surplus::default();
+        for partition in 0..4 {
+            let mut stretch = stretch_of(&[MOST_BYTES / 4, 0]);
+            stretch.skip_to(1);
+            surplus.keep(PartitionId(partition), stretch);
+        }
         let mut has = |partition, offset| surplus.take(PartitionId(partition), offset).is_some();
-        assert_eq!([has(0, 0), has(1, 1), has(1, 0), has(1, 0), has(3, 0)], [false, false, true, false, true]);
+        assert_eq!([has(0, 1), has(1, 0), has(1, 1), has(1, 1), has(3, 1)], [false, false, true, false, true]);
+    }
+
+    /// One entry, with a batch of one record for each of `sizes`.
+    fn stretch_of(sizes: &[usize]) -> Stretch {
+        let (mut builder, mut bytes, mut stretch) = (BatchBuilder::default(), Vec::new(), Stretch::default());
+        for &size in sizes {
+            builder.push(0, None, Some(&vec![0; size]));
+            bytes.push(builder.finish(Compression::None, None).bytes().clone());
+        }
+        let (span, base_offset, max_timestamp) = Default::default();
+        let entry = Entry { level: 0, span, base_offset, next_offset: sizes.len() as i64, max_timestamp, bytes: 0 };
+        stretch.push(&entry, bytes.concat().into());
+        stretch
     }
 }

@@ -41,8 +41,13 @@ impl Tail {
 
     fn evict(&mut self) {
         while self.bytes > self.capacity_bytes {
-            let oldest = self.ages.pop_front().and_then(|partition| self.partitions.get_mut(&partition)?.pop_front());
-            self.bytes -= cost(&oldest.expect("the bytes belong to some batch").batch);
+            let partition = self.ages.pop_front().expect("the bytes belong to some batch");
+            let batches = self.partitions.get_mut(&partition).expect("each age is that of a batch");
+            self.bytes -= cost(&batches.pop_front().expect("each age is that of a batch").batch);
+            // Or every partition would keep room for as many batches as it ever had.
+            if batches.len() < batches.capacity() / 4 {
+                batches.shrink_to(2 * batches.len());
+            }
         }
     }
 

@@ -25,12 +25,16 @@ impl View {
             self.bounds.resize(self.leaders.len(), Bounds::default());
             self.layout = layout;
         }
-        (0..).zip(bounds).for_each(|(id, bounds)| self.advance(PartitionId(id), bounds));
+        for (id, bounds) in (0..).zip(bounds) {
+            self.advance(PartitionId(id), bounds);
+        }
     }
 
-    pub fn advance(&mut self, partition: PartitionId, Bounds { start, end }: Bounds) {
+    /// Gives whether that was news.
+    pub fn advance(&mut self, partition: PartitionId, Bounds { start, end }: Bounds) -> bool {
         let known = &mut self.bounds[partition.0 as usize];
-        *known = Bounds { start: known.start.max(start), end: known.end.max(end) };
+        let advanced = Bounds { start: known.start.max(start), end: known.end.max(end) };
+        std::mem::replace(known, advanced) != advanced
     }
 
     pub fn bounds(&self, partition: PartitionId) -> Bounds {

@@ -169,15 +169,31 @@ impl Command for DeleteGroup {
     }
 }
 
-/// Asks for all offsets of the group with this id.
+/// Asks for all offsets of a group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CommittedOffsets(pub String);
+pub struct CommittedOffsets {
+    /// Its id.
+    pub group: String,
+    /// The most that they may [take](Committed::bytes) together.
+    pub most_bytes: usize,
+}
+
+/// A group's offsets take more than was asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupTooLarge {
+    /// What they take.
+    pub bytes: usize,
+}
 
 impl Query for CommittedOffsets {
-    type Reply = BTreeMap<PartitionId, Committed>;
+    type Reply = Result<BTreeMap<PartitionId, Committed>, GroupTooLarge>;
 
     fn answer(&self, catalog: &Catalog) -> Self::Reply {
-        let offsets = catalog.log.groups.by_id.get(&self.0).into_iter().flat_map(|group| &group.offsets);
-        offsets.map(|(&partition, (_, committed))| (partition, committed.clone())).collect()
+        let offsets = catalog.log.groups.by_id.get(&self.group).into_iter().flat_map(|group| &group.offsets);
+        let bytes = offsets.clone().map(|(_, (_, committed))| committed.bytes()).sum();
+        if bytes > self.most_bytes {
+            return Err(GroupTooLarge { bytes });
+        }
+        Ok(offsets.map(|(&partition, (_, committed))| (partition, committed.clone())).collect())
     }
 }

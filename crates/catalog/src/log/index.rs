@@ -7,11 +7,13 @@
 use serde::{Deserialize, Serialize};
 
 use super::{BrokerId, PartitionId, StagedPage};
-use crate::extents::Span;
+use crate::extents::{BLOCK_BYTES, Span};
 use crate::{Catalog, Query};
 
 /// A read takes whole entries, so batches stop being added to one at this size.
 const FULL_ENTRY_BYTES: u64 = 256 << 10;
+/// The most that an entry takes in a page.
+const ENCODED_ENTRY_BYTES: u64 = 72;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Partition {
@@ -107,6 +109,14 @@ impl Partition {
 }
 
 impl Entry {
+    /// What it takes at least to read all of it: its batches' size, but a block for each entry of level 0.
+    ///
+    /// So whoever limits this also limits how many entries and pages there are, however small the batches.
+    pub fn read_bytes(&self) -> u64 {
+        let entries = if self.level == 0 { 1 } else { self.span.length.div_ceil(ENCODED_ENTRY_BYTES) };
+        self.bytes.max(entries * BLOCK_BYTES)
+    }
+
     fn can_grow_by(&self, span: Span) -> bool {
         let is_adjacent = self.span.extent == span.extent && self.span.offset + self.span.length == span.offset;
         self.level == 0 && is_adjacent && self.bytes < FULL_ENTRY_BYTES
@@ -122,7 +132,7 @@ pub struct Want {
     pub offset: i64,
     /// Stretches whose timestamps are all lower are passed over.
     pub timestamp: i64,
-    /// How much would be enough.
+    /// How much would be enough, as [`Entry::read_bytes`] counts it.
     pub bytes: u64,
 }
 
@@ -134,7 +144,7 @@ impl Want {
         for entry in entries.into_iter().filter(is_wanted) {
             selected.push(entry);
             // Nearly all of a page that starts too early may be of no use.
-            bytes += if entry.level > 0 && entry.base_offset < self.offset { 0 } else { entry.bytes };
+            bytes += if entry.level > 0 && entry.base_offset < self.offset { 0 } else { entry.read_bytes() };
             if bytes >= self.bytes.max(1) {
                 break;
             }

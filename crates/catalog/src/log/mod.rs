@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::sessions::{NodeId, Role};
 use crate::{Catalog, Context, Event};
 pub use append::{Append, Appended, Fate, StagedBatch, StagedPage};
-pub use groups::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, HOLD_PREFIX, TooManyGroups};
+pub use groups::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupTooLarge, HOLD_PREFIX, TooManyGroups};
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use job_hold::{JOB_HOLD, NarrowJobHold};
 pub use layout::{

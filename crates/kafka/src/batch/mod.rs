@@ -101,8 +101,11 @@ impl Batch {
     }
 
     /// Gives the batch that starts `bytes` its place in a partition. The checksum does not cover this field.
-    pub fn place(bytes: &mut [u8], base_offset: i64) {
+    ///
+    /// Returns the offset that follows the batch.
+    pub fn place(bytes: &mut [u8], base_offset: i64) -> i64 {
         bytes[..LENGTH].copy_from_slice(&base_offset.to_be_bytes());
+        next_offset(bytes)
     }
 
     /// Notes its [footprint](Validation::footprint) in the batch that starts `bytes`, for as long as it is in the log.
@@ -155,7 +158,7 @@ impl Batch {
 
     /// The offset that follows the batch.
     pub fn next_offset(&self) -> i64 {
-        self.base_offset().wrapping_add(i64::from(self.last_offset_delta()) + 1)
+        next_offset(&self.0)
     }
 
     /// The epoch of the leader that appended it. Weir's log gives none.
@@ -217,6 +220,11 @@ impl Sequence {
 
 fn field<const N: usize>(bytes: &[u8], start: usize) -> [u8; N] {
     bytes[start..start + N].try_into().expect("the slice has N bytes")
+}
+
+fn next_offset(batch: &[u8]) -> i64 {
+    let last_delta = i32::from_be_bytes(field(batch, LAST_OFFSET_DELTA));
+    i64::from_be_bytes(field(batch, 0)).wrapping_add(i64::from(last_delta) + 1)
 }
 
 fn checksum(batch: &[u8]) -> u32 {

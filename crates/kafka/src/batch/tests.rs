@@ -25,7 +25,7 @@ fn altered(batch: &Batch, change: impl FnOnce(&mut Vec<u8>)) -> Batch {
 fn every_codec_gives_back_the_records_from_the_wanted_offset() {
     let mut reader = BatchReader::default();
     for compression in Compression::ALL {
-        let batch = altered(&sample(compression, 20_000), |bytes| Batch::place(bytes, 100));
+        let batch = altered(&sample(compression, 20_000), |bytes| _ = Batch::place(bytes, 100));
         assert_eq!(reader.validate(&batch, MAX_RECORD_BYTES), Ok(1_000));
         assert_eq!(batch.next_offset(), 20_100);
         let records: Vec<_> = reader.records(&batch, 105).unwrap().map(Result::unwrap).collect();

@@ -1,15 +1,18 @@
-use std::{collections::BTreeSet, time::Duration};
+//! A fetch waits first, for records and then for the stores, and takes nothing from the broker's memory until it has no
+//! more to wait for. So what it holds while it waits is its request, and what [`history::read`] has found room for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{rc::Rc, time::Duration};
 
 use anyhow::Result;
-use bytes::Bytes;
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use weir_catalog::log::{PartitionId, Want};
 use weir_kafka::{Batch, ErrorCode, MOST_FOOTPRINT};
-use weir_runtime::faults::planted;
+use weir_runtime::faults::{planted, reached};
 
 use crate::allowance::{Allowance, LOOKUP_WORK};
-use crate::{broker::Broker, door::Guest, history, surplus::size};
+use crate::{broker::Broker, door::Guest, history, stretch::Stretch};
 
 const LARGEST_RESPONSE: usize = 16 << 20;
 const LONGEST_WAIT_MS: i32 = 30_000;
@@ -26,11 +29,8 @@ struct Cursor {
 type Cursors = Vec<Result<Cursor, ErrorCode>>;
 
 /// There are no fetch sessions: the response's session id of 0 tells clients to send whole requests.
-pub(super) async fn fetch(
-    broker: &Broker,
-    Guest { allowance, .. }: &Guest,
-    request: FetchRequest,
-) -> Result<FetchResponse> {
+pub(super) async fn fetch(broker: &Rc<Broker>, guest: &Guest, request: FetchRequest) -> Result<FetchResponse> {
+    let allowance = &guest.allowance;
     let max_wait = Duration::from_millis(request.max_wait_ms.clamp(0, LONGEST_WAIT_MS) as u64);
     let _ = broker.host.timeout(max_wait, wait_for_records(broker, allowance, &request)).await;
     if !planted("log-trusts-stale-view") {
@@ -47,11 +47,37 @@ pub(super) async fn fetch(
         cursors = resolve(broker, &request);
     }
     let max_bytes = (request.max_bytes.max(1) as usize).min(LARGEST_RESPONSE);
-    let batches = gather(broker, allowance, &mut cursors, max_bytes).await;
+    let wants = plan_read(broker, allowance, &cursors, max_bytes);
+    if wants.is_empty() {
+        return Ok(respond(broker, allowance, request, cursors, BTreeMap::new(), max_bytes));
+    }
+    let partitions = wants.iter().map(|want| want.partition);
+    let (stretches, _held) = match history::read(broker, guest, &wants, 2 * max_bytes as u64).await {
+        Ok((stretches, held)) => (partitions.zip(stretches.into_iter().map(Ok)).collect(), Some(held)),
+        Err(code) => (partitions.map(|partition| (partition, Err(code))).collect(), None),
+    };
+    // Many waits can end at once. Connections that one answer gets evicted must be gone before the next is made.
+    allowance.take_turn().await;
+    Ok(respond(broker, allowance, request, cursors, stretches, max_bytes))
+}
 
+/// This must not wait: nobody pays for the handles that it takes, nor for what they keep in memory.
+fn respond(
+    broker: &Broker,
+    allowance: &Allowance,
+    request: FetchRequest,
+    cursors: Cursors,
+    mut stretches: BTreeMap<PartitionId, Result<Stretch, ErrorCode>>,
+    max_bytes: usize,
+) -> FetchResponse {
     let mut room = Room { bytes: max_bytes, footprint: MOST_FOOTPRINT, is_untouched: true };
-    let mut answers =
-        cursors.into_iter().zip(batches).map(|(cursor, batches)| answer(broker, cursor, batches, &mut room));
+    let mut answers = cursors.into_iter().map(|cursor| {
+        let answered = cursor.and_then(|cursor| {
+            let stretch = stretches.remove(&cursor.partition).transpose()?;
+            answer(broker, allowance, &cursor, stretch, &mut room)
+        });
+        answered.unwrap_or_else(|code| PartitionData::default().with_error_code(code.code()).with_high_watermark(-1))
+    });
     let topics = request.topics.into_iter().map(|topic| {
         let numbers = topic.partitions.iter().map(|asked| asked.partition);
         let answers = numbers.zip(answers.by_ref()).map(|(number, answer)| answer.with_partition_index(number));
@@ -60,7 +86,7 @@ pub(super) async fn fetch(
     let response = FetchResponse::default().with_responses(topics.collect());
     broker.load.add_bytes(max_bytes - room.bytes);
     broker.meta.vitals().carry(max_bytes - room.bytes);
-    Ok(response)
+    response
 }
 
 fn named_in(request: &FetchRequest) -> Vec<(&str, i32)> {
@@ -90,6 +116,7 @@ async fn wait_for_records(broker: &Broker, allowance: &Allowance, request: &Fetc
     let min_bytes = (request.min_bytes.max(0) as usize).min(LARGEST_RESPONSE);
     while !is_worth_answering(broker, allowance, &resolve(broker, request), min_bytes) {
         broker.news.notified().await;
+        reached("log-wakes-fetch");
         allowance.take_turn().await;
     }
 }
@@ -99,9 +126,8 @@ fn is_worth_answering(broker: &Broker, allowance: &Allowance, cursors: &Cursors,
     let mut bytes = 0;
     for cursor in cursors {
         let Ok(cursor) = cursor else { return true };
-        let (batches, is_all) = cursor.read_tail(broker);
-        allowance.charge(LOOKUP_WORK * batches.len());
-        bytes += size(&batches);
+        let (found, is_all) = cursor.measure_tail(broker, allowance);
+        bytes += found;
         if !is_all || bytes >= min_bytes {
             return true;
         }
@@ -110,49 +136,49 @@ fn is_worth_answering(broker: &Broker, allowance: &Allowance, cursors: &Cursors,
 }
 
 impl Cursor {
-    /// What the tail has for this cursor, up to about its limit, and whether that is all that the partition has.
-    fn read_tail(&self, broker: &Broker) -> (Vec<Batch>, bool) {
-        let (mut batches, mut bytes) = (Vec::new(), 0);
+    /// How many bytes the tail has for this cursor, up to about its limit, and whether they are all that the partition has.
+    fn measure_tail(&self, broker: &Broker, allowance: &Allowance) -> (usize, bool) {
+        let (mut bytes, mut reached) = (0, self.offset);
         for batch in broker.tail.borrow().read(self.partition, self.offset) {
             if bytes > self.max_bytes {
                 break;
             }
-            bytes += batch.bytes().len();
-            batches.push(batch.clone());
+            allowance.charge(LOOKUP_WORK);
+            (bytes, reached) = (bytes + batch.bytes().len(), batch.next_offset());
         }
-        let reached = batches.last().map_or(self.offset, Batch::next_offset);
-        (batches, reached >= broker.view.borrow().bounds(self.partition).end)
+        (bytes, reached >= broker.view.borrow().bounds(self.partition).end)
+    }
+
+    /// How many bytes there are for it in the tail or from an earlier read, unless the stores have to be asked.
+    fn bytes_at_hand(&self, broker: &Broker, allowance: &Allowance) -> Option<usize> {
+        match self.measure_tail(broker, allowance) {
+            (0, false) => broker.surplus.borrow().get(self.partition, self.offset).map(Stretch::batch_bytes),
+            (bytes, _) => Some(bytes),
+        }
     }
 }
 
-/// The batches for each cursor, from the tail, from an earlier read, or else from the stores.
-async fn gather(broker: &Broker, allowance: &Allowance, cursors: &mut Cursors, max_bytes: usize) -> Vec<Vec<Batch>> {
-    let (mut batches, mut behind, mut room) = (vec![Vec::new(); cursors.len()], Vec::new(), max_bytes);
-    for (index, cursor) in cursors.iter().enumerate() {
+/// What to read from the stores. What is at hand now may be gone afterwards, and is then left for the next fetch.
+fn plan_read(broker: &Broker, allowance: &Allowance, cursors: &Cursors, max_bytes: usize) -> Vec<Want> {
+    let (mut behind, mut room) = (Vec::new(), max_bytes);
+    for cursor in cursors.iter().flatten() {
         // Partitions are served in the order asked, so none that comes after the response is full needs reading.
-        let Some(cursor) = cursor.as_ref().ok().filter(|_| room > 0) else { continue };
-        let surplus = broker.surplus.borrow_mut().take(cursor.partition, cursor.offset);
-        let (found, is_all) = surplus.map_or_else(|| cursor.read_tail(broker), |found| (found, false));
-        allowance.charge(LOOKUP_WORK * found.len());
-        room = room.saturating_sub(size(&found));
-        if found.is_empty() && !is_all {
-            room = room.saturating_sub(SMALLEST_SHARE);
-            let Cursor { partition, offset, max_bytes } = *cursor;
-            behind.push((index, Want { partition, offset, timestamp: i64::MIN, bytes: max_bytes as u64 }));
+        if room == 0 {
+            break;
         }
-        batches[index] = found;
-    }
-    if behind.is_empty() {
-        return batches;
+        let at_hand = cursor.bytes_at_hand(broker, allowance);
+        room = room.saturating_sub(at_hand.unwrap_or(SMALLEST_SHARE));
+        behind.extend(at_hand.is_none().then_some(cursor));
     }
     // Equal shares keep neighbouring partitions in step, and so the stores' reads long.
-    let share = (SMALLEST_SHARE + room / behind.len()) as u64;
-    let wants: Vec<_> = behind.iter().map(|(_, want)| Want { bytes: want.bytes.min(share), ..*want }).collect();
-    match history::read(broker, allowance, &wants, 2 * max_bytes as u64).await {
-        Ok(found) => behind.iter().zip(found).for_each(|((index, _), found)| batches[*index] = found),
-        Err(code) => behind.iter().for_each(|(index, _)| cursors[*index] = Err(code)),
-    }
-    batches
+    let share = SMALLEST_SHARE + room / behind.len().max(1);
+    let want = |&Cursor { partition, offset, max_bytes }: &Cursor| Want {
+        partition,
+        offset,
+        timestamp: i64::MIN,
+        bytes: max_bytes.min(share) as u64,
+    };
+    behind.into_iter().map(want).collect()
 }
 
 /// What is left of a response's limits.
@@ -165,10 +191,10 @@ struct Room {
 }
 
 impl Room {
-    /// Takes those of `batches` that fit.
-    fn fill(&mut self, batches: &mut Vec<Batch>, partition_limit: usize) -> Bytes {
-        let (mut count, mut bytes) = (0, 0);
-        for batch in batches.iter() {
+    /// Takes the first of `batches`, as far as they fit.
+    fn fill(&mut self, batches: impl Iterator<Item = Batch>, partition_limit: usize) -> Vec<Batch> {
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        for batch in batches {
             let (size, footprint) = (batch.bytes().len(), batch.noted_footprint());
             let fits =
                 size <= self.bytes && footprint <= self.footprint && (bytes == 0 || bytes + size <= partition_limit);
@@ -176,35 +202,43 @@ impl Room {
                 break;
             }
             (self.bytes, self.footprint) = (self.bytes.saturating_sub(size), self.footprint.saturating_sub(footprint));
-            (count, bytes) = (count + 1, bytes + size);
+            bytes += size;
+            taken.push(batch);
         }
-        Batch::join_for_consumer(batches.drain(..count).as_slice())
+        taken
     }
 }
 
+/// Answers from `stretch` if the stores were read for this cursor, or else from the tail or from an earlier read.
 fn answer(
     broker: &Broker,
-    cursor: Result<Cursor, ErrorCode>,
-    mut batches: Vec<Batch>,
+    allowance: &Allowance,
+    &Cursor { partition, offset, max_bytes }: &Cursor,
+    stretch: Option<Stretch>,
     room: &mut Room,
-) -> PartitionData {
-    let answered = cursor.and_then(|cursor| {
-        let bounds = broker.view.borrow().bounds(cursor.partition);
-        if cursor.offset < bounds.start {
-            return Err(ErrorCode::OffsetOutOfRange);
+) -> Result<PartitionData, ErrorCode> {
+    let (bounds, tail) = (broker.view.borrow().bounds(partition), broker.tail.borrow());
+    if offset < bounds.start {
+        return Err(ErrorCode::OffsetOutOfRange);
+    }
+    let is_in_stores = |offset| offset < bounds.end && tail.read(partition, offset).next().is_none();
+    let mut surplus = broker.surplus.borrow_mut();
+    let batches = match stretch.or_else(|| is_in_stores(offset).then(|| surplus.take(partition, offset))?) {
+        None => room.fill(tail.read(partition, offset).cloned(), max_bytes),
+        Some(mut stretch) => {
+            let batches = room.fill(stretch.batches(), max_bytes);
+            let next = batches.last().map_or(offset, Batch::next_offset);
+            if is_in_stores(next) {
+                stretch.skip_to(next);
+                surplus.keep(partition, stretch);
+            }
+            batches
         }
-        let records = room.fill(&mut batches, cursor.max_bytes);
-        if batches
-            .first()
-            .is_some_and(|next| broker.tail.borrow().read(cursor.partition, next.base_offset()).next().is_none())
-        {
-            broker.surplus.borrow_mut().keep(cursor.partition, batches);
-        }
-        Ok(PartitionData::default()
-            .with_high_watermark(bounds.end)
-            .with_last_stable_offset(bounds.end)
-            .with_log_start_offset(bounds.start)
-            .with_records(Some(records)))
-    });
-    answered.unwrap_or_else(|code| PartitionData::default().with_error_code(code.code()).with_high_watermark(-1))
+    };
+    allowance.charge(LOOKUP_WORK * batches.len());
+    Ok(PartitionData::default()
+        .with_high_watermark(bounds.end)
+        .with_last_stable_offset(bounds.end)
+        .with_log_start_offset(bounds.start)
+        .with_records(Some(Batch::join_for_consumer(&batches))))
 }

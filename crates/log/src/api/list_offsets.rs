@@ -1,4 +1,4 @@
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, rc::Rc};
 
 use anyhow::Result;
 use kafka_protocol::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
@@ -8,14 +8,18 @@ use weir_kafka::{Batch, ErrorCode, Progress};
 use weir_runtime::faults::planted;
 
 use super::code_of;
-use crate::{broker::Broker, door::Guest, expansion::Expansion, history, surplus::size};
+use crate::{broker::Broker, door::Guest, expansion::Expansion, history};
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 const NONE: i64 = -1;
 
 /// Every answer is as new as the catalog, so any broker can give it, leader or not.
-pub(super) async fn list(broker: &Broker, guest: &Guest, request: ListOffsetsRequest) -> Result<ListOffsetsResponse> {
+pub(super) async fn list(
+    broker: &Rc<Broker>,
+    guest: &Guest,
+    request: ListOffsetsRequest,
+) -> Result<ListOffsetsResponse> {
     if !planted("log-trusts-stale-view") {
         let asked = (request.topics.iter())
             .flat_map(|topic| topic.partitions.iter().map(|asked| (topic.name.as_str(), asked.partition_index)));
@@ -43,7 +47,7 @@ pub(super) async fn list(broker: &Broker, guest: &Guest, request: ListOffsetsReq
 
 /// An offset and its timestamp.
 async fn look_up(
-    broker: &Broker,
+    broker: &Rc<Broker>,
     guest: &Guest,
     partition: PartitionId,
     timestamp: i64,
@@ -59,7 +63,7 @@ async fn look_up(
 
 /// Finds the first record whose timestamp is `timestamp` or later.
 async fn search(
-    broker: &Broker,
+    broker: &Rc<Broker>,
     guest: &Guest,
     partition: PartitionId,
     timestamp: i64,
@@ -69,13 +73,12 @@ async fn search(
     loop {
         offset = offset.max(start());
         let want = Want { partition, offset, timestamp, bytes: 1 };
-        let batches = history::read(broker, &guest.allowance, &[want], 1).await?.remove(0);
-        let _held = guest.memory.hold(size(&batches));
-        if batches.is_empty() && offset >= start() {
+        let (stretches, _held) = history::read(broker, guest, &[want], 1).await?;
+        if stretches[0].first().is_none() && offset >= start() {
             return Ok((NONE, NONE));
         }
-        for batch in &batches {
-            if let Some(found) = search_batch(broker, guest, batch, offset, timestamp).await {
+        for batch in stretches[0].batches() {
+            if let Some(found) = search_batch(broker, guest, &batch, offset, timestamp).await {
                 return Ok(found);
             }
             offset = batch.next_offset();

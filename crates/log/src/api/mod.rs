@@ -10,7 +10,7 @@ mod rationed;
 mod rights;
 mod topics;
 
-use std::cell::RefCell;
+use std::{cell::RefCell, rc::Rc};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::{Buf, Bytes, BytesMut};
@@ -58,7 +58,7 @@ pub(crate) type Answer<'a> = LocalBoxFuture<'a, Result<Option<Bytes>>>;
 
 /// Does what cannot wait for a request's turn to be answered.
 pub(crate) async fn begin<'a>(
-    broker: &'a Broker,
+    broker: &'a Rc<Broker>,
     guest: &'a Guest,
     pace: &'a RefCell<Pace>,
     rights: Rights,
@@ -77,7 +77,7 @@ pub(crate) async fn begin<'a>(
     Ok(async move { Box::pin(respond(broker, key, Asked { guest, call, frame, rights })).await }.boxed_local())
 }
 
-async fn respond(broker: &Broker, key: ApiKey, asked: Asked<'_>) -> Result<Option<Bytes>> {
+async fn respond(broker: &Rc<Broker>, key: ApiKey, asked: Asked<'_>) -> Result<Option<Bytes>> {
     let (guest, version) = (asked.guest, asked.call.version);
     match key {
         ApiKey::ApiVersions => asked.serve(async |_: ApiVersionsRequest| Ok(versions(VERSIONS))).await,

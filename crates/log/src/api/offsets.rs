@@ -1,6 +1,7 @@
 //! Groups' committed offsets. They are in the catalog, so any broker can serve them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use anyhow::Result;
 use kafka_protocol::messages::offset_commit_response::{OffsetCommitResponsePartition, OffsetCommitResponseTopic};
@@ -10,12 +11,14 @@ use kafka_protocol::messages::{
     OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, TopicName,
     delete_groups_response::DeletableGroupResult, offset_commit_request::OffsetCommitRequestPartition,
 };
-use weir_catalog::log::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, JOB_HOLD, PartitionId};
+use weir_catalog::log::{
+    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupTooLarge, JOB_HOLD, PartitionId,
+};
 use weir_kafka::{ErrorCode, is_signed};
 
 use super::{check_commands, code_of, groups::with_group, text};
 use crate::allowance::Work;
-use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, memory::Held};
+use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, memory::Held};
 
 const LONGEST_GROUP_ID: usize = 255;
 const LONGEST_NOTE: usize = 4096;
@@ -54,13 +57,11 @@ pub(super) async fn commit(
     if asked.clone().any(|(topic, asked)| broker.view.borrow().find(topic, asked.partition_index).is_err()) {
         broker.refresh_layout().await?;
     }
-    let checks: Vec<_> = asked.map(|(topic, asked)| check(broker, topic, asked)).collect();
-    let command = CommitOffsets {
-        user: guest.allowance.user,
-        group: request.group_id.to_string(),
-        offsets: checks.iter().flatten().cloned().collect(),
-    };
+    let mut offsets = Vec::new();
+    let checks = Vec::from_iter(asked.map(|(topic, asked)| check(broker, topic, asked).map(|it| offsets.push(it))));
+    let command = CommitOffsets { user: guest.allowance.user, group: request.group_id.to_string(), offsets };
     let bytes: usize = command.offsets.iter().map(|(_, committed)| OFFSET_BYTES + committed.note.len()).sum();
+    let _held = guest.memory.hold(bytes + command.group.len());
     // On an open cluster, the job would wait in one line with everybody else.
     if bytes > ORDINARY_COMMIT_BYTES && command.group != JOB_HOLD {
         guest.allowance.throttle(Work::Offsets, COMMIT_WORK * (bytes - ORDINARY_COMMIT_BYTES)).await;
@@ -116,7 +117,11 @@ fn check(
     Ok((partition, Committed { offset: asked.committed_offset, note: note.to_owned() }))
 }
 
-pub(super) async fn fetch(broker: &Broker, guest: &Guest, request: OffsetFetchRequest) -> Result<OffsetFetchResponse> {
+pub(super) async fn fetch(
+    broker: &Rc<Broker>,
+    guest: &Guest,
+    request: OffsetFetchRequest,
+) -> Result<OffsetFetchResponse> {
     let (committed, _held) = committed_offsets(broker, guest, &request.group_id).await?;
     // A view that lacked a topic would pass its offsets off as never committed.
     broker.refresh_layout().await?;
@@ -147,20 +152,32 @@ pub(super) async fn fetch(broker: &Broker, guest: &Guest, request: OffsetFetchRe
 }
 
 /// A tiny request makes a voter send all of a group's offsets, so a group that is mostly notes is throttled.
+///
+/// That comes first, since a client that has hung up pays nothing afterwards.
 async fn committed_offsets<'a>(
-    broker: &Broker,
+    broker: &Rc<Broker>,
     Guest { allowance, memory, .. }: &'a Guest,
     group: &str,
 ) -> Result<(BTreeMap<PartitionId, Committed>, Held<'a>)> {
-    let call = allowance.catalog_call().await;
-    let committed = broker.patiently(broker.meta.query(CommittedOffsets(group.to_owned()))).await?;
-    drop(call);
-    let bytes = committed.values().map(Committed::bytes).sum();
-    let held = memory.hold(bytes);
-    if bytes > ORDINARY_GROUP_BYTES {
-        allowance.throttle(Work::Offsets, VOTER_WORK * (bytes - ORDINARY_GROUP_BYTES)).await;
+    let mut paid_bytes = 0;
+    loop {
+        let (slot, asker) = (allowance.catalog_call().await, broker.clone());
+        let query = CommittedOffsets { group: group.to_owned(), most_bytes: ORDINARY_GROUP_BYTES + paid_bytes };
+        let asking = async move {
+            let _slot = slot;
+            asker.patiently(asker.meta.query(query)).await
+        };
+        match Errand::new(&broker.host, asking).await? {
+            Ok(committed) => {
+                let held = memory.hold(committed.values().map(Committed::bytes).sum());
+                return Ok((committed, held));
+            }
+            Err(GroupTooLarge { bytes }) => {
+                allowance.throttle(Work::Offsets, VOTER_WORK * (bytes - paid_bytes)).await;
+                paid_bytes = bytes;
+            }
+        }
     }
-    Ok((committed, held))
 }
 
 pub(super) async fn delete_groups(

@@ -88,7 +88,8 @@ async fn stage(
 
 fn refuse_while_stuck() -> Failure {
     reached("log-refuses-while-stuck");
-    let message = "too few stores are up and have free space; nothing was stored. See `weir status`";
+    let message = "too few stores are up and have free space, or this user writes more than they can take; nothing \
+                   was stored. See `weir status`";
     Failure::new(ErrorCode::NotEnoughReplicas, message)
 }
 

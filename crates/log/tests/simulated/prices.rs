@@ -360,3 +360,41 @@ fn large_commits_hold_up_no_producer_of_the_same_user() {
         assert!(simulation.times_reached("log-throttles") > throttled);
     });
 }
+
+#[test]
+fn asking_for_offsets_wakes_nobodys_waiting_fetch() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (mut idle, mut asker) = (world.connect().await, world.connect().await);
+        idle.send(&fetch(0).with_min_bytes(1).with_max_wait_ms(30_000)).await.unwrap();
+        let topic = ListOffsetsTopic::default().with_name(topic_name(TOPIC));
+        let topic = topic.with_partitions(vec![ListOffsetsPartition::default().with_timestamp(-1)]);
+        for _ in 0..100 {
+            asker.call(&ListOffsetsRequest::default().with_topics(vec![topic.clone()])).await.unwrap();
+        }
+        assert_eq!(simulation.times_reached("log-wakes-fetch"), 0);
+    });
+}
+
+#[test]
+fn a_user_has_few_reads_at_the_stores_however_small_they_are() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |settings| settings.tail_bytes = 0).await;
+        write(&mut world.connect().await, produce(plain(1))).await.unwrap();
+        let mut readers = Vec::new();
+        for _ in 0..200 {
+            readers.push(world.connect().await);
+        }
+        world.set_stores_paused(true);
+        for reader in &mut readers {
+            reader.send(&fetch(0)).await.unwrap();
+        }
+        simulation.sleep(Duration::from_millis(200)).await;
+        assert_eq!(simulation.times_reached("log-reads-history"), 32);
+        world.set_stores_paused(false);
+        for reader in &mut readers {
+            let mut answers = reader.receive::<FetchRequest>().await.unwrap().responses.remove(0).partitions;
+            assert_eq!(answers[0].records.take().unwrap().len(), plain(1).len());
+        }
+    });
+}
