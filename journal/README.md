@@ -38,6 +38,7 @@ ones to quote.
 | [real-machines](real-machines.md) | the runs on 45 and 125 machines. News of saturation lost: it is in `4744b79` |
 | [measuring-slow-machines](measuring-slow-machines.md) | what each slow fault cost before the redesign, and what pings show of it |
 | [shorter-recovery](shorter-recovery.md) | where a dead machine's seven seconds went: timers, one after another |
+| [health](health.md) | one judge in place of eleven mechanisms, and why not finding a slow machine is the hard part |
 | [scale](scale.md) | what broke between 120 workers and 1,000. A relay for commands lost: it is in `7480400` |
 | [new-job](new-job.md) | `weir new`, what its builds cost, and a tutorial that is a test |
 | **Is it right?** | |
@@ -47,6 +48,7 @@ ones to quote.
 | [simulator](simulator.md) | seeded faults on the real code, and the bugs that they found |
 | [fuzzing](fuzzing.md) | targets that are tests, and that count time and memory |
 | [real-faults](real-faults.md) | `weir chaos`, and the bugs that it found |
+| [limping-faults](limping-faults.md) | narrow links, lost packets, slow disks and a share of the processor, in the simulator |
 | [slow-links](slow-links.md) | four ways in which one slightly slow machine set the log's pace |
 | [traps](traps.md) | other systems' bugs, as our tests |
 | [independent-check](independent-check.md) | the promises, checked on separate machines by somebody else |

@@ -1,5 +1,7 @@
 # Links that are slow, but not slow enough to be a fault
 
+[One judge](health.md) has since replaced the remedies that are described here.
+
 ## The problem
 
 With the [relay](scale.md) built in, `half_connected` failed at seed 64. One machine's links took about 190 ms there and back, and

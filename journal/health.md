@@ -1,0 +1,56 @@
+# One account of health
+
+## The problem
+
+Eleven mechanisms in six crates decided who was slow or gone. Each had been added for one failing test, had its own fixed threshold, and
+knew nothing of the others. So a limping machine lost one role and kept the rest, or was dropped, looked well once it was idle, and was taken back.
+At full size a link of 30 Mbit/s cost 96 s of lag, where a cut cost 7. [Smaller runs](measuring-slow-machines.md) showed the same for loss, disks and processors.
+
+## What we chose
+
+One state machine, the judge (`crates/health`), runs in the voters' leader. Its verdicts go into the catalog, and from there onto the sessions that every
+role already watches. So following a verdict is one more condition where a role asks who is up. [docs/slow-machines.md](../docs/slow-machines.md) has the rules.
+
+| question | choice | why not the other way |
+| --- | --- | --- |
+| What is timed? | Pings of a thread that has nothing else to do, and the stores' own disks. | Real requests wait for busy processes too. With those we could not tell a slow machine from a long operator or a hot key. |
+| What is compared? | How often a machine's waits are late. | A median misses two of the worst faults. At 25% loss it was 2.7 ms against 2.5, while 29% of pings took over 100 ms. |
+| Which end of a late ping is to blame? | The fewest machines that explain all late ones. | A score for each machine blames a slow machine's partners, and needs special cases for zones and cuts. |
+| Who judges? | The voters' leader, itself included. | Gossip would need its own agreement. The price is that a slow leader finds itself out slowly, which is still the worst case. |
+| How does a suspect return? | By carrying 1 MiB pieces about as fast as sound machines. | An idle link of 30 Mbit/s pings like a healthy one. It shows only in a transfer: 565 ms against 13. |
+
+The old design timed real requests, and took machines back on pings. The other rivals were not built: we rejected them on paper, or on the pings that we had recorded.
+
+## What we got wrong
+
+Nearly all of it was found by `weir-simulation sweep`, and most by its column in which *all* machines are slow. Finding a slow machine was easy. Not finding one was hard.
+
+- **Some machine is always the unluckiest.** With 1% loss on every link, one was convicted within seconds. Its waits must now be late four times as often as
+  the others'. That was not enough while counts were small, so the others' count is raised by three standard deviations.
+- **The busiest machine is the first to be late in an overloaded cluster.** Dropping it moved its work to the next, which was dropped in turn. On real machines that
+  were all capped at 100 Mbit/s, that cost six recoveries and 25 s without a commit. We had excused a machine that carried more than any prompt one, but our byte counts were
+  too rough. Now three sound machines carry a piece of trial traffic before any verdict, and no wait is late that is shorter than what that took them.
+- **A process that is kept from running sees a slow disk.** So its stalls are taken off its waits.
+- **An idle machine with a small quota of processor time passes any trial of its network.** It returned and failed again, at three recoveries. A piece now includes 16 ms of computing.
+- **That piece took 167 ms in the simulator,** whose timers are late on purpose, and so raised the threshold for everybody. A capped broker was never found, and lag reached 117 s.
+  The same could happen for real: where sound machines need long for a piece, the judge is that much less keen.
+- **Trial traffic choked the links that it tried.** A piece now works up from a sixteenth of its size, and stops as soon as it is slow.
+- **A slow leader judged itself slowly,** since it counted time in its own ticks. Counting real time took its worst cases from 8.3 and 10.9 s to 5.1 and 5.3 s. Silence is still
+  counted in ticks, so that a leader that was paused blames nobody. Its resignation must also be the last thing that it sends, or its followers go back to it.
+- **Fixed limits on silence drop machines when all lose packets.** The limits now grow with how overdue most machines' reports have lately been.
+- **Loss and bursts were reported as a cut,** for 5 of 19 real machines. A cut now means links that are late every time, beside others that never are.
+- **A coordinator that was taken for dead could claim the job,** and lose it at once to the next such: 19 generations in a few milliseconds, after all machines had stalled.
+
+## What it costs in the simulator
+
+Each fault lasts two minutes, with 1 s checkpoints. These are the worst lags over six severities and each kind of machine, with seed 0.
+
+SIMTABLE
+
+## What is left
+
+- **A fault that comes and goes slowly costs four recoveries:** out, back after its first trial, out again for as long as it flaps, and back at the end. No first trial can foresee the second spell.
+- **A processor quota that all machines share, but only the busiest reaches,** makes that one a suspect if 16 ms of work fit into the others' quotas.
+- **From about 12% loss on every link,** no checkpoint finishes, and processes still run into the backstops. That restarts the job, which was standing still anyway.
+- **A narrow link that keeps no queue** delays no ping. The brokers then spread their partitions, but nobody becomes a suspect.
+- **The code is longer.** CODESIZE
