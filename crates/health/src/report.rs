@@ -29,7 +29,7 @@ pub struct Report {
     pub disk_wait: Option<Duration>,
     /// The most by which it woke late, though it had nothing else to do.
     pub stall: Duration,
-    /// Whether the time of its small writes held up a producer.
+    /// Whether harm is being done: its small writes held up a producer, or its job falls behind.
     pub is_hurried: bool,
     /// A prober's pings. One that still waits for its answer is in every report.
     pub pings: Vec<Ping>,

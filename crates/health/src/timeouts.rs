@@ -79,8 +79,8 @@ pub const SESSION: Duration = seconds(60);
 
 /// No shorter wait is late, however quick the other machines are.
 pub const HARMLESS_WAIT: Duration = milliseconds(100);
-/// The same for the network, while it holds up a producer of small batches, which can have only five under way.
-pub const HARMLESS_TO_PRODUCERS: Duration = milliseconds(30);
+/// The same for the network, while the job falls behind, or a producer of small batches is held up.
+pub const HARMLESS_IN_A_HURRY: Duration = milliseconds(30);
 /// How many times longer the voters' leader may keep a ping waiting, with so many `workers`. They all turn to it at each
 /// checkpoint, and any other leader would fare the same.
 pub fn leaders_allowance(workers: usize) -> u32 {

@@ -35,7 +35,7 @@ impl Vitals {
         outcome
     }
 
-    /// Notes that the time of a small write has held up a producer, so that even a short delay does harm.
+    /// Notes that a producer is held up or the job falls behind, so that even a short delay may be to blame.
     pub fn note_hurry(&self) {
         self.report.borrow_mut().is_hurried = true;
     }

@@ -39,6 +39,9 @@ async fn keep_writing(Environment { host, meta, .. }: &Environment, leading: &Le
             meta.execute(WriteDiary { covers_ms, recoveries: recoveries.clone() }).await;
             written_recoveries = recoveries.unwrap_or(written_recoveries);
         }
+        if with(leading, |machine| machine.freshness.is_falling_behind()) {
+            meta.vitals().note_hurry();
+        }
         host.sleep(DIARY_PERIOD).await;
     }
 }

@@ -10,7 +10,7 @@ use super::{Judge, Machine, quantile};
 use crate::FACTOR;
 use crate::lateness::MachineId;
 use crate::timeouts::{
-    HARMLESS_TO_PRODUCERS, HARMLESS_WAIT, MEMORY, SLOW_MACHINE, TRANSFER, beat, leaders_allowance, ticks,
+    HARMLESS_IN_A_HURRY, HARMLESS_WAIT, MEMORY, SLOW_MACHINE, TRANSFER, beat, leaders_allowance, ticks,
 };
 use crate::{Orders, Ping, Report, Resource};
 
@@ -170,13 +170,13 @@ impl Judge {
     /// The longest wait that does no harm just now.
     pub(super) fn harmless(&self, resource: Resource) -> Duration {
         let is_hurried = resource == Resource::Network && self.presence.now < self.hurried_until;
-        if is_hurried { HARMLESS_TO_PRODUCERS } else { HARMLESS_WAIT }
+        if is_hurried { HARMLESS_IN_A_HURRY } else { HARMLESS_WAIT }
     }
 
     /// A wait is late if it does harm, is far longer than most machines', and could not befall any of them: by a stall
-    /// at each end, or behind one piece of traffic.
+    /// at each end, or behind a burst of traffic.
     pub(super) fn late_after(&self, resource: Resource) -> Duration {
-        let chance = (self.usual_stall * 2).max(self.comparison(resource).usual_transfer.unwrap_or_default());
+        let chance = (self.usual_stall * 2).max(self.comparison(resource).usual_transfer.unwrap_or_default() / FACTOR);
         self.harmless(resource).max(self.comparison(resource).usual * FACTOR).max(chance)
     }
 
@@ -188,7 +188,9 @@ impl Judge {
         let is_matched = others.any(|(_, other)| other.gauge(resource).rate() >= rate);
         let bytes = Orders::TRANSFER_BYTES as f64 * if resource == Resource::Network { 2.0 } else { 1.0 };
         let is_beyond_them = |usual: Duration| !is_matched && rate * usual.as_secs_f64() >= bytes / 2.0;
-        let is_ordinary = self.machines[id.0].gauge(resource).late <= self.late_after(resource);
+        let stalls_alike = |usual| self.is_stalling(id) && self.machines[id.0].longest_stall.0 <= usual;
+        let is_ordinary = self.machines[id.0].gauge(resource).late <= self.late_after(resource)
+            || self.comparison(resource).usual_transfer.is_some_and(stalls_alike);
         // A leader that stands still for long would take too long to question the others.
         let is_unexplained = !is_matched || self.machines[id.0].longest_stall.0 <= HARMLESS_WAIT;
         is_ordinary || self.comparison(resource).usual_transfer.map_or(is_unexplained, is_beyond_them)

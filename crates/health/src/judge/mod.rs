@@ -31,7 +31,7 @@ pub struct Judge {
     workers: usize,
     network: Comparison,
     disk: Comparison,
-    /// Until this tick, a producer counts as held up.
+    /// Until this tick, harm counts as being done.
     hurried_until: u64,
     /// For how long the present slot has lasted.
     slot_age: Duration,

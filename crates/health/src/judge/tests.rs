@@ -208,7 +208,7 @@ fn a_leader_that_hears_nobody_blames_nobody() {
 #[test]
 fn a_wait_that_could_befall_any_machine_is_not_late() {
     // All links are narrow, and one happens to have a queue.
-    assert_eq!(Cluster::new(5).run(60.0, World { transfer: &|_| SLOW * 2, ..SECOND_IS_SLOW }), []);
+    assert_eq!(Cluster::new(5).run(60.0, World { transfer: &|_| SLOW * 5, ..SECOND_IS_SLOW }), []);
     assert_eq!(Cluster::new(5).run(60.0, World { stall: &|_| SLOW, ..SECOND_IS_SLOW }), []);
 }
 

@@ -7,7 +7,7 @@ use weir_catalog::health::{Ailment, Suspect};
 use crate::FACTOR;
 use crate::Resource;
 use crate::timeouts::{
-    BLIND_TRIALS, HARMLESS_TO_PRODUCERS, SLOW_MACHINE, TRIALS_AFTER_SILENCE, TRIALS_AFTER_SLOWNESS, slots,
+    BLIND_TRIALS, HARMLESS_IN_A_HURRY, SLOW_MACHINE, TRIALS_AFTER_SILENCE, TRIALS_AFTER_SLOWNESS, slots,
 };
 
 /// A late slot undoes this many good ones. That is stricter than a verdict is, so nobody returns just to be dropped.
@@ -68,7 +68,7 @@ impl Trial {
         if resource != self.resource() {
             return;
         }
-        if took <= HARMLESS_TO_PRODUCERS.max(usual * FACTOR) {
+        if took <= HARMLESS_IN_A_HURRY.max(usual * FACTOR) {
             self.slot.has_carried = true;
         } else {
             self.was_only_silent = false;

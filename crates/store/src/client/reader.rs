@@ -50,6 +50,8 @@ struct Piece {
     extent: ExtentId,
     blocks: Range<u64>,
     copies: Rc<Copies>,
+    /// Whether this read has asked the catalog for them, and not just remembered them.
+    is_located: bool,
     /// The copies that were asked since the catalog last was.
     tried: Vec<CopyId>,
     /// Those of them that are known to be absent, short or corrupt.
@@ -139,14 +141,14 @@ fn plan(pieces: Vec<Piece>, now: Moment) -> (Vec<Batch>, Vec<Piece>) {
     (batches, exhausted)
 }
 
-/// Every known copy has failed these pieces. They may have moved, or each copy may lack a different block.
+/// Every known copy has failed these pieces, or is unfit. They may have moved, or each copy may lack a different block.
 async fn start_over(store: &Store, spans: &[Span], pieces: &[Piece]) -> Result<Vec<Piece>, ReadError> {
     let located = store.directory.locate(pieces.iter().map(|piece| piece.extent).collect()).await;
     let mut again = Vec::new();
     for Piece { span_index, extent, blocks, lacking, was_answered, .. } in pieces {
         let copies = check(spans[*span_index], located.get(extent))?;
         let all_lack = copies.sources.iter().all(|source| lacking.contains(&source.copy));
-        let piece = |blocks| Piece::new(*span_index, *extent, blocks, &copies);
+        let piece = |blocks| Piece { is_located: true, ..Piece::new(*span_index, *extent, blocks, &copies) };
         let middle = blocks.start.midpoint(blocks.end);
         if *was_answered && middle > blocks.start {
             reached("read-split-between-copies");
@@ -167,6 +169,7 @@ impl Piece {
             extent,
             blocks,
             copies: copies.clone(),
+            is_located: false,
             tried: Vec::new(),
             lacking: Vec::new(),
             was_answered: false,
@@ -179,7 +182,8 @@ impl Piece {
 
     fn next_source(&self) -> Option<&Source> {
         let untried = self.copies.sources.iter().filter(|source| !self.tried.contains(&source.copy));
-        untried.min_by_key(|source| source.peer.rank())
+        // The catalog may know of a newer copy, which is better than waiting for a store that is silent.
+        untried.min_by_key(|source| source.peer.rank()).filter(|source| self.is_located || source.peer.is_fit())
     }
 }
 

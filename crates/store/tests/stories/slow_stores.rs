@@ -150,3 +150,24 @@ async fn lose_copies(simulation: &Simulation) -> (SimulatedCluster, &'static [&'
     simulation.sleep(5 * SECOND).await;
     (cluster, lost, kept)
 }
+
+#[test]
+fn a_reader_whose_other_copies_have_moved_does_not_wait_for_a_silent_store() {
+    check_seeds(0..10, async |simulation| {
+        let cluster = SimulatedCluster::start(&simulation, 8).await;
+        let written = write_alone(&cluster.store, pattern(0, 5000)).await;
+        cluster.store.read(written.span).await.unwrap();
+        let known = replicas(&cluster, written.span.extent).await;
+        let machine = |index: usize| cluster.machines.iter().find(|it| it.name() == known[index].machine).unwrap();
+        for moved in [machine(1), machine(2)] {
+            moved.wipe();
+            simulation.sleep(MINUTE).await;
+            moved.start();
+            cluster.whole().await;
+        }
+        simulation.sleep(MINUTE).await;
+        simulation.isolate(machine(0));
+        simulation.sleep(5 * SECOND).await;
+        simulation.within(SECOND / 4, "the read", cluster.store.read(written.span)).await.unwrap();
+    });
+}

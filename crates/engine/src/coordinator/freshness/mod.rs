@@ -14,6 +14,8 @@ use crate::report::Lag;
 
 /// With more, every other one is dropped. An old backlog's age is then known less exactly.
 const MOST_MARKS: usize = 64;
+/// Input that has waited for longer at a barrier was not just on its way.
+const HARMLESS_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Freshness {
@@ -28,6 +30,8 @@ pub(super) struct Freshness {
     pub completing: Offsets,
     covers_ms: i64,
     peak: Duration,
+    /// For how long the oldest input had waited at the barriers of the last two commits.
+    delays: [Duration; 2],
 }
 
 #[derive(Debug)]
@@ -47,6 +51,7 @@ impl Freshness {
             completing: Offsets::new(),
             covers_ms: now_ms,
             peak: Duration::ZERO,
+            delays: Default::default(),
         }
     }
 
@@ -79,6 +84,12 @@ impl Freshness {
         self.peak = between(self.covers_ms, now_ms);
         (self.committed, self.barrier_ms) = (std::mem::take(&mut self.completing), barrier_ms);
         self.update();
+        self.delays = [self.delays[1], between(self.covers_ms, barrier_ms)];
+    }
+
+    /// Whether some worker reads its input more slowly than it comes.
+    pub fn is_falling_behind(&self) -> bool {
+        self.delays[1] > self.delays[0].max(HARMLESS_DELAY)
     }
 
     pub fn committed(&self) -> &Offsets {
