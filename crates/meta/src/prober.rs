@@ -174,13 +174,15 @@ impl Prober {
                 }
                 Resource::Disk => self.write(bytes).await.ok()?,
             }
-            let mut took = self.host.now() - began;
+            let (took, mut stall) = (self.host.now() - began, Duration::ZERO);
             if resource == Resource::Network {
                 // A machine with a small quota of processor time is prompt for as long as it is idle.
-                took = took.max(self.host.wait_for_processor(TRIAL_WORK / parts as u32).await);
+                stall = self.host.wait_for_processor(TRIAL_WORK / parts as u32).await;
             }
-            if parts == 1 || took > HARMLESS_WAIT / 2 {
-                return Some(took * parts as u32);
+            if parts == 1 || took.max(stall) > HARMLESS_WAIT / 2 {
+                let report = &mut self.meta.vitals().report.borrow_mut();
+                report.stall = report.stall.max(stall);
+                return Some(took.max(stall) * parts as u32);
             }
         }
         None

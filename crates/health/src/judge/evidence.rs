@@ -16,10 +16,14 @@ use crate::{Orders, Ping, Report, Resource};
 
 /// A rate is averaged over about this long, so that a sudden load shows before its machine can be found slow.
 const SMOOTHING: Duration = Duration::from_millis(800);
+/// What is left of a peak after one slot. So it halves in about three seconds.
+const FADING: f64 = 15.0 / 16.0;
+/// A prompt machine shows that a load can be borne only if it carries this many times as much. Counts are rough.
+const MARGIN: f64 = 1.5;
 /// How many sound machines are asked to show what they can carry.
 const WITNESSES: usize = 3;
 
-/// The worst of some recent waits. It halves in about three seconds.
+/// The worst of some recent waits.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Peak(Duration);
 
@@ -30,7 +34,7 @@ impl Peak {
     }
 
     fn fade(&mut self) {
-        self.0 -= self.0 / 16;
+        self.0 = self.0.mul_f64(FADING);
     }
 }
 
@@ -45,8 +49,18 @@ pub(super) struct Gauge {
     late_until: u64,
     /// The bytes a second of each of its processes, and the tick at which that said so.
     rates: BTreeMap<SessionId, (f64, u64)>,
-    /// How long its latest trial transfer took while it was sound, and the tick of that.
-    transfer: Option<(Duration, u64)>,
+    /// The most that they have lately made together. On a full link, bytes are counted in rare, large lumps.
+    peak_rate: f64,
+    /// Its latest trial transfer while it was sound.
+    transfer: Option<Transfer>,
+}
+
+#[derive(Clone, Copy)]
+struct Transfer {
+    took: Duration,
+    /// For how long the machine was kept from the processor meanwhile.
+    stall: Duration,
+    tick: u64,
 }
 
 impl Gauge {
@@ -59,8 +73,8 @@ impl Gauge {
         }
     }
 
-    fn rate(&self) -> f64 {
-        self.rates.values().map(|(rate, _)| rate).sum()
+    fn end_slot(&mut self) {
+        self.peak_rate = (self.peak_rate * FADING).max(self.rates.values().map(|(rate, _)| rate).sum());
     }
 }
 
@@ -81,7 +95,7 @@ impl Judge {
             self.machine_of(catalog, to).inspect(|&peer| self.weigh_ping([id, peer], waited));
         }
         if let Some((resource, took)) = report.transfer {
-            self.weigh_transfer(id, resource, took);
+            self.weigh_transfer(id, resource, Transfer { took, stall: report.stall, tick: now });
         }
         if let Some([Some(&one), Some(&other)]) =
             report.broken_link.as_ref().map(|ends| ends.each_ref().map(|it| self.ids.get(it)))
@@ -125,13 +139,13 @@ impl Judge {
         }
     }
 
-    fn weigh_transfer(&mut self, id: MachineId, resource: Resource, took: Duration) {
+    fn weigh_transfer(&mut self, id: MachineId, resource: Resource, transfer: Transfer) {
         let usual = self.comparison(resource).usual_transfer;
         let machine = &mut self.machines[id.0];
         if machine.is_peer(resource) {
-            machine.gauge_mut(resource).transfer = Some((took, self.presence.now));
+            machine.gauge_mut(resource).transfer = Some(transfer);
         } else if let (Some(trial), Some(usual)) = (&mut machine.trial, usual) {
-            trial.note_transfer(resource, took, usual);
+            trial.note_transfer(resource, transfer.took, usual);
         }
     }
 
@@ -141,6 +155,8 @@ impl Judge {
             let machine = &mut self.machines[id.0];
             machine.longest_stall.fade();
             machine.longest_gap.fade();
+            machine.network.end_slot();
+            machine.disk.end_slot();
             if now < machine.disk.late_until && machine.is_peer(Resource::Disk) {
                 self.disk.lateness.note([id, id], true);
             }
@@ -157,10 +173,11 @@ impl Judge {
         (self.network.usual, self.disk.usual) =
             (quantile(pings, 4).unwrap_or_default(), quantile(disks, 2).unwrap_or_default());
         let median = |peak: fn(&Machine) -> Peak| quantile(peers(Resource::Network).map(|it| peak(it).0), 2);
-        self.usual_stall = median(|machine| machine.longest_stall).unwrap_or_default();
+        let under_load = quantile(self.transfers(Resource::Network, MEMORY).map(|(_, it)| it.stall), 2);
+        self.usual_stall = median(|machine| machine.longest_stall).max(under_load).unwrap_or_default();
         self.usual_gap = median(|machine| machine.longest_gap).unwrap_or_default();
         for resource in [Resource::Network, Resource::Disk] {
-            let usual = quantile(self.transfers(resource, MEMORY).map(|(_, took)| took), 2);
+            let usual = quantile(self.transfers(resource, MEMORY).map(|(_, it)| it.took), 2);
             self.comparison_mut(resource).usual_transfer = usual;
         }
         self.network.lateness.end_slots(count);
@@ -183,14 +200,12 @@ impl Judge {
     /// Whether `id` is late only because it does more than the prompt machines, and over half of what any of them could.
     /// Until they have shown what they can, it may be.
     pub(super) fn is_busy(&self, id: MachineId, resource: Resource) -> bool {
-        let rate = self.machines[id.0].gauge(resource).rate();
+        let rate = self.machines[id.0].gauge(resource).peak_rate;
         let mut others = self.each().filter(|(other, _)| self.can_witness(*other, resource));
-        let is_matched = others.any(|(_, other)| other.gauge(resource).rate() >= rate);
+        let is_matched = others.any(|(_, other)| other.gauge(resource).peak_rate >= rate * MARGIN);
         let bytes = Orders::TRANSFER_BYTES as f64 * if resource == Resource::Network { 2.0 } else { 1.0 };
         let is_beyond_them = |usual: Duration| !is_matched && rate * usual.as_secs_f64() >= bytes / 2.0;
-        let stalls_alike = |usual| self.is_stalling(id) && self.machines[id.0].longest_stall.0 <= usual;
-        let is_ordinary = self.machines[id.0].gauge(resource).late <= self.late_after(resource)
-            || self.comparison(resource).usual_transfer.is_some_and(stalls_alike);
+        let is_ordinary = self.machines[id.0].gauge(resource).late <= self.late_after(resource);
         // A leader that stands still for long would take too long to question the others.
         let is_unexplained = !is_matched || self.machines[id.0].longest_stall.0 <= HARMLESS_WAIT;
         is_ordinary || self.comparison(resource).usual_transfer.map_or(is_unexplained, is_beyond_them)
@@ -206,10 +221,10 @@ impl Judge {
         self.machines[id.0].is_peer(resource) && !self.comparison(resource).culprits.contains(&id)
     }
 
-    fn transfers(&self, resource: Resource, life: Duration) -> impl Iterator<Item = (MachineId, Duration)> {
+    fn transfers(&self, resource: Resource, life: Duration) -> impl Iterator<Item = (MachineId, Transfer)> {
         let peers = self.each().filter(move |(id, _)| self.can_witness(*id, resource));
         let known = peers.filter_map(move |(id, machine)| Some((id, machine.gauge(resource).transfer?)));
-        known.filter(move |(_, (_, at))| self.presence.now - at < ticks(life)).map(|(id, (took, _))| (id, took))
+        known.filter(move |(_, it)| self.presence.now - it.tick < ticks(life))
     }
 
     pub(super) fn transfer_wanted_of(&mut self, id: MachineId) -> Option<Resource> {

@@ -35,7 +35,7 @@ pub struct Judge {
     hurried_until: u64,
     /// For how long the present slot has lasted.
     slot_age: Duration,
-    /// For how long most machines have lately been kept from the processor.
+    /// For how long most machines have lately been kept from the processor, or would be if they were busy.
     usual_stall: Duration,
     /// By how much most probers' reports have lately been overdue.
     usual_gap: Duration,

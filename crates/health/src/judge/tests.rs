@@ -163,9 +163,12 @@ fn a_machine_that_carries_all_that_any_could_is_busy_and_not_slow() {
     };
     assert_eq!(carrying(150), []);
     assert_eq!(carrying(20), [(2, Ailment::Network)]);
-    // Another carries as much, and is prompt.
-    let alike = World { bytes_per_second: &|machine| if machine <= 2 { 150 << 20 } else { 0 }, ..SECOND_IS_SLOW };
-    assert_eq!(Cluster::new(5).run(3.0, alike), [(2, Ailment::Network)]);
+    // One that is prompt and carries as much may just have been lucky.
+    let beside = |megabytes: u64| {
+        let bytes_per_second = |machine: usize| [0, megabytes, 150, 0, 0][machine] << 20;
+        Cluster::new(5).run(3.0, World { bytes_per_second: &bytes_per_second, ..SECOND_IS_SLOW })
+    };
+    assert_eq!([150, 250].map(beside), [vec![], vec![(2, Ailment::Network)]]);
 }
 
 #[test]
@@ -242,4 +245,15 @@ fn the_verdict_says_what_is_slow() {
     let mut cluster = Cluster::new(5);
     assert_eq!(cluster.run(2.0, World { is_heard: &|machine| machine != 2, ..starved }), [(2, Ailment::Silent)]);
     assert_eq!(cluster.run(5.0, starved), [(2, Ailment::Processor)]);
+}
+
+#[test]
+fn a_slow_machine_is_found_while_others_return_from_silence() {
+    for returning in [&[1, 3][..], &[1, 3, 4]] {
+        let mut cluster = Cluster::new(5);
+        for count in 1..=returning.len() {
+            cluster.run(1.5, World { is_heard: &|machine| !returning[..count].contains(&machine), ..SOUND });
+        }
+        assert_eq!(cluster.run(30.0, SECOND_IS_SLOW), [(2, Ailment::Network)]);
+    }
 }

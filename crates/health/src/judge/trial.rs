@@ -47,9 +47,13 @@ impl Trial {
         (self.rest == 0).then(|| self.resource())
     }
 
+    pub fn is_after_silence(&self) -> bool {
+        self.suspect.verdict.ailment == Ailment::Silent
+    }
+
     /// Whether it was found silent, but is heard and slow. Its verdict should then say that.
     pub fn is_more_than_silent(&self) -> bool {
-        self.suspect.verdict.ailment == Ailment::Silent && self.late_slots >= 2 * slots(SLOW_MACHINE)
+        self.is_after_silence() && self.late_slots >= 2 * slots(SLOW_MACHINE)
     }
 
     /// Says whether the ping was late.

@@ -15,6 +15,16 @@ use crate::timeouts::{HARMLESS_WAIT, SILENT_MACHINE, SLOW_MACHINE, TICK, ticks};
 /// Each machine with its new verdict, or with none if it is cleared.
 type Verdicts = Vec<(String, Option<Verdict>)>;
 
+/// How the machines that are heard stand, on one resource.
+struct Census {
+    peers: usize,
+    slow: usize,
+    /// On trial after a silence.
+    returning: usize,
+    /// If more than these are slow, that is how this cluster is.
+    quota: usize,
+}
+
 impl Judge {
     /// Takes the catalog's word for how `id` stands.
     pub(super) fn follow_verdict(&mut self, catalog: &Catalog, id: MachineId) {
@@ -56,11 +66,9 @@ impl Judge {
     }
 
     pub(super) fn judge_lateness(&mut self, resource: Resource) -> Verdicts {
-        let count =
-            |is_counted: &dyn Fn(&super::Machine) -> bool| self.machines.iter().filter(|it| is_counted(it)).count();
-        let (present, peers) = (count(&|it| it.standing != Standing::Absent), count(&|it| it.is_peer(resource)));
-        // If more than two in five are slow, that is how this cluster is.
-        let most = (present * 2 / 5).saturating_sub(present - peers);
+        let Census { peers, slow, quota, .. } = self.census(resource);
+        // It takes two others to show which of three is the slow one.
+        let most = quota.saturating_sub(slow).min(peers.saturating_sub(2));
         let culprits = self.comparison(resource).lateness.culprits(most, self.ids.get(&self.own_machine).copied());
         if !culprits.machines.is_empty() {
             self.be_curious(resource);
@@ -69,6 +77,14 @@ impl Judge {
         let is_slow = |id: &MachineId| !self.is_busy(*id, resource);
         let slow = Vec::from_iter(culprits.machines.iter().copied().filter(|id| culprits.is_proven && is_slow(id)));
         slow.into_iter().filter_map(|id| self.pronounce(id, Some(self.diagnose(id, resource)))).collect()
+    }
+
+    fn census(&self, resource: Resource) -> Census {
+        let present = Vec::from_iter(self.machines.iter().filter(|machine| machine.standing != Standing::Absent));
+        let peers = present.iter().filter(|machine| machine.is_peer(resource)).count();
+        let returning = present.iter().filter(|machine| machine.trial.as_ref().is_some_and(Trial::is_after_silence));
+        let returning = returning.count();
+        Census { peers, returning, slow: present.len() - peers - returning, quota: present.len() * 2 / 5 }
     }
 
     fn diagnose(&self, id: MachineId, resource: Resource) -> Verdict {
@@ -94,14 +110,16 @@ impl Judge {
             };
             let (resource, has_passed) = (trial.resource(), trial.end_slot(is_present));
             let (needs_witnesses, is_slow_too) = (trial.transfer_wanted().is_some(), trial.is_more_than_silent());
+            let is_after_silence = trial.is_after_silence();
             if !is_present {
                 continue;
             }
             if needs_witnesses {
                 self.be_curious(resource);
             }
-            // One sound machine has nobody to show what a transfer should take.
-            let is_beyond_compare = self.machines.iter().filter(|machine| machine.is_peer(resource)).count() < 2;
+            // One sound machine has nobody to show what a transfer should take. And a few that try many may be the slow ones.
+            let Census { peers, slow, returning, quota } = self.census(resource);
+            let is_beyond_compare = peers < 2 || is_after_silence && slow + returning > quota;
             if has_passed || is_beyond_compare {
                 verdicts.extend(self.pronounce(id, None));
             } else if is_slow_too {
