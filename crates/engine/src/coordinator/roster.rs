@@ -19,6 +19,8 @@ pub(super) struct Roster {
     changed_at: Moment,
     /// When a worker was last suspected or cleared, whether or not it had been reached.
     judged_at: Moment,
+    /// Until then, a worker that was cleared may show that its fault comes and goes, at no cost to the job.
+    probation_until: Moment,
     /// Whether the workers' processes may be starting: for the first time, or with a new program.
     are_starting: bool,
 }
@@ -62,6 +64,9 @@ impl Roster {
         if self.suspects.symmetric_difference(&suspects).any(|session| self.workers.contains_key(session)) {
             self.changed_at = now;
         }
+        if self.suspects.difference(&suspects).any(|session| self.workers.contains_key(session)) {
+            self.probation_until = now + RETURNING;
+        }
         if self.suspects != suspects {
             (self.suspects, self.judged_at) = (suspects, now);
         }
@@ -97,7 +102,8 @@ impl Roster {
     /// Whether workers that return together have had the time to. A running job is in no hurry to take them.
     pub fn has_gathered(&self, now: Moment) -> bool {
         let is_any_on_trial = self.suspects.iter().any(|session| self.workers.contains_key(session));
-        self.is_complete() || now >= self.changed_at + if is_any_on_trial { RETURNING_SUSPECTS } else { RETURNING }
+        let longest_wait = if is_any_on_trial { RETURNING_SUSPECTS } else { RETURNING };
+        now >= self.probation_until && (self.is_complete() || now >= self.changed_at + longest_wait)
     }
 
     /// One of `members` that is a suspect, if the job can do without suspects.
