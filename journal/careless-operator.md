@@ -346,3 +346,31 @@ Each round had found a sibling of the last one's fix, so this time we looked for
   unnoticed too. A test now keeps a mark of the types behind most of these, and fails when one changes.
 
 Left as they were: an importer that exits with 0 halfway, the advice of `weir rescale` and that on full disks, and symbolic links.
+
+## A ninth round
+
+This was at `c5c71db`, on loopback, with three or five machines and little load. Nothing was mended in this round.
+
+### What broke
+
+- **`weir set` accepts a copy of PostgreSQL whose rows are wrong.** The check looks at indexes and the head, and at no rows. Our new server ran out of room for two tables, and `psql` went on, made
+  every index and exited with 0. Afterwards there were 10 bills of 20,000, under "All is well", and the way back was refused. An interrupted restore that was run again into the same database
+  doubled `bills_changes`, and was accepted too.
+- **One epoch can be decided across two servers.** We moved PostgreSQL by a whole dump, and one machine still resolved its name to the old server. A worker accepts a fence that is *lower* than its generation, so it prepared there.
+  Neither server could publish the epoch, and `weir set`, `weir upgrade` and `weir restart` did not mend it.
+- **Apache Kafka put back from a cold backup makes the job skip records.** Its one broker came back with the leader epoch that it had had after the backup. The job stopped, and went on by itself once the log had
+  grown past its offset. It counted 50 of the 150 new records. A backup of the running broker was noticed for good.
+- **A stand-in cannot check a bucket that has moved.** The last fix has it read the latest checkpoint first, with the *old* settings. So with `weir` replaced and the endpoint or the file of keys moved,
+  `weir set --job` and `weir upgrade` both fail, as in the seventh round. With the old `weir` back, `weir set` worked.
+
+### What held
+
+On secured clusters, exports refused an overwritten program, and imports a program that lacked a state. Five disks wiped in turn, with the program's file gone, lost no state, and `weir upgrade` got the job going.
+An empty bucket was refused. A constraint on current rows stopped the job before it decided an epoch, and the status said so throughout.
+
+### Lesser things
+
+- A machine that resolves a bucket's server to the old one writes its state there. All is "well" until the next recovery misses the object. Taking away the right to write, as the documents say, would prevent it.
+- Copies in `programs/` that have lost their right to execute stop the job, and are not made again. `weir upgrade` mends that only with another build.
+
+Not tried: real power cuts, Apache Kafka with several brokers, builds from different sources, and large state.
