@@ -84,3 +84,34 @@ The exceptions:
 - `8b39302` and `a8cb594` no longer demand a watermark after a job's only record, which is the change that they were made for. In return the model forbids
   one, demands one after two records, and meets a leap before any watermark. Once the watermark has moved, its bounds are as before.
 - The hunt for `upgrade-skips-fence` now goes on past seeds that fail in another way, like every hunt. It demands the same symptom of the same 20 seeds.
+
+## After the one account of health
+
+Somebody who wrote none of it read every change to a test, a checker or a harness from `5544f23` to `c5c71db`, and to the tests that were new in between.
+**Every fault that a test imposed at `5544f23` is still imposed.** No planted bug or crash point is gone, and no test waits for a coverage point that is gone.
+
+| test | now | as strict? |
+| --- | --- | --- |
+| a client that has lost a zone | loses a second in all, where it waited once for a store | yes: it bounds time, which was only implied |
+| a cut that lasts | one stall at most and one generation, for one to four stalls | stricter. A blocked port keeps the old bound on retries |
+| a late pre-commit; a file that arrives early | the old stories run, but a sharper one catches each planted bug | yes |
+| a lost zone in a crowd; a suspect in a crowd | name the verdict, with the same limits | yes. Trial traffic does not swamp the count: 9,186 and 9,513 bytes |
+| the diagnosis of a slow disk | is given the verdict | yes, together with the judge's test of a disk of 400 ms |
+| the coordinator's three, the log's staging, `chaos` with mixed faults | moved; an earlier turn for the small user; the former kinds in their order | yes |
+| three that gave a script as the job | give programs | one had lost the program that may not be run. **Restored** |
+| the log's surplus | skips into a stretch | it had lost the offset past the start. **Restored** |
+
+The log's `slow_links` is unchanged, its `failover` only grew, and the voters' pace had no tests of its own. Of the tests that were new, these had become looser:
+
+| change | now |
+| --- | --- |
+| `chaos` limped for 10 s at most, and not 40 | 40 s again |
+| a fault that flaps could cost a third recovery if none followed, even with the machine still out | only if all workers are back, so that the third was its return |
+| "could befall any machine" went from pieces of 800 ms to 2 s, with the rule, and then passed by the excuse for busy machines too | another test pins the rule from both sides, on idle machines |
+| a late machine that carries as much as prompt ones was a suspect, and is now excused | **still looser.** If all carry over half of what a link can, pings of 400 ms convict nobody |
+
+The trials went from 64 and 256 s to 40 s on purpose, and their test still bounds them from both sides.
+
+Of the eleven mechanisms, reach, distance, remedy, the voters' pace, the detour, the roll call with its survey, and the bench are deleted, and presence is part of the judge.
+Three remain as backstops, whose limit is in the table of timeouts: the coordinator's polls, the workers' pings, and the store client's limit on a call. Each still
+acts without a verdict, as does the client's preference after a hedge.

@@ -33,7 +33,7 @@ fn every_promise_holds_through_mixed_faults() {
 #[test]
 fn every_promise_holds_while_machines_limp() {
     let kinds = "narrow-link,lossy-link,narrow-disk,slow-processor";
-    let verdict = judge(&chaos(&format!("--seed 5 --faults 4 --longest-limp 10s --only {kinds}")));
+    let verdict = judge(&chaos(&format!("--seed 5 --faults 4 --only {kinds}")));
     assert_eq!(verdict.faults.len(), 4);
 }
 

@@ -66,6 +66,7 @@ mod tests {
             surplus.keep(PartitionId(partition), stretch);
         }
         let mut has = |partition, offset| surplus.take(PartitionId(partition), offset).is_some();
+        assert!(!has(1, 2));
         assert_eq!([has(0, 1), has(1, 0), has(1, 1), has(1, 1), has(3, 1)], [false, false, true, false, true]);
     }
 

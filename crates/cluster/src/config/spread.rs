@@ -43,8 +43,7 @@ impl Config {
         let voters = [5, 3, 1].into_iter().find(|&voters| voters <= count).unwrap_or(0);
         let core = CORE_MACHINES.min(count);
 
-        // Brokers begin beside the voters, since one with slow links stands aside only for one that runs there.
-        // Ledger nodes begin where they end.
+        // Brokers begin beside the voters, and ledger nodes where they end.
         let mut ledger_turns = turns.clone();
         ledger_turns.rotate_left(brokers);
         let coordinators = if workers > 0 { core } else { 0 };

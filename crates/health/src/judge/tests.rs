@@ -184,6 +184,14 @@ fn a_suspect_returns_only_by_carrying_traffic_and_later_after_each_relapse() {
 }
 
 #[test]
+fn a_ping_is_late_from_a_quarter_of_what_a_piece_takes_sound_machines() {
+    // They carry nothing, or the slow one would be excused as busy on such narrow links.
+    let idle = World { bytes_per_second: &|_| 0, ..SECOND_IS_SLOW };
+    let suspects = |times| Cluster::new(5).run(60.0, World { transfer: &|_| SLOW * times, ..idle });
+    assert_eq!([3, 5].map(suspects), [vec![(2, Ailment::Network)], vec![]]);
+}
+
+#[test]
 fn a_slow_disk_concerns_only_the_store() {
     let mut cluster = Cluster::new(5);
     assert_eq!(cluster.run(3.0, World { disk: &|machine| slow_if(machine == 3), ..SOUND }), [(3, Ailment::Disk)]);
