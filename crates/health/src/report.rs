@@ -27,7 +27,7 @@ pub struct Report {
     pub disk_bytes: u64,
     /// Its longest wait for its disk, if it waited at all. One that still goes on counts.
     pub disk_wait: Option<Duration>,
-    /// The longest that it waited for the processor: to wake, or for the computing that goes with trial traffic.
+    /// The longest that it waited for the processor: to wake, or for all the computing of a piece of trial traffic.
     pub stall: Duration,
     /// Whether harm is being done: its small writes held up a producer, or its job falls behind.
     pub is_hurried: bool,

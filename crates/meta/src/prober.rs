@@ -181,7 +181,7 @@ impl Prober {
             }
             if parts == 1 || took.max(stall) > HARMLESS_WAIT / 2 {
                 let report = &mut self.meta.vitals().report.borrow_mut();
-                report.stall = report.stall.max(stall);
+                report.stall = report.stall.max(stall * parts as u32);
                 return Some(took.max(stall) * parts as u32);
             }
         }

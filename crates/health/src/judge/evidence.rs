@@ -190,11 +190,14 @@ impl Judge {
         if is_hurried { HARMLESS_IN_A_HURRY } else { HARMLESS_WAIT }
     }
 
-    /// A wait is late if it does harm, is far longer than most machines', and could not befall any of them: by a stall
-    /// at each end, or behind a burst of traffic.
+    /// A wait is late if it does harm, is far longer than most machines', and could not befall any of them.
     pub(super) fn late_after(&self, resource: Resource) -> Duration {
-        let chance = (self.usual_stall * 2).max(self.comparison(resource).usual_transfer.unwrap_or_default() / FACTOR);
-        self.harmless(resource).max(self.comparison(resource).usual * FACTOR).max(chance)
+        self.harmless(resource).max(self.comparison(resource).usual * FACTOR).max(self.chance_wait(resource))
+    }
+
+    /// What could befall any machine: a stall at each end, or a burst of traffic.
+    pub(super) fn chance_wait(&self, resource: Resource) -> Duration {
+        (self.usual_stall * 2).max(self.comparison(resource).usual_transfer.unwrap_or_default() / FACTOR)
     }
 
     /// Whether `id` is late only because it does more than the prompt machines, and over half of what any of them could.

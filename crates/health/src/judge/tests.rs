@@ -175,7 +175,7 @@ fn a_machine_that_carries_all_that_any_could_is_busy_and_not_slow() {
 fn a_suspect_returns_only_by_carrying_traffic_and_later_after_each_relapse() {
     let mut cluster = Cluster::new(5);
     let capped = World { transfer: &|machine| if machine == 2 { SLOW } else { TRANSFER }, ..SOUND };
-    for trial in [10.0, 40.0, 40.0] {
+    for trial in [14.0, 40.0, 40.0] {
         assert_eq!(cluster.run(3.0, SECOND_IS_SLOW).len(), 1);
         assert_eq!(cluster.run(300.0, capped).len(), 1, "with nothing to carry, its pings are prompt");
         assert_eq!(cluster.run(trial - 0.5, SOUND).len(), 1);

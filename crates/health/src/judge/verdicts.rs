@@ -70,7 +70,8 @@ impl Judge {
         // It takes two others to show which of three is the slow one.
         let most = quota.saturating_sub(slow).min(peers.saturating_sub(2));
         let culprits = self.comparison(resource).lateness.culprits(most, self.ids.get(&self.own_machine).copied());
-        if !culprits.machines.is_empty() {
+        // What makes the judge lenient must be kept up to date.
+        if !culprits.machines.is_empty() || self.chance_wait(resource) > HARMLESS_WAIT {
             self.be_curious(resource);
         }
         self.comparison_mut(resource).culprits = culprits.machines.clone();
