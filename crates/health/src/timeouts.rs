@@ -96,7 +96,7 @@ pub const MEMORY: Duration = seconds(15);
 /// How long a machine that was silent must carry trial traffic: the first time, and after each relapse.
 pub const TRIALS_AFTER_SILENCE: [Duration; 3] = [seconds(1), seconds(16), seconds(40)];
 /// The same for one that was slow.
-pub const TRIALS_AFTER_SLOWNESS: [Duration; 2] = [seconds(14), seconds(40)];
+pub const TRIALS_AFTER_SLOWNESS: [Duration; 2] = [seconds(16), seconds(40)];
 /// The same for one whose fault a trial cannot see. Only the job can try it, and each try holds up commits.
 pub const BLIND_TRIALS: [Duration; 3] = [seconds(10), seconds(64), seconds(256)];
 

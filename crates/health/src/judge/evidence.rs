@@ -18,7 +18,7 @@ use crate::{Orders, Ping, Report, Resource};
 const SMOOTHING: Duration = Duration::from_millis(800);
 /// What is left of a peak after one slot. So it halves in about three seconds.
 const FADING: f64 = 15.0 / 16.0;
-/// A prompt machine shows that a load can be borne only if it carries this many times as much. Counts are rough.
+/// A single prompt machine shows that a load can be borne only if it carries this many times as much. Counts are rough.
 const MARGIN: f64 = 1.5;
 /// How many sound machines are asked to show what they can carry.
 const WITNESSES: usize = 3;
@@ -173,12 +173,15 @@ impl Judge {
         (self.network.usual, self.disk.usual) =
             (quantile(pings, 4).unwrap_or_default(), quantile(disks, 2).unwrap_or_default());
         let median = |peak: fn(&Machine) -> Peak| quantile(peers(Resource::Network).map(|it| peak(it).0), 2);
-        let under_load = quantile(self.transfers(Resource::Network, MEMORY).map(|(_, it)| it.stall), 2);
-        self.usual_stall = median(|machine| machine.longest_stall).max(under_load).unwrap_or_default();
+        self.usual_stall = median(|machine| machine.longest_stall).unwrap_or_default();
         self.usual_gap = median(|machine| machine.longest_gap).unwrap_or_default();
         for resource in [Resource::Network, Resource::Disk] {
             let usual = quantile(self.transfers(resource, MEMORY).map(|(_, it)| it.took), 2);
-            self.comparison_mut(resource).usual_transfer = usual;
+            // A machine that is short of processor time keeps a ping waiting behind all of its work.
+            let is_starved = self.transfers(resource, MEMORY).any(|(_, it)| it.stall > HARMLESS_WAIT / 2);
+            let burst = usual.unwrap_or_default() / if is_starved { 1 } else { FACTOR };
+            let comparison = self.comparison_mut(resource);
+            (comparison.usual_transfer, comparison.burst) = (usual, burst);
         }
         self.network.lateness.end_slots(count);
         self.disk.lateness.end_slots(count);
@@ -197,15 +200,17 @@ impl Judge {
 
     /// What could befall any machine: a stall at each end, or a burst of traffic.
     pub(super) fn chance_wait(&self, resource: Resource) -> Duration {
-        (self.usual_stall * 2).max(self.comparison(resource).usual_transfer.unwrap_or_default() / FACTOR)
+        (self.usual_stall * 2).max(self.comparison(resource).burst)
     }
 
     /// Whether `id` is late only because it does more than the prompt machines, and over half of what any of them could.
     /// Until they have shown what they can, it may be.
     pub(super) fn is_busy(&self, id: MachineId, resource: Resource) -> bool {
         let rate = self.machines[id.0].gauge(resource).peak_rate;
-        let mut others = self.each().filter(|(other, _)| self.can_witness(*other, resource));
-        let is_matched = others.any(|(_, other)| other.gauge(resource).peak_rate >= rate * MARGIN);
+        let others = self.each().filter(|(other, _)| self.can_witness(*other, resource));
+        let others = Vec::from_iter(others.map(|(_, other)| other.gauge(resource).peak_rate));
+        let carrying = |least: f64| others.iter().filter(|other| **other >= least).count();
+        let is_matched = carrying(rate * MARGIN) > 0 || 2 * carrying(rate) >= others.len();
         let bytes = Orders::TRANSFER_BYTES as f64 * if resource == Resource::Network { 2.0 } else { 1.0 };
         let is_beyond_them = |usual: Duration| !is_matched && rate * usual.as_secs_f64() >= bytes / 2.0;
         let is_ordinary = self.machines[id.0].gauge(resource).late <= self.late_after(resource);

@@ -35,7 +35,7 @@ pub struct Judge {
     hurried_until: u64,
     /// For how long the present slot has lasted.
     slot_age: Duration,
-    /// For how long most machines have lately been kept from the processor, or would be if they were busy.
+    /// For how long most machines have lately been kept from the processor.
     usual_stall: Duration,
     /// By how much most probers' reports have lately been overdue.
     usual_gap: Duration,
@@ -49,6 +49,8 @@ struct Comparison {
     usual: Duration,
     /// What a piece of trial traffic takes them, if they have lately been asked.
     usual_transfer: Option<Duration>,
+    /// For how long a burst of ordinary work may keep any of them waiting.
+    burst: Duration,
     /// The machines that would explain what is late. They are no measure for anybody.
     culprits: BTreeSet<MachineId>,
     /// Until this tick, sound machines are asked what they can carry.

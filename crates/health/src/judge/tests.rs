@@ -163,6 +163,9 @@ fn a_machine_that_carries_all_that_any_could_is_busy_and_not_slow() {
     };
     assert_eq!(carrying(150), []);
     assert_eq!(carrying(20), [(2, Ailment::Network)]);
+    // Half of the others carry as much, and are prompt.
+    let alike = World { bytes_per_second: &|machine| if machine <= 2 { 150 << 20 } else { 0 }, ..SECOND_IS_SLOW };
+    assert_eq!(Cluster::new(5).run(3.0, alike), [(2, Ailment::Network)]);
     // One that is prompt and carries as much may just have been lucky.
     let beside = |megabytes: u64| {
         let bytes_per_second = |machine: usize| [0, megabytes, 150, 0, 0][machine] << 20;
@@ -175,7 +178,7 @@ fn a_machine_that_carries_all_that_any_could_is_busy_and_not_slow() {
 fn a_suspect_returns_only_by_carrying_traffic_and_later_after_each_relapse() {
     let mut cluster = Cluster::new(5);
     let capped = World { transfer: &|machine| if machine == 2 { SLOW } else { TRANSFER }, ..SOUND };
-    for trial in [14.0, 40.0, 40.0] {
+    for trial in [16.0, 40.0, 40.0] {
         assert_eq!(cluster.run(3.0, SECOND_IS_SLOW).len(), 1);
         assert_eq!(cluster.run(300.0, capped).len(), 1, "with nothing to carry, its pings are prompt");
         assert_eq!(cluster.run(trial - 0.5, SOUND).len(), 1);
@@ -196,7 +199,7 @@ fn a_slow_disk_concerns_only_the_store() {
     let mut cluster = Cluster::new(5);
     assert_eq!(cluster.run(3.0, World { disk: &|machine| slow_if(machine == 3), ..SOUND }), [(3, Ailment::Disk)]);
     assert!(cluster.catalog.sessions.iter().all(|prober| prober.is_fit()));
-    assert_eq!(cluster.run(15.0, SOUND), []);
+    assert_eq!(cluster.run(21.0, SOUND), []);
 }
 
 #[test]
@@ -264,4 +267,12 @@ fn a_slow_machine_is_found_while_others_return_from_silence() {
         }
         assert_eq!(cluster.run(30.0, SECOND_IS_SLOW), [(2, Ailment::Network)]);
     }
+}
+
+#[test]
+fn mended_suspects_do_not_shield_a_slow_machine() {
+    let mut cluster = Cluster::new(5);
+    assert_eq!(cluster.run(3.0, World { ping: &|from, to| slow_if(from.max(to) >= 3), ..SOUND }).len(), 2);
+    assert!(cluster.run(3.0, SECOND_IS_SLOW).contains(&(2, Ailment::Network)));
+    assert_eq!(cluster.run(30.0, SECOND_IS_SLOW), [(2, Ailment::Network)]);
 }

@@ -10,7 +10,8 @@ use crate::timeouts::{
     BLIND_TRIALS, HARMLESS_IN_A_HURRY, SLOW_MACHINE, TRIALS_AFTER_SILENCE, TRIALS_AFTER_SLOWNESS, slots,
 };
 
-/// A late slot undoes this many good ones. That is stricter than a verdict is, so nobody returns just to be dropped.
+/// A late slot undoes this many good ones, and each further one in a row twice as many.
+/// That is stricter than a verdict is, so nobody returns just to be dropped.
 const PENALTY: u32 = 8;
 
 pub(super) struct Trial {
@@ -19,6 +20,8 @@ pub(super) struct Trial {
     was_only_silent: bool,
     /// How many slots it has to its credit.
     credit: u32,
+    /// How many slots have been late since the last good one.
+    failures: u32,
     slot: Slot,
     /// How many slots have had late pings since it last had any credit.
     late_slots: u32,
@@ -36,7 +39,7 @@ struct Slot {
 impl Trial {
     pub fn new(suspect: Suspect) -> Trial {
         let was_only_silent = suspect.verdict.ailment == Ailment::Silent;
-        Trial { suspect, was_only_silent, credit: 0, slot: Slot::default(), late_slots: 0, rest: 0 }
+        Trial { suspect, was_only_silent, credit: 0, failures: 0, slot: Slot::default(), late_slots: 0, rest: 0 }
     }
 
     pub fn resource(&self) -> Resource {
@@ -92,9 +95,16 @@ impl Trial {
     pub fn end_slot(&mut self, is_present: bool) -> bool {
         let Slot { has_carried, was_late, had_late_ping } = std::mem::take(&mut self.slot);
         self.rest = self.rest.saturating_sub(1);
+        self.failures = if was_late {
+            self.failures + 1
+        } else if has_carried {
+            0
+        } else {
+            self.failures
+        };
         self.credit = match is_present {
             false => 0,
-            true if was_late => self.credit.saturating_sub(PENALTY),
+            true if was_late => self.credit.saturating_sub(PENALTY << (self.failures - 1).min(8)),
             true => self.credit + u32::from(has_carried),
         };
         self.late_slots = if self.credit > 0 { 0 } else { self.late_slots + u32::from(had_late_ping) };

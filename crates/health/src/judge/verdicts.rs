@@ -67,8 +67,10 @@ impl Judge {
 
     pub(super) fn judge_lateness(&mut self, resource: Resource) -> Verdicts {
         let Census { peers, slow, quota, .. } = self.census(resource);
+        // Suspects that are mended pass no trial beside a slow machine, so there is room for one more than the quota.
+        let room = if slow == quota && quota > 0 { 1 } else { quota.saturating_sub(slow) };
         // It takes two others to show which of three is the slow one.
-        let most = quota.saturating_sub(slow).min(peers.saturating_sub(2));
+        let most = room.min(peers.saturating_sub(2));
         let culprits = self.comparison(resource).lateness.culprits(most, self.ids.get(&self.own_machine).copied());
         // What makes the judge lenient must be kept up to date.
         if !culprits.machines.is_empty() || self.chance_wait(resource) > HARMLESS_WAIT {

@@ -129,12 +129,9 @@ impl Case {
             _ if is_silent => (5, 8),
             _ => (8, 8),
         };
-        // The return of a machine that flaps may fall between two of its bad spells. Then no other may be left to come.
-        let is_back_early = cost.recoveries_at_return == 0 && cost.workers_missing == 0;
-        let most_during = if self.ailment.flapping.is_some() && is_back_early { 3 } else { 2 };
         cost.lag <= SECOND * longest_lag
             && cost.lag_at_return <= SECOND * longest_at_return
-            && cost.recoveries <= most_during
+            && cost.recoveries <= 2
             && cost.recoveries_at_return <= 1
     }
 
