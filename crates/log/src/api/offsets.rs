@@ -159,6 +159,10 @@ async fn committed_offsets<'a>(
     Guest { allowance, memory, .. }: &'a Guest,
     group: &str,
 ) -> Result<(BTreeMap<PartitionId, Committed>, Held<'a>)> {
+    // No group has such an id, and the voters are not to be sent megabytes of it.
+    if check_group_id(group).is_err() {
+        return Ok((BTreeMap::new(), memory.hold(0)));
+    }
     let mut paid_bytes = 0;
     loop {
         let (slot, asker) = (allowance.catalog_call().await, broker.clone());

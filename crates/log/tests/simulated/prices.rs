@@ -222,6 +222,23 @@ fn one_user_cannot_flood_the_voters_with_large_commands() {
 }
 
 #[test]
+fn a_long_group_id_does_not_reach_the_voters() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let sent = || world.cluster.machines.iter().map(|machine| machine.usage().sent).sum::<u64>();
+        let request = OffsetFetchRequest::default().with_group_id(GroupId("n".repeat(32_000).into())).with_topics(None);
+        let before = sent();
+        for machine in &world.cluster.machines {
+            let mut connection = world.connect_to(machine).await;
+            for _ in 0..20 {
+                assert!(connection.call(&request).await.unwrap().topics.is_empty());
+            }
+        }
+        assert!(sent() - before < 500_000, "{} bytes were sent", sent() - before);
+    });
+}
+
+#[test]
 fn a_fetch_reads_little_more_from_the_stores_than_it_can_answer_with() {
     check_seeds(0..1, async |simulation| {
         let world = World::start(&simulation, 64, |settings| settings.tail_bytes = 0).await;
