@@ -351,3 +351,31 @@ it was 36 and 32 million, in runs of under two seconds, in which the workers, wh
 **What remains.** Nothing limits all users together. A command, or a question about partitions' ends, still gives up its place when its client hangs up. They are small or paid for
 beforehand, and 500 to 800 such hang-ups a second delayed another user by 0.45 s at most. Every flush wakes every waiting fetch. On an open cluster, many connections that
 announce large requests at the same moment each get address space before the greediest is closed (read, not run).
+
+## An eighth round
+
+This was a release build of `c5c71db`, on three secured machines on one computer, whose load was 45 to 75 on 32 cores. To have links and disks that can be filled, we gave all machines
+the same cap with `WEIR_FAULTS`. We mended nothing.
+
+### What broke
+
+**A reader can make the job late, and get a sound machine convicted, with a long group id.** `OffsetFetch` does not check the id's length, and from version 6 it can have 4 MB. The broker passes it to
+the voters' leader, unthrottled, on the connection that its flushes and the job's fetches depend on. With links of 1 Gbit/s and 36 connections, the job was late in all four runs, by up to 12 s where 4 s were promised.
+In two of them the leader's machine became a suspect, and the job lost its worker. Bytes to and from the voters do not count towards the excuse of being busy. The late pings took 32 and 39 ms, which
+depends on how the cap queues. With short ids, or without the caps, the job stayed on time. The names of topics to create or grow also reach the voters unchecked (read, not run).
+
+**A flood of logins can make the job late on small machines.** Each machine had two cores, which other work shared. A reader logged in to one Kafka port again and again from 180 threads, and sent queries from 180 more. The lag reached
+19 s, and 9 s in a second run. Either half alone did no harm, and 360 threads of logins gave 5 s. With all cores, 540 threads of bare handshakes did no harm. We did not find the cause. Logins are in no user's share of a broker's thread.
+
+Two smaller things are left. With disks of 125 MB/s, one reader of old records made others' writes take up to 1.5 s, and the lag 5 s in two runs of three. And under both attacks the status could give the
+cause that is meant for an open Kafka transaction.
+
+### What held
+
+- Five clients read all of 980,751 records rightly while leading brokers were killed, and 11,958 in odd lz4 frames, on an open cluster.
+- With links of 1 Gbit/s, the job stayed on time and nobody became a suspect beside floods of groups just under 256 KiB, of `ListOffsets` for 3,600 partitions, of scattered reads, and of 30 MB writes. Each ran once.
+- No process crashed.
+
+### Not checked
+
+`weir verify` could not run, since we had set a short retention. We did not repeat the seventh round's attacks, and tried no new SQL, the console, the internal ports, Apache Kafka, the loss of a machine, or more than three machines.
