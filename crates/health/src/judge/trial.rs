@@ -13,6 +13,8 @@ use crate::timeouts::{
 /// A late slot undoes this many good ones, and each further one in a row twice as many.
 /// That is stricter than a verdict is, so nobody returns just to be dropped.
 const PENALTY: u32 = 8;
+/// A transfer takes a report to be ordered and another to be told of, so not every slot has one.
+const SLOTS_PER_TRANSFER: u32 = 2;
 
 pub(super) struct Trial {
     pub suspect: Suspect,
@@ -22,6 +24,9 @@ pub(super) struct Trial {
     credit: u32,
     /// How many slots have been late since the last good one.
     failures: u32,
+    /// For how many more slots its last transfer speaks for it.
+    covered_slots: u32,
+    was_transfer_slow: bool,
     slot: Slot,
     /// How many slots have had late pings since it last had any credit.
     late_slots: u32,
@@ -31,7 +36,6 @@ pub(super) struct Trial {
 
 #[derive(Default)]
 struct Slot {
-    has_carried: bool,
     was_late: bool,
     had_late_ping: bool,
 }
@@ -39,7 +43,8 @@ struct Slot {
 impl Trial {
     pub fn new(suspect: Suspect) -> Trial {
         let was_only_silent = suspect.verdict.ailment == Ailment::Silent;
-        Trial { suspect, was_only_silent, credit: 0, failures: 0, slot: Slot::default(), late_slots: 0, rest: 0 }
+        let (credit, failures, covered_slots, was_transfer_slow, slot, late_slots, rest) = Default::default();
+        Trial { suspect, was_only_silent, credit, failures, covered_slots, was_transfer_slow, slot, late_slots, rest }
     }
 
     pub fn resource(&self) -> Resource {
@@ -75,9 +80,10 @@ impl Trial {
         if resource != self.resource() {
             return;
         }
-        if took <= HARMLESS_IN_A_HURRY.max(usual * FACTOR) {
-            self.slot.has_carried = true;
-        } else {
+        let is_slow = took > HARMLESS_IN_A_HURRY.max(usual * FACTOR);
+        self.covered_slots = if is_slow { 0 } else { SLOTS_PER_TRANSFER };
+        // On a busy computer a single piece is often slow. What is narrow is slow every time.
+        if std::mem::replace(&mut self.was_transfer_slow, is_slow) && is_slow {
             self.was_only_silent = false;
             self.fail(PENALTY);
         }
@@ -93,7 +99,9 @@ impl Trial {
 
     /// Ends a slot, and says whether the suspect has passed.
     pub fn end_slot(&mut self, is_present: bool) -> bool {
-        let Slot { has_carried, was_late, had_late_ping } = std::mem::take(&mut self.slot);
+        let Slot { was_late, had_late_ping } = std::mem::take(&mut self.slot);
+        let has_carried = self.covered_slots > 0;
+        self.covered_slots = self.covered_slots.saturating_sub(1);
         self.rest = self.rest.saturating_sub(1);
         self.failures = if was_late {
             self.failures + 1

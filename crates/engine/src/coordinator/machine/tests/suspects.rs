@@ -43,9 +43,11 @@ fn machines_that_return_together_cost_one_switch_just_after_a_commit() {
     let mut job = without_a_zone();
     assert_eq!([job.suspect(&[3]), job.wait(RETURNING - MILLISECOND)], [NOTHING; 2]);
     assert_eq!(job.commit_now(), ["completed 3 to 0 1"]);
-    assert_eq!(job.suspect(&[]), NOTHING);
-    assert_eq!(job.commit_now(), ["completed 4 to 0 1", "stop 0 1", "recover"]);
-    assert_eq!(job.recover(), ["deploy 4 to 0 1 2 3"]);
+    assert_eq!([job.suspect(&[]), job.wait(RETURNING - MILLISECOND)], [NOTHING; 2]);
+    assert_eq!(job.commit_now(), ["completed 4 to 0 1"], "the last may yet fail again");
+    assert_eq!(job.wait(MILLISECOND), NOTHING);
+    assert_eq!(job.commit_now(), ["completed 5 to 0 1", "stop 0 1", "recover"]);
+    assert_eq!(job.recover(), ["deploy 5 to 0 1 2 3"]);
     assert!(job.last_recovery().is_planned && !job.last_recovery().is_failure);
 }
 
