@@ -59,6 +59,7 @@ ones to quote.
 | [upgrades](upgrades.md) | why state that decodes may still be wrong, and switching programs in one command |
 | [check-of-upgrades](check-of-upgrades.md) | a seed that lost three records, a first record that nothing vouches for, and upgrades beside PostgreSQL |
 | [check-of-sql](check-of-sql.md) | a real ledger beside PostgreSQL, and backends that each numbered the tables in their own way |
+| [check-of-slow-machines](check-of-slow-machines.md) | limping machines under recorded clients, and two mended suspects that shield a third |
 | [sources-and-sinks](sources-and-sinks.md) | holds, added and dropped sinks, and hand-made packing across upgrades |
 | [settings](settings.md) | one home for all that processes must agree on, and what a file may still say |
 | [changing-shape](changing-shape.md) | rescaling, draining and restarting, with no step to resume |
