@@ -374,3 +374,14 @@ An empty bucket was refused. A constraint on current rows stopped the job before
 - Copies in `programs/` that have lost their right to execute stop the job, and are not made again. `weir upgrade` mends that only with another build.
 
 Not tried: real power cuts, Apache Kafka with several brokers, builds from different sources, and large state.
+
+### What was done about it
+
+- **A copy of PostgreSQL is counted.** Publishing keeps each table's number of rows, from what the workers say they copied and what the merge did, and with it where the table is: the server's identifier, and the OIDs of
+  the database and the table. A table that is found elsewhere is counted, by `weir set` and before the first epoch is decided there. So a move by name is checked too, and the old server is not needed.
+  Comparing with the old server would have missed the first and needed the second. A hash would also find edited values, but every row would have to be read again in the one process that publishes. We did not build that.
+  Upserting 150,000 rows took 352 to 667 ms, and 395 to 625 ms when it counted the new ones, in seven runs each on a busy machine. Counting 5 million cached rows took 0.15 s.
+- **The coordinator looks for every prepared transaction on its own server before it decides**, in `Sink::check_prepared`. That costs one more connection in each epoch. Making workers insist on a fence of their own
+  generation would not do, since a dump copies the fence. If it changes between this check and the commit, the epoch is whole on one server, and going back there publishes it.
+
+A schema that an earlier build made lacks the counts, and the job does not run on it.

@@ -99,9 +99,10 @@ impl Sink for PostgresSink {
         Box::pin(async move {
             let Transaction { generation, epoch, writer } = transaction;
             let prepare = async |session: &Session| {
-                session
-                    .run(&format!("BEGIN; SELECT enter('{owner}', {}, {}, {writer})", generation.0, epoch.0))
-                    .await?;
+                let relations = array("text", written.iter().map(|rows| format!("'{}_changes'", rows.schema().name)));
+                let totals = array("bigint", written.iter().map(RowBuffer::rows));
+                let receipt = format!("{}, {}, {writer}, {relations}, {totals}", generation.0, epoch.0);
+                session.run(&format!("BEGIN; SELECT enter('{owner}', {receipt})")).await?;
                 // No epoch is decided without this writer. The database may have been replaced since the last.
                 if writer == 0 {
                     readiness::rehearse_epoch(session, transaction, &schemas).await?;
@@ -138,6 +139,11 @@ impl Sink for PostgresSink {
         let check =
             async |session: &Session| readiness::check_holds(session, schema, &self.owner, latest, transactions).await;
         self.server.call("weir:check", check).await
+    }
+
+    async fn check_prepared(&self, transactions: &[Transaction]) -> Result<()> {
+        let check = async |session: &Session| readiness::check_prepared(session, &self.owner, transactions).await;
+        self.server.call(&self.owner.coordinator(), check).await
     }
 
     async fn fence(&self, generation: Generation) -> Result<()> {

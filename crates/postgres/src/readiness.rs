@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use weir_engine::Transaction;
 use weir_ledger::{Epoch, TableSchema};
 
-use crate::names::{Owner, quote};
+use crate::names::{Owner, list, quote};
 use crate::session::Session;
 use crate::setup;
 
@@ -32,6 +32,7 @@ pub(crate) async fn rehearse_epoch(session: &Session, own: Transaction, tables: 
 }
 
 /// Fails unless the server shows `latest`, or has all of its `transactions` and would let this user finish them.
+/// If it is a copy, it must be whole.
 pub(crate) async fn check_holds(
     session: &Session,
     schema: &str,
@@ -40,12 +41,7 @@ pub(crate) async fn check_holds(
     transactions: &[Transaction],
 ) -> Result<()> {
     // The job may be running. A transaction moves from each of these three places to the next, so none is missed.
-    let prepared = format!(
-        "SELECT gid, owner, owner = current_user OR current_setting('is_superuser')::boolean FROM pg_prepared_xacts
-         WHERE database = current_database() AND starts_with(gid, {})",
-        quote(&format!("{owner}:"))
-    );
-    let prepared = session.run(&prepared).await?;
+    let prepared = list_prepared(session, owner).await?;
     ensure!(
         setup::is_claimed(session, schema).await?,
         "the schema `{schema}` has none of the job's output, so this is not the job's database"
@@ -54,16 +50,41 @@ pub(crate) async fn check_holds(
     let job = session.run("SELECT head FROM job").await?.pop().context("the sink's table `job` is empty")?;
     let visible = Epoch(job[0].parse()?);
 
-    if let Some(row) = prepared.iter().find(|row| row[2] != "t") {
-        bail!("only `{}` or a superuser could finish the job's prepared transaction {}", row[1], row[0]);
-    }
     let is_there = |transaction: &Transaction| {
         receipts.contains(&vec![transaction.generation.0.to_string(), transaction.writer.to_string()])
-            || prepared.iter().any(|row| row[0] == owner.transaction(*transaction))
+            || prepared.contains(&owner.transaction(*transaction))
     };
     ensure!(
         visible >= latest || visible.next() == latest && !transactions.is_empty() && transactions.iter().all(is_there),
         "the job is at {latest}, and this database only at {visible}, without the prepared transactions of the rest"
     );
-    Ok(())
+    session.run("SELECT check_counts()").await.map(drop)
+}
+
+/// Fails unless all of an undecided epoch's `transactions` are in this database, and that is no faulty copy.
+///
+/// Each call finds the server anew by its name, which may have come to mean another, or not the same on all machines.
+pub(crate) async fn check_prepared(session: &Session, owner: &Owner, transactions: &[Transaction]) -> Result<()> {
+    let prepared = list_prepared(session, owner).await?;
+    let absent = transactions.iter().filter(|transaction| !prepared.contains(&owner.transaction(**transaction)));
+    let writers = list(absent.map(|transaction| transaction.writer));
+    ensure!(
+        writers.is_empty(),
+        "it lacks what writers {{{writers}}} have prepared. Does its name lead to the same server on every machine?"
+    );
+    session.run("SELECT admit_copy()").await.map(drop)
+}
+
+/// The names of the job's prepared transactions. Fails if this user could not finish one.
+async fn list_prepared(session: &Session, owner: &Owner) -> Result<Vec<String>> {
+    let prepared = format!(
+        "SELECT gid, owner, owner = current_user OR current_setting('is_superuser')::boolean FROM pg_prepared_xacts
+         WHERE database = current_database() AND starts_with(gid, {})",
+        quote(&format!("{owner}:"))
+    );
+    let prepared = session.run(&prepared).await?;
+    if let Some(row) = prepared.iter().find(|row| row[2] != "t") {
+        bail!("only `{}` or a superuser could finish the job's prepared transaction {}", row[1], row[0]);
+    }
+    Ok(prepared.into_iter().map(|mut row| row.swap_remove(0)).collect())
 }

@@ -16,11 +16,7 @@ BEGIN
     END IF;
 
     -- A restore makes a table's indexes after its rows, so one without any may lack rows too.
-    FOR found_name IN
-        SELECT unnest(ARRAY['tables', 'epochs', 'epoch_offsets'])
-        UNION ALL SELECT name || '_changes' FROM tables
-        UNION ALL SELECT name || '_rows' FROM tables WHERE is_keyed
-    LOOP
+    FOR found_name IN SELECT unnest(ARRAY['tables', 'counts']) UNION ALL TABLE counted LOOP
         IF NOT EXISTS (SELECT FROM pg_index WHERE indrelid = quote_ident(found_name)::regclass AND indisvalid) THEN
             RAISE 'the table `%` has no index, as after a restore that did not finish', found_name;
         END IF;
@@ -40,6 +36,7 @@ BEGIN
         END IF;
     END LOOP;
 
+    PERFORM add_to_count('', 0), (SELECT count(*) FROM unpublished);
     DELETE FROM receipts WHERE false;
     INSERT INTO epochs SELECT 0, now(), 0 WHERE false;
     INSERT INTO epoch_offsets SELECT 0, '', 0, 0 WHERE false;

@@ -7,7 +7,10 @@ INSERT INTO job VALUES ('{owner}', 0, 0, 0);
 CREATE TABLE tables (name text PRIMARY KEY, definition text NOT NULL, is_keyed boolean NOT NULL);
 
 -- Each transaction adds a row for itself. Once it is no longer prepared, only this tells committed from lost.
-CREATE TABLE receipts (generation bigint NOT NULL, epoch bigint NOT NULL, writer bigint NOT NULL);
+-- It says how many rows the transaction has for each table.
+CREATE TABLE receipts (
+    generation bigint NOT NULL, epoch bigint NOT NULL, writer bigint NOT NULL, relations text[], totals bigint[]
+);
 
 CREATE TABLE epochs (epoch bigint PRIMARY KEY, committed_at timestamptz NOT NULL, generation bigint);
 CREATE TABLE epoch_offsets (
@@ -53,7 +56,9 @@ BEGIN
 END $$;
 
 -- Begins a worker's transaction. It takes no lock on `job`: a prepared transaction would keep that, and block the fence.
-CREATE FUNCTION enter(caller text, generation bigint, epoch bigint, writer bigint) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION enter(
+    caller text, generation bigint, epoch bigint, writer bigint, relations text[], totals bigint[]
+) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM check_fence(job, caller, generation) FROM job;
     IF epoch <= (SELECT head FROM job) THEN
@@ -61,7 +66,7 @@ BEGIN
     END IF;
     -- An epoch that was decided in an older database could be published neither there nor in the right one.
     PERFORM check_head(job, epoch) FROM job;
-    INSERT INTO receipts VALUES (generation, epoch, writer);
+    INSERT INTO receipts VALUES (generation, epoch, writer, relations, totals);
 END $$;
 
 -- Shows an epoch whose transactions have been committed, and trims old changes. Calling it again does nothing.
@@ -97,6 +102,7 @@ BEGIN
         RAISE 'a prepared transaction that no checkpoint holds was committed by hand. The job waits, rather than '
             'show its rows in epoch %', new_epoch;
     END IF;
+    PERFORM add_to_count(relation, total) FROM unpublished;
     DELETE FROM receipts;
 
     -- A few epochs at a time, so that the first commit after a long stop is as quick as any.
@@ -109,5 +115,6 @@ BEGIN
 
     INSERT INTO epochs VALUES (new_epoch, clock_timestamp(), generations[1]);
     INSERT INTO epoch_offsets SELECT new_epoch, * FROM unnest(topics, partitions, offsets);
+    PERFORM add_to_count('epochs', 1), add_to_count('epoch_offsets', cardinality(topics));
     UPDATE job SET head = new_epoch, trimmed = expired;
 END $$;

@@ -53,7 +53,7 @@ pub(crate) fn create(schema: &str, table: &TableSchema) -> String {
     let flag = if table.deletes { ", deleted boolean NOT NULL" } else { "" };
     let mut statements = format!(
         "CREATE TABLE {own}_changes ({stored}{flag}, epoch bigint NOT NULL, _order bigint NOT NULL);
-        CREATE INDEX ON {own}_changes (epoch);"
+        CREATE INDEX ON {own}_changes (epoch); SELECT start_count('{own}_changes');"
     );
     if table.is_keyed() {
         statements.extend([current_rows(table), merge_function(table)]);
@@ -88,11 +88,13 @@ fn current_rows(table: &TableSchema) -> String {
     // The room left in each page lets a row be rewritten without touching any index.
     format!(
         "CREATE TABLE {own}_rows ({columns}, epoch bigint NOT NULL) WITH (fillfactor = 70);
-        CREATE UNIQUE INDEX ON {own}_rows ({identity}); {lookup}"
+        CREATE UNIQUE INDEX ON {own}_rows ({identity}); {lookup} SELECT start_count('{own}_rows');"
     )
 }
 
 /// Keeps the last change of each key in epoch `$1` and applies it. Drops the changes after `$2`, up to `$3`.
+///
+/// It keeps both tables' counts. A row that was inserted, and not updated, has an `xmax` of 0.
 fn merge_function(table: &TableSchema) -> String {
     let (own, columns, key) = (&table.name, list(table.columns.iter().map(name)), list(key(table).map(name)));
     let values = table.columns[table.key_columns..].iter().map(name).chain(["epoch".to_owned()]);
@@ -103,24 +105,34 @@ fn merge_function(table: &TableSchema) -> String {
         true => (
             format!(
                 "DELETE FROM {own}_rows AS existing USING {own}_changes AS changed
-                WHERE changed.epoch = $1 AND changed.deleted AND ({existing}) = ({changed});"
+                WHERE changed.epoch = $1 AND changed.deleted AND ({existing}) = ({changed});
+                GET DIAGNOSTICS removed = ROW_COUNT;"
             ),
             "AND NOT deleted",
         ),
     };
     format!(
-        "CREATE FUNCTION {own}_merge(bigint, bigint, bigint) RETURNS void LANGUAGE sql AS $$
+        "CREATE FUNCTION {own}_merge(bigint, bigint, bigint) RETURNS void LANGUAGE plpgsql AS $$
+        #variable_conflict use_column
+        DECLARE
+            replaced bigint; removed bigint := 0; added bigint; trimmed bigint;
+        BEGIN
             DELETE FROM {own}_changes WHERE ctid = ANY (ARRAY(
                 SELECT ctid FROM (
                     SELECT ctid, row_number() OVER (PARTITION BY {key} ORDER BY _order DESC) AS rank
                     FROM {own}_changes WHERE epoch = $1
                 ) AS ranked WHERE rank > 1
             ));
+            GET DIAGNOSTICS replaced = ROW_COUNT;
             {deletions}
-            INSERT INTO {own}_rows SELECT {columns}, epoch FROM {own}_changes WHERE epoch = $1 {upserts}
-                ON CONFLICT ({identity}) DO UPDATE SET {updates};
+            WITH written AS (
+                INSERT INTO {own}_rows SELECT {columns}, epoch FROM {own}_changes WHERE epoch = $1 {upserts}
+                ON CONFLICT ({identity}) DO UPDATE SET {updates} RETURNING xmax = 0 AS is_new
+            ) SELECT count(*) INTO added FROM written WHERE is_new;
             DELETE FROM {own}_changes WHERE epoch > $2 AND epoch <= $3;
-        $$;"
+            GET DIAGNOSTICS trimmed = ROW_COUNT;
+            PERFORM add_to_count('{own}_rows', added - removed), add_to_count('{own}_changes', -replaced - trimmed);
+        END $$;"
     )
 }
 

@@ -56,7 +56,20 @@ impl Server {
 
     /// Runs `statements` in the database `weir` as a superuser, and gives a line for each row, with `|` between cells.
     pub fn query(&self, statements: &str) -> String {
-        succeed(self.psql("weir").args(["-c", statements])).trim_end().to_owned()
+        self.query_in("weir", statements)
+    }
+
+    /// Like [`Server::query`], in another database.
+    pub fn query_in(&self, database: &str, statements: &str) -> String {
+        succeed(self.psql(database).args(["-c", statements])).trim_end().to_owned()
+    }
+
+    /// Copies the database `weir` into that of `other`, by a dump.
+    pub fn copy_to(&self, other: &Server) {
+        let (dump, port) = (self.folder.path().join("dump.sql"), self.port.to_string());
+        let options = ["-h", "127.0.0.1", "-p", &port, "-U", "postgres", "-d", "weir", "-f"];
+        succeed(Command::new(program("pg_dump")).args(options).arg(&dump));
+        succeed(other.psql("weir").args(["-v", "ON_ERROR_STOP=1", "-f"]).arg(&dump));
     }
 
     /// Sends SIGKILL to all of its processes.

@@ -13,6 +13,7 @@ mod health;
 mod http;
 #[path = "../jars/mod.rs"]
 mod jars;
+mod moves;
 mod programs;
 mod settings;
 mod stale_files;

@@ -142,6 +142,7 @@ impl Committer {
         if faults::planted("coordinator-commits-before-deciding") {
             self.commit(&manifest).await?;
         }
+        self.check_prepared(&manifest).await?;
         faults::crash_point("coordinator-before-decision");
         meta.execute(CompleteCheckpoint { generation, checkpoint, extents: manifest.extents() }).await?;
         faults::crash_point("coordinator-after-decision");
@@ -150,6 +151,15 @@ impl Committer {
         self.commit(&manifest).await?;
         faults::crash_point("coordinator-after-commit");
         Ok(Event::Committed { decision: decided - began, commit: host.now() - decided })
+    }
+
+    async fn check_prepared(&self, Manifest { epoch, transactions, .. }: &Manifest) -> anyhow::Result<()> {
+        for (name, sink) in &self.job.sinks {
+            let Some(transactions) = transactions.get(name) else { continue };
+            let check = sink.check_prepared(transactions);
+            check.await.with_context(|| format!("{epoch} is given up, since the sink `{name}` could not commit it"))?;
+        }
+        Ok(())
     }
 
     async fn commit(&self, manifest: &Manifest) -> anyhow::Result<()> {

@@ -105,7 +105,7 @@ pub trait Sink: 'static {
     /// invisible as `transaction`. From then on it must never expire. Fails if the generation is fenced.
     /// The epoch before it is already visible, or was [skipped](Sink::skip).
     ///
-    /// This is the last moment at which a sink may refuse the output. After it, the commit must be able to succeed.
+    /// Only this and [`Sink::check_prepared`] may refuse the output. After them, the commit must be able to succeed.
     fn pre_commit(&self, transaction: Transaction) -> LocalBoxFuture<'static, anyhow::Result<()>>;
 
     /// On a worker: the memory taken by what was written since the last pre-commit.
@@ -125,6 +125,12 @@ pub trait Sink: 'static {
     /// Before the job is led to this store by another address: fails unless it is the one that has the job's output up
     /// to `latest`, of which the last epoch may still be pre-committed, as all of `transactions`. It must change nothing.
     async fn check_holds(&self, _latest: Epoch, _transactions: &[Transaction]) -> anyhow::Result<()> {
+        Ok(())
+    }
+
+    /// On the coordinator, just before an epoch is decided: fails unless it could commit all of `transactions`, which
+    /// the workers have pre-committed. This is for a store whose address may lead a worker somewhere else.
+    async fn check_prepared(&self, _transactions: &[Transaction]) -> anyhow::Result<()> {
         Ok(())
     }
 

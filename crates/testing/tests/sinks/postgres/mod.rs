@@ -1,6 +1,7 @@
 //! The PostgreSQL sink, against a real server.
 
 mod conformance;
+mod copies;
 mod failures;
 mod hazards;
 mod readiness;

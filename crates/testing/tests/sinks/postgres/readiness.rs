@@ -31,6 +31,7 @@ fn nothing_is_prepared_that_could_not_be_published() {
         ("REVOKE INSERT ON epoch_offsets FROM weir", "permission denied"),
         ("REVOKE EXECUTE ON FUNCTION publish FROM weir, PUBLIC", "permission denied"),
         ("CREATE PUBLICATION copies FOR TABLE receipts", "replica identity"),
+        ("REVOKE UPDATE ON counts FROM weir", "permission denied"),
         ("DELETE FROM job", "must have one row"),
         ("INSERT INTO job TABLE job", "row"),
         ("INSERT INTO epochs VALUES (2, now(), 1)", "different times"),

@@ -1,0 +1,91 @@
+//! Copies of the database, whole and not.
+
+use std::time::Duration;
+
+use weir_testing::conformance::sink::on_real_host;
+
+use super::*;
+
+/// Its columns are named like the variables of the function that merges it.
+fn stock() -> TableSchema {
+    TableSchema::new("stock").key("added", ColumnType::BigInt).column("found", ColumnType::BigInt).with_deletes()
+}
+
+/// Writes some keys twice, some anew and some again, and deletes one that exists and one that does not.
+fn churn(rows: &mut RowBuffer, epoch: i64) {
+    [0, 0, epoch, epoch + 10].into_iter().for_each(|key| rows.upsert().integer(key).integer(epoch).finish().unwrap());
+    [epoch + 9, -1].into_iter().for_each(|key| rows.delete().integer(key).finish().unwrap());
+}
+
+fn process(host: &Host, server: &Server, database: &str) -> Process {
+    let settings = Settings { kept_changes: Duration::ZERO, ..Settings::default() };
+    let connection = Postgres { database: database.into(), ..connection(server) };
+    let job = Process::with(host, Realm::new(1, 0), &connection, &settings, stock());
+    job.buffers.borrow_mut().push(RowBuffer::new(numbers()));
+    job
+}
+
+async fn three_epochs(job: &Process) {
+    job.fence(1).await.unwrap();
+    for epoch in 1..=3 {
+        for writer in 0..2 {
+            one_row(&mut job.buffers.borrow_mut()[1]);
+            job.prepare(epoch, writer, |rows| churn(rows, epoch as i64)).await.unwrap();
+        }
+        job.commit(epoch, 2).await.unwrap();
+    }
+}
+
+#[test]
+fn a_faulty_copy_is_refused_whether_the_job_is_led_to_it_by_a_setting_or_by_its_name() {
+    let server = Server::start(SETTINGS);
+    let harms = [
+        ("DELETE FROM stock_rows", "`stock_rows` has 0 rows, and should have 5"),
+        ("DELETE FROM stock_changes WHERE deleted", "`stock_changes` has 3 rows, and should have 5"),
+        ("INSERT INTO stock_changes TABLE stock_changes", "`stock_changes` has 10 rows, and should have 5"),
+        ("INSERT INTO numbers_changes TABLE numbers_changes", "`numbers_changes` has 12 rows, and should have 6"),
+        ("DELETE FROM epochs WHERE epoch = 1", "`epochs` has 2 rows"),
+        ("DELETE FROM epoch_offsets", "`epoch_offsets` has 0 rows"),
+        ("DELETE FROM counts", "an entry in `counts`"),
+        ("UPDATE stock_rows SET epoch = 2", "of different times"),
+    ];
+    on_real_host(async |host| {
+        three_epochs(&process(&host, &server, "weir")).await;
+        for (number, (harm, complaint)) in harms.into_iter().enumerate() {
+            let database = format!("copy{number}");
+            server.query(&format!("CREATE DATABASE {database} TEMPLATE weir OWNER weir"));
+            let copy = process(&host, &server, &database);
+            copy.sink.check_holds(Epoch(3), &[]).await.unwrap();
+            server.query_in(&database, &format!("SET search_path = public_weir; {harm}"));
+            assert_fails(copy.sink.check_holds(Epoch(3), &[]).await, complaint);
+            copy.prepare(4, 0, |_| ()).await.unwrap();
+            assert_fails(copy.sink.check_prepared(&[transaction(4, 0)]).await, complaint);
+            copy.sink.abort_before(Generation(2)).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_whole_copy_is_counted_once_and_rows_deleted_on_purpose_can_be_owned_up_to() {
+    let [old, new] = [(); 2].map(|()| Server::start(SETTINGS));
+    on_real_host(async |host| {
+        let job = process(&host, &old, "weir");
+        three_epochs(&job).await;
+        old.query("DELETE FROM public_weir.numbers_changes WHERE epoch = 1; SELECT public_weir.recount()");
+        // The dump is made in the midst of a commit.
+        job.prepare(4, 0, |rows| churn(rows, 4)).await.unwrap();
+        old.query(&format!("COMMIT PREPARED '{}'", old.query("SELECT gid FROM pg_prepared_xacts")));
+        old.copy_to(&new);
+
+        let job = process(&host, &new, "weir");
+        job.sink.check_holds(Epoch(4), &[transaction(4, 0)]).await.unwrap();
+        job.commit(4, 1).await.unwrap();
+        job.prepare(5, 1, |_| ()).await.unwrap();
+        let both = [transaction(5, 0), transaction(5, 1)];
+        assert_fails(job.sink.check_prepared(&both).await, "lacks what writers {0} have prepared");
+        job.prepare(5, 0, |_| ()).await.unwrap();
+        job.sink.check_prepared(&both).await.unwrap();
+        new.query("DELETE FROM public_weir.numbers_changes");
+        job.sink.check_prepared(&both).await.unwrap();
+    });
+}
