@@ -104,6 +104,18 @@ fn status_says_what_is_wrong_with_the_bucket_and_the_job_goes_on_once_it_is_mend
     assert!(succeed(".", &format!("verify --dir {dir}")).starts_with("Every bill is right"));
 }
 
+#[test]
+fn a_stand_in_checks_new_keys_though_the_old_ones_no_longer_work() {
+    let server = S3Server::start();
+    let cluster = cluster(&server.section(), false);
+    cluster.up().unwrap();
+    await_commits(&cluster);
+    let keys = cluster.dir().join("moved-keys");
+    std::fs::rename(server.credentials_file(), &keys).unwrap();
+    succeed(cluster.dir(), &format!("set s3.credentials_file {} --job {WEIR} --dir .", keys.display()));
+    await_commits(&cluster);
+}
+
 fn cluster(section: &str, awaits_import: bool) -> LocalCluster {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, section).unwrap();

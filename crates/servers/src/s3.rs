@@ -33,18 +33,23 @@ impl S3Server {
 
     /// The section of connections that puts snapshots here.
     pub fn section(&self) -> String {
-        let (address, credentials) = (self.address, self.folder.path().join("credentials"));
+        let (address, credentials) = (self.address, self.credentials_file());
         format!(
             "[s3]\nbucket = '{BUCKET}'\nprefix = 'some/job'\nendpoint = 'http://{address}'\ncredentials_file = '{}'\n",
             credentials.display()
         )
     }
 
-    /// Writes the file of credentials that the section names.
+    /// The file that the section names.
+    pub fn credentials_file(&self) -> PathBuf {
+        self.folder.path().join("credentials")
+    }
+
+    /// Writes the file of credentials.
     pub fn write_credentials(&self, secret: &str) {
         let keys = format!("aws_access_key_id = {KEY_ID}\naws_secret_access_key = {secret}\n");
         let text = format!("[other]\naws_access_key_id = other\n\n[default]\n{keys}");
-        std::fs::write(self.folder.path().join("credentials"), text).unwrap();
+        std::fs::write(self.credentials_file(), text).unwrap();
     }
 
     /// Sends it `SIGKILL`.

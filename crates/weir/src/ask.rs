@@ -100,10 +100,12 @@ impl Question {
             }
             Question::Check { drops, .. } => print(in_session(launch, async |it| check_fit(it, &job, &drops).await)),
             Question::CheckSystems { settings, systems, stand_in } => print(in_session(launch, async |it| {
+                // The present settings may lead nowhere, not even to the latest checkpoint.
+                let proposed = launch.environment_under(&settings, &it.host, it.meta.clone());
                 if stand_in.is_some() {
-                    check_stand_in(it, &job, systems).await?;
+                    check_stand_in(&proposed, &job, systems).await?;
                 }
-                check_systems(&launch.environment_under(&settings, &it.host, it.meta.clone()), &job, systems).await
+                check_systems(&proposed, &job, systems).await
             })),
             Question::LookUp(lookup) => print(in_session(launch, async |it| look_up(it, &job, &lookup).await)),
             Question::Export { savepoint, folder } => {
