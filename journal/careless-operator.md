@@ -385,3 +385,19 @@ Not tried: real power cuts, Apache Kafka with several brokers, builds from diffe
   generation would not do, since a dump copies the fence. If it changes between this check and the commit, the epoch is whole on one server, and going back there publishes it.
 
 A schema that an earlier build made lacks the counts, and the job does not run on it.
+
+### A log from a backup, and a stand-in for a bucket
+
+We had assumed that an offset and a leader epoch name one record. They do only while the controller never goes back. The options were weighed by reasoning, and only the last was built.
+
+| option | why not |
+| --- | --- |
+| record in the catalog that the log was seen short, and stay stopped | it misses a log that grows back while the job is down or between two tries, and needs a command to undo it |
+| compare the last batch when a reader starts | a running reader outlives a broker's restart |
+| **compare the last batch on every new connection** | chosen: the stop lasts while the log differs, and ends by itself when the right one is back |
+
+A connection's first fetch starts one record early, so it costs one batch for each partition, and no request of its own. Compaction keeps a batch's offsets but not its checksum, so the
+checksum counts only while both batches have all their records. A batch that is gone proves nothing, and the job must go on, since retention and compaction take batches every day.
+That leaves [a few cases](../docs/kafka.md#a-restore-that-is-not-noticed). A source now keeps any text with an offset, where it kept a number. That raised the versions of checkpoints, exports and the job's messages.
+
+A stand-in now reads the latest checkpoint under the settings that it is to check, as the rest of the check always did.

@@ -49,7 +49,7 @@ that was read, and the broker refuses it if its log differs. That costs no reque
 A barrier can fall inside a batch, or after a gap that compaction has left. The epoch of the last record that was used is then
 wrong: it may end before the offset, and the job would stop for nothing. So the epoch that is kept is the first whose records
 reach up to the offset. The test cuts a real broker's segment file short, writes other records, and reads on from both sides of
-the cut.
+the cut. A restore from a backup can repeat an epoch, so [the batch itself is now compared too](careless-operator.md#a-log-from-a-backup-and-a-stand-in-for-a-bucket).
 
 ## Tests, and a slip
 

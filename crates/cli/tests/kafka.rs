@@ -61,6 +61,40 @@ fn a_job_reads_each_committed_record_once_or_says_why_it_stops() {
     await_rejects(&cluster, &all);
 }
 
+/// A backup that is started twice gives its leaders the same epochs both times.
+#[test]
+fn a_job_stays_stopped_while_a_log_from_a_backup_has_other_records_at_its_offsets() {
+    let mut broker = Broker::start();
+    let folder = tempfile::tempdir().unwrap();
+    broker.java_client().run("create readings 1; create contracts 1; create prices 1; send - readings 0 first");
+    broker.kill();
+    let (data, backup, whole) = (broker.file("data"), broker.file("backup"), broker.file("whole"));
+    assert!(Command::new("cp").arg("-a").args([&data, &backup]).status().unwrap().success());
+    broker.resume();
+    broker.java_client().run("send - readings 0 second; send - readings 0 third");
+    std::fs::write(folder.path().join("kafka.toml"), format!("[kafka]\nbrokers = ['{}']", broker.address)).unwrap();
+    succeed(&folder, "up --dir data --machines 1 --workers 1 --interval 500ms --connections kafka.toml");
+    let cluster = LocalCluster::open(WEIR, &folder.path().join("data")).unwrap().stopping_on_drop().unwrap();
+    await_rejects(&cluster, &["0 0", "0 1", "0 2"]);
+
+    // The reader never sees the log while it is short.
+    cluster.down().unwrap();
+    let exchange = |broker: &mut Broker, out, back| {
+        broker.kill();
+        std::fs::rename(&data, out).and_then(|()| std::fs::rename(back, &data)).unwrap();
+        broker.resume();
+    };
+    exchange(&mut broker, &whole, &backup);
+    broker.java_client().run("send - readings 0 a; send - readings 0 b; send - readings 0 c d e");
+    cluster.start("m1").unwrap();
+    await_problem(&cluster, "lost records of readings-0 before offset 3");
+    await_rejects(&cluster, &["0 0", "0 1", "0 2"]);
+
+    exchange(&mut broker, &backup, &whole);
+    broker.java_client().run("send - readings 0 fourth");
+    await_rejects(&cluster, &["0 0", "0 1", "0 2", "0 3"]);
+}
+
 fn await_problem(cluster: &LocalCluster, text: &str) {
     let status = cluster.wait_until(text, PATIENCE, |status| status.to_string().contains(text)).unwrap();
     assert!(!status.to_string().contains(PASSWORD));

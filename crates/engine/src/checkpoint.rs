@@ -17,8 +17,8 @@ use crate::time::Position;
 /// For each source by name, and each of its partitions, the first offset that has not been read.
 pub type Offsets = BTreeMap<String, BTreeMap<u32, i64>>;
 
-/// For each source by name, the [leader epochs](crate::Reader::leader_epoch) that go with its offsets.
-pub(crate) type LeaderEpochs = BTreeMap<String, BTreeMap<u32, i32>>;
+/// For each source by name, the [fingerprints](crate::Reader::fingerprint) that go with its offsets.
+pub(crate) type Fingerprints = BTreeMap<String, BTreeMap<u32, String>>;
 
 /// For each source that has one, the [identity](crate::Partitions::identity) of the input that its offsets point into.
 /// Also, under `sink NAME`, [that](crate::Sink::identity) of each store that holds its transactions.
@@ -32,7 +32,7 @@ pub(crate) type FormerSources = BTreeMap<String, FormerSource>;
 pub(crate) struct FormerSource {
     pub identity: Option<String>,
     pub offsets: BTreeMap<u32, i64>,
-    pub leader_epochs: BTreeMap<u32, i32>,
+    pub fingerprints: BTreeMap<u32, String>,
 }
 
 /// Names one worker's output to one sink in one epoch. It is never used twice.
@@ -51,7 +51,7 @@ pub struct Transaction {
 pub(crate) struct Manifest {
     pub epoch: Epoch,
     pub offsets: Offsets,
-    pub leader_epochs: LeaderEpochs,
+    pub fingerprints: Fingerprints,
     pub identities: Identities,
     /// The state still holds the effect of their records, so these must not be read again if a source comes back.
     pub former_sources: FormerSources,
@@ -82,7 +82,7 @@ pub(crate) struct StatePart {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct WorkerSnapshot {
     pub offsets: Offsets,
-    pub leader_epochs: LeaderEpochs,
+    pub fingerprints: Fingerprints,
     pub transactions: Vec<(String, Transaction)>,
     pub state: Vec<StatePart>,
     pub clock: Position,
@@ -90,7 +90,7 @@ pub(crate) struct WorkerSnapshot {
     pub counts: Counts,
 }
 
-const FORMAT: Format = Format { name: "the checkpoint", version: 5 };
+const FORMAT: Format = Format { name: "the checkpoint", version: 6 };
 /// An encoded manifest begins with a line of this, its own version, and that of the state which it lists.
 const HEADING: &str = "weir checkpoint ";
 
@@ -101,8 +101,8 @@ impl Manifest {
             for (source, offsets) in snapshot.offsets {
                 manifest.offsets.entry(source).or_default().extend(offsets);
             }
-            for (source, epochs) in snapshot.leader_epochs {
-                manifest.leader_epochs.entry(source).or_default().extend(epochs);
+            for (source, fingerprints) in snapshot.fingerprints {
+                manifest.fingerprints.entry(source).or_default().extend(fingerprints);
             }
             for (sink, transaction) in snapshot.transactions {
                 manifest.transactions.entry(sink).or_default().push(transaction);
@@ -124,8 +124,8 @@ impl Manifest {
         self.state.retain(|part| !names.contains(&part.name));
         for (source, offsets) in names.iter().filter_map(|name| self.offsets.remove_entry(name)) {
             let identity = self.identities.remove(&source);
-            let leader_epochs = self.leader_epochs.remove(&source).unwrap_or_default();
-            self.former_sources.insert(source, FormerSource { identity, offsets, leader_epochs });
+            let fingerprints = self.fingerprints.remove(&source).unwrap_or_default();
+            self.former_sources.insert(source, FormerSource { identity, offsets, fingerprints });
         }
         let sinks = self.transactions.extract_if(.., |sink, _| names.contains(&sink_part(sink)));
         self.former_sinks.extend(sinks.map(|(sink, _)| (sink, self.epoch)));
@@ -215,6 +215,6 @@ mod tests {
         assert!(Manifest::decode(&Manifest::default().encode()).is_ok());
         let refusal = |bytes: &[u8]| Manifest::decode(bytes).unwrap_err().to_string();
         assert!(refusal(b"weir checkpoint 4 1\n").starts_with("the checkpoint has format 4,"));
-        assert!(refusal(b"weir checkpoint 5 9\n").starts_with("the job's saved state has format 9,"));
+        assert!(refusal(b"weir checkpoint 6 9\n").starts_with("the job's saved state has format 9,"));
     }
 }

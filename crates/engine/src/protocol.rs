@@ -10,7 +10,7 @@ use weir_catalog::sessions::SessionId;
 use weir_runtime::Address;
 
 use crate::ProgramId;
-use crate::checkpoint::{Identities, LeaderEpochs, Offsets, StatePart, WorkerSnapshot};
+use crate::checkpoint::{Fingerprints, Identities, Offsets, StatePart, WorkerSnapshot};
 use crate::exchange::{Routes, Shipment};
 use crate::report::ArchiveReport;
 use crate::time::Position;
@@ -73,7 +73,7 @@ pub(crate) struct Deployment {
     pub epoch: Epoch,
     /// The partitions to read, and from where.
     pub offsets: Offsets,
-    pub leader_epochs: LeaderEpochs,
+    pub fingerprints: Fingerprints,
     pub identities: Identities,
     /// The checkpoint's state that overlaps this worker's keys.
     pub state: Vec<StatePart>,

@@ -16,7 +16,7 @@ use weir_engine::{Environment, Job};
 use weir_runtime::Format;
 
 /// It covers the encoding of the entries too, so it must rise with that of saved state.
-const FORMAT: Format = Format { name: "the exported savepoint", version: 3 };
+const FORMAT: Format = Format { name: "the exported savepoint", version: 4 };
 const INDEX: &str = "savepoint.json";
 const CHUNK_BYTES: usize = 256 << 10;
 

@@ -114,8 +114,9 @@ impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode>
         self.insist_on_identity(identity);
     }
 
-    fn resume_after(&self, leader_epochs: BTreeMap<u32, i32>) {
-        self.leader_epochs.set(self.locate(&leader_epochs).into_iter().collect());
+    fn resume_after(&self, fingerprints: BTreeMap<u32, String>) {
+        let parse = |(number, text): (u32, String)| (number, text.parse().expect("the fingerprint is a topic's"));
+        self.fingerprints.set(self.locate(&fingerprints.into_iter().map(parse).collect()).into_iter().collect());
     }
 
     fn open(&self, offsets: BTreeMap<u32, i64>) -> TopicReader<Decode> {
@@ -124,7 +125,7 @@ impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode>
             max_bytes: FETCH_BYTES,
             max_partition_bytes: FETCH_BYTES,
             topic_ids: self.id.get().map(|id| (self.name.clone(), id)).into_iter().collect(),
-            leader_epochs: self.leader_epochs.take(),
+            fingerprints: self.fingerprints.take(),
             ..Default::default()
         };
         TopicReader {
@@ -223,8 +224,8 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
         self.offsets.iter().copied().chain(first_unused).collect()
     }
 
-    fn leader_epoch(&self, partition: u32, offset: i64) -> Option<i32> {
-        self.consumer.leader_epoch(self.index_of(partition)?, offset)
+    fn fingerprint(&self, partition: u32, offset: i64) -> Option<String> {
+        Some(self.consumer.fingerprint(self.index_of(partition)?, offset)?.to_string())
     }
 
     fn backlog(&self) -> Option<u64> {

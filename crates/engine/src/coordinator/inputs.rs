@@ -64,9 +64,9 @@ impl Inputs {
                     }
                 }
                 if let Some(mut former) = checkpoint.former_sources.remove(name).filter(|it| it.identity == identity) {
-                    // An epoch says nothing of any other offset than its own.
-                    former.leader_epochs.retain(|partition, _| offsets.get(partition) == former.offsets.get(partition));
-                    checkpoint.leader_epochs.insert(name.clone(), former.leader_epochs);
+                    // A fingerprint says nothing of any other offset than its own.
+                    former.fingerprints.retain(|partition, _| offsets.get(partition) == former.offsets.get(partition));
+                    checkpoint.fingerprints.insert(name.clone(), former.fingerprints);
                 }
                 checkpoint.offsets.insert(name.clone(), offsets);
                 checkpoint.identities.extend(identity.map(|identity| (name.clone(), identity)));

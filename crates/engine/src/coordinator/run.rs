@@ -8,7 +8,7 @@ use weir_runtime::{Moment, faults};
 use super::loads::History;
 use super::machine::Setback;
 use super::roster::Member;
-use crate::checkpoint::{FormerSources, Identities, LeaderEpochs, Manifest, Offsets, WorkerSnapshot};
+use crate::checkpoint::{Fingerprints, FormerSources, Identities, Manifest, Offsets, WorkerSnapshot};
 use crate::exchange::Routes;
 use crate::protocol::{Activity, Deployment, SnapshotCost, WorkerIndex};
 use crate::report::{CheckpointReport, Counts, Delay, Part, Straggler, WorkerReport};
@@ -114,7 +114,7 @@ impl Run {
             peers: routes.peers(index).map(|peer| (peer, self.members[peer.0].address.clone())).collect(),
             epoch: checkpoint.epoch,
             offsets: Offsets::new(),
-            leader_epochs: LeaderEpochs::new(),
+            fingerprints: Fingerprints::new(),
             identities: self.identities.clone(),
             state: Vec::new(),
             clock: checkpoint.clock,
@@ -127,9 +127,9 @@ impl Run {
                 shares[place * workers / offsets.len()].insert(partition, offset);
             }
             for (deployment, share) in deployments.iter_mut().zip(shares) {
-                if let Some(epochs) = checkpoint.leader_epochs.get(source) {
-                    let own = share.keys().filter_map(|partition| Some((*partition, *epochs.get(partition)?)));
-                    deployment.leader_epochs.insert(source.clone(), own.collect());
+                if let Some(all) = checkpoint.fingerprints.get(source) {
+                    let own = share.keys().filter_map(|partition| Some((*partition, all.get(partition)?.clone())));
+                    deployment.fingerprints.insert(source.clone(), own.collect());
                 }
                 deployment.offsets.insert(source.clone(), share);
             }

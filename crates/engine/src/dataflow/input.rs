@@ -9,7 +9,7 @@ use crate::pipeline::{Reader, Source};
 
 /// A source of any type, as a worker reads it.
 pub(crate) trait Input {
-    fn open(&mut self, offsets: BTreeMap<u32, i64>, leader_epochs: BTreeMap<u32, i32>, identity: Option<&String>);
+    fn open(&mut self, offsets: BTreeMap<u32, i64>, fingerprints: BTreeMap<u32, String>, identity: Option<&String>);
 
     /// Hands on at most `helping` records, and says how many.
     fn poll_feed(&mut self, task: &mut Context<'_>, helping: usize) -> Poll<anyhow::Result<usize>>;
@@ -18,7 +18,7 @@ pub(crate) trait Input {
     fn offsets(&self) -> BTreeMap<u32, i64>;
 
     /// Those that go with the offsets.
-    fn leader_epochs(&self) -> BTreeMap<u32, i32>;
+    fn fingerprints(&self) -> BTreeMap<u32, String>;
 
     fn backlog(&self) -> Option<u64>;
 
@@ -40,8 +40,8 @@ impl<S: Source> SourceInput<S> {
 }
 
 impl<S: Source> Input for SourceInput<S> {
-    fn open(&mut self, offsets: BTreeMap<u32, i64>, leader_epochs: BTreeMap<u32, i32>, identity: Option<&String>) {
-        self.source.resume_after(leader_epochs);
+    fn open(&mut self, offsets: BTreeMap<u32, i64>, fingerprints: BTreeMap<u32, String>, identity: Option<&String>) {
+        self.source.resume_after(fingerprints);
         identity.inspect(|identity| self.source.insist_on(identity));
         self.reader = (!offsets.is_empty()).then(|| self.source.open(offsets));
     }
@@ -66,10 +66,10 @@ impl<S: Source> Input for SourceInput<S> {
         self.reader.as_ref().map(|reader| reader.offsets(self.unfed.len())).unwrap_or_default()
     }
 
-    fn leader_epochs(&self) -> BTreeMap<u32, i32> {
+    fn fingerprints(&self) -> BTreeMap<u32, String> {
         let Some(reader) = &self.reader else { return BTreeMap::new() };
         let offsets = reader.offsets(self.unfed.len()).into_iter();
-        offsets.filter_map(|(partition, offset)| Some((partition, reader.leader_epoch(partition, offset)?))).collect()
+        offsets.filter_map(|(partition, offset)| Some((partition, reader.fingerprint(partition, offset)?))).collect()
     }
 
     fn backlog(&self) -> Option<u64> {

@@ -31,7 +31,7 @@ impl Import {
             start.identities.extend(identity.clone().map(|identity| (name.clone(), identity)));
             if identity.is_some() && origin.identities.get(name) == identity.as_ref() {
                 start.offsets.insert(name.clone(), origin.offsets[name].clone());
-                start.leader_epochs.insert(name.clone(), origin.leader_epochs.get(name).cloned().unwrap_or_default());
+                start.fingerprints.insert(name.clone(), origin.fingerprints.get(name).cloned().unwrap_or_default());
             } else {
                 start.former_sources.remove(name);
                 ensure!(

@@ -23,9 +23,9 @@ pub trait Source: Partitions {
     /// A reader must then fail rather than yield a record of any other input.
     fn insist_on(&self, _identity: &str) {}
 
-    /// Gives the [leader epochs](Reader::leader_epoch) that were kept with the offsets, before [`Source::open`].
+    /// Gives the [fingerprints](Reader::fingerprint) that were kept with the offsets, before [`Source::open`].
     /// A reader must then fail if the records before an offset are no longer those that were read.
-    fn resume_after(&self, _leader_epochs: BTreeMap<u32, i32>) {}
+    fn resume_after(&self, _fingerprints: BTreeMap<u32, String>) {}
 }
 
 /// The coordinator's side of a [`Source`].
@@ -80,7 +80,7 @@ pub trait Reader<T>: 'static {
 
     /// For an input that can lose its newest records and give their offsets to others: what tells the records before
     /// `offset`, which is one of [`Reader::offsets`], from any such others. Checkpoints keep it.
-    fn leader_epoch(&self, _partition: u32, _offset: i64) -> Option<i32> {
+    fn fingerprint(&self, _partition: u32, _offset: i64) -> Option<String> {
         None
     }
 

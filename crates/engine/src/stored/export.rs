@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::job::Epoch;
 
 use super::{Entry, Program, read_savepoint};
-use crate::checkpoint::{FormerSources, Identities, LeaderEpochs, Manifest};
+use crate::checkpoint::{Fingerprints, FormerSources, Identities, Manifest};
 use crate::layout::Layout;
 use crate::time::Position;
 use crate::{Environment, Job, Offsets};
@@ -26,7 +26,7 @@ pub struct Origin {
     pub epoch: Epoch,
     /// The state holds the effect of every record before these, and of no other.
     pub offsets: Offsets,
-    pub(crate) leader_epochs: LeaderEpochs,
+    pub(crate) fingerprints: Fingerprints,
     pub(crate) identities: Identities,
     pub(crate) former_sources: FormerSources,
     pub(crate) layout: Layout,
@@ -43,9 +43,9 @@ impl Export {
 
     /// What an import must know beside the entries.
     pub fn origin(&self) -> Origin {
-        let Manifest { epoch, offsets, leader_epochs, identities, former_sources, layout, clock, .. } =
+        let Manifest { epoch, offsets, fingerprints, identities, former_sources, layout, clock, .. } =
             self.manifest.clone();
-        Origin { epoch, offsets, leader_epochs, identities, former_sources, layout, clock }
+        Origin { epoch, offsets, fingerprints, identities, former_sources, layout, clock }
     }
 
     /// The names of its states.

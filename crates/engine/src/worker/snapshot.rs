@@ -14,7 +14,7 @@ use weir_state::{DepotWriter, Holds};
 use weir_store::AppenderOptions;
 
 use super::Reporter;
-use crate::checkpoint::{LeaderEpochs, Offsets, Transaction, WorkerSnapshot};
+use crate::checkpoint::{Fingerprints, Offsets, Transaction, WorkerSnapshot};
 use crate::dataflow::{Context, Dataflow, Saved, States, save};
 use crate::protocol::{Deployment, Failure, Progress, SnapshotCost};
 use crate::report::Counts;
@@ -55,7 +55,7 @@ struct Uploader {
 /// All that was fixed at a barrier.
 struct Taken {
     offsets: Offsets,
-    leader_epochs: LeaderEpochs,
+    fingerprints: Fingerprints,
     states: States,
     clock: Position,
     counts: Counts,
@@ -112,19 +112,19 @@ impl Uploader {
         if faults::planted("source-offset-off-by-one") {
             offsets.values_mut().flat_map(BTreeMap::values_mut).for_each(|offset| *offset = (*offset - 1).max(0));
         }
-        let leader_epochs = dataflow.inputs.iter().map(|(name, it)| (name.to_string(), it.leader_epochs())).collect();
+        let fingerprints = dataflow.inputs.iter().map(|(name, it)| (name.to_string(), it.fingerprints())).collect();
         let transaction =
             Transaction { generation: self.reporter.generation, epoch, writer: self.context.here.0 as u32 };
         let pre_commits =
             dataflow.outline.sinks.iter().map(|(name, sink)| (name.clone(), sink.pre_commit(transaction)));
         let (states, counts) = (dataflow.states.clone(), dataflow.outline.chart.take_counts());
         let clock = self.context.clock.position();
-        Taken { offsets, leader_epochs, states, clock, counts, transaction, pre_commits: pre_commits.collect() }
+        Taken { offsets, fingerprints, states, clock, counts, transaction, pre_commits: pre_commits.collect() }
     }
 
     /// Also says how many bytes of tables that wrote.
     async fn make_durable(&self, taken: Taken) -> Result<(WorkerSnapshot, u64), Failure> {
-        let Taken { offsets, leader_epochs, states, clock, counts, transaction, pre_commits } = taken;
+        let Taken { offsets, fingerprints, states, clock, counts, transaction, pre_commits } = taken;
         faults::crash_point("worker-before-snapshot");
         let pre_commits =
             try_join_all(pre_commits.into_iter().map(async |(sink, pre_commit)| match pre_commit.await {
@@ -137,7 +137,7 @@ impl Uploader {
         self.holds.borrow_mut().add(&saved.holds);
         faults::crash_point("worker-after-snapshot");
         Ok((
-            WorkerSnapshot { offsets, leader_epochs, transactions, state: saved.parts, clock, counts },
+            WorkerSnapshot { offsets, fingerprints, transactions, state: saved.parts, clock, counts },
             saved.table_bytes,
         ))
     }

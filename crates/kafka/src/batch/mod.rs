@@ -42,6 +42,7 @@ const CODEC_MASK: i16 = 0b111;
 const APPEND_TIME: i16 = 1 << 3;
 const TRANSACTIONAL: i16 = 1 << 4;
 const CONTROL: i16 = 1 << 5;
+const DELETE_HORIZON: i16 = 1 << 6;
 
 /// One whole batch, as it is on the wire. A [`BatchReader`] gives its records.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -144,6 +145,12 @@ impl Batch {
     pub fn verify_checksum(&self) -> Result<(), BatchError> {
         let matches = checksum(&self.0) == u32::from_be_bytes(field(&self.0, CHECKSUM));
         if matches { Ok(()) } else { Err(BatchError::Corrupt("its checksum does not match")) }
+    }
+
+    /// Its CRC, unless compaction has rewritten it. That takes records out or sets a flag, and keeps its offsets.
+    pub(crate) fn original_checksum(&self) -> Option<u32> {
+        let is_whole = i64::from(self.record_count()) == i64::from(self.last_offset_delta()) + 1;
+        (is_whole && self.attributes() & DELETE_HORIZON == 0).then(|| u32::from_be_bytes(field(&self.0, CHECKSUM)))
     }
 
     /// The whole batch, header included.

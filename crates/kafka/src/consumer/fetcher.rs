@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use weir_runtime::{Address, Moment};
 
 use super::ends::{CONFIRMATION_PERIOD, End, Ends};
-use super::epochs::Epochs;
+use super::fingerprints::{Fingerprint, Fingerprints};
 use super::{ConsumerSettings, Fetched, READ_COMMITTED};
 use crate::client::{RETRY_PAUSE, by_topic};
 use crate::routing::{DueAt, Lanes, route};
@@ -34,8 +34,8 @@ pub(super) struct Fetcher {
     partitions: Vec<TopicPartition>,
     /// For each partition, the offset after what was sent to `output`, and the high watermark that came with it.
     cursors: Vec<Cell<(i64, Option<i64>)>>,
-    /// The epoch of the last batch before each cursor.
-    read_epochs: Vec<Cell<Option<LeaderEpoch>>>,
+    /// The last batch before each cursor.
+    last_read: Vec<Cell<Option<Fingerprint>>>,
     /// The epoch of the leader that was last looked up, for each partition of a topic that is read by its id. Without it
     /// in the fetch, a broker of Apache Kafka that no longer leads goes on answering from its replica.
     epochs: Vec<Cell<Option<LeaderEpoch>>>,
@@ -50,6 +50,18 @@ pub(super) struct Fetcher {
 struct Asked {
     at: Moment,
     is_of_leader: bool,
+}
+
+/// The partitions of which one connection has yet to show the last batch that was read. A new connection may lead to
+/// a log that was put back from a backup, so nothing is taken from it until then.
+type Unproven = BTreeMap<usize, Proof>;
+
+#[derive(Clone, Copy)]
+enum Proof {
+    /// The next fetch goes back for that batch.
+    Wanted(Fingerprint),
+    /// The log did not reach that far. It lags or has lost its end, and the broker says which if asked at the cursor.
+    Postponed(Fingerprint),
 }
 
 impl Lanes for Fetcher {
@@ -89,7 +101,7 @@ impl Fetcher {
         Fetcher {
             client: client.clone(),
             cursors: assignment.iter().map(|(_, offset)| Cell::new((*offset, None))).collect(),
-            read_epochs: assignment.iter().map(|(key, _)| settings.leader_epochs.get(key).copied().into()).collect(),
+            last_read: assignment.iter().map(|(key, _)| settings.fingerprints.get(key).copied().into()).collect(),
             epochs: vec![Cell::new(None); assignment.len()],
             partitions: assignment.into_iter().map(|(partition, _)| partition).collect(),
             patience: Default::default(),
@@ -120,10 +132,10 @@ impl Fetcher {
             if quiet.is_empty() {
                 continue;
             }
-            let (asked_at, read_epochs) = (self.client.host.now(), self.read_epochs.clone());
+            let (asked_at, last_read) = (self.client.host.now(), self.last_read.clone());
             let partitions = Vec::from_iter(quiet.iter().map(|&index| &self.partitions[index]));
             for (index, leader) in quiet.into_iter().zip(self.client.confirm_leaders(&partitions).await) {
-                if leader.is_some() && leader < read_epochs[index].get() {
+                if leader.is_some() && leader < last_read[index].get().map(|it| it.epoch) {
                     return self.diverged(index);
                 }
                 heard[index].inspect(|&end| self.ends.confirm(index, end, leader, asked_at));
@@ -135,10 +147,14 @@ impl Fetcher {
     fn check_leader(&self, index: usize) -> Result<(), Error> {
         let (partition, epoch) = (&self.partitions[index], self.epochs[index].get());
         let Some(&id) = self.settings.topic_ids.get(&partition.topic) else { return Ok(()) };
-        if epoch == self.client.leaders.epoch(id, partition.partition) && epoch >= self.read_epochs[index].get() {
+        if epoch == self.client.leaders.epoch(id, partition.partition) && epoch >= self.read_epoch(index) {
             return Ok(());
         }
         Error::check(ErrorCode::NotLeaderOrFollower.code(), format_args!("to read {partition}"))
+    }
+
+    fn read_epoch(&self, index: usize) -> Option<LeaderEpoch> {
+        Some(self.last_read[index].get()?.epoch)
     }
 
     fn diverged(&self, index: usize) -> Error {
@@ -165,15 +181,17 @@ impl Fetcher {
             order.iter().map(|&i| ((self.partitions[i].topic.as_str(), self.partitions[i].partition), i)).collect();
         let mut connection = self.patiently(broker, self.client.connect(broker)).await?;
         let version = if self.settings.topic_ids.is_empty() { FetchRequest::VERSION } else { FETCH_BY_ID };
+        let wanted = |&index: &usize| Some((index, Proof::Wanted(self.last_read[index].get()?)));
+        let mut unproven: Unproven = order.iter().filter_map(wanted).collect();
         loop {
             order.iter().try_for_each(|&index| self.check_leader(index))?;
             let asked = Asked { at: self.client.host.now(), is_of_leader: due_at.is_some() };
-            let request = self.request(&order);
+            let request = self.request(&order, &unproven);
             expect_answer(Some(asked.at + Duration::from_millis(request.max_wait_ms as u64)));
             let response = self.patiently(broker, connection.call_in(version, &request)).await?;
             expect_answer(None);
             self.patience.borrow_mut().remove(broker);
-            let (stretches, outcome) = self.read(response, &indexes, asked);
+            let (stretches, outcome) = self.read(response, &indexes, &mut unproven, asked);
             // Partitions that were served go last, so that a size limit starves none.
             let served: BTreeSet<_> = stretches.iter().filter(|s| !s.batches.is_empty()).map(|s| s.index).collect();
             order.sort_by_key(|index| served.contains(index));
@@ -191,14 +209,18 @@ impl Fetcher {
         })
     }
 
-    fn request(&self, order: &[usize]) -> FetchRequest {
+    fn request(&self, order: &[usize], unproven: &Unproven) -> FetchRequest {
         let narrow = |bytes: usize| i32::try_from(bytes).unwrap_or(i32::MAX);
         let entries = order.iter().map(|&index| {
+            let offset = match (self.cursors[index].get().0, unproven.get(&index)) {
+                (cursor, Some(Proof::Wanted(last))) => last.look_back_from(cursor),
+                (cursor, _) => cursor,
+            };
             let entry = FetchPartition::default()
                 .with_partition(self.partitions[index].partition)
                 .with_current_leader_epoch(self.epochs[index].get().unwrap_or(ANY_EPOCH))
-                .with_last_fetched_epoch(self.read_epochs[index].get().unwrap_or(ANY_EPOCH))
-                .with_fetch_offset(self.cursors[index].get().0)
+                .with_last_fetched_epoch(self.read_epoch(index).unwrap_or(ANY_EPOCH))
+                .with_fetch_offset(offset)
                 .with_partition_max_bytes(narrow(self.settings.max_partition_bytes));
             (&self.partitions[index], entry)
         });
@@ -221,6 +243,7 @@ impl Fetcher {
         &self,
         response: FetchResponse,
         indexes: &BTreeMap<(&str, i32), usize>,
+        unproven: &mut Unproven,
         asked: Asked,
     ) -> (Vec<Fetched>, Result<(), Error>) {
         let mut outcome = Error::check(response.error_code, "a fetch");
@@ -230,6 +253,11 @@ impl Fetcher {
             let name = by_id.map_or(topic.topic.as_str(), |(name, _)| name);
             for data in topic.partitions {
                 let Some(&index) = indexes.get(&(name, data.partition_index)) else { continue };
+                let data = match self.prove(index, data, unproven) {
+                    Ok(Some(data)) => data,
+                    Ok(None) => continue,
+                    Err(error) => return (stretches, Err(error)),
+                };
                 let was_in_doubt = self.ends.is_in_doubt(index);
                 let read = self.read_partition(index, data, asked);
                 let is_back = was_in_doubt && !self.ends.is_in_doubt(index);
@@ -242,6 +270,36 @@ impl Fetcher {
             }
         }
         (stretches, outcome)
+    }
+
+    /// Gives `data` back, unless it has records that are not known to follow those which were read.
+    fn prove(
+        &self,
+        index: usize,
+        data: PartitionData,
+        unproven: &mut Unproven,
+    ) -> Result<Option<PartitionData>, Error> {
+        let Some(&proof) = unproven.get(&index) else { return Ok(Some(data)) };
+        let (Proof::Wanted(last) | Proof::Postponed(last)) = proof;
+        let found = data.records.clone().and_then(|records| Fingerprints::of(records).first().copied());
+        match (proof, found) {
+            // Retention has deleted the batch. If it has deleted more, the fetch at the cursor fails.
+            (Proof::Wanted(_), _) if data.error_code == ErrorCode::OffsetOutOfRange.code() => {
+                unproven.remove(&index);
+                return Ok(None);
+            }
+            (Proof::Wanted(_), Some(found)) if found.contradicts(&last) => return Err(self.diverged(index)),
+            (Proof::Wanted(_), Some(_)) => _ = unproven.remove(&index),
+            (Proof::Postponed(_), Some(_)) => {
+                unproven.insert(index, Proof::Wanted(last));
+                return Ok(None);
+            }
+            (_, None) => {
+                let is_short = data.high_watermark < last.next_offset;
+                unproven.insert(index, if is_short { Proof::Postponed(last) } else { Proof::Wanted(last) });
+            }
+        }
+        Ok(Some(data))
     }
 
     fn read_partition(&self, index: usize, data: PartitionData, asked: Asked) -> Result<Fetched, Error> {
@@ -259,13 +317,13 @@ impl Fetcher {
         if asked.is_of_leader {
             self.ends.hear(index, End { offset: data.high_watermark, epoch }, asked.at);
         }
-        let epochs = data.records.clone().filter(|_| epoch.is_some()).map(Epochs::of).unwrap_or_default();
+        let fingerprints = data.records.clone().filter(|_| epoch.is_some()).map(Fingerprints::of).unwrap_or_default();
         let (batches, next_offset) = committed_batches(data, offset).map_err(|cause| Error::Unreadable {
             partition: partition.clone(),
             offset,
             cause,
         })?;
-        Ok(Fetched { index, from_offset: offset, next_offset, high_watermark, batches, epochs })
+        Ok(Fetched { index, from_offset: offset, next_offset, high_watermark, batches, fingerprints })
     }
 
     /// Cursors move in the same step as the handing over, so a lane can be stopped at any moment.
@@ -276,7 +334,7 @@ impl Fetcher {
             for stretch in &stretches {
                 self.cursors[stretch.index].set((stretch.next_offset, Some(stretch.high_watermark)));
                 if stretch.next_offset > stretch.from_offset {
-                    self.read_epochs[stretch.index].set(stretch.epochs.at(stretch.next_offset));
+                    self.last_read[stretch.index].set(stretch.fingerprints.at(stretch.next_offset));
                 }
             }
             room.send(Ok(stretches));

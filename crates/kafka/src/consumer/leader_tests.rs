@@ -115,11 +115,34 @@ fn a_partition_ends_where_its_true_leader_says() {
 fn a_reader_stops_if_the_cluster_is_back_before_the_leader_whose_records_it_has_read() {
     with_brokers(2, async |host, cluster| {
         let partition = TopicPartition::new("topic", 0);
-        let (topic_ids, leader_epochs) = ([("topic".into(), ID)].into(), [(partition.clone(), 1)].into());
-        let settings = ConsumerSettings { topic_ids, leader_epochs, ..Default::default() };
+        let (topic_ids, fingerprints) =
+            ([("topic".into(), ID)].into(), [(partition.clone(), "1 1 2".parse().unwrap())].into());
+        let settings = ConsumerSettings { topic_ids, fingerprints, ..Default::default() };
         let client = Client::new(host, vec![cluster.addresses[0].clone()]);
         let mut consumer = Consumer::new(&client, settings, vec![(partition.clone(), 2)]);
         assert_eq!(consumer.next().await.unwrap_err(), Error::Diverged { partition, offset: 2 });
+    });
+}
+
+#[test]
+fn a_running_reader_stops_if_a_broker_comes_back_with_other_records_of_the_same_epoch() {
+    with_brokers(2, async |host, cluster| {
+        let mut consumer = cluster.consumer(host, 0);
+        assert_eq!(consumer.next().await.unwrap().next_offset, 3);
+        cluster.producer.set(7);
+        cluster.epoch.set(1);
+        assert!(matches!(consumer.next().await, Err(Error::Diverged { offset: 3, .. })));
+    });
+}
+
+#[test]
+fn a_reader_goes_on_if_retention_has_deleted_just_what_it_has_read() {
+    with_brokers(2, async |host, cluster| {
+        let mut consumer = cluster.consumer(host, 0);
+        assert_eq!(consumer.next().await.unwrap().next_offset, 3);
+        cluster.start.set(3);
+        cluster.epoch.set(1);
+        assert_eq!(consumer.next().await.unwrap().next_offset, 6);
     });
 }
 
@@ -153,6 +176,10 @@ struct Cluster {
     stale_answers: Cell<u32>,
     /// Whether broker 0 has lost its controller, and so stays in epoch 0.
     is_first_cut_off: Cell<bool>,
+    /// The oldest offset that is left.
+    start: Cell<i64>,
+    /// Who wrote the records.
+    producer: Cell<i64>,
     descriptions: Cell<u32>,
     fetch_time: Cell<Duration>,
     host: Host,
@@ -166,6 +193,8 @@ impl Cluster {
             epoch,
             stale_answers,
             is_first_cut_off,
+            start: Cell::new(0),
+            producer: Cell::new(-1),
             descriptions,
             fetch_time: Cell::new(FETCH_TIME),
             host: host.clone(),
@@ -230,10 +259,15 @@ impl Cluster {
         let (wanted, end) = (&request.topics[0].partitions[0], ENDS[broker]);
         let data = if (0..self.epoch_known_to(broker)).contains(&wanted.current_leader_epoch) {
             PartitionData::default().with_error_code(ErrorCode::FencedLeaderEpoch.code())
-        } else if wanted.fetch_offset > end {
+        } else if !(self.start.get()..=end).contains(&wanted.fetch_offset) {
             PartitionData::default().with_error_code(ErrorCode::OffsetOutOfRange.code())
         } else {
-            let records = Bytes::from_iter((wanted.fetch_offset..end).flat_map(|offset| batch((offset, 1, -1, 0))));
+            let of_epoch_0 = |offset| {
+                let mut bytes = batch((offset, 1, self.producer.get(), 0));
+                bytes[12..16].fill(0);
+                bytes
+            };
+            let records = Bytes::from_iter((wanted.fetch_offset..end).flat_map(of_epoch_0));
             PartitionData::default().with_high_watermark(end).with_records(Some(records))
         };
         let topic = FetchableTopicResponse::default().with_topic_id(ID).with_partitions(vec![data]);

@@ -1,6 +1,6 @@
 mod ends;
-mod epochs;
 mod fetcher;
+mod fingerprints;
 #[cfg(test)]
 mod leader_tests;
 #[cfg(test)]
@@ -14,9 +14,10 @@ use tokio::sync::mpsc;
 use weir_runtime::Task;
 
 use self::ends::Ends;
-use self::epochs::Epochs;
 use self::fetcher::Fetcher;
-use crate::{Batch, Client, Error, LeaderEpoch, TopicId, TopicPartition};
+pub use self::fingerprints::Fingerprint;
+use self::fingerprints::Fingerprints;
+use crate::{Batch, Client, Error, TopicId, TopicPartition};
 
 pub(crate) const READ_COMMITTED: i8 = 1;
 
@@ -30,7 +31,7 @@ pub struct Consumer {
     /// For each partition, the offset after what was handed out, and the high watermark that came with it.
     progress: Vec<(i64, Option<i64>)>,
     /// For each partition, those of the stretch that was handed out last.
-    epochs: Vec<Epochs>,
+    fingerprints: Vec<Fingerprints>,
     ends: Rc<Ends>,
     failure: Option<Error>,
     _fetching: Task<()>,
@@ -52,9 +53,9 @@ pub struct ConsumerSettings {
     /// The id of every topic to be read, or none. With them, the brokers themselves see to it that no record comes from
     /// another topic of the same name, and the consumer fails once a topic is gone.
     pub topic_ids: BTreeMap<String, TopicId>,
-    /// For partitions of such topics, what [`Consumer::leader_epoch`] gave for the offset to start at. The consumer
+    /// For partitions of such topics, what [`Consumer::fingerprint`] gave for the offset to start at. The consumer
     /// fails if the log no longer has the records that an earlier one read.
-    pub leader_epochs: BTreeMap<TopicPartition, LeaderEpoch>,
+    pub fingerprints: BTreeMap<TopicPartition, Fingerprint>,
 }
 
 impl Default for ConsumerSettings {
@@ -66,7 +67,7 @@ impl Default for ConsumerSettings {
             max_partition_bytes: 1 << 20,
             patience: Duration::from_millis(1500),
             topic_ids: BTreeMap::new(),
-            leader_epochs: BTreeMap::new(),
+            fingerprints: BTreeMap::new(),
         }
     }
 }
@@ -85,7 +86,7 @@ pub struct Fetched {
     /// Batches in order, with checksums verified, and without markers or aborted transactions. May be empty, as it is
     /// in the first answer for a partition that has nothing to read.
     pub batches: Vec<Batch>,
-    epochs: Epochs,
+    fingerprints: Fingerprints,
 }
 
 impl Consumer {
@@ -93,12 +94,12 @@ impl Consumer {
     pub fn new(client: &Client, settings: ConsumerSettings, assignment: Vec<(TopicPartition, i64)>) -> Consumer {
         let (output, responses) = mpsc::channel(1);
         let progress = assignment.iter().map(|(_, offset)| (*offset, None)).collect();
-        let start = |(partition, offset): &_| Epochs::starting(*offset, settings.leader_epochs.get(partition).copied());
-        let epochs = assignment.iter().map(start).collect();
+        let start = |(partition, _): &_| Fingerprints::starting(settings.fingerprints.get(partition).copied());
+        let fingerprints = assignment.iter().map(start).collect();
         // An answer takes one wait, and is not replaced until the next has come.
         let ends = Rc::new(Ends::new(&client.host, assignment.len(), 2 * settings.max_wait + settings.patience));
         let fetching = client.host.spawn(Fetcher::new(client, settings, assignment, ends.clone(), output).run());
-        Consumer { responses, ready: VecDeque::new(), progress, epochs, ends, failure: None, _fetching: fetching }
+        Consumer { responses, ready: VecDeque::new(), progress, fingerprints, ends, failure: None, _fetching: fetching }
     }
 
     /// Waits for the next stretch of any partition. Cancel-safe. After an error, it gives that error for ever.
@@ -106,7 +107,7 @@ impl Consumer {
         loop {
             if let Some(fetched) = self.ready.pop_front() {
                 self.progress[fetched.index] = (fetched.next_offset, Some(fetched.high_watermark));
-                self.epochs[fetched.index].continue_with(fetched.from_offset, &fetched.epochs);
+                self.fingerprints[fetched.index].continue_with(fetched.from_offset, &fetched.fingerprints);
                 return Ok(fetched);
             }
             if let Some(error) = &self.failure {
@@ -137,10 +138,10 @@ impl Consumer {
         self.ends.certain(index).is_some_and(|end| end <= offset)
     }
 
-    /// What to keep with `offset`, for [`ConsumerSettings::leader_epochs`]. The offset must lie in the stretch of the
+    /// What to keep with `offset`, for [`ConsumerSettings::fingerprints`]. The offset must lie in the stretch of the
     /// partition at `index` that was handed out last, or at its end.
-    pub fn leader_epoch(&self, index: usize, offset: i64) -> Option<LeaderEpoch> {
-        self.epochs[index].at(offset)
+    pub fn fingerprint(&self, index: usize, offset: i64) -> Option<Fingerprint> {
+        self.fingerprints[index].at(offset)
     }
 
     fn last_backlog(&self) -> Option<u64> {

@@ -79,14 +79,20 @@ async fn an_open_transaction_holds_back_what_follows_it(host: &Host, kafka: &Kaf
 
 async fn compacted_gaps_are_passed(host: &Host, kafka: &Kafka, java: &JavaClient) {
     java.run("create compact 1 cleanup.policy=compact segment.ms=50 min.cleanable.dirty.ratio=0");
+    let mut kept = Vec::new();
     for numbers in ["1 2 3 4", "2 4", "2 4 5", "6"] {
         java.run(&format!("send - compact 0 {numbers}"));
+        kept.push(resume(host, kafka, "compact", (0, None)).await.unwrap().1);
         host.sleep(PAUSE).await;
     }
     while read_all(host, kafka, "compact").await.unwrap().len() > 6 {
         host.sleep(PAUSE).await;
     }
     assert_eq!(read_all(host, kafka, "compact").await.unwrap(), [1, 3, 2, 4, 5, 6]);
+    // The first batch has been rewritten, and the second removed.
+    for kept in kept.into_iter().take(2) {
+        assert_eq!(resume(host, kafka, "compact", kept).await.unwrap().0, [2, 4, 5, 6]);
+    }
 }
 
 /// The broker returns without its newest records, as the winner of an unclean election would.
@@ -99,32 +105,42 @@ async fn a_log_that_was_cut_back_and_has_grown_again_is_refused(
     java.run("create unclean 1; send - unclean 0 1 2");
     let segment = std::fs::File::options().write(true).open(broker.file("data/unclean-0/00000000000000000000.log"));
     let segment = segment.unwrap();
-    let (length, early) = (segment.metadata().unwrap().len(), resume(host, kafka, (0, None)).await.unwrap().1);
+    let (length, early) =
+        (segment.metadata().unwrap().len(), resume(host, kafka, "unclean", (0, None)).await.unwrap().1);
     java.run("send - unclean 0 3 4");
-    let (_, late) = resume(host, kafka, early).await.unwrap();
+    let (_, late) = resume(host, kafka, "unclean", early.clone()).await.unwrap();
 
     broker.kill();
     segment.set_len(length).unwrap();
     broker.resume();
     java.run("send - unclean 0 13 14 15");
-    assert_eq!(resume(host, kafka, early).await.unwrap().0, [13, 14, 15]);
-    let error = resume(host, kafka, late).await.unwrap_err().to_string();
+    assert_eq!(resume(host, kafka, "unclean", early.clone()).await.unwrap().0, [13, 14, 15]);
+    let error = resume(host, kafka, "unclean", late).await.unwrap_err().to_string();
     assert!(error.contains("Kafka has lost records of unclean-0 before offset 4"), "{error}");
+
+    // Retention may take all that was read, and with it the batch that would be compared.
+    java.run("cut unclean 0 2");
+    assert_eq!(resume(host, kafka, "unclean", early).await.unwrap().0, [13, 14, 15]);
 }
 
-/// What a checkpoint keeps of a partition: its offset and its leader epoch.
-type Kept = (i64, Option<i32>);
+/// What a checkpoint keeps of a partition: its offset and its fingerprint.
+type Kept = (i64, Option<String>);
 
-async fn resume(host: &Host, kafka: &Kafka, (offset, epoch): Kept) -> anyhow::Result<(Vec<u64>, Kept)> {
-    let topic = Topic::outside(host, kafka, "unclean", decode);
+async fn resume(
+    host: &Host,
+    kafka: &Kafka,
+    name: &str,
+    (offset, fingerprint): Kept,
+) -> anyhow::Result<(Vec<u64>, Kept)> {
+    let topic = Topic::outside(host, kafka, name, decode);
     topic.insist_on(&topic.identity().await?.unwrap());
-    topic.resume_after(epoch.map(|epoch| (0, epoch)).into_iter().collect());
+    topic.resume_after(fingerprint.map(|it| (0, it)).into_iter().collect());
     let (mut reader, mut records) = (topic.open([(0, offset)].into()), Vec::new());
     while records.is_empty() || reader.backlog().is_some_and(|backlog| backlog > 0) {
         poll_fn(|task| reader.poll_read(task, &mut records)).await?;
     }
     let offset = reader.offsets(0)[&0];
-    Ok((records, (offset, reader.leader_epoch(0, offset))))
+    Ok((records, (offset, reader.fingerprint(0, offset))))
 }
 
 struct Outside {

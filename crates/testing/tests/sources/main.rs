@@ -2,7 +2,7 @@
 
 mod apache_kafka;
 mod built_in;
-mod leader_epochs;
+mod fingerprints;
 #[path = "../number/mod.rs"]
 mod number;
 mod planted;

@@ -11,7 +11,7 @@ use weir::{Partitions, Pipeline, Source};
 use weir_testing::TestCluster;
 
 use crate::decode;
-use crate::leader_epochs::QuietReader;
+use crate::fingerprints::QuietReader;
 use crate::number::Number;
 
 const SETTLING: Duration = Duration::from_secs(30);

@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use async_trait::async_trait;
 use weir_catalog::log::{JOB_HOLD, check_topic_name};
 use weir_engine::Partitions;
-use weir_kafka::{Client, Error, LeaderEpoch, OutsideKafka, Position, TopicId, TopicPartition};
+use weir_kafka::{Client, Error, Fingerprint, OutsideKafka, Position, TopicId, TopicPartition};
 use weir_runtime::Host;
 
 use super::Record;
@@ -25,7 +25,7 @@ pub struct Topic<Decode> {
     /// The one that readers insist on.
     pub(super) id: Cell<Option<TopicId>>,
     /// Those that the next reader goes on from.
-    pub(super) leader_epochs: Cell<BTreeMap<TopicPartition, LeaderEpoch>>,
+    pub(super) fingerprints: Cell<BTreeMap<TopicPartition, Fingerprint>>,
     pub(super) decode: Rc<Decode>,
 }
 
@@ -50,8 +50,8 @@ impl<T, Decode: Fn(Record<'_>) -> T> Topic<Decode> {
     }
 
     fn new(client: Client, name: &str, home: Home, decode: Decode) -> Self {
-        let (id, leader_epochs) = Default::default();
-        Topic { client, name: name.to_owned(), home, id, leader_epochs, decode: Rc::new(decode) }
+        let (id, fingerprints) = Default::default();
+        Topic { client, name: name.to_owned(), home, id, fingerprints, decode: Rc::new(decode) }
     }
 }
 

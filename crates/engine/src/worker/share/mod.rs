@@ -101,8 +101,8 @@ impl Share {
         // The sources can fetch while the state loads.
         for (name, input) in &mut self.dataflow.borrow_mut().inputs {
             let offsets = deployment.offsets.get(&**name).cloned().unwrap_or_default();
-            let leader_epochs = deployment.leader_epochs.get(&**name).cloned().unwrap_or_default();
-            input.open(offsets, leader_epochs, deployment.identities.get(&**name));
+            let fingerprints = deployment.fingerprints.get(&**name).cloned().unwrap_or_default();
+            input.open(offsets, fingerprints, deployment.identities.get(&**name));
         }
         let states = self.dataflow.borrow().states.clone();
         let connecting = Peers::connect(&self.context, &deployment, switchboard, &self.exchange, &self.reporter);

@@ -13,15 +13,15 @@ use weir::{Job, Partitions, Pipeline, Reader, Settings, Source};
 use weir_engine::import::{build_share, publish};
 use weir_engine::stored::Export;
 
-const EPOCHS: [(u32, i32); 3] = [(0, 110), (1, 120), (2, 130)];
+const FINGERPRINTS: [(u32, i32); 3] = [(0, 110), (1, 120), (2, 130)];
 /// By then a new program has taken over, and has completed checkpoints.
 const UPGRADE_TIME: Duration = Duration::from_secs(30);
 
-/// Each partition that is opened, with the epoch that was handed back for it, or else -1.
+/// Each partition that is opened, with the fingerprint that was handed back for it, or else -1.
 type Resumed = Rc<RefCell<Vec<(u32, i32)>>>;
 
 /// Has no records.
-struct Quiet(Resumed, RefCell<BTreeMap<u32, i32>>);
+struct Quiet(Resumed, RefCell<BTreeMap<u32, String>>);
 
 pub struct QuietReader(pub BTreeMap<u32, i64>);
 
@@ -38,7 +38,7 @@ fn distinct(resumed: &Resumed) -> Vec<(u32, i32)> {
 }
 
 #[test]
-fn leader_epochs_come_back_from_the_checkpoint_each_to_the_reader_of_its_partition() {
+fn fingerprints_come_back_from_the_checkpoint_each_to_the_reader_of_its_partition() {
     let resumed = Resumed::default();
     weir_testing::run(reading("quiet", &resumed), async move |cluster| {
         cluster.commit().await;
@@ -46,12 +46,12 @@ fn leader_epochs_come_back_from_the_checkpoint_each_to_the_reader_of_its_partiti
         cluster.machines()[0].cut_power();
         cluster.simulation().until(Duration::from_secs(30), "a recovery", || resumed.borrow().len() >= 3).await;
         resumed.borrow_mut().sort();
-        assert_eq!(resumed.take(), EPOCHS);
+        assert_eq!(resumed.take(), FINGERPRINTS);
     });
 }
 
 #[test]
-fn a_source_that_is_dropped_and_brought_back_keeps_its_leader_epochs() {
+fn a_source_that_is_dropped_and_brought_back_keeps_its_fingerprints() {
     weir_testing::run(reading("quiet", &Resumed::default()), async move |cluster| {
         cluster.commit().await;
         cluster.upgrade(reading("other", &Resumed::default()), &["quiet"]).await.unwrap();
@@ -59,12 +59,12 @@ fn a_source_that_is_dropped_and_brought_back_keeps_its_leader_epochs() {
         let resumed = Resumed::default();
         cluster.upgrade(reading("quiet", &resumed), &["other"]).await.unwrap();
         cluster.simulation().sleep(UPGRADE_TIME).await;
-        assert_eq!(distinct(&resumed), EPOCHS);
+        assert_eq!(distinct(&resumed), FINGERPRINTS);
     });
 }
 
 #[test]
-fn an_exported_savepoint_keeps_its_leader_epochs() {
+fn an_exported_savepoint_keeps_its_fingerprints() {
     let (origin, resumed) = (Rc::new(RefCell::new(None)), Resumed::default());
     let (slot, job) = (origin.clone(), Job::new(reading("quiet", &resumed)));
     weir_testing::run(reading("quiet", &Resumed::default()), async move |cluster| {
@@ -79,7 +79,7 @@ fn an_exported_savepoint_keeps_its_leader_epochs() {
         let (share, _holds) = build_share(&cluster.tool(), &job, (0, 1), |_| (), fill).await.unwrap();
         publish(&cluster.tool(), [share]).await.unwrap();
         cluster.commit().await;
-        assert_eq!(distinct(&resumed), EPOCHS);
+        assert_eq!(distinct(&resumed), FINGERPRINTS);
     });
 }
 
@@ -102,13 +102,14 @@ impl Source for Quiet {
     type Record = ();
     type Reader = QuietReader;
 
-    fn resume_after(&self, leader_epochs: BTreeMap<u32, i32>) {
-        self.1.replace(leader_epochs);
+    fn resume_after(&self, fingerprints: BTreeMap<u32, String>) {
+        self.1.replace(fingerprints);
     }
 
     fn open(&self, offsets: BTreeMap<u32, i64>) -> QuietReader {
-        let epochs = self.1.take();
-        self.0.borrow_mut().extend(offsets.keys().map(|partition| (*partition, *epochs.get(partition).unwrap_or(&-1))));
+        let fingerprints = self.1.take();
+        let number = |partition| fingerprints.get(partition).map_or(-1, |text| text.parse().unwrap());
+        self.0.borrow_mut().extend(offsets.keys().map(|partition| (*partition, number(partition))));
         QuietReader(offsets)
     }
 }
@@ -122,8 +123,8 @@ impl Reader<()> for QuietReader {
         self.0.clone()
     }
 
-    fn leader_epoch(&self, _partition: u32, offset: i64) -> Option<i32> {
-        Some(100 + offset as i32)
+    fn fingerprint(&self, _partition: u32, offset: i64) -> Option<String> {
+        Some((100 + offset).to_string())
     }
 
     fn backlog(&self) -> Option<u64> {
