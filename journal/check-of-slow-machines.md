@@ -55,3 +55,8 @@ Lesser things:
   the leader's fault, and `kcat` ran out of time on its log. The leader's fault was run again in full.
 - In one more run of the shielded machine, librdkafka reported a success without an offset, as it may after a retry. The checker crashed on that, and the record was lost.
   In four more runs, with a checker that looks for such records by value, it did not happen again.
+
+## What was done about it
+
+Where two in five machines are suspects already, one more may now join them. The mended ones then pass their trials against sound machines alone. The same three faults in turn cost
+6.6, 3.0 and 3.2 s of lag, in one run, and every bill was right. The advice on distant zones names the 30 ms too. The other lesser things are left.

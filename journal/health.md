@@ -29,7 +29,8 @@ Nearly all of it was found by `weir-simulation sweep`, and most by its column in
   the others'. That was not enough while counts were small, so the others' count is raised by three standard deviations.
 - **The busiest machine is the first to be late in an overloaded cluster.** Dropping it moved its work to the next, which was dropped in turn. On real machines that
   were all capped at 100 Mbit/s, that cost six recoveries and 25 s without a commit. We had excused a machine that carried more than any prompt one, but our byte counts were
-  too rough. Now three sound machines carry a piece of trial traffic before any verdict, and no wait is late that is shorter than what that took them.
+  too rough. Now three sound machines carry a piece of trial traffic before any verdict, and no wait is late that is under a quarter of what that took them.
+  The bytes of a full link are counted in rare lumps, so the excuse now goes by the recent peak.
 - **A process that is kept from running sees a slow disk.** So its stalls are taken off its waits.
 - **An idle machine with a small quota of processor time passes any trial of its network.** It returned and failed again, at three recoveries. A piece now includes 16 ms of computing.
 - **That piece took 167 ms in the simulator,** whose timers are late on purpose, and so raised the threshold for everybody. A capped broker was never found, and lag reached 117 s.
@@ -39,6 +40,10 @@ Nearly all of it was found by `weir-simulation sweep`, and most by its column in
   counted in ticks, so that a leader that was paused blames nobody. Its resignation must also be the last thing that it sends, or its followers go back to it.
 - **Fixed limits on silence drop machines when all lose packets.** The limits now grow with how overdue most machines' reports have lately been.
 - **Loss and bursts were reported as a cut,** for 5 of 19 real machines. A cut now means links that are late every time, beside others that never are.
+- **Two mended suspects shielded a third machine,** since they filled the quota and failed their trials on its pings. [An independent check](check-of-slow-machines.md) found that: commits stopped for 89 s.
+- **A queue just under 100 ms went unseen once hedges had relieved the link,** while that machine's worker fell behind. The lower limit of 30 ms now also holds while the job falls behind.
+- **One slow piece cost a suspect eight good ones,** so on an overloaded computer a sound machine never returned. Now only the second in a row counts.
+- **Readers waited 3 s for a store that was known to be silent,** because the other copies that they remembered had moved. Only runs of twenty minutes on real machines showed it.
 - **A coordinator that was taken for dead could claim the job,** and lose it at once to the next such: 19 generations in a few milliseconds, after all machines had stalled.
 
 ## What it costs in the simulator
@@ -49,8 +54,11 @@ SIMTABLE
 
 ## What is left
 
-- **A fault that comes and goes slowly costs four recoveries:** out, back after its first trial, out again for as long as it flaps, and back at the end. No first trial can foresee the second spell.
+- **A fault whose good spells last over 16 s costs four recoveries:** out, back after its first trial, out again for as long as it flaps, and back at the end. No first trial can foresee the second spell.
+  After a silence the trial is short, so spells of 5 s are enough. We lengthened the trial after slowness from 10 s for a test with spells of 15 s, which only moves that limit.
+- **A leader that is starved of processor time finds itself out slowly.** One seed of four took 10.2 s at 0.15 of its usual share.
 - **A processor quota that all machines share, but only the busiest reaches,** makes that one a suspect if 16 ms of work fit into the others' quotas.
 - **From about 12% loss on every link,** no checkpoint finishes, and processes still run into the backstops. That restarts the job, which was standing still anyway.
 - **A narrow link that keeps no queue** delays no ping. The brokers then spread their partitions, but nobody becomes a suspect.
-- **The code is longer.** CODESIZE
+- **The code is longer.** We had meant it to be shorter. The new crate has about 1,300 lines without its tests, and the seven crates that follow it grew by 200 in all: the old mechanisms were
+  small, and the prober, the verdicts in the catalog, hedging and the pace of repairs are new. Three old limits remain as backstops: on the coordinator's polls, the workers' pings, and a call to a store.

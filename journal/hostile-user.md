@@ -379,3 +379,8 @@ cause that is meant for an open Kafka transaction.
 ### Not checked
 
 `weir verify` could not run, since we had set a short retention. We did not repeat the seventh round's attacks, and tried no new SQL, the console, the internal ports, Apache Kafka, the loss of a machine, or more than three machines.
+
+### What was done about it
+
+A group id that no group can have is answered without asking the voters. **The flood of logins is not mended.** Handshakes need a share of the broker's thread, or a thread
+of their own, and we have not yet shown that they are the cause. [docs/security.md](../docs/security.md) warns of it.

@@ -115,3 +115,7 @@ The trials went from 64 and 256 s to 40 s on purpose, and their test still bound
 Of the eleven mechanisms, reach, distance, remedy, the voters' pace, the detour, the roll call with its survey, and the bench are deleted, and presence is part of the judge.
 Three remain as backstops, whose limit is in the table of timeouts: the coordinator's polls, the workers' pings, and the store client's limit on a call. Each still
 acts without a verdict, as does the client's preference after a hedge.
+
+Afterwards the limit for a fault that flaps went back to two recoveries, and the old case of the busy machine was restored: a late machine is a suspect if half of the prompt ones carry as much.
+Three unit tests then followed changes of the design, and nobody else has checked that. The first trial after slowness takes 16 s and not 10, so the judge's tests wait that much longer for a machine and for a disk.
+And the coordinator's test of machines that return together now demands a wait of 4 s before the switch.
