@@ -97,6 +97,8 @@ pub const MEMORY: Duration = seconds(15);
 pub const TRIALS_AFTER_SILENCE: [Duration; 3] = [seconds(1), seconds(16), seconds(40)];
 /// The same for one that was slow.
 pub const TRIALS_AFTER_SLOWNESS: [Duration; 2] = [seconds(16), seconds(40)];
+/// The same for one that did not reach some others, which every ping shows.
+pub const TRIALS_AFTER_CUT: [Duration; 2] = [seconds(10), seconds(40)];
 /// The same for one whose fault a trial cannot see. Only the job can try it, and each try holds up commits.
 pub const BLIND_TRIALS: [Duration; 3] = [seconds(10), seconds(64), seconds(256)];
 
@@ -155,7 +157,7 @@ const _: () = {
     assert!(is_shorter(ROUND.saturating_mul(MISSED_BEATS), SILENT_MACHINE), "one lost packet is no silence");
     assert!(is_shorter(SILENT_MACHINE, SLOW_MACHINE), "a dead machine is not first taken for a slow one");
     assert!(is_shorter(PING, SLOW_MACHINE), "pings that a healed cut has left hanging convict nobody");
-    assert!(is_shorter(CYCLE, TRIALS_AFTER_SLOWNESS[0]), "a trial tries every link");
+    assert!(is_shorter(CYCLE, TRIALS_AFTER_CUT[0]), "a trial tries every link");
     assert!(is_shorter(TRIALS_AFTER_SLOWNESS[1], seconds(60)), "a machine that is mended is back within a minute");
     assert!(is_shorter(SLOW_MACHINE.saturating_add(ELECTION), UNANSWERED), "the verdict comes before any backstop");
     assert!(is_shorter(LONGEST_UNANSWERED, FAILED_STORE), "a limit that has grown outlasts the calls to other copies");

@@ -7,7 +7,8 @@ use weir_catalog::health::{Ailment, Suspect};
 use crate::FACTOR;
 use crate::Resource;
 use crate::timeouts::{
-    BLIND_TRIALS, HARMLESS_IN_A_HURRY, SLOW_MACHINE, TRIALS_AFTER_SILENCE, TRIALS_AFTER_SLOWNESS, slots,
+    BLIND_TRIALS, HARMLESS_IN_A_HURRY, SLOW_MACHINE, TRIALS_AFTER_CUT, TRIALS_AFTER_SILENCE, TRIALS_AFTER_SLOWNESS,
+    slots,
 };
 
 /// A late slot undoes this many good ones, and each further one in a row twice as many.
@@ -118,6 +119,7 @@ impl Trial {
         self.late_slots = if self.credit > 0 { 0 } else { self.late_slots + u32::from(had_late_ping) };
         let lengths: &[_] = match self.suspect.verdict.ailment {
             _ if self.was_only_silent => &TRIALS_AFTER_SILENCE,
+            Ailment::Cut => &TRIALS_AFTER_CUT,
             Ailment::Workers => &BLIND_TRIALS,
             _ => &TRIALS_AFTER_SLOWNESS,
         };
