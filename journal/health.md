@@ -48,9 +48,22 @@ Nearly all of it was found by `weir-simulation sweep`, and most by its column in
 
 ## What it costs in the simulator
 
-Each fault lasts two minutes, with 1 s checkpoints. These are the worst lags over six severities and each kind of machine, with seed 0.
+Each fault lasts two minutes, with 1 s checkpoints. These are the worst lags in seconds over six severities, with seed 0.
 
-SIMTABLE
+| fault | a plain machine | a leading broker's | the voters' leader's | the coordinator's |
+| --- | --- | --- | --- | --- |
+| bandwidth | 4.5 | 5.4 | 6.1 | 4.0 |
+| loss | 3.8 | 5.6 | 5.6 | 4.2 |
+| delay | 3.3 | 3.9 | 5.3 | 3.7 |
+| disk | 1.4 | 3.3 | 3.3 | 4.0 |
+| stops | 3.3 | 5.1 | 8.0 | 3.6 |
+| throttling | 3.8 | 8.0 | 8.0 | 5.3 |
+| silence | 2.1 | 2.3 | 2.4 | 2.5 |
+
+Of these 345 runs on 5 and 15 machines, 2 were over a limit, by less than 0.1 s, and none cost more than 1 recovery. A silent zone cost 2.4 s.
+With *all* machines slow alike, 26 of 86 runs had a recovery. Most of those faults stop the job outright, but the list below has the ones that do not.
+
+    weir-simulation sweep --machines 5,15 --interval 1 --victim plain,broker,voter,coordinator,zone,all --flapping 0
 
 ## What is left
 
@@ -58,6 +71,8 @@ SIMTABLE
   After a silence the trial is short, so spells of 5 s are enough. We lengthened the trial after slowness from 10 s for a test with spells of 15 s, which only moves that limit.
 - **A leader that is starved of processor time finds itself out slowly.** One seed of four took 10.2 s at 0.15 of its usual share.
 - **A processor quota that all machines share, but only the busiest reaches,** makes that one a suspect if 16 ms of work fit into the others' quotas.
+  Its duties then make the next one a suspect. On 15 simulated machines that cost up to six recoveries.
+- **With 1% or 5% loss on every link, or all links very narrow,** five simulated machines still had a needless recovery or two with some seeds.
 - **From about 12% loss on every link,** no checkpoint finishes, and processes still run into the backstops. That restarts the job, which was standing still anyway.
 - **A narrow link that keeps no queue** delays no ping. The brokers then spread their partitions, but nobody becomes a suspect.
 - **The code is longer.** We had meant it to be shorter. The new crate has about 1,300 lines without its tests, and the seven crates that follow it grew by 200 in all: the old mechanisms were
