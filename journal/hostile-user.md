@@ -382,5 +382,6 @@ cause that is meant for an open Kafka transaction.
 
 ### What was done about it
 
-A group id that no group can have is answered without asking the voters. **The flood of logins is not mended.** Handshakes need a share of the broker's thread, or a thread
-of their own, and we have not yet shown that they are the cause. [docs/security.md](../docs/security.md) warns of it.
+A group id that no group can have is answered without asking the voters. **The flood of logins is not mended.** On a quiet computer the same attacks left the job on time,
+in three runs. With 540 threads of logins it was 5 s late, "because the job's input has not answered". So the job's own new connections may be waiting behind the flood's, at the port
+that they share. A port of their own would settle that. [docs/security.md](../docs/security.md) warns of it.
