@@ -36,7 +36,7 @@ ones to quote.
 | [state-size](state-size.md) | whether checkpoints and recovery feel the size of the state |
 | [import](import.md) | a tool writes the checkpoint of epoch 0, or many each write a part |
 | [real-machines](real-machines.md) | the runs on 45 and 125 machines. News of saturation lost: it is in `4744b79` |
-| [measuring-slow-machines](measuring-slow-machines.md) | what each slow fault cost before the redesign, and what pings show of it |
+| [measuring-slow-machines](measuring-slow-machines.md) | what each slow fault cost before the redesign and after, and what pings show of it |
 | [shorter-recovery](shorter-recovery.md) | where a dead machine's seven seconds went: timers, one after another |
 | [health](health.md) | one judge in place of eleven mechanisms, and why not finding a slow machine is the hard part |
 | [scale](scale.md) | what broke between 120 workers and 1,000. A relay for commands lost: it is in `7480400` |

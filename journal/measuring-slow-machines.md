@@ -1,4 +1,4 @@
-# Measuring slow machines, before the redesign
+# Measuring slow machines, before and after the redesign
 
 Before changing how Weir finds a slow machine, we needed to know what each fault cost, and what it looks like from outside.
 
@@ -62,3 +62,37 @@ A script sent 32 bytes over idle TCP connections between all pairs, twice a seco
 **A median hides two faults that do harm.** Loss leaves it where it was, and a link of 30 Mbit/s queues only in bursts. The share of late pings tells
 them from the harmless ones. And with no job, a capped link pings like a healthy one, so only a large transfer shows whether it is mended.
 Disks are alike: at 1 MiB/s the median synced write of 4 KiB still took 0.7 ms, while 2 of 14 took over 2 s.
+
+## After the redesign
+
+We explored on 10 machines, with 78 faults of 30 s, and then tried 44 on 45 machines. [docs/slow-machines.md](../docs/slow-machines.md#what-it-costs) has the conditions,
+the figures and the plots. These are the faults that had also been tried at full size before, though not always on a machine with the same duties:
+
+| one machine | checkpoints | worst lag before, s | after |
+| --- | --- | --- | --- |
+| has a broker, and 30 Mbit/s | 10 s | 96 | 14.1 |
+| has 15 Mbit/s; loses 25%; has a disk of 1 MiB/s | 10 s | 29; 22; 21 | 14.0; 11.2; 11.1 |
+| has 5 Mbit/s | 1 s | 37 | 7.0 |
+| has 20 disk operations a second | 1 s | 11 | 2.2 |
+| is cut off; its zone is | 1 s | 7.4; 8.5 | 4.6 in the worst of nine tries; 3.6 of three |
+
+**Some faults show only late in a run.** On 10 machines, silence cost 2.3 to 3.4 s at first. After 20 minutes it cost up to 12.6 s, in stalls of exact multiples of 3 s, which is
+the time allowed for connecting. Our reading of the code: repairs had moved the copies that a worker remembered, so it tried the silent store before it asked the catalog. It now asks first. At full size we
+put all 15 silences last, 24 to 37 minutes into their runs, and none stalled.
+
+**The verdict is what varies.** Silence was found in 1.3 to 2.4 s, and a new generation committed about 1.5 s after a verdict. Of 27 verdicts on slow machines, 19 came within 3.7 s, and the others
+took 5.5 to 16 s. Most of those were of mild faults, which did little harm meanwhile. The three worst lags at 1 s:
+
+| | lag, s | where it went |
+| --- | --- | --- |
+| a leading broker loses 25% | 11.1 | 13.2 s to the verdict, while checkpoints took 1.7 to 4.2 s and its partitions fell behind. In four other tries that loss was found in 2.0 to 2.4 s |
+| a leading broker has 100 Mbit/s | 7.2 | 5.5 s to the verdict, and 1.6 s more to a commit |
+| the voters' leader has 5 Mbit/s | 7.0 | It found itself slow at 1.9 s, and made way. Its successor knew nothing of that, and gave the same verdict at 4.7 s |
+
+**When all are slow, the first recovery does the harm.** With all 45 capped at 100 Mbit/s, the first checkpoint took 4.6 s, and nobody was blamed. In the second, one worker gave up on another
+that did not answer. Restoring then filled every link. A machine seemed silent, the voters' leader fell, and its successor named four machines 1.8 s after its election. No epoch was committed for 29 s.
+
+**A leading broker fills its own disk first.** In one run both leading brokers had filled their 25 GiB in under 25 minutes, while the other machines had several GiB left.
+Lag did not suffer, but `weir status` then spoke of the disks, and not of the suspect.
+
+**`weir verify` waits for a silent ledger node.** The host lost a virtual machine in the middle of a query. The check would have waited out its patience of ten minutes, so we closed that connection by hand, and it went on with another node.
