@@ -401,3 +401,34 @@ checksum counts only while both batches have all their records. A batch that is 
 That leaves [a few cases](../docs/kafka.md#a-restore-that-is-not-noticed). A source now keeps any text with an offset, where it kept a number. That raised the versions of checkpoints, exports and the job's messages.
 
 A stand-in now reads the latest checkpoint under the settings that it is to check, as the rest of the check always did.
+
+## A tenth round
+
+This was at `023d2db`, on loopback, with three machines and little load. Nothing was mended in this round. We found no wrong answer, no loss, and no "well" of a failing job.
+
+### What broke
+
+Each of these happened in two runs of two.
+
+- **Compaction and a new replica stop the job for good, though Apache Kafka has lost nothing.** Make a compacted topic with `segment.ms=500` and `min.cleanable.dirty.ratio=0.01`, on the first of two brokers.
+  Send key `a`, restart that broker, send key `b`, and let the job commit both. Stop Weir. Restart the broker again, and send `b` and a few other keys until the old `b` is compacted away.
+  Move the partition to the second broker, and start Weir. It says "Kafka has lost records", and neither `weir restart` nor moving the partition back mends that. Without the move, the job goes on.
+  A new replica learns leader epochs from the batches that it copies, so it never hears of one whose batches are all gone. It then answers a fetch with a diverging epoch, though the next epoch that it knows begins at the job's offset.
+  The fetcher takes every such answer for a loss. That rule is older than the comparison of batches.
+- **`VACUUM FULL` can deadlock with the job until somebody cancels it.** Run it on the whole database, again and again, beside a loaded job with an interval of 1 s. The 4th hung in one run, and the 23rd in the other.
+  The first writer's prepared transaction keeps a share lock on `SCHEMA_weir.tables`, and `VACUUM FULL` queues for that table. The coordinator's new check before deciding queues behind it, and times out after 30 s.
+  The next generation queues there too, before it would roll back the prepared transactions. PostgreSQL sees no cycle, and `weir restart` does not help. After 90 s we ran `pg_cancel_backend` on the vacuum, and the totals were right.
+  No document says to do that, and the status says only "lock timeout". For the first 30 s it blames a slow stage.
+  In one run of the ninth round's build, a vacuum hung on `receipts` instead, and the job freed itself after 30 s.
+
+### What held
+
+Each of these ran once. The ninth round's four attacks failed: both faulty copies were refused, no epoch was decided across two servers, a stand-in checked a moved bucket, and a cold backup of Kafka kept the job stopped.
+It also stopped if the backup had outgrown it while Weir was down, after a restart and an upgrade, and it went on when the right log was back.
+
+Three brokers with compaction, tombstones and aborted transactions were killed in turn and then together, and the job counted each of 10,700 committed records with a key of its own once, and no aborted one.
+It went on when retention had deleted its last batch, through restarts and moves of the partition.
+
+PostgreSQL's total of readings was right after two crashes, a failover to a synchronous standby, `VACUUM FULL` with checkpoints paused, and two right copies, with changes expiring after 5 s.
+
+Not tried: real power cuts, secured clusters, Kafka before 4.2, `pg_upgrade`, a copy of a table with deletions, and large state.

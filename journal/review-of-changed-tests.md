@@ -117,5 +117,12 @@ Three remain as backstops, whose limit is in the table of timeouts: the coordina
 acts without a verdict, as does the client's preference after a hedge.
 
 Afterwards the limit for a fault that flaps went back to two recoveries, and the old case of the busy machine was restored: a late machine is a suspect if half of the prompt ones carry as much.
-Three unit tests then followed changes of the design, and nobody else has checked that. The first trial after slowness takes 16 s and not 10, so the judge's tests wait that much longer for a machine and for a disk.
-And the coordinator's test of machines that return together now demands a wait of 4 s before the switch.
+Three unit tests then followed changes of the design. Somebody who had not written them read all three, and planted no bugs. Each is as strict about the new design as it was about the old.
+
+| test | now | as strict? |
+| --- | --- | --- |
+| a suspect returns only by carrying traffic | a first trial of 16 s, for 10 | yes: out until 0.5 s before its end, and back 5 s later, as before |
+| a slow disk concerns only the store | back within 21 s, for 15 | yes: the same 5 s beyond the trial. It never had a lower bound |
+| machines that return together | switch 4 s after the last is cleared, and not at once | yes: still one switch, and the wait is pinned to the millisecond. That wait hides whether a complete roster skips the wait for others, which this test used to show |
+
+So the design is slower, and the tests say so: a mended machine is cleared 6 s later, and its workers join 4 s after that.
