@@ -431,4 +431,4 @@ It went on when retention had deleted its last batch, through restarts and moves
 
 PostgreSQL's total of readings was right after two crashes, a failover to a synchronous standby, `VACUUM FULL` with checkpoints paused, and two right copies, with changes expiring after 5 s.
 
-Not tried: real power cuts, secured clusters, Kafka before 4.2, `pg_upgrade`, a copy of a table with deletions, and large state.
+Not tried: real power cuts, secured clusters, Kafka before 4.2, `pg_upgrade`, a copy taken after rows were deleted by the job, and large state.
