@@ -432,3 +432,11 @@ It went on when retention had deleted its last batch, through restarts and moves
 PostgreSQL's total of readings was right after two crashes, a failover to a synchronous standby, `VACUUM FULL` with checkpoints paused, and two right copies, with changes expiring after 5 s.
 
 Not tried: real power cuts, secured clusters, Kafka before 4.2, `pg_upgrade`, a copy taken after rows were deleted by the job, and large state.
+
+### What was done about it
+
+**Neither is mended yet.** [docs/postgres.md](../docs/postgres.md) now says to cancel the vacuum. The coordinator should roll back an undecided epoch before it takes any lock.
+For Kafka, a diverging epoch that ends at or after the job's offset can also be a real loss, after an unclean election. So the comparison of batches has to decide that case.
+
+The test of a machine whose file lists the voters in another order failed in about one run of twenty. Voters name their leader by its place in the list, so that machine
+was sent round in a circle, and its search left out the one voter that it had tried first. It now goes back to that one.

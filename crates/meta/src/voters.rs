@@ -122,6 +122,7 @@ impl Voters {
         let mut patience = Backoff::new(stretched(1000), stretched(3000));
         let mut limit = patience.next_pause();
         let held = if matches!(ask, Ask::Watch { .. }) { 2 * LONGEST_WATCH } else { Duration::ZERO };
+        let began = self.host.now();
         loop {
             let (slot, started) = (self.guess.get(), self.host.now());
             let request = Request::Leader(Caller { session, seen: self.seen.get() }, ask);
@@ -139,6 +140,9 @@ impl Voters {
                 Some((Reply::Retry(hint), _)) => hint.filter(|&hint| hint < self.clients.len()),
                 _ => None,
             };
+            // If our list has the voters in the wrong order, hints go round in a circle. The search tries all others.
+            let is_circular = hint == Some(slot) && started - began > SEARCH_LIMIT;
+            let hint = if is_circular { Some(self.leader.get()) } else { hint };
             if self.guess.get() == slot {
                 self.guess.set(hint.unwrap_or((slot + 1) % self.clients.len()));
             }

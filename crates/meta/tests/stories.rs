@@ -170,3 +170,25 @@ fn journals_that_are_deleted_under_running_voters_are_written_again() {
         assert_eq!(simulation.within(seconds(30), "an answer", meta.query(Count)).await, 2);
     });
 }
+
+#[test]
+fn a_client_that_lists_the_voters_in_another_order_finds_the_leader() {
+    check_seeds(0..10, async |simulation| {
+        let (machines, voters, _) = start(&simulation, 5).await;
+        voters.processes()[0].stop();
+        voters.observer().query(Count).await.unwrap();
+        voters.processes()[0].start();
+        let (leader, mut identity) = (voters.whole().await, voters.tool());
+        identity.voters.swap(0, leader);
+        let client = weir_meta::Voters::new(&simulation.host(), identity.cluster, &identity.voters);
+
+        // It misses the leader at its first try, and all others then send it to the wrong place.
+        simulation.cut_one_way(&simulation.current_process().machine(), &machines[leader]);
+        let heal = async {
+            simulation.sleep(seconds(5)).await;
+            simulation.heal();
+        };
+        let (answer, ()) = futures::join!(simulation.within(seconds(15), "an answer", client.query(Count)), heal);
+        answer.unwrap();
+    });
+}
