@@ -67,6 +67,7 @@ With *all* machines slow alike, 26 of 86 runs had a recovery. Most of those faul
 
 ## What is left
 
+- **An overloaded network still gets machines dropped.** With all 45 real machines capped at 100 Mbit/s, [five became suspects](../docs/slow-machines.md#what-it-costs), after the changes above for busy machines.
 - **A fault whose good spells last over 16 s costs four recoveries:** out, back after its first trial, out again for as long as it flaps, and back at the end. No first trial can foresee the second spell.
   After a silence the trial is short, so spells of 5 s are enough. We lengthened the trial after slowness from 10 s for a test with spells of 15 s, which only moves that limit.
 - **A leader that is starved of processor time finds itself out slowly.** One seed of four took 10.2 s at 0.15 of its usual share.
