@@ -14,6 +14,7 @@ impl Import {
     /// read from its beginning. That counts twice whatever it has in common with the old one, so it is refused unless
     /// somebody has said that it `is_new_input`.
     pub async fn carry_on_from(&self, origin: &Origin, is_new_input: bool) -> Result<()> {
+        let origin = &origin.apart_from(&self.context.environment.meta.cluster().log_id());
         let layout = self.dataflow.layout(&self.context.environment);
         origin.layout.admit(&layout, &BTreeSet::new()).context("this program cannot carry on from the savepoint")?;
         self.start.borrow_mut().clock = origin.clock.restaged(&origin.layout.stages, &layout.stages);
@@ -48,5 +49,18 @@ impl Import {
     pub fn load(&self, name: &str, entry: Entry<'_>) -> Result<()> {
         let state = self.dataflow.states.get(name).with_context(|| format!("the job has no state called `{name}`"))?;
         state.contents().load(entry)
+    }
+}
+
+impl Origin {
+    /// A cluster that can still import has a new log, even if it was founded from the description of the one that took
+    /// the savepoint, and so has its id. No offset of the savepoint points into that log.
+    fn apart_from(&self, own_log: &str) -> Origin {
+        let mut origin = self.clone();
+        let former = origin.former_sources.values_mut().filter_map(|former| former.identity.as_mut());
+        for identity in origin.identities.values_mut().chain(former).filter(|identity| *identity == own_log) {
+            identity.insert_str(0, "an earlier ");
+        }
+        origin
     }
 }

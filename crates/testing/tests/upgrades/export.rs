@@ -196,3 +196,39 @@ fn an_input_that_was_said_to_be_new_cannot_give_way_to_the_old_one() {
         },
     );
 }
+
+#[test]
+fn a_cluster_that_is_founded_again_with_the_same_id_reads_its_new_log_from_the_beginning() {
+    fn job(pipeline: &Pipeline) {
+        let rows = count(weir::log::read(pipeline, "numbers", number)).into_stream();
+        rows.map(|(number, count)| Counted(number, count, [0; 2])).write_to(Ledger::new(pipeline).table());
+    }
+    let exported = Rc::new(RefCell::new(None));
+    let slot = exported.clone();
+    run(job, async move |cluster| {
+        send_round(cluster).await;
+        cluster.commit().await;
+        slot.replace(Some((cluster.tool().meta.cluster(), export(cluster).await.unwrap())));
+    });
+    let settings =
+        Settings { partitions: 4, interval: Duration::from_secs(1), awaits_import: true, ..Settings::default() };
+    run_with(settings, job, async move |cluster| {
+        let (tool, (id, (origin, entries))) = (cluster.tool(), exported.take().unwrap());
+        assert_eq!(tool.meta.cluster(), id, "one seed draws one id");
+        let build = async |is_new_input| {
+            let fill = async |import: &Import| {
+                import.carry_on_from(&origin, is_new_input).await?;
+                entries.iter().try_for_each(|(state, entry)| import.load(state, postcard::from_bytes(entry)?))
+            };
+            build_share(&tool, &Job::new(job), (0, 1), |_| (), fill).await
+        };
+        assert!(build(false).await.is_err_and(|error| error.to_string().contains("--new-input")));
+        let (share, _holds) = build(true).await.unwrap();
+        publish(&tool, [share]).await.unwrap();
+        send_round(cluster).await;
+
+        let mut expected: Vec<_> = (0..NUMBERS).map(|number| format!("{number} 2 0 0")).collect();
+        expected.sort();
+        assert_eq!(cluster.rows("counts").await, expected);
+    });
+}
