@@ -1,7 +1,8 @@
 //! A savepoint as a folder of files.
 //!
 //! Each state has a file of chunks: a length, a checksum, and that many bytes of entries. `savepoint.json` says what
-//! they are. It is written last, so a folder that has it is complete.
+//! they are. It is written last, so a folder that has it is complete. It has a checksum of its own and a digest of each
+//! file, so a file of another export is noticed.
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
@@ -9,14 +10,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use crc_fast::crc32_iscsi;
+use ring::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
 use weir_engine::import::Import;
 use weir_engine::stored::{Export, Origin};
 use weir_engine::{Environment, Job};
 use weir_runtime::Format;
 
+use crate::program::hexadecimal;
+
 /// It covers the encoding of the entries too, so it must rise with that of saved state.
-const FORMAT: Format = Format { name: "the exported savepoint", version: 4 };
+const FORMAT: Format = Format { name: "the exported savepoint", version: 5 };
 const INDEX: &str = "savepoint.json";
 const CHUNK_BYTES: usize = 256 << 10;
 
@@ -24,20 +28,30 @@ const CHUNK_BYTES: usize = 256 << 10;
 struct Index {
     format: u32,
     origin: Origin,
-    /// The name of each state, and the length of its file.
-    states: Vec<(String, u64)>,
+    /// The name of each state, the length of its file, and the digest of its chunks' headers.
+    states: Vec<(String, u64, String)>,
+    checksum: String,
+}
+
+impl Index {
+    fn due_checksum(&self) -> Result<String> {
+        Ok(hexadecimal(digest::digest(&SHA256, &serde_json::to_vec(&(&self.origin, &self.states))?)))
+    }
 }
 
 /// Writes the savepoint `name` to `folder`, which must not exist.
 pub(crate) async fn write(environment: &Environment, job: &Job, name: &str, folder: &Path) -> Result<Origin> {
     let export = Export::open(environment, job, name).await?;
     fs::create_dir(folder).with_context(|| format!("cannot create {}: name a new folder", folder.display()))?;
-    let mut index = Index { format: FORMAT.version, origin: export.origin(), states: Vec::new() };
+    let mut index =
+        Index { format: FORMAT.version, origin: export.origin(), states: Vec::new(), checksum: String::new() };
     for (number, state) in export.states().enumerate() {
-        let bytes = write_state(&export, state, &state_path(folder, number)).await;
-        let bytes = bytes.with_context(|| format!("cannot export `{state}`, so {} is of no use", folder.display()))?;
-        index.states.push((state.to_owned(), bytes));
+        let written = write_state(&export, state, &state_path(folder, number)).await;
+        let (bytes, digest) =
+            written.with_context(|| format!("cannot export `{state}`, so {} is of no use", folder.display()))?;
+        index.states.push((state.to_owned(), bytes, digest));
     }
+    index.checksum = index.due_checksum()?;
     File::open(folder)?.sync_all()?;
     let mut file = File::create_new(folder.join(INDEX))?;
     file.write_all(&serde_json::to_vec_pretty(&index)?)?;
@@ -46,10 +60,11 @@ pub(crate) async fn write(environment: &Environment, job: &Job, name: &str, fold
     Ok(index.origin)
 }
 
-async fn write_state(export: &Export, state: &str, path: &Path) -> Result<u64> {
-    let (file, mut chunk) = (File::create_new(path)?, Vec::new());
-    let flush = |chunk: &mut Vec<u8>| {
+async fn write_state(export: &Export, state: &str, path: &Path) -> Result<(u64, String)> {
+    let (file, mut chunk, mut headers) = (File::create_new(path)?, Vec::new(), digest::Context::new(&SHA256));
+    let mut flush = |chunk: &mut Vec<u8>| {
         let header = [u32::try_from(chunk.len())?, crc32_iscsi(chunk)].map(u32::to_le_bytes);
+        headers.update(header.as_flattened());
         [header.as_flattened(), chunk].into_iter().try_for_each(|bytes| (&file).write_all(bytes))?;
         chunk.clear();
         anyhow::Ok(())
@@ -63,7 +78,7 @@ async fn write_state(export: &Export, state: &str, path: &Path) -> Result<u64> {
         flush(&mut chunk)?;
     }
     file.sync_all()?;
-    Ok(file.metadata()?.len())
+    Ok((file.metadata()?.len(), hexadecimal(headers.finish())))
 }
 
 /// A complete export.
@@ -77,7 +92,13 @@ impl Folder {
         let incomplete = || format!("{} is not a complete export of a savepoint", path.display());
         let text = fs::read(path.join(INDEX)).with_context(incomplete)?;
         FORMAT.check(&serde_json::from_slice::<serde_json::Value>(&text).with_context(incomplete)?["format"])?;
-        Ok(Folder { path: path.to_owned(), index: serde_json::from_slice(&text).with_context(incomplete)? })
+        let index: Index = serde_json::from_slice(&text).with_context(incomplete)?;
+        ensure!(
+            index.checksum == index.due_checksum()?,
+            "{} is damaged, or was edited: copy or export it again",
+            path.join(INDEX).display()
+        );
+        Ok(Folder { path: path.to_owned(), index })
     }
 
     pub fn origin(&self) -> &Origin {
@@ -86,13 +107,14 @@ impl Folder {
 
     pub async fn read_into(&self, import: &Import, is_new_input: bool) -> Result<()> {
         import.carry_on_from(self.origin(), is_new_input).await?;
-        let (all_bytes, mut read_bytes) = (self.index.states.iter().map(|(_, bytes)| bytes).sum::<u64>(), 0);
-        for (number, (state, bytes)) in self.index.states.iter().enumerate() {
+        let (all_bytes, mut read_bytes) = (self.index.states.iter().map(|(_, bytes, _)| bytes).sum::<u64>(), 0);
+        for (number, (state, bytes, digest)) in self.index.states.iter().enumerate() {
             let path = state_path(&self.path, number);
             let unreadable = || format!("cannot read {}: copy or export it again", path.display());
             let mut file = File::open(&path).with_context(unreadable)?.take(*bytes);
+            let mut headers = digest::Context::new(&SHA256);
             while file.limit() > 0 {
-                let chunk = read_chunk(&mut file).with_context(unreadable)?;
+                let chunk = read_chunk(&mut file, &mut headers).with_context(unreadable)?;
                 let mut rest = &chunk[..];
                 while !rest.is_empty() {
                     let entry;
@@ -102,14 +124,16 @@ impl Folder {
                 read_bytes += chunk.len();
                 import.advance(read_bytes as f64 / all_bytes as f64).await;
             }
+            ensure!(hexadecimal(headers.finish()) == *digest, "{}: it is not of this export", unreadable());
         }
         Ok(())
     }
 }
 
-fn read_chunk(file: &mut impl Read) -> Result<Vec<u8>> {
+fn read_chunk(file: &mut impl Read, headers: &mut digest::Context) -> Result<Vec<u8>> {
     let mut header = [[0; 4]; 2];
     file.read_exact(header.as_flattened_mut())?;
+    headers.update(header.as_flattened());
     let ([length, checksum], mut chunk) = (header.map(u32::from_le_bytes), Vec::new());
     file.take(length.into()).read_to_end(&mut chunk)?;
     ensure!(!chunk.is_empty() && crc32_iscsi(&chunk) == checksum, "it is damaged");

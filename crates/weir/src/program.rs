@@ -46,7 +46,7 @@ impl Image {
             while let length @ 1.. = file.read(&mut buffer)? {
                 hasher.update(&buffer[..length]);
             }
-            let digest = hasher.finish().as_ref().iter().map(|byte| format!("{byte:02x}")).collect();
+            let digest = hexadecimal(hasher.finish());
             Ok(Image { path: path.to_owned(), digest, stamp, is_executable })
         };
         read().with_context(|| format!("cannot read {}", path.display()))
@@ -122,6 +122,10 @@ pub(crate) fn check_own_image(vouched: &ProgramId, stamp: Stamp) -> Result<()> {
         fs::read_link(own)?.display()
     );
     Ok(())
+}
+
+pub(crate) fn hexadecimal(digest: digest::Digest) -> String {
+    digest.as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 fn has_stamp(path: &Path, stamp: Stamp) -> bool {

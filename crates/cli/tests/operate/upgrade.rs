@@ -275,6 +275,9 @@ fn a_savepoint_can_be_looked_into_and_starts_another_cluster() {
 
     succeed(dir, "savepoint export --dir . january exported");
     succeed(dir, "savepoint delete --dir . january");
+    succeed(dir, "savepoint take --dir . february");
+    succeed(dir, "savepoint export --dir . february later");
+    succeed(dir, "savepoint delete --dir . february");
     assert_eq!(succeed(dir, "savepoint list --dir ."), "");
 
     let new =
@@ -282,14 +285,22 @@ fn a_savepoint_can_be_looked_into_and_starts_another_cluster() {
     let import = format!("import --dir . --savepoint {}", dir.join("exported").display());
     fail(new.dir(), &import, "say so with --new-input");
     let import = format!("{import} --new-input");
-    let spoil = |file: &str, change: fn(Vec<u8>) -> Vec<u8>, complaint: &str| {
+    let spoil = |file: &str, change: &dyn Fn(Vec<u8>) -> Vec<u8>, complaint: &str| {
         let (path, sound) = (dir.join(file), fs::read(dir.join(file)).unwrap());
         fs::write(&path, change(sound.clone())).unwrap();
         fail(new.dir(), &import, complaint);
         fs::write(path, sound).unwrap();
     };
-    spoil("exported/state-1", |bytes| [&bytes[..9], &[!bytes[9]], &bytes[10..]].concat(), "it is damaged");
-    spoil("exported/savepoint.json", |_| br#"{"format": 2}"#.to_vec(), "the exported savepoint has format 2");
+    spoil("exported/state-1", &|bytes| [&bytes[..9], &[!bytes[9]], &bytes[10..]].concat(), "it is damaged");
+    spoil("exported/savepoint.json", &|_| br#"{"format": 2}"#.to_vec(), "the exported savepoint has format 2");
+    // The bills of the later export are sound, and just as long.
+    spoil("exported/state-1", &|_| fs::read(dir.join("later/state-1")).unwrap(), "it is not of this export");
+    let edit = |bytes: Vec<u8>| {
+        let mut index: Value = serde_json::from_slice(&bytes).unwrap();
+        index["origin"]["offsets"]["readings"]["0"] = json!(99);
+        index.to_string().into_bytes()
+    };
+    spoil("exported/savepoint.json", &edit, "is damaged, or was edited");
     succeed(new.dir(), &import);
     assert_eq!(states(new.dir(), "aggregate 17"), meter);
 
