@@ -12,6 +12,7 @@ use weir::program::Vouched;
 use weir_catalog::job::Refusal;
 use weir_cluster::Config;
 use weir_cluster::job::{self, Found, Release, Upgraded};
+use weir_cluster::machine::copy_of;
 use weir_console::Target;
 
 use crate::output::say;
@@ -68,7 +69,7 @@ pub enum Savepoint {
         savepoint: Named,
         /// The folder
         folder: PathBuf,
-        /// A copy of the program that took it, or of the one that the job runs [default: wherever either was deployed from]
+        /// A copy of the program that took it, or of the one that the job runs [default: wherever either was deployed from, or with --dir a machine's copy]
         #[arg(long, value_name = "PATH")]
         job: Option<PathBuf>,
     },
@@ -122,12 +123,18 @@ fn exporter(target: &Target, name: &str, file: Option<&Path>) -> Result<Vouched>
     let release: Release = client.get("/api/release")?;
     let mut programs = Vec::from_iter(taken.program.into_iter().chain(release.program));
     programs.dedup_by(|one, other| (&one.digest, &one.path) == (&other.digest, &other.path));
-    let found = programs.iter().find_map(|program| find(program, file).transpose());
+    // On this computer the machines' own copies are at hand.
+    let machines = target.dir().filter(|_| file.is_none()).and_then(|dir| dir.read_dir().ok());
+    let machines = Vec::from_iter(machines.into_iter().flatten().flatten().flat_map(|it| absolute(it.path())));
+    let found = programs.iter().find_map(|program| {
+        let mut copies = machines.iter().flat_map(|dir| copy_of(program, dir));
+        find(program, file).transpose().or_else(|| copies.find_map(|copy| find(program, Some(&copy)).transpose()))
+    });
     found.with_context(|| {
         let each = Vec::from_iter(programs.iter().map(|it| format!("{}, once at {}", it.digest, it.path)));
         format!(
             "nothing was exported. That takes the program with the SHA-256 {}. Give a copy with --job: the machines \
-             keep one of the job's in `programs/`",
+             keep one in `programs/`",
             each.join(", or ")
         )
     })?

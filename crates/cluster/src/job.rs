@@ -31,7 +31,7 @@ use crate::{Machine, Role};
 /// Where a machine is told to keep a copy of a program.
 pub const KEEP_PATH: &str = "/api/programs";
 
-const QUORUM_PATIENCE: Duration = Duration::from_secs(15);
+pub(crate) const QUORUM_PATIENCE: Duration = Duration::from_secs(15);
 const COPYING_PATIENCE: Duration = Duration::from_secs(20);
 /// For a program's answer, and for a checkpoint.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -80,7 +80,7 @@ pub async fn upgrade(site: &Site, Upgrade { path, drops, is_rehearsal }: Upgrade
     let (release, mut upgraded) = match outcome {
         Ok((Some(release), upgraded)) => (release, upgraded),
         outcome => {
-            tidy(site, None).await;
+            site.programs.tidy(&site.voters, None).await;
             return Ok(outcome?.1);
         }
     };
@@ -133,15 +133,8 @@ async fn distribute(site: &Site, program: &Program) -> Result<Vec<String>> {
 /// Copies `program` to where this machine will run it from, or says why it cannot.
 pub async fn keep_program(site: &Site, program: &Program) -> Option<String> {
     site.programs.expect_upgrade();
-    tidy(site, Some(program)).await;
+    site.programs.tidy(&site.voters, Some(program)).await;
     site.programs.keep(program).await.err().map(|error| format!("{error:#}"))
-}
-
-/// It asks the catalog, since what this machine last heard may lack a program that is needed.
-async fn tidy(site: &Site, candidate: Option<&Program>) {
-    if let Ok(release) = release(site).await {
-        site.programs.tidy(&release, candidate).await;
-    }
 }
 
 async fn first_checkpoint(site: &Site, id: ReleaseId, program: &Program) -> Result<Epoch> {

@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use weir_cluster::LocalCluster;
+use weir_cluster::machine::digest_of;
 
 use crate::command::{WEIR, fail, succeed};
 use crate::compiled::compile;
@@ -18,7 +19,7 @@ fn a_savepoint_is_exported_only_by_the_program_that_took_it_or_the_one_that_is_d
     succeed(dir, "savepoint take --dir . old");
     install(files, "next", "first", "");
     install(files, "next", "next", "never deployed");
-    fail(dir, "savepoint export --dir . old a", "nothing was exported");
+    fail(dir, "savepoint export --config cluster.toml old a", "nothing was exported");
     fail(dir, &format!("savepoint export --dir . old a --job {shown}/next"), "nothing was exported");
     assert!(!dir.join("a").exists());
 
@@ -26,6 +27,23 @@ fn a_savepoint_is_exported_only_by_the_program_that_took_it_or_the_one_that_is_d
     succeed(dir, &format!("upgrade --dir . --job {shown}/second"));
     succeed(dir, "savepoint export --dir . old a");
     succeed(dir, &format!("savepoint export --dir . old b --job {shown}/first"));
+}
+
+#[test]
+fn a_savepoint_keeps_its_program_through_an_upgrade_that_drops_a_state() {
+    let folder = tempfile::tempdir().unwrap();
+    let next = next_program(folder.path());
+    let cluster = cluster(layout_of(&next));
+    let (dir, copy) = (cluster.dir(), cluster.dir().join("m1/programs").join(digest_of(&next).unwrap()));
+    succeed(dir, "savepoint take --dir . old");
+    fs::remove_file(next).unwrap();
+    succeed(dir, &format!("upgrade --dir . --job {WEIR} --drop revisions/count"));
+    goes_on(&cluster);
+    succeed(dir, "savepoint export --dir . old exported");
+
+    assert!(copy.exists());
+    succeed(dir, "savepoint delete --dir . old");
+    wait_until(|| !copy.exists());
 }
 
 #[test]

@@ -30,7 +30,7 @@ pub(crate) use folder::{log_path, open_log};
 pub use gauge::Reading;
 use ownership::Owner;
 use programs::Programs;
-pub use programs::{ProgramReport, digest_of};
+pub use programs::{ProgramReport, copy_of, digest_of};
 pub use site::{DISK_PATH, FILE_PATH, PROCESSES_PATH, PROGRAM_PATH, Site, USAGE_PATH};
 use supervisor::{Code, Program};
 

@@ -4,9 +4,11 @@
 //! later happens to the original changes nothing. A machine that has neither runs no part of the job, and says so.
 //!
 //! The billing job's program is `weir` itself. A machine that runs that very `weir` needs no copy.
+//!
+//! The program that took a savepoint may be the only one that can read it, so its copy stays for as long as the savepoint.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io;
@@ -18,11 +20,13 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, OnceCell, watch};
 use weir::program::{Image, OWN_IMAGE, Vouched};
-use weir_catalog::job::{JobRelease, OfferFirstProgram, Program, Release, ReleaseId};
+use weir_catalog::job::{JobRelease, ListSavepoints, OfferFirstProgram, Program, Release, ReleaseId, Savepoint};
 use weir_meta::Voters;
 
 use super::Site;
+use crate::job::QUORUM_PATIENCE;
 
+const FOLDER: &str = "programs";
 /// A catalog that has stopped stays so until it is restarted.
 const HALTED_PAUSE: Duration = Duration::from_secs(5);
 /// How often, and how many times, a machine asks after an upgrade that it has been told to expect.
@@ -43,7 +47,8 @@ pub enum ProgramReport {
 
 /// One machine's programs.
 pub(crate) struct Programs {
-    folder: PathBuf,
+    /// The machine's folder.
+    dir: PathBuf,
     /// The running `weir`.
     own_image: OnceCell<Image>,
     /// How the last attempt to start one of the job's processes went.
@@ -58,13 +63,14 @@ pub(crate) struct Programs {
 impl Programs {
     pub fn new(dir: &Path) -> Programs {
         let (own_image, report, release, expected, hashed) = Default::default();
-        Programs { folder: dir.join("programs"), own_image, report, release, expected, hashed }
+        Programs { dir: dir.to_owned(), own_image, report, release, expected, hashed }
     }
 
     /// Follows the catalog, and removes the copies that it no longer names.
     pub async fn follow(&self, voters: &Voters) -> Infallible {
         tokio::select! {
             never = self.watch(voters) => never,
+            never = self.watch_savepoints(voters) => never,
             never = self.keep_watch_on_leader(voters) => never,
         }
     }
@@ -93,9 +99,33 @@ impl Programs {
                 tokio::time::sleep(HALTED_PAUSE).await;
                 continue;
             };
-            self.release.send_replace(release.clone());
-            self.tidy(&release, None).await;
+            self.release.send_replace(release);
+            self.tidy(voters, None).await;
         }
+    }
+
+    async fn watch_savepoints(&self, voters: &Voters) -> Infallible {
+        let mut known = BTreeMap::new();
+        loop {
+            let Ok(savepoints) = voters.watch(ListSavepoints, &known).await else {
+                tokio::time::sleep(HALTED_PAUSE).await;
+                continue;
+            };
+            let before = std::mem::replace(&mut known, savepoints);
+            for program in programs_of(&known) {
+                if let Err(error) = self.keep_own_or_other(program).await {
+                    tracing::warn!("this machine lacks the program of a savepoint: {error:#}");
+                }
+            }
+            if before.keys().any(|name| !known.contains_key(name)) {
+                self.tidy(voters, None).await;
+            }
+        }
+    }
+
+    async fn keep_own_or_other(&self, program: &Program) -> Result<Vouched> {
+        let is_own = self.own_image().await?.digest() == program.digest;
+        self.keep_from(if is_own { OWN_IMAGE } else { &program.path }.into(), program).await
     }
 
     /// The release that the job's processes should be of.
@@ -122,7 +152,7 @@ impl Programs {
     pub async fn keep_own_image(&self) -> Result<()> {
         let own = self.own_image().await?.digest();
         let Some(program) = self.release().program.filter(|program| program.digest == own) else { return Ok(()) };
-        self.keep_from(OWN_IMAGE.into(), &program).await.map(drop)
+        self.keep_own_or_other(&program).await.map(drop)
     }
 
     /// This machine's copy of `program`, which is made if there is no sound one.
@@ -131,9 +161,7 @@ impl Programs {
     }
 
     async fn keep_from(&self, original: PathBuf, program: &Program) -> Result<Vouched> {
-        let Program { path, digest, .. } = program.clone();
-        ensure!(digest.len() == 64 && digest.bytes().all(|it| it.is_ascii_hexdigit()), "that is not a SHA-256");
-        let copy = self.folder.join(&digest).join(Path::new(&path).file_name().context("that is not a file's path")?);
+        let (copy, digest) = (copy_of(program, &self.dir)?, &program.digest);
         let mut hashed = self.hashed.lock().await;
         if !hash_if_changed(&mut hashed, &copy).await.is_ok_and(|found| found.digest() == digest) {
             let (copy, program) = (copy.clone(), program.clone());
@@ -146,11 +174,20 @@ impl Programs {
         hash_if_changed(&mut *self.hashed.lock().await, path).await
     }
 
-    /// Removes every copy but those that `release` names, and that of a `candidate`.
-    pub async fn tidy(&self, Release { program, next, .. }: &Release, candidate: Option<&Program>) {
+    /// Removes every copy but those that the catalog names, and that of a `candidate`.
+    ///
+    /// It asks the catalog, since what this machine last heard may lack a program that is needed.
+    pub async fn tidy(&self, voters: &Voters, candidate: Option<&Program>) {
+        // In this order: a program that is no longer the job's can take no more savepoints.
+        let ask = async { anyhow::Ok((voters.query(JobRelease).await?, voters.query(ListSavepoints).await?)) };
+        let Ok(Ok((Release { program, next, .. }, savepoints))) = tokio::time::timeout(QUORUM_PATIENCE, ask).await
+        else {
+            return;
+        };
+        let needed = Vec::from_iter(program.iter().chain(&next).chain(candidate).chain(programs_of(&savepoints)));
         let _turn = self.hashed.lock().await;
-        for copy in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
-            if !program.iter().chain(next).chain(candidate).any(|needed| copy.file_name() == needed.digest.as_str()) {
+        for copy in fs::read_dir(self.dir.join(FOLDER)).into_iter().flatten().flatten() {
+            if !needed.iter().any(|needed| copy.file_name() == needed.digest.as_str()) {
                 _ = fs::remove_dir_all(copy.path());
             }
         }
@@ -203,6 +240,16 @@ impl Site {
         let program = program(path, &self.programs.read(path).await?);
         self.programs.keep(&program).await.map(|_| program)
     }
+}
+
+fn programs_of(savepoints: &BTreeMap<String, Option<Savepoint>>) -> impl Iterator<Item = &Program> {
+    savepoints.values().flatten().filter_map(|savepoint| savepoint.program.as_ref())
+}
+
+/// Where the machine with the folder `dir` keeps its copy of `program`.
+pub fn copy_of(Program { path, digest, .. }: &Program, dir: &Path) -> Result<PathBuf> {
+    ensure!(digest.len() == 64 && digest.bytes().all(|it| it.is_ascii_hexdigit()), "that is not a SHA-256");
+    Ok(dir.join(FOLDER).join(digest).join(Path::new(path).file_name().context("that is not a file's path")?))
 }
 
 async fn hash_if_changed(hashed: &mut Option<Image>, path: &Path) -> Result<Image> {
