@@ -46,7 +46,8 @@ struct Place {
 }
 
 impl Place {
-    fn target(self) -> Result<Target> {
+    /// With the cluster's description, if that was given.
+    fn target(self) -> Result<(Target, Option<Config>)> {
         let patience = self.patience;
         let config = match (&self.dir, &self.config) {
             (Some(dir), _) => LocalCluster::open(std::env::current_exe()?, dir)?.config().clone(),
@@ -54,7 +55,7 @@ impl Place {
             (_, Some(path)) => Config::load(path).map(|file| file.as_the_cluster_has_it().unwrap_or(file))?,
             _ => {
                 let access = self.login(self.authority_file.clone())?.unwrap_or_default();
-                return Ok(Target { kafka: self.kafka, ledger: self.ledger, patience, access });
+                return Ok((Target { kafka: self.kafka, ledger: self.ledger, patience, access }, None));
             }
         };
         anyhow::ensure!(
@@ -65,7 +66,8 @@ impl Place {
             Some(login) => login,
             None => config.operator_credentials()?.into(),
         };
-        Ok(Target { kafka: config.addresses(Role::Log), ledger: config.addresses(Role::Ledger), patience, access })
+        let (kafka, ledger) = (config.addresses(Role::Log), config.addresses(Role::Ledger));
+        Ok((Target { kafka, ledger, patience, access }, Some(config)))
     }
 
     fn login(&self, authority_file: Option<PathBuf>) -> Result<Option<Access>> {
@@ -115,7 +117,7 @@ impl Load {
             counter.fetch_add(batch.offsets.end - batch.offsets.start, Ordering::Relaxed);
         };
         let started = Instant::now();
-        let running = load::Load::set_up(&self.place.target()?, &plan, count)?.start(Instant::now());
+        let running = load::Load::set_up(&self.place.target()?.0, &plan, count)?.start(Instant::now());
         let summary = || format!("{} records in {:.0?}", acknowledged.load(Ordering::Relaxed), started.elapsed());
         while !running.is_finished() {
             show_progress(&summary());
@@ -145,8 +147,14 @@ pub struct Verify {
 
 impl Verify {
     pub fn run(self) -> Result<()> {
-        let target = self.place.target()?;
+        let (target, config) = self.place.target()?;
         ensure!(!target.ledger.is_empty(), "--kafka needs --ledger as well");
+        let lacks_history = self.imported.is_none();
+        ensure!(
+            !(lacks_history && config.as_ref().is_some_and(|config| config.settings.awaits_import)),
+            "cannot check the ledger: the job starts from an import, and its totals depend on that. Give a made-up \
+             history with --imported. One from files or from a savepoint cannot be checked"
+        );
         let oracle = match (self.imported, self.history_meters) {
             (Some(history), Some(file)) => Oracle::with_history(history, read_meters(&file)?),
             _ => Oracle::default(),
@@ -154,7 +162,12 @@ impl Verify {
         let progress = |done, all| show_progress(&format!("{done} of {all} epochs"));
         let verdict = weir_clients::verify::verify_part(&target, self.part, oracle, progress);
         show_progress("");
-        say!("{}", verdict?.passed()?)?;
+        let verdict = verdict?;
+        ensure!(
+            verdict.differences.is_empty() || !lacks_history || config.is_some(),
+            "{verdict}\nThat holds only if the job started from no import, which --dir or --config would tell"
+        );
+        say!("{}", verdict.passed()?)?;
         Ok(())
     }
 }

@@ -99,6 +99,46 @@ fn verify_says_when_changes_have_expired() {
 }
 
 #[test]
+fn verify_follows_a_ledger_that_moves_on_while_its_changes_expire() {
+    let cluster = cluster(Settings { kept_changes: Duration::from_millis(500), ..Settings::default() });
+    let mut load = Command::new(WEIR);
+    load.args("load --dir . --meters 1000 --seconds 120 --speed 15".split(' ')).current_dir(cluster.dir());
+    let mut load = load.stdout(Stdio::null()).spawn().unwrap();
+    while load.try_wait().unwrap().is_none() {
+        assert!(succeed(cluster.dir(), "verify --dir .").starts_with("Every bill is right"));
+    }
+    assert!(load.wait().unwrap().success());
+}
+
+#[test]
+fn verify_accepts_a_topic_that_has_grown() {
+    let cluster = cluster(Settings::default());
+    succeed(cluster.dir(), "load --dir . --meters 100 --seconds 10 --speed 0");
+    succeed(cluster.dir(), "verify --dir .");
+    weir_clients::block_on(async |host| {
+        weir_kafka::Client::new(&host, cluster.kafka()).grow_topic("readings", 5).await
+    })
+    .unwrap();
+    succeed(cluster.dir(), "load --dir . --meters 100 --seconds 10 --speed 0 --seed 2");
+    assert!(succeed(cluster.dir(), "verify --dir .").starts_with("Every bill is right"));
+}
+
+#[test]
+fn verify_says_that_it_cannot_check_once_records_have_expired() {
+    let cluster = cluster(Settings { retention: Duration::from_secs(1), ..Settings::default() });
+    succeed(cluster.dir(), "load --dir . --meters 100 --seconds 10 --speed 0");
+    let began = Instant::now();
+    let refusal = loop {
+        let output = Command::new(WEIR).args(["verify", "--dir", "."]).current_dir(cluster.dir()).output().unwrap();
+        if !output.status.success() {
+            break String::from_utf8(output.stderr).unwrap();
+        }
+        assert!(began.elapsed() < Duration::from_secs(120), "nothing expires");
+    };
+    assert!(refusal.contains("cannot check the ledger") && !refusal.contains("start over"), "{refusal}");
+}
+
+#[test]
 fn a_job_may_be_a_program_of_its_own() {
     let job = std::path::Path::new(WEIR).with_file_name("examples/billing-next");
     let cluster = cluster(Settings { job: Some(job), ..Settings::default() });

@@ -163,5 +163,6 @@ fn load_and_verify(cluster: &LocalCluster) {
     let verdict = succeed(".", &format!("verify --dir {dir} --imported {HISTORY} --history-meters {dir}/meters"));
     assert!(verdict.starts_with("Every bill is right"), "{verdict}");
     // So the history made a difference.
-    fail(cluster.dir(), "verify --dir .", "of account");
+    fail(".", &format!("verify --kafka {} --ledger {}", cluster.kafka()[0], cluster.ledger()[0]), "of account");
+    fail(cluster.dir(), "verify --dir .", "cannot check the ledger: the job starts from an import");
 }

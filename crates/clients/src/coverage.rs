@@ -18,6 +18,10 @@ pub type Offsets = BTreeMap<(Topic, i32), i64>;
 impl Target {
     /// Where the log ends now.
     pub async fn log_ends(&self, host: &Host) -> Result<Offsets> {
+        self.log_offsets(host, Position::Latest).await
+    }
+
+    pub(crate) async fn log_offsets(&self, host: &Host, position: Position) -> Result<Offsets> {
         let client = self.log(host);
         let asking = async {
             let mut partitions = Vec::new();
@@ -26,7 +30,7 @@ impl Target {
             }
             let names: Vec<_> =
                 partitions.iter().map(|(topic, number)| TopicPartition::new(topic.name(), *number)).collect();
-            Ok(partitions.into_iter().zip(client.list_offsets(&names, Position::Latest).await?).collect())
+            Ok(partitions.into_iter().zip(client.list_offsets(&names, position).await?).collect())
         };
         host.timeout(self.patience, asking).await.context("the log does not answer: see `weir status`")?
     }
@@ -41,8 +45,9 @@ impl Target {
             if newest > epoch {
                 epoch = newest;
                 let covered = offsets_by_epoch(&mut ledger, epoch, epoch).await?.remove(&epoch).unwrap_or_default();
+                // An empty partition must be listed too.
                 let left =
-                    ends.iter().map(|(partition, end)| (end - covered.get(partition).unwrap_or(&0)).max(0)).sum();
+                    ends.iter().map(|(partition, end)| (end - covered.get(partition).unwrap_or(&-1)).max(0)).sum();
                 if left == 0 {
                     return Ok(epoch);
                 } else if left < backlog {

@@ -72,13 +72,6 @@ impl fmt::Display for Differences {
     }
 }
 
-/// Leaves out, on both sides, the keys that the ledger wrote after `epoch`. Both must be sorted.
-pub(crate) fn drop_rewritten<R: Row>(due: &mut Vec<R>, found: &mut Vec<R>, epoch: u64) {
-    let rewritten: Vec<_> = found.iter().filter(|row| row.epoch() > epoch).map(Row::key).collect();
-    found.retain(|row| row.epoch() <= epoch);
-    due.retain(|row| rewritten.binary_search(&row.key()).is_err());
-}
-
 fn take_key<'a, R: Row>(rows: &mut &'a [R], key: R::Key) -> &'a [R] {
     let (taken, rest) = rows.split_at(rows.iter().take_while(|row| row.key() == key).count());
     *rows = rest;

@@ -141,7 +141,7 @@ impl Oracle {
 
     /// Compares the tables `bills`, `intervals` and `held` with the totals so far. `tables.rejects` is ignored.
     ///
-    /// The ledger may have moved on meanwhile: of a row that a later epoch wrote, only the presence counts.
+    /// They must be as of the epoch that the oracle has got to.
     pub fn check_tables(&self, tables: Rows) -> Differences {
         self.check_piece_of_tables(self.part, tables)
     }
@@ -157,9 +157,6 @@ impl Oracle {
         tables.rejects.clear();
         tables.sort();
         due.sort();
-        compare::drop_rewritten(&mut due.bills, &mut tables.bills, self.epoch);
-        compare::drop_rewritten(&mut due.intervals, &mut tables.intervals, self.epoch);
-        compare::drop_rewritten(&mut due.held, &mut tables.held, self.epoch);
         tables.held.retain(|row| row.readings != 0);
         tables.held.iter_mut().for_each(|row| row.epoch = self.epoch);
 

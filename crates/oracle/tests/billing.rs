@@ -143,6 +143,15 @@ fn imported_readings_are_remembered_but_not_billed() {
 }
 
 #[test]
+fn a_bill_that_claims_a_later_epoch_is_compared_all_the_same() {
+    let mut oracle = Oracle::default();
+    let mut tables = oracle.apply_epoch(1, log(&billed_month()), &[]);
+    tables.bills[0].charge.0 *= 9;
+    tables.bills[0].epoch = 2;
+    assert_eq!(oracle.check_tables(tables).count(), 1);
+}
+
+#[test]
 fn a_wrong_missing_or_repeated_bill_is_named() {
     let right = Oracle::default().apply_epoch(1, log(&billed_month()), &[]);
     let spoilers: [fn(&mut Vec<BillRow>); 3] =

@@ -44,6 +44,10 @@ impl Row {
         let parse = |text: &str| text.parse().map_err(|error| anyhow!("the ledger answered `{text}`: {error}"));
         self.0.try_get(index)?.map(parse).transpose()
     }
+
+    pub(crate) fn last_text(&self) -> Option<&str> {
+        self.0.get(self.0.len().checked_sub(1)?)
+    }
 }
 
 impl Ledger {

@@ -4,10 +4,10 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::try_join_all;
 use tokio::sync::mpsc::Sender;
-use weir_kafka::{Batch, BatchReader, Client, Consumer, ConsumerSettings, TopicPartition};
+use weir_kafka::{Batch, BatchReader, Client, Consumer, ConsumerSettings, Error, TopicPartition};
 use weir_oracle::{LogSlice, Part, Position, Share, Topic};
 use weir_runtime::Host;
 
@@ -17,6 +17,14 @@ use crate::{Offsets, Target};
 const ALL_FETCHES_BYTES: usize = 256 << 20;
 /// The network is kept full, so answers take long. And a partition that is read to its end should cost few messages.
 const SLOW_ANSWER: Duration = Duration::from_secs(5);
+
+pub(super) fn expired((topic, partition): (Topic, i32)) -> anyhow::Error {
+    anyhow!(
+        "cannot check the ledger: that takes every record from the first, and some in partition {partition} of {} \
+         have expired. This says nothing against the ledger",
+        topic.name()
+    )
+}
 
 /// One thread's share of the partitions.
 pub(super) struct Reader {
@@ -119,7 +127,10 @@ impl Cursor {
             let assignment = vec![(TopicPartition::new(self.partition.0.name(), self.partition.1), self.next_offset)];
             Consumer::new(&source.client, source.settings.clone(), assignment)
         });
-        self.fetched.extend(source.host.timeout(source.patience, consumer.next()).await??.batches);
+        match source.host.timeout(source.patience, consumer.next()).await? {
+            Err(Error::OffsetOutOfRange { .. }) => return Err(expired(self.partition)),
+            fetched => self.fetched.extend(fetched?.batches),
+        }
         Ok(())
     }
 

@@ -1,7 +1,10 @@
 //! Works the ledger out again from the log, and compares every row that each epoch wrote.
 //!
 //! Some threads read the log and others the ledger, each a little ahead of the oracle, which takes one epoch at a
-//! time. So memory grows with the meters' state and the largest epoch, and not with the log. The load need not stop.
+//! time. So memory grows with the meters' state, the tables and the largest epoch, and not with the log. The load need not stop.
+//!
+//! The tables are read first, each piece as of one epoch, and compared when the oracle has got to that epoch. So every
+//! row of them is compared, however long the check takes and whatever has expired.
 //!
 //! Several computers can each check a [`Part`]. All read the whole log and all rejects, but only their own other rows.
 
@@ -16,12 +19,13 @@ use std::thread::{self, Scope};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tokio::sync::mpsc;
+use weir_kafka::Position;
 use weir_oracle::{Differences, LogSlice, Oracle, Part, Share, Topic};
 use weir_runtime::Host;
 
 use crate::{Ledger, Offsets, Target, block_on, offsets_by_epoch};
 use log::Reader;
-use tables::{Fetched, Portion};
+use tables::{Fetched, Piece};
 
 const MOST_LOG_READERS: usize = 8;
 /// Each holds a whole epoch's rows.
@@ -52,7 +56,7 @@ pub struct Verdict {
     pub differences: Differences,
 }
 
-/// Waits for an epoch that covers the log as it is now, and checks all epochs up to that one, and then the tables.
+/// Waits for an epoch that covers the log as it is now, and checks the tables and all epochs up to theirs.
 ///
 /// `oracle` must be new. `progress` hears how many epochs are done, and of how many. An error means that the check
 /// could not be finished, or that the epochs themselves make no sense.
@@ -69,7 +73,19 @@ pub fn verify_part(
     oracle: Oracle,
     mut progress: impl FnMut(usize, usize),
 ) -> Result<Verdict> {
-    let (epochs, all_rejects) = block_on(async |host| survey(&host, target).await)?;
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let (log_readers, ledger_readers) = (cores.min(MOST_LOG_READERS), (cores as u32).min(MOST_LEDGER_READERS));
+    let drained = block_on(async |host| {
+        check_log_is_whole(&host, target).await?;
+        target.drain(&host).await
+    })?;
+    let mut pieces: Vec<Piece> = thread::scope(|scope| {
+        let parts: Vec<_> = part.split(ledger_readers).collect();
+        read_ledger(scope, target, part, &parts, parts.len(), tables::fetch_piece).collect::<Result<_>>()
+    })?;
+    ensure!(pieces.iter().all(|piece| piece.epoch >= drained), "the ledger has gone back from epoch {drained}");
+    let last = pieces.iter().fold(drained, |last, piece| last.max(piece.epoch));
+    let (epochs, all_rejects) = block_on(async |host| survey(&host, target, last).await)?;
     let covered = epochs.values().last().context("no epoch has committed")?;
     let mut verdict = Verdict {
         epochs: epochs.len(),
@@ -78,32 +94,26 @@ pub fn verify_part(
         part,
         ..Verdict::default()
     };
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    let (log_readers, ledger_readers) = (cores.min(MOST_LOG_READERS), (cores as u32).min(MOST_LEDGER_READERS));
     let share = find_share(target, part, covered, log_readers)?;
     let mut oracle = oracle.for_share(&share);
-    let portions = epochs.keys().map(|&epoch| Portion::Epoch(epoch, part));
-    let portions: Vec<_> = portions.chain(part.split(ledger_readers).map(Portion::Tables)).collect();
-    let mut rejects = 0;
+    let (numbers, mut rejects) = (Vec::from_iter(epochs.keys().copied()), 0);
     thread::scope(|scope| {
         let mut next_slice = read_log(scope, target, &share, &epochs, log_readers);
-        let fetched = read_ledger(scope, target, part, &portions, ledger_readers as usize);
-        for (done, (portion, fetched)) in portions.iter().zip(fetched).enumerate() {
+        let fetch = async move |ledger: &mut Ledger, epoch| tables::fetch_epoch(ledger, epoch, part).await;
+        let fetched = read_ledger(scope, target, part, &numbers, ledger_readers as usize, fetch);
+        for (done, (&epoch, fetched)) in numbers.iter().zip(fetched).enumerate() {
             let fetched = fetched?;
-            match *portion {
-                Portion::Epoch(epoch, _) => {
-                    rejects += fetched.rows.rejects.len();
-                    verdict.check_epoch(&mut oracle, epoch, next_slice()?, fetched);
-                    progress(done + 1, epochs.len());
-                }
-                Portion::Tables(piece) => {
-                    verdict.bills += fetched.rows.bills.len();
-                    verdict.differences.append(oracle.check_piece_of_tables(piece, fetched.rows));
-                }
+            rejects += fetched.rows.rejects.len();
+            verdict.check_epoch(&mut oracle, epoch, next_slice()?, fetched);
+            for piece in pieces.extract_if(.., |piece| piece.epoch == epoch) {
+                verdict.bills += piece.rows.bills.len();
+                verdict.differences.append(oracle.check_piece_of_tables(piece.part, piece.rows));
             }
+            progress(done + 1, epochs.len());
         }
         anyhow::Ok(())
     })?;
+    ensure!(pieces.is_empty(), "the ledger has shown an epoch that the table epochs no longer lists");
     if rejects != all_rejects {
         verdict.differences.add(|| format!("rejects has {all_rejects} rows, but its epochs wrote {rejects}"));
     }
@@ -147,22 +157,34 @@ impl Verdict {
     }
 }
 
-/// The epochs to check, with their offsets, and how many rejects they have in all.
-async fn survey(host: &Host, target: &Target) -> Result<(BTreeMap<u64, Offsets>, usize)> {
-    let last = target.drain(host).await?;
+/// Every total depends on every record so far.
+async fn check_log_is_whole(host: &Host, target: &Target) -> Result<()> {
+    let starts = target.log_offsets(host, Position::Earliest).await?;
+    starts.into_iter().find(|(_, start)| *start > 0).map_or(Ok(()), |(partition, _)| Err(log::expired(partition)))
+}
+
+/// The epochs up to `last`, with their offsets, and how many rejects they have in all.
+async fn survey(host: &Host, target: &Target, last: u64) -> Result<(BTreeMap<u64, Offsets>, usize)> {
     let ends = target.log_ends(host).await?;
     let mut ledger = Ledger::new(target, 0);
     let listed = format!("SELECT epoch FROM epochs WHERE epoch <= {last} ORDER BY epoch");
     let listed: Vec<u64> = ledger.query(&listed, |row| row.get(0)).await?;
-    let epochs = offsets_by_epoch(&mut ledger, 0, last).await?;
+    let mut epochs = offsets_by_epoch(&mut ledger, 0, last).await?;
     ensure!(epochs.keys().eq(&listed), "the tables epochs and epoch_offsets do not list the same epochs");
 
     let mut later = &ends;
     for (epoch, offsets) in epochs.iter().rev() {
-        ensure!(offsets.keys().eq(ends.keys()), "epoch_offsets does not list the log's partitions in epoch {epoch}");
-        let is_prefix = offsets.values().zip(later.values()).all(|(offset, later)| (0..=*later).contains(offset));
+        // A topic may have grown since.
+        let follows = |&(topic, number): &(Topic, i32)| number == 0 || offsets.contains_key(&(topic, number - 1));
+        let is_listed = Topic::ALL.iter().all(|&topic| offsets.contains_key(&(topic, 0)))
+            && offsets.keys().all(|partition| later.contains_key(partition) && follows(partition));
+        ensure!(is_listed, "epoch_offsets does not list the log's partitions in epoch {epoch}");
+        let is_prefix = offsets.iter().all(|(partition, offset)| (0..=later[partition]).contains(offset));
         ensure!(is_prefix, "epoch {epoch} covers more than the next epoch does, or than the log holds");
         later = offsets;
+    }
+    for offsets in epochs.values_mut() {
+        ends.keys().for_each(|&partition| _ = offsets.entry(partition).or_insert(0));
     }
     let rejects =
         ledger.query(&format!("SELECT count(*) FROM rejects WHERE epoch <= {last}"), |row| row.get(0)).await?;
@@ -223,14 +245,15 @@ fn read_log<'scope>(
     }
 }
 
-/// Gives the rows of each portion in turn. The threads take turns.
-fn read_ledger<'scope>(
+/// Gives what `fetch` makes of each portion in turn. The threads take turns.
+fn read_ledger<'scope, Portion: Copy + Send + 'scope, T: Send + 'scope>(
     scope: &'scope Scope<'scope, '_>,
     target: &'scope Target,
     part: Part,
     portions: &[Portion],
     threads: usize,
-) -> impl Iterator<Item = Result<Fetched>> {
+    fetch: impl AsyncFn(&mut Ledger, Portion) -> Result<T> + Copy + Send + 'scope,
+) -> impl Iterator<Item = Result<T>> {
     let start_reader = |index| {
         let (output, fetched) = sync_channel(0);
         let turns: Vec<_> = portions.iter().copied().skip(index).step_by(threads).collect();
@@ -239,7 +262,7 @@ fn read_ledger<'scope>(
                 // The parts spread over the nodes.
                 let mut ledger = Ledger::new(target, part.index() as usize * threads + index);
                 for portion in turns {
-                    if output.send(tables::fetch(&mut ledger, portion).await).is_err() {
+                    if output.send(fetch(&mut ledger, portion).await).is_err() {
                         break;
                     }
                 }

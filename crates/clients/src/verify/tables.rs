@@ -1,18 +1,9 @@
 //! Reads the ledger's rows.
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use weir_oracle::{BillRow, HeldRow, IntervalRow, Part, Position, RejectRow, Rows};
 
 use crate::ledger::{Ledger, Row, is_expired};
-
-/// What one reader fetches in one turn.
-#[derive(Clone, Copy)]
-pub(super) enum Portion {
-    /// What this epoch wrote: one part of the keyed rows, and all rejects.
-    Epoch(u64, Part),
-    /// One part of the tables as they stand.
-    Tables(Part),
-}
 
 pub(super) struct Fetched {
     pub rows: Rows,
@@ -20,34 +11,75 @@ pub(super) struct Fetched {
     pub is_expired: bool,
 }
 
-pub(super) async fn fetch(ledger: &mut Ledger, portion: Portion) -> Result<Fetched> {
-    let (mut rows, is_expired) = match keyed_rows(ledger, portion).await {
-        Err(error) if is_expired(&error) && matches!(portion, Portion::Epoch(..)) => (Rows::default(), true),
-        rows => (rows?, false),
+/// What `epoch` wrote: one part of the keyed rows, and all rejects.
+pub(super) async fn fetch_epoch(ledger: &mut Ledger, epoch: u64, part: Part) -> Result<Fetched> {
+    let select = selects(|table, key| format!("{table}_changes WHERE epoch = {epoch} AND {}", within(part, key)));
+    let (mut rows, is_expired) = match ledger.scan(&select, Line::read).await {
+        Err(error) if is_expired(&error) => (Rows::default(), true),
+        lines => (gather(lines?).1, false),
     };
-    if let Portion::Epoch(epoch, _) = portion {
-        let sql = format!("SELECT epoch, topic, log_partition, log_offset, reason FROM rejects WHERE epoch = {epoch}");
-        rows.rejects = ledger.scan(&sql, reject).await?;
-    }
+    let sql = format!("SELECT epoch, topic, log_partition, log_offset, reason FROM rejects WHERE epoch = {epoch}");
+    rows.rejects = ledger.scan(&sql, reject).await?;
     Ok(Fetched { rows, is_expired })
 }
 
-async fn keyed_rows(ledger: &mut Ledger, portion: Portion) -> Result<Rows> {
-    let select = |table: &str, key: &str, values: &str| match portion {
-        Portion::Epoch(epoch, part) => {
-            format!(
-                "SELECT epoch, {key}, {values} FROM {table}_changes WHERE epoch = {epoch} AND {}",
-                within(part, key)
-            )
+/// One piece of the tables, as one epoch left it.
+pub(super) struct Piece {
+    pub part: Part,
+    pub epoch: u64,
+    pub rows: Rows,
+}
+
+/// The transaction is one message, so that another node can start it over.
+pub(super) async fn fetch_piece(ledger: &mut Ledger, part: Part) -> Result<Piece> {
+    let select = selects(|table, key| format!("{table} WHERE {}", within(part, key)));
+    let sql = format!("BEGIN; SELECT max(epoch), 'epochs' FROM epochs; {select}; COMMIT");
+    let (epoch, rows) = gather(ledger.scan(&sql, Line::read).await?);
+    Ok(Piece { part, epoch: epoch.context("the ledger does not say which epoch it shows")?, rows })
+}
+
+/// A query of each keyed table. `source` gives the rows for a table and its first key.
+fn selects(source: impl Fn(&str, &str) -> String) -> String {
+    let tables = [
+        ("bills", "account", "month, readings, milli_wh, charge, posted"),
+        ("intervals", "meter", "start, readings, milli_wh"),
+        ("held", "meter", "readings, milli_wh"),
+    ];
+    let select = |(table, key, values)| format!("SELECT epoch, {key}, {values}, '{table}' FROM {}", source(table, key));
+    tables.map(select).join("; ")
+}
+
+/// A row of any table, which its last column names.
+enum Line {
+    Epoch(u64),
+    Bill(BillRow),
+    Interval(IntervalRow),
+    Held(HeldRow),
+}
+
+impl Line {
+    fn read(row: &Row) -> Result<Line> {
+        Ok(match row.last_text() {
+            Some("epochs") => Line::Epoch(row.get(0)?),
+            Some("bills") => Line::Bill(bill(row)?),
+            Some("intervals") => Line::Interval(interval(row)?),
+            Some("held") => Line::Held(held(row)?),
+            other => bail!("the ledger answered with a row of {other:?}"),
+        })
+    }
+}
+
+fn gather(lines: Vec<Line>) -> (Option<u64>, Rows) {
+    let (mut shown, mut rows) = (None, Rows::default());
+    for line in lines {
+        match line {
+            Line::Epoch(epoch) => shown = Some(epoch),
+            Line::Bill(row) => rows.bills.push(row),
+            Line::Interval(row) => rows.intervals.push(row),
+            Line::Held(row) => rows.held.push(row),
         }
-        Portion::Tables(part) => format!("SELECT epoch, {key}, {values} FROM {table} WHERE {}", within(part, key)),
-    };
-    Ok(Rows {
-        bills: ledger.scan(&select("bills", "account", "month, readings, milli_wh, charge, posted"), bill).await?,
-        intervals: ledger.scan(&select("intervals", "meter", "start, readings, milli_wh"), interval).await?,
-        held: ledger.scan(&select("held", "meter", "readings, milli_wh"), held).await?,
-        rejects: Vec::new(),
-    })
+    }
+    (shown, rows)
 }
 
 /// [`Part::has`] in SQL. A wrong ledger might have a negative or null key, and it must not escape.
