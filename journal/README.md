@@ -54,6 +54,8 @@ ones to quote.
 | [independent-check](independent-check.md) | the promises, checked on separate machines by somebody else |
 | [promises-after-mending](promises-after-mending.md) | the promises checked again from outside, with faults aimed at the newest code |
 | [final-check](final-check.md) | the same for the finished system: every promise, at up to the full load, with changes and logins |
+| [promises-at-3655775](promises-at-3655775.md) | 88 promises, judged from what clients recorded under real faults |
+| [bugs](bugs/README.md) | every bug that independent checks then found, and what became of it |
 | [reading](reading.md) | the code as a newcomer found it, and how to find unused public items |
 | **Running it** | |
 | [upgrades](upgrades.md) | why state that decodes may still be wrong, and switching programs in one command |
