@@ -1,13 +1,16 @@
 //! What DataFusion may do to a plan.
 //!
-//! Only its rules that move or drop work are admitted. Those that rewrite expressions follow its own semantics.
+//! Only its rules that move work are admitted. Those that rewrite expressions follow its own semantics, and those that
+//! leave work out rely on deductions and estimates, some of which are false.
 
+mod columns;
 mod conditions;
 mod opaque;
 
 use std::sync::Arc;
 
 use datafusion::common::Result;
+use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::execution::SessionStateBuilder;
 use datafusion::logical_expr::utils::split_conjunction_owned;
@@ -15,7 +18,6 @@ use datafusion::logical_expr::{BinaryExpr, Case, Expr, Join, LogicalPlan, Operat
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
 use datafusion::optimizer::eliminate_limit::EliminateLimit;
 use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
-use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::push_down_limit::PushDownLimit;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
@@ -23,12 +25,13 @@ use datafusion::physical_optimizer::combine_partial_final_agg::CombinePartialFin
 use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
 use datafusion::physical_optimizer::ensure_requirements::EnsureRequirements;
 use datafusion::physical_optimizer::join_selection::JoinSelection;
-use datafusion::physical_optimizer::limit_pushdown::LimitPushdown;
 use datafusion::physical_optimizer::output_requirements::OutputRequirements;
-use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::filter::FilterExec;
 use datafusion::prelude::SessionConfig;
 
+use self::columns::PruneColumns;
 use self::conditions::PushConditions;
 use self::opaque::HideFacts;
 
@@ -55,13 +58,13 @@ fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         Arc::new(PushDownLimit::new()),
         Arc::new(PushConditions),
         Arc::new(ExtractEquijoinPredicate::new()),
-        Arc::new(OptimizeProjections::new()),
+        Arc::new(PruneColumns),
         Arc::new(GuardCalls),
     ]
 }
 
-/// Without the shortcuts: one answers `count(DISTINCT x)` of no rows from an estimate, and another takes memory for
-/// as many rows as a `LIMIT` allows.
+/// Without the shortcuts: one answers `count(DISTINCT x)` of no rows from an estimate, another drops a `LIMIT` by
+/// one, and a third takes memory for as many rows as a `LIMIT` allows.
 fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     vec![
         Arc::new(OutputRequirements::new_add_mode()),
@@ -70,11 +73,32 @@ fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
         Arc::new(EnsureRequirements::new()),
         Arc::new(CombinePartialFinalAggregate::new()),
         Arc::new(OutputRequirements::new_remove_mode()),
-        Arc::new(LimitPushdown::new()),
-        Arc::new(ProjectionPushdown::new()),
+        Arc::new(PassRowsAtOnce),
         Arc::new(EnsureCooperative::new()),
         Arc::new(SanityCheckPlan::new()),
     ]
+}
+
+/// A filter would gather thousands of rows before it gave any, so a `LIMIT` above it might wait for ever.
+#[derive(Debug)]
+struct PassRowsAtOnce;
+
+impl PhysicalOptimizerRule for PassRowsAtOnce {
+    fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {
+        let hasten = |plan: Arc<dyn ExecutionPlan>| match plan.downcast_ref::<FilterExec>() {
+            Some(filter) => Ok(Transformed::yes(Arc::new(filter.with_batch_size(1)?) as _)),
+            None => Ok(Transformed::no(plan)),
+        };
+        Ok(plan.transform_up(hasten)?.data)
+    }
+
+    fn name(&self) -> &str {
+        "pass_rows_at_once"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
 }
 
 /// Lets `x <> 0 AND 1 / x > 2` skip the division where `x` is 0. DataFusion would evaluate both sides for all rows.

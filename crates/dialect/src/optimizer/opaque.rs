@@ -1,4 +1,4 @@
-//! Keeps DataFusion from leaving out sorts that are needed.
+//! Keeps DataFusion from leaving out sorts and shuffles that are needed.
 //!
 //! It skips a sort if it can deduce that the rows are in order, and some of its deductions are false:
 //!
@@ -7,7 +7,7 @@
 //! - It takes a running minimum to be sorted, and forgets the `NULL`s at its start.
 //! - It takes a constant column to be constant still after an outer join has padded it with `NULL`s.
 //!
-//! So an operator that could use such a fact is told nothing about its input.
+//! It skips a shuffle by the same facts. So an operator that could use one is told nothing about its input.
 
 use std::fmt;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_expr::{EquivalenceProperties, Partitioning, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode};
 use datafusion::physical_plan::joins::HashJoinExec;
@@ -47,7 +47,7 @@ impl PhysicalOptimizerRule for HideFacts {
     }
 }
 
-/// Whether it would do less work if it believed that its input is in order, or that two of its columns are equal.
+/// Whether it would do less work if it believed that its input is in order or shuffled, or that two columns are equal.
 fn relies_on_facts(plan: &Plan) -> bool {
     let is_window = plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>();
     let groups_rows =
@@ -55,7 +55,7 @@ fn relies_on_facts(plan: &Plan) -> bool {
     is_window || groups_rows || plan.is::<SortExec>() || plan.is::<HashJoinExec>()
 }
 
-/// Passes its input's rows on, and tells only how they are partitioned.
+/// Passes its input's rows on, and tells only how many partitions they are in.
 #[derive(Debug)]
 struct Opaque {
     input: Plan,
@@ -64,7 +64,9 @@ struct Opaque {
 
 impl Opaque {
     fn wrap(input: Plan) -> Plan {
-        let properties = (**input.properties()).clone().with_eq_properties(EquivalenceProperties::new(input.schema()));
+        let partitioning = Partitioning::UnknownPartitioning(input.properties().partitioning.partition_count());
+        let properties = (**input.properties()).clone().with_partitioning(partitioning);
+        let properties = properties.with_eq_properties(EquivalenceProperties::new(input.schema()));
         Arc::new(Opaque { input, properties: properties.into() })
     }
 }

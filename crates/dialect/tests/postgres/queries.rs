@@ -56,6 +56,11 @@ fn drawn_queries_get_the_same_answer() {
 }
 
 #[test]
+fn drawn_groupings_of_groupings_get_the_same_answer() {
+    compare_drawn(&pair_with_tables(), include_str!("groupings.grammar"), 400, 7);
+}
+
+#[test]
 fn drawn_operators_bind_as_they_do_in_postgresql() {
     compare_drawn(&Pair::start(), include_str!("operators.grammar"), 2000, 6);
 }

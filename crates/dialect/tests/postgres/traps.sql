@@ -679,3 +679,10 @@ SELECT id, row_number() OVER () FROM (SELECT id FROM a ORDER BY k, id) q ORDER B
 SELECT k, id FROM (SELECT k AS id, k FROM a UNION ALL SELECT k, k FROM c) q ORDER BY 1 DESC, 2
 SELECT id, k, s FROM (SELECT DISTINCT k id, k, 1 n, s FROM c ORDER BY k, s LIMIT 1 OFFSET 1) q ORDER BY k, id DESC, s, n
 SELECT a.id FROM a LEFT JOIN (SELECT k, 1 AS one FROM c ORDER BY id LIMIT 1) q USING (k) ORDER BY one NULLS FIRST, a.id
+
+-- A key that is unique before a join is not so after it.
+SELECT DISTINCT k, sum(id)::bigint FROM (SELECT DISTINCT k FROM c) x JOIN a USING (k) GROUP BY k, s
+SELECT count(*) FROM (SELECT DISTINCT k, id FROM (SELECT k, id, count(*) FROM (SELECT DISTINCT k FROM c) x JOIN a USING (k) GROUP BY k, id) y) z
+SELECT k, sum(total) FROM (SELECT k, id, sum(n) total FROM (SELECT DISTINCT k FROM c) x JOIN a USING (k) GROUP BY k, id) y GROUP BY k, id
+SELECT id FROM c WHERE id = (SELECT count(*) FROM (SELECT DISTINCT k, id FROM (SELECT k, id, count(*) FROM (SELECT DISTINCT k FROM c) x JOIN a USING (k) GROUP BY k, id) y) z)
+SELECT DISTINCT k, round(sum(n), 2) FROM (SELECT DISTINCT k FROM c) x JOIN a USING (k) GROUP BY k, id

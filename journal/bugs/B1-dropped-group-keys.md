@@ -1,0 +1,27 @@
+# B1: a key of GROUP BY was dropped after a join
+
+**How it showed.** A grouped subquery was joined, grouped and grouped again. Three monthly totals came as one row.
+
+**Cause.** DataFusion's `OptimizeProjections` drops keys that it takes to follow from other keys, and it takes a key that was
+unique before a join to be unique after it. It derives that again whenever it rebuilds a node, so the fact cannot be hidden.
+
+**Fix.** That rule is replaced with `optimizer/columns.rs`, which goes by names and keeps every key. The other rules:
+
+| rule | what it deduces | now |
+| --- | --- | --- |
+| `ExtractEquijoinPredicate`, `EliminateCrossJoin` | which equalities are keys. Both could mix `=` with `IS NOT DISTINCT FROM` in one join, but not in the binder's plans, in one pass | read, kept |
+| `EliminateLimit`, `PushDownLimit` | only from constant limits | read, kept |
+| `JoinSelection`, `CombinePartialFinalAggregate` | estimates choose a method, and never a row | read, kept |
+| `LimitPushdown` | drops a limit if statistics say that there are no rows | read, dropped |
+| `ProjectionPushdown` | rewrites the columns of joins, filters and sorts | not read, dropped |
+| `EnsureRequirements` | that rows are sorted or shuffled already | too large to vouch for, and needed. `Opaque` now hides partitioning too, so a join, group or window always shuffles |
+| `OutputRequirements`, `EnsureCooperative`, `SanityCheckPlan` | nothing about rows | not read again, kept |
+
+Without `LimitPushdown`, a filter would gather a full batch below a `LIMIT`, so filters now pass rows on at once.
+
+**Test.** `drawn_groupings_of_groupings_get_the_same_answer` (15 of 400 were wrong before) and five lines of `traps.sql`, in
+`crates/dialect/tests/postgres`. Both were seen to fail. The first reproduction now gives PostgreSQL's answers.
+
+**Cost.** A second shuffle where a group follows a join on the same key, and joins that carry their keys one step further. Not measured.
+
+**Left.** Drawn queries are compared with PostgreSQL, and not also with a plan that has no optional rules.
