@@ -33,7 +33,7 @@ impl Node {
     }
 
     /// Starts to answer `request` from `view`.
-    pub async fn open(&self, request: Request, view: Rc<View>, quota: Rc<Quota>) -> Result<Cursor> {
+    pub async fn open(&self, request: Request, view: View, quota: Rc<Quota>) -> Result<Cursor> {
         let (cache, version) = (self.cache.clone(), view.version());
         if let Some(answer) = cache.borrow().get(version, &request) {
             return Ok(Cursor::over(answer));
@@ -49,7 +49,7 @@ impl Node {
         &self,
         text: Arc<str>,
         declared: Vec<u32>,
-        view: Rc<View>,
+        view: View,
         quota: Rc<Quota>,
     ) -> Result<Description> {
         let work = Work::Describe(text, declared);

@@ -1,13 +1,18 @@
 //! A connection's transaction and settings, which together decide the epoch that each statement reads.
+//!
+//! As in PostgreSQL, every statement is in a transaction. Without `BEGIN` it is an *implicit* one, which lasts until the
+//! end of the message, or until `Sync`. If it fails, its `SET`s are undone. It holds no epoch: each query takes its own.
 
 use std::rc::Rc;
+use std::time::SystemTime;
 
 use pgwire::messages::response::TransactionStatus;
+use weir_ledger::Snapshot;
 
-use crate::error::{Result, SqlState};
+use crate::error::{Result, SqlError, SqlState};
 use crate::source::{Source, View};
 use crate::statement::Statement;
-use crate::variables::{EPOCH, EXPIRED_CHANGES, Variables};
+use crate::variables::{EPOCH, Variables};
 
 const MAX_SAVEPOINTS: usize = 1000;
 
@@ -15,8 +20,18 @@ pub(crate) struct Session {
     /// What the client asked for when it connected, and what `RESET` returns to.
     initial: Variables,
     scope: Scope,
-    transaction: Option<Transaction>,
+    /// What a rollback returns to.
+    committed: Variables,
+    /// What `now()` gives. Set by the transaction's first query.
+    now: Option<SystemTime>,
+    /// `None` while the transaction is implicit.
+    block: Option<Block>,
+    savepoints_made: Mark,
 }
+
+/// A place in a session's history, by which to tell what came after a savepoint.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+pub(crate) struct Mark(u64);
 
 #[derive(Clone)]
 struct Scope {
@@ -31,17 +46,32 @@ impl Scope {
     }
 }
 
-struct Transaction {
+/// A transaction that has had its `BEGIN`.
+#[derive(Default)]
+struct Block {
     /// Chosen by the first query.
-    view: Option<Rc<View>>,
+    held: Option<Held>,
     failed: bool,
-    before: Scope,
-    savepoints: Vec<(String, Scope)>,
+    savepoints: Vec<Savepoint>,
+}
+
+struct Held {
+    snapshot: Rc<Snapshot>,
+    /// The setting by which it was chosen.
+    epoch: Option<u64>,
+}
+
+#[derive(Clone)]
+struct Savepoint {
+    name: String,
+    scope: Scope,
+    mark: Mark,
 }
 
 impl Session {
     pub fn new(initial: Variables) -> Self {
-        Self { scope: Scope::of(initial.clone()), initial, transaction: None }
+        let (scope, committed) = (Scope::of(initial.clone()), initial.clone());
+        Self { initial, scope, committed, now: None, block: None, savepoints_made: Mark::default() }
     }
 
     pub fn variables(&self) -> &Variables {
@@ -49,37 +79,54 @@ impl Session {
     }
 
     pub fn status(&self) -> TransactionStatus {
-        match &self.transaction {
+        match &self.block {
             None => TransactionStatus::Idle,
-            Some(transaction) if transaction.failed => TransactionStatus::Error,
+            Some(block) if block.failed => TransactionStatus::Error,
             Some(_) => TransactionStatus::Transaction,
         }
     }
 
-    /// What the next query must read: the transaction's epoch, or else a fresh one.
-    pub async fn view(&mut self, source: &Source) -> Result<Rc<View>> {
-        if let Some(view) = self.held_view() {
-            return Ok(view.clone());
-        }
-        let view = Rc::new(source.view(self.scope.current.reading()).await?);
-        if let Some(transaction) = &mut self.transaction {
-            transaction.view = Some(view.clone());
+    /// What the next query must read. After `BEGIN`, the first one picks the epoch for all.
+    pub async fn view(&mut self, source: &Source) -> Result<View> {
+        let view = self.preview(source).await?;
+        self.now = Some(view.now);
+        if let Some(block) = &mut self.block {
+            block.held = Some(Held { snapshot: view.snapshot.clone(), epoch: self.scope.current.epoch() });
         }
         Ok(view)
     }
 
-    pub fn holds_epoch(&self) -> bool {
-        self.held_view().is_some()
+    /// What a query would read now. Views are made only here, so each agrees with the settings that `SHOW` gives.
+    pub async fn preview(&self, source: &Source) -> Result<View> {
+        let settings = &self.scope.current;
+        let snapshot = match self.held() {
+            Some(held) if held.epoch == settings.epoch() => held.snapshot.clone(),
+            Some(_) => return Err(epoch_is_held()),
+            None => Rc::new(source.snapshot(settings.epoch()).await?),
+        };
+        Ok(source.view(snapshot, settings.skips_expired(), self.now.unwrap_or_else(SystemTime::now)))
     }
 
-    fn held_view(&self) -> Option<&Rc<View>> {
-        self.transaction.as_ref()?.view.as_ref()
+    pub fn holds_epoch(&self) -> bool {
+        self.held().is_some()
+    }
+
+    fn held(&self) -> Option<&Held> {
+        self.block.as_ref()?.held.as_ref()
     }
 
     /// Notes that a statement failed.
     pub fn fail(&mut self) {
-        if let Some(transaction) = &mut self.transaction {
-            transaction.failed = true;
+        match &mut self.block {
+            Some(block) => block.failed = true,
+            None => drop(self.end(false)),
+        }
+    }
+
+    /// Notes the end of a message, or a `Sync`, which commits an implicit transaction.
+    pub fn finish_exchange(&mut self) {
+        if self.block.is_none() {
+            self.end(true);
         }
     }
 
@@ -92,59 +139,62 @@ impl Session {
         Ok(())
     }
 
+    /// What the implicit transaction has done so far becomes part of this one.
     pub fn begin(&mut self) {
-        let before = self.scope.clone();
-        self.transaction.get_or_insert(Transaction { view: None, failed: false, before, savepoints: Vec::new() });
+        self.block.get_or_insert_default();
     }
 
     /// Ends the transaction. Returns whether it was committed, which one that has failed never is.
     pub fn end(&mut self, commit: bool) -> bool {
-        match self.transaction.take() {
-            Some(transaction) if transaction.failed || !commit => {
-                self.scope = transaction.before;
-                false
-            }
-            _ => {
-                self.scope.current = self.scope.lasting.clone();
-                commit
-            }
+        let has_failed = self.block.take().is_some_and(|block| block.failed);
+        let commit = commit && !has_failed;
+        if commit {
+            self.committed = self.scope.lasting.clone();
         }
+        (self.scope, self.now) = (Scope::of(self.committed.clone()), None);
+        commit
+    }
+
+    pub fn mark(&self) -> Mark {
+        self.savepoints_made
     }
 
     pub fn savepoint(&mut self, name: &str) -> Result<()> {
-        let scope = self.scope.clone();
-        let savepoints = &mut self.open_transaction()?.savepoints;
+        self.savepoints_made.0 += 1;
+        let savepoint = Savepoint { name: name.into(), scope: self.scope.clone(), mark: self.mark() };
+        let savepoints = &mut self.open_block()?.savepoints;
         if savepoints.len() >= MAX_SAVEPOINTS {
             return Err(SqlState::LIMIT_EXCEEDED.error(format!("a transaction may have {MAX_SAVEPOINTS} savepoints")));
         }
-        savepoints.push((name.into(), scope));
+        savepoints.push(savepoint);
         Ok(())
     }
 
     pub fn release(&mut self, name: &str) -> Result<()> {
         self.unwind_to(name)?;
-        self.open_transaction()?.savepoints.pop();
+        self.open_block()?.savepoints.pop();
         Ok(())
     }
 
-    /// The transaction keeps its epoch.
-    pub fn rollback_to(&mut self, name: &str) -> Result<()> {
-        self.scope = self.unwind_to(name)?;
-        self.open_transaction()?.failed = false;
-        Ok(())
+    /// The transaction keeps its epoch. Returns the mark from which on all is undone.
+    pub fn rollback_to(&mut self, name: &str) -> Result<Mark> {
+        let savepoint = self.unwind_to(name)?;
+        self.scope = savepoint.scope;
+        self.open_block()?.failed = false;
+        Ok(savepoint.mark)
     }
 
-    fn unwind_to(&mut self, name: &str) -> Result<Scope> {
-        let savepoints = &mut self.open_transaction()?.savepoints;
-        let position = savepoints.iter().rposition(|(known, _)| known == name);
+    fn unwind_to(&mut self, name: &str) -> Result<Savepoint> {
+        let savepoints = &mut self.open_block()?.savepoints;
+        let position = savepoints.iter().rposition(|known| known.name == name);
         let position = position
             .ok_or_else(|| SqlState::UNKNOWN_SAVEPOINT.error(format!("savepoint \"{name}\" does not exist")))?;
         savepoints.truncate(position + 1);
-        Ok(savepoints[position].1.clone())
+        Ok(savepoints[position].clone())
     }
 
-    fn open_transaction(&mut self) -> Result<&mut Transaction> {
-        self.transaction.as_mut().ok_or_else(|| SqlState::NO_TRANSACTION.error("this needs a transaction: use BEGIN"))
+    fn open_block(&mut self) -> Result<&mut Block> {
+        self.block.as_mut().ok_or_else(|| SqlState::NO_TRANSACTION.error("this needs a transaction: use BEGIN"))
     }
 
     /// Sets `name`, or with `None` resets it. A local setting lasts until the transaction ends.
@@ -157,7 +207,7 @@ impl Session {
         change(&mut scope.current)?;
         if local {
             // PostgreSQL only warns, but a reader must not be left thinking that it has picked an epoch.
-            self.open_transaction()?;
+            self.open_block()?;
         } else {
             change(&mut scope.lasting)?;
         }
@@ -168,12 +218,28 @@ impl Session {
         self.replace(Scope::of(self.initial.clone()))
     }
 
+    /// Resets all for good, so no later failure brings the old settings back.
+    pub fn discard_all(&mut self) -> Result<()> {
+        if self.block.is_some() {
+            return Err(SqlState::IN_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block"));
+        }
+        self.reset_all()?;
+        self.end(true);
+        Ok(())
+    }
+
+    /// The next query would fail too, but this tells the client which statement was wrong.
     fn replace(&mut self, scope: Scope) -> Result<()> {
-        if self.held_view().is_some() && scope.current.reading() != self.scope.current.reading() {
-            let message = format!("{EPOCH} and {EXPIRED_CHANGES} must be set before the transaction's first query");
-            return Err(SqlState::IN_TRANSACTION.error(message));
+        let epoch = scope.current.epoch();
+        if epoch != self.scope.current.epoch() && self.held().is_some_and(|held| held.epoch != epoch) {
+            return Err(epoch_is_held());
         }
         self.scope = scope;
         Ok(())
     }
+}
+
+fn epoch_is_held() -> SqlError {
+    SqlState::IN_TRANSACTION
+        .error(format!("{EPOCH} cannot change after the transaction's first query; begin another transaction"))
 }

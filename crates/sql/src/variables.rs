@@ -64,14 +64,6 @@ const CHANGEABLE: &[(&str, &str)] =
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Variables(BTreeMap<&'static str, String>);
 
-/// The settings that decide what a query reads.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Reading {
-    /// The epoch to read, if not the newest.
-    pub epoch: Option<u64>,
-    pub skips_expired: bool,
-}
-
 impl Variables {
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         let Some((name, default)) = find(CHANGEABLE, name) else {
@@ -144,9 +136,13 @@ impl Variables {
         Ok(self.0.get(name).map_or(default, String::as_str))
     }
 
-    pub fn reading(&self) -> Reading {
-        let epoch = self.0.get(EPOCH).and_then(|epoch| epoch.parse().ok());
-        Reading { epoch, skips_expired: self.0.contains_key(EXPIRED_CHANGES) }
+    /// The epoch to read, if not the newest.
+    pub fn epoch(&self) -> Option<u64> {
+        self.0.get(EPOCH).and_then(|epoch| epoch.parse().ok())
+    }
+
+    pub fn skips_expired(&self) -> bool {
+        self.0.contains_key(EXPIRED_CHANGES)
     }
 
     pub fn statement_timeout(&self) -> Option<Duration> {

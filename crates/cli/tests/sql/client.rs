@@ -76,6 +76,17 @@ impl Client {
         self.answer()
     }
 
+    /// Sends each statement in the extended protocol, and then one `Sync`.
+    pub fn pipeline(&mut self, statements: &[&str]) -> Answer {
+        for sql in statements {
+            self.send('P', format!("\0{sql}\0\0\0").as_bytes());
+            self.send('B', &[0; 8]);
+            self.send('E', &[0; 5]);
+        }
+        self.send('S', &[]);
+        self.answer()
+    }
+
     pub fn send(&mut self, kind: char, body: &[u8]) {
         self.send_raw(&[&[kind as u8], &with_length(body)[..]].concat());
     }

@@ -14,4 +14,5 @@ mod fixture;
 mod jars;
 mod limits;
 mod sessions;
+mod transactions;
 mod wire_values;

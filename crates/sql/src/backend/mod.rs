@@ -46,7 +46,7 @@ pub(crate) struct Running {
 }
 
 impl Running {
-    pub fn start(host: &Host, pool: Rc<Pool>, work: Work, view: Rc<View>, quota: Rc<Quota>) -> Self {
+    pub fn start(host: &Host, pool: Rc<Pool>, work: Work, view: View, quota: Rc<Quota>) -> Self {
         let (sender, events) = mpsc::channel(EVENTS_AHEAD);
         let task = host.spawn(async move {
             let outcome = Query { view, quota, events: &sender }.run(work, &pool).await;
@@ -63,7 +63,7 @@ impl Running {
 }
 
 struct Query<'a> {
-    view: Rc<View>,
+    view: View,
     quota: Rc<Quota>,
     events: &'a mpsc::Sender<Result<Event>>,
 }

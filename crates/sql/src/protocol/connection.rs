@@ -100,6 +100,7 @@ impl Connection {
 
     async fn finish_exchange(&mut self) -> io::Result<()> {
         self.skipping = false;
+        self.session.finish_exchange();
         if self.session.status() == TransactionStatus::Idle {
             self.named.close_portals();
         }
@@ -111,6 +112,9 @@ impl Connection {
         let statements = self.split(text).await?;
         if statements.is_empty() {
             self.link.wire.send(EmptyQueryResponse::new());
+        }
+        if statements.len() > 1 && statements.contains(&Statement::DiscardAll) {
+            return Err(SqlState::IN_TRANSACTION.error("DISCARD ALL must be sent on its own").into());
         }
         for statement in statements {
             match self.open(&statement, Request::default()).await? {
@@ -199,14 +203,17 @@ impl Connection {
             }
             Statement::Savepoint(name) => session.savepoint(name).map(|()| "SAVEPOINT")?,
             Statement::Release(name) => session.release(name).map(|()| "RELEASE")?,
-            Statement::RollbackTo(name) => session.rollback_to(name).map(|()| "ROLLBACK")?,
+            Statement::RollbackTo(name) => {
+                self.named.close_portals_since(session.rollback_to(name)?);
+                "ROLLBACK"
+            }
             Statement::Set { name, value, local } => session.set(name, value.as_deref(), *local).map(|()| "SET")?,
             Statement::SetTransaction => "SET",
             Statement::Reset(Some(name)) => session.set(name, None, false).map(|()| "RESET")?,
             Statement::Reset(None) => session.reset_all().map(|()| "RESET")?,
             Statement::Deallocate(name) => self.named.deallocate(name.as_deref())?,
             Statement::DiscardAll => {
-                session.reset_all()?;
+                session.discard_all()?;
                 self.named = Named::default();
                 "DISCARD ALL"
             }

@@ -16,6 +16,7 @@ use crate::cursor::Cursor;
 use crate::engine::Request;
 use crate::error::{Failure, Result, SqlError, SqlState};
 use crate::quota::Reservation;
+use crate::session::Mark;
 use crate::statement::Statement;
 use crate::values::{Column, Format, Parameter};
 
@@ -46,6 +47,7 @@ struct Portal {
     prepared: Rc<Prepared>,
     formats: Vec<Format>,
     cursor: Option<Cursor>,
+    opened: Mark,
     _size: Reservation,
 }
 
@@ -97,7 +99,7 @@ impl Connection {
         self.start_clock();
         match statement {
             Some(Statement::Query(text)) => {
-                let view = self.link.wait(self.session.view(&self.node.source)).await?;
+                let view = self.link.wait(self.session.preview(&self.node.source)).await?;
                 let description =
                     self.link.wait(self.node.describe(text.clone(), types, view, self.quota.clone())).await?;
                 Ok((description.parameters, Some(description.columns)))
@@ -140,7 +142,7 @@ impl Connection {
         };
         let columns = cursor.as_ref().map_or(0, |cursor| cursor.columns.len());
         let size = self.quota.reserve(PORTAL_OVERHEAD_BYTES + name.len() + formats.len() + columns * COLUMN_BYTES)?;
-        self.named.portals.insert(name, Portal { prepared, formats, cursor, _size: size });
+        self.named.portals.insert(name, Portal { prepared, formats, cursor, opened: self.session.mark(), _size: size });
         self.link.wire.send(BindComplete::new());
         Ok(())
     }
@@ -171,6 +173,11 @@ impl Named {
 
     pub fn close_portals(&mut self) {
         self.portals.clear();
+    }
+
+    /// They were opened under settings that are now undone.
+    pub fn close_portals_since(&mut self, savepoint: Mark) {
+        self.portals.retain(|_, portal| portal.opened < savepoint);
     }
 
     /// Forgets one statement, or with `None` all. Returns the command's tag.

@@ -8,6 +8,7 @@ mod filters;
 mod table;
 
 use std::fmt;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -20,7 +21,7 @@ use weir_runtime::Host;
 
 pub(crate) use self::table::LedgerTables;
 use crate::error::{Result, SqlError, SqlState};
-use crate::variables::{EXPIRED_CHANGES, Reading};
+use crate::variables::EXPIRED_CHANGES;
 
 /// How long a statement waits to learn the newest epoch. Enough for an election.
 const HEAD_PATIENCE: Duration = Duration::from_secs(2);
@@ -32,12 +33,12 @@ pub(crate) struct Source {
     reader: Reader,
 }
 
-/// All tables at one epoch.
+/// What one statement reads: all tables at one epoch, by the settings of that moment.
 pub(crate) struct View {
     host: Host,
-    snapshot: Snapshot,
+    pub snapshot: Rc<Snapshot>,
     skips_expired: bool,
-    taken_at: SystemTime,
+    pub now: SystemTime,
 }
 
 /// Views of equal versions give equal answers.
@@ -53,20 +54,18 @@ impl Source {
         Self { host, reader }
     }
 
-    /// The tables as of the epoch that `reading` names, or else as of the newest epoch that anybody has seen.
-    pub async fn view(&self, reading: Reading) -> Result<View> {
+    /// The tables as of `epoch`, or else as of the newest epoch that anybody has seen.
+    pub async fn snapshot(&self, epoch: Option<u64>) -> Result<Snapshot> {
         let newest = self.host.timeout(HEAD_PATIENCE, self.reader.snapshot()).await;
         let newest = newest.map_err(|_| unavailable("confirm the newest epoch"))?;
-        let snapshot = match reading.epoch {
-            Some(epoch) => newest.as_of(Epoch(epoch)).map_err(read_failed)?,
-            None => newest,
-        };
-        Ok(View {
-            host: self.host.clone(),
-            snapshot,
-            skips_expired: reading.skips_expired,
-            taken_at: SystemTime::now(),
-        })
+        match epoch {
+            Some(epoch) => newest.as_of(Epoch(epoch)).map_err(read_failed),
+            None => Ok(newest),
+        }
+    }
+
+    pub fn view(&self, snapshot: Rc<Snapshot>, skips_expired: bool, now: SystemTime) -> View {
+        View { host: self.host.clone(), snapshot, skips_expired, now }
     }
 }
 
@@ -81,7 +80,7 @@ impl View {
             relations,
             expired: self.snapshot.latest_expired(),
             skips_expired: self.skips_expired,
-            now: self.taken_at,
+            now: self.now,
         }
     }
 
@@ -110,7 +109,7 @@ pub(crate) struct Contents {
     /// The latest epoch whose changes are gone.
     expired: Epoch,
     skips_expired: bool,
-    /// What `now()` gives: when the view was taken, so it stands still for a transaction.
+    /// What `now()` gives. It stands still for a transaction.
     pub now: SystemTime,
 }
 
