@@ -33,4 +33,4 @@ pub use self::optimizer::session;
 pub use self::parse::parse;
 pub use self::signatures::{Coercion, Form, Signature, Signatures};
 pub use self::typed::to_text;
-pub use self::types::{Date, Interval, Time, Timestamp, TimestampTz, Type};
+pub use self::types::{Date, Declared, Interval, Time, Timestamp, TimestampTz, Type};

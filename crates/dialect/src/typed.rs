@@ -17,21 +17,34 @@ use crate::numeric::fixed::{self, Fixed};
 use crate::resolve::common_type;
 use crate::session_zone;
 use crate::signatures::{Coercion, Form, Implementation, Signature, Signatures};
-use crate::types::Type;
+use crate::types::{Declared, Type};
 
 /// An expression that DataFusion can evaluate as it is, with no casts of its own.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub(crate) struct Typed {
     pub expr: Expr,
     /// `Null` for a quoted constant, a `NULL` or a parameter whose type is still open.
     pub data_type: DataType,
     /// Where a parameter notes the type that it is given.
     pub inferred: Option<Rc<Cell<Option<Type>>>>,
+    /// Only a table's column, a cast or a fact has one. Whatever is computed from them has none.
+    pub declared: Option<Declared>,
+}
+
+/// `declared` is only told to clients, and changes no value.
+impl PartialEq for Typed {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.expr, &self.data_type, &self.inferred) == (&other.expr, &other.data_type, &other.inferred)
+    }
 }
 
 impl Typed {
     pub fn new(expr: Expr, data_type: DataType) -> Self {
-        Self { expr, data_type, inferred: None }
+        Self { expr, data_type, inferred: None, declared: None }
+    }
+
+    pub fn declared_as(self, declared: Option<Declared>) -> Self {
+        Self { declared, ..self }
     }
 
     pub fn boolean(expr: Expr) -> Self {

@@ -27,6 +27,28 @@ pub enum Type {
     Interval,
 }
 
+/// What PostgreSQL tells a client about a result's column, beyond its [`Type`].
+///
+/// It never depends on a parameter's value, as the scale of a plan's `numeric` does. Drivers remember it from one run of
+/// a statement to the next, and round by it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Declared {
+    /// A `numeric` with this precision and scale.
+    Numeric(i32, i32),
+    /// A `varchar`, perhaps of so many characters.
+    Varchar(Option<i32>),
+    /// The type of names such as `current_user`.
+    Name,
+}
+
+impl Declared {
+    /// That of a table's column.
+    pub fn of_column(data_type: &DataType) -> Option<Self> {
+        let DataType::Decimal128(precision, scale) = *data_type else { return None };
+        Some(Self::Numeric(precision.into(), scale.into()))
+    }
+}
+
 /// Types that can stand for one another. See "Type Conversion" in PostgreSQL's manual.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Category {

@@ -17,6 +17,8 @@ pub struct Client {
 pub struct Answer {
     /// The type of each message.
     pub messages: String,
+    /// The name, type and modifier of each column of the last result.
+    pub columns: Vec<String>,
     /// Cells are separated by `|`, and a null is `NULL`.
     pub rows: Vec<String>,
     pub error: Option<(String, String)>,
@@ -111,6 +113,7 @@ impl Client {
         while let Some((kind, body)) = self.receive() {
             answer.messages.push(kind);
             match kind {
+                'T' => answer.columns = columns(&body[2..]),
                 'D' => answer.rows.push(cells(&body[2..])),
                 'E' => answer.error = Some((field(&body, b'C'), field(&body, b'M'))),
                 'K' => self.key = body,
@@ -138,6 +141,16 @@ impl Client {
 
 fn with_length(body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32 + 4).to_be_bytes(), body].concat()
+}
+
+fn columns(mut body: &[u8]) -> Vec<String> {
+    let mut columns = Vec::new();
+    while let Some(end) = body.iter().position(|byte| *byte == 0) {
+        let number = |at: usize| i32::from_be_bytes(body[end + at..][..4].try_into().unwrap());
+        columns.push(format!("{} {} {}", String::from_utf8_lossy(&body[..end]), number(7), number(13)));
+        body = &body[end + 19..];
+    }
+    columns
 }
 
 fn cells(mut body: &[u8]) -> String {

@@ -200,3 +200,21 @@ fn a_query_of_the_catalog_may_not_compute_what_would_differ() {
          WHERE nspname = ANY(ARRAY['public', 'pg_catalog']) GROUP BY nspname ORDER BY nspname",
     );
 }
+
+/// Drivers round by a column's modifier, and remember it while the parameters change.
+#[test]
+fn columns_are_described_as_postgresql_describes_them() {
+    let pair = Pair::start();
+    let [mut ledger, mut postgres] = pair.connect("application_name\0test");
+    postgres.rows("CREATE TABLE bills (readings bigint, charge numeric(38, 12), posted numeric(38, 12))");
+    for sql in [
+        "SELECT sum(readings * 1.5), sum(charge), max(charge), 1.50 FROM bills",
+        "SELECT charge, charge + 1, charge::numeric, charge::numeric(10, 2), 1::numeric(50, -1) FROM bills ORDER BY 4",
+        "SELECT DISTINCT * FROM (SELECT charge, readings * 0.5, posted::numeric(40, 2) FROM bills GROUP BY 1, 2, 3) b",
+        "SELECT charge, charge, charge FROM bills UNION SELECT posted, 1.5, posted::numeric(20, 12) FROM bills",
+        "SELECT * FROM (VALUES (1.5)) v",
+        "SELECT current_user, current_schema, current_database(), version(), 'abc'::varchar(2), 'a'::varchar",
+    ] {
+        assert_eq!(ledger.query(sql).columns, postgres.query(sql).columns, "{sql}");
+    }
+}

@@ -155,11 +155,8 @@ impl Binder<'_> {
     ) -> Result<(LogicalPlan, Vec<Typed>)> {
         let plan = self.extend(plan, &mut values)?;
         let keys: Vec<_> = values.iter().cloned().map(Typed::key).collect();
-        let picked: Vec<_> = values
-            .into_iter()
-            .zip(&keys)
-            .map(|(value, key)| (value != *key).then(|| calls.push_mut(self.any_of(value)).output.clone()))
-            .collect();
+        let mut pick = |it: &Typed| calls.push_mut(self.any_of(it.clone())).output.clone().declared_as(it.declared);
+        let picked: Vec<_> = values.iter().zip(&keys).map(|(value, key)| (value != key).then(|| pick(value))).collect();
         let (plan, keys) = self.group_by_bits(plan, keys, calls)?;
         Ok((plan, picked.into_iter().zip(keys).map(|(picked, key)| picked.unwrap_or(key)).collect()))
     }

@@ -15,7 +15,7 @@ use crate::call::RANDOM;
 use crate::error::{Result, SqlState, unsupported};
 use crate::signatures::{Form, Signatures};
 use crate::typed::Typed;
-use crate::types::Type;
+use crate::types::{Declared, Type};
 
 /// A call, taken apart.
 pub(super) struct Call<'a> {
@@ -101,7 +101,8 @@ impl Binder<'_> {
 
     /// One of the functions that describe the server.
     fn fact(&self, name: &str) -> Option<Typed> {
-        self.context.facts.iter().find(|(known, _)| *known == name).map(|(_, text)| Typed::constant(*text))
+        let (_, text) = self.context.facts.iter().find(|(known, _)| *known == name)?;
+        Some(Typed::constant(*text).declared_as((name != "version").then_some(Declared::Name)))
     }
 
     fn clock(&mut self, name: &str) -> Result<Typed> {

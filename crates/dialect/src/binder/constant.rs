@@ -11,7 +11,7 @@ use crate::kernel::IntoKernel;
 use crate::numeric::fixed::{self, Fixed};
 use crate::numeric::{Numeric, constrain};
 use crate::typed::Typed;
-use crate::types::{FIXED_DIGITS, Type};
+use crate::types::{Declared, FIXED_DIGITS, Type};
 
 /// A type as a cast names it.
 #[derive(Clone, Copy)]
@@ -75,6 +75,14 @@ impl TypeName {
     }
 
     pub fn cast(self, value: Typed) -> Result<Typed> {
+        Ok(self.convert(value)?.declared_as(match self {
+            Self::Plain(_) => None,
+            Self::Numeric(precision, scale) => Some(Declared::Numeric(precision, scale)),
+            Self::Varchar(length) => Some(Declared::Varchar(length)),
+        }))
+    }
+
+    fn convert(self, value: Typed) -> Result<Typed> {
         match self {
             Self::Plain(kind) => value.cast(kind),
             Self::Varchar(None) => value.cast(Type::Text),

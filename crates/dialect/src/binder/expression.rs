@@ -12,7 +12,7 @@ use super::{Binder, precedence};
 use crate::error::{Result, unsupported};
 use crate::signatures::Form;
 use crate::typed::Typed;
-use crate::types::Type;
+use crate::types::{Declared, Type};
 
 impl Binder<'_> {
     pub(super) fn expression(&mut self, expression: &Expr) -> Result<Typed> {
@@ -22,7 +22,7 @@ impl Binder<'_> {
             Expr::Identifier(name)
                 if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("current_schema") =>
             {
-                Ok(Typed::constant("public"))
+                Ok(Typed::constant("public").declared_as(Some(Declared::Name)))
             }
             Expr::Identifier(name) => self.column(std::slice::from_ref(name)),
             Expr::CompoundIdentifier(parts) => self.column(parts),

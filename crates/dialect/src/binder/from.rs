@@ -18,6 +18,7 @@ use super::{Binder, Relation, refuse_if};
 use crate::error::{Result, SqlState, unsupported};
 use crate::resolve::common_type;
 use crate::typed::Typed;
+use crate::types::Declared;
 
 type Source = (LogicalPlan, Scope);
 
@@ -147,7 +148,9 @@ impl Binder<'_> {
         }
         let table = self.context.tables.table(&name).now_or_never().expect("looking up a table does not wait")?;
         let missing = || SqlState::UNKNOWN_TABLE.error(format!("relation \"{name}\" does not exist"));
-        self.scan(&name, table.ok_or_else(missing)?)
+        let mut relation = self.scan(&name, table.ok_or_else(missing)?)?;
+        relation.values.iter_mut().for_each(|column| column.declared = Declared::of_column(&column.data_type));
+        Ok(relation)
     }
 
     pub(super) fn scan(&mut self, name: &str, table: Arc<dyn TableProvider>) -> Result<Relation> {

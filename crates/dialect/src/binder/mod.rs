@@ -42,7 +42,7 @@ use crate::call::check_constants;
 use crate::error::Result;
 use crate::session_zone;
 use crate::typed::Typed;
-use crate::types::{TimestampTz, Type};
+use crate::types::{Declared, TimestampTz, Type};
 
 /// What a query is bound against.
 pub struct Context<'a> {
@@ -60,6 +60,8 @@ pub struct Bound {
     pub plan: LogicalPlan,
     /// The names of the result's columns.
     pub names: Vec<String>,
+    /// What clients are told about each, beyond its type.
+    pub declared: Vec<Option<Declared>>,
     /// The types that the places of `$1`, `$2` and so on give them. The plan has `NULL` for each.
     pub parameters: Vec<Option<Type>>,
     /// False if it reads the clock or draws random numbers.
@@ -81,13 +83,14 @@ pub fn bind(query: &ast::Query, context: &Context) -> Result<Bound> {
         repeatable: true,
     };
     let (relation, zone_use) = session_zone::watch(|| binder.query(query).and_then(|it| binder.finish(it)));
-    let Relation { plan, names, .. } = relation?;
+    let Relation { plan, names, values } = relation?;
+    let declared = values.iter().map(|value| value.declared).collect();
     // As in PostgreSQL, `1 / 0` is an error even if there are no rows.
     plan.apply_with_subqueries(|node| {
         node.apply_expressions(|it| Ok(check_constants(it).map(|()| TreeNodeRecursion::Continue)?))
     })?;
     let parameters = binder.parameters.iter().map(|kind| kind.get()).collect();
-    Ok(Bound { plan, names, parameters, repeatable: binder.repeatable, zone_use })
+    Ok(Bound { plan, names, declared, parameters, repeatable: binder.repeatable, zone_use })
 }
 
 struct Binder<'a> {

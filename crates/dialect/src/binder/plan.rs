@@ -44,8 +44,8 @@ impl Binder<'_> {
     /// Computes the relation's values, so that they are all of its plan's columns, under new names.
     pub(super) fn finish(&mut self, relation: Relation) -> Result<Relation> {
         let values = relation.values.into_iter().map(Typed::settled).collect::<Result<Vec<_>>>()?;
-        let columns: Vec<_> =
-            relation.names.iter().zip(&values).map(|(name, it)| self.new_column(name, &it.data_type)).collect();
+        let column = |(name, it): (&String, &Typed)| self.new_column(name, &it.data_type).declared_as(it.declared);
+        let columns: Vec<_> = relation.names.iter().zip(&values).map(column).collect();
         Ok(Relation { plan: self.project(relation.plan, &values, &columns)?, names: relation.names, values: columns })
     }
 
@@ -65,10 +65,11 @@ impl Binder<'_> {
         let plan = self.provide(plan, values.iter().map(|value| &value.expr))?;
         let mut added: Vec<(Expr, Typed)> = Vec::new();
         for value in values.into_iter().filter(|value| !matches!(value.expr, Expr::Column(_))) {
-            *value = match added.iter().find(|(known, _)| *known == value.expr) {
+            let column = match added.iter().find(|(known, _)| *known == value.expr) {
                 Some((_, column)) => column.clone(),
                 None => added.push_mut((value.expr.clone(), self.new_column("", &value.data_type))).1.clone(),
             };
+            *value = column.declared_as(value.declared);
         }
         if added.is_empty() {
             return Ok(plan);

@@ -171,8 +171,9 @@ impl Binder<'_> {
             return Err(refused());
         };
         let mut first = self.set_expression(left)?;
-        first.values =
-            first.values.into_iter().map(|value| Ok(value.settled()?.with_own_scale())).collect::<Result<_>>()?;
+        // Later rounds are not held to what the first declares.
+        let widened = first.values.into_iter().map(|value| Ok(value.settled()?.with_own_scale().declared_as(None)));
+        first.values = widened.collect::<Result<_>>()?;
         let mut first = self.finish(first)?;
         first.rename(&table.alias)?;
 

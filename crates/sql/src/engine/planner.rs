@@ -12,7 +12,7 @@ use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::sqlparser::ast::Statement;
 use pgwire::api::Type;
-use weir_dialect::{Bound, Context, TimestampTz};
+use weir_dialect::{Bound, Context, Declared, TimestampTz};
 
 use super::catalog::{self, SystemCatalog};
 use super::{Description, Request, Tables, subqueries, syntax};
@@ -56,7 +56,7 @@ impl Planner {
         let parsed = self.parse(text, tables).await?;
         let types = parsed.parameter_types(declared).await?;
         let bound = parsed.plan(&types, &vec![Parameter::NULL; types.len()]).await?;
-        let columns = columns(&bound.names, bound.plan.schema().as_arrow())?;
+        let columns = columns(&bound.names, &bound.declared, bound.plan.schema().as_arrow())?;
         Ok(Description { parameters: types.iter().map(Type::oid).collect(), columns })
     }
 
@@ -67,7 +67,8 @@ impl Planner {
             let message = format!("the statement has {} parameters, but got {}", types.len(), request.parameters.len());
             return Err(SqlState::UNKNOWN_PARAMETER.error(message));
         }
-        let Bound { plan, names, repeatable, zone_use, .. } = parsed.plan(&types, &request.parameters).await?;
+        let Bound { plan, names, declared, repeatable, zone_use, .. } =
+            parsed.plan(&types, &request.parameters).await?;
         if let (Some(what), Some(zone)) = (zone_use, &request.zone) {
             return Err(SqlState::NOT_SUPPORTED.error(format!(
                 "{what} depends on the session's time zone, which is {zone}, and only UTC is supported; \
@@ -82,7 +83,7 @@ impl Planner {
         let context = &Arc::new(context.with_runtime(session.runtime_env().clone()));
         let run = |plan| async move { execute_stream(session.create_physical_plan(&plan).await?, context.clone()) };
         let batches = run(subqueries::evaluate_in_filters(plan, run).await?).await?;
-        Ok(Query { columns: columns(&names, &batches.schema())?, repeatable, batches })
+        Ok(Query { columns: columns(&names, &declared, &batches.schema())?, repeatable, batches })
     }
 
     async fn parse(&self, text: &str, tables: Tables) -> Result<Parsed> {
@@ -153,20 +154,21 @@ fn bind(statement: &Statement, tables: &Tables) -> Result<Bound> {
         Statement::Explain { analyze, verbose, statement, options: None, format: None, .. } => {
             let bound = bind(statement, tables)?;
             let plan = LogicalPlanBuilder::from(bound.plan).explain(*verbose, *analyze)?.build()?;
-            Ok(Bound { plan, names: Vec::new(), repeatable: false, ..bound })
+            Ok(Bound { plan, names: Vec::new(), declared: Vec::new(), repeatable: false, ..bound })
         }
         _ => Err(SqlState::NOT_SUPPORTED.error("EXPLAIN takes only ANALYZE and VERBOSE, without parentheses")),
     }
 }
 
 /// Without `names`, the columns have those of `schema`.
-fn columns(names: &[String], schema: &Schema) -> Result<Vec<Column>> {
+fn columns(names: &[String], declared: &[Option<Declared>], schema: &Schema) -> Result<Vec<Column>> {
     if schema.fields().len() > MAX_COLUMNS {
         return Err(SqlState::LIMIT_EXCEEDED.error(format!("a result may have {MAX_COLUMNS} columns")));
     }
     let columns = schema.fields().iter().enumerate().map(|(index, field)| {
         let name = names.get(index).unwrap_or(field.name());
         Column::new(name.chars().take(MAX_NAME_CHARACTERS).collect::<String>(), field.data_type())
+            .declared_as(declared.get(index).copied().flatten())
     });
     Ok(columns.collect())
 }

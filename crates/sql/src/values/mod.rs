@@ -9,6 +9,7 @@ mod rows;
 use datafusion::arrow::datatypes::DataType;
 use pgwire::api::Type;
 use serde::{Deserialize, Serialize};
+use weir_dialect::Declared;
 
 pub(crate) use self::parameters::{Parameter, array_type};
 pub(crate) use self::rows::RowEncoder;
@@ -46,13 +47,23 @@ pub(crate) struct Column {
     pub name: String,
     #[serde(with = "as_oid")]
     pub kind: Type,
-    /// PostgreSQL's packing of a `NUMERIC`'s precision and scale, or -1.
+    /// PostgreSQL's packing of a `NUMERIC`'s precision and scale, or of a `VARCHAR`'s length, or -1.
     pub modifier: i32,
 }
 
 impl Column {
     pub fn new(name: impl Into<String>, data_type: &DataType) -> Self {
-        Self { name: name.into(), kind: postgres_type(data_type), modifier: type_modifier(data_type) }
+        Self { name: name.into(), kind: postgres_type(data_type), modifier: -1 }
+    }
+
+    pub fn declared_as(self, declared: Option<Declared>) -> Self {
+        let (kind, modifier) = match declared {
+            None => return self,
+            Some(Declared::Numeric(precision, scale)) => (Type::NUMERIC, (precision << 16 | scale & 0x7ff) + 4),
+            Some(Declared::Varchar(length)) => (Type::VARCHAR, length.map_or(-1, |length| length + 4)),
+            Some(Declared::Name) => (Type::NAME, -1),
+        };
+        Self { kind, modifier, ..self }
     }
 
     /// The width of the column's binary form, or -1 if it varies.
@@ -63,6 +74,7 @@ impl Column {
             Type::INT4 | Type::FLOAT4 | Type::DATE => 4,
             Type::INT8 | Type::FLOAT8 | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
             Type::INTERVAL => 16,
+            Type::NAME => 64,
             _ => -1,
         }
     }
@@ -108,9 +120,7 @@ pub(crate) fn postgres_type(data_type: &DataType) -> Type {
     }
 }
 
+/// That of a table's column.
 pub(crate) fn type_modifier(data_type: &DataType) -> i32 {
-    match *data_type {
-        DataType::Decimal128(precision, scale @ 0..) => (i32::from(precision) << 16 | i32::from(scale)) + 4,
-        _ => -1,
-    }
+    Column::new("", data_type).declared_as(Declared::of_column(data_type)).modifier
 }

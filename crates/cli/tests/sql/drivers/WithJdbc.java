@@ -18,6 +18,7 @@ public class WithJdbc {
         try (var connection = DriverManager.getConnection(arguments[0])) {
             check(true, connection.isValid(60));
             values(connection);
+            scales(connection);
             metadata(connection);
             transactions(connection);
         }
@@ -45,6 +46,17 @@ public class WithJdbc {
         }
         check(Types.NUMERIC, statement.getMetaData().getColumnType(3));
         check(12, statement.getMetaData().getScale(3));
+    }
+
+    /** Once the driver has prepared a statement, it rounds by the scale that it was told then. */
+    static void scales(Connection connection) throws SQLException {
+        for (var rate : "1.5 1.5 1.5 1.5 1.5 1.5 1.2345".split(" ")) {
+            var statement = connection.prepareStatement("SELECT sum(epoch * ?) FROM epochs WHERE epoch = 1");
+            statement.setBigDecimal(1, new BigDecimal(rate));
+            var row = statement.executeQuery();
+            check(true, row.next());
+            check(new BigDecimal(rate), row.getObject(1));
+        }
     }
 
     static void metadata(Connection connection) throws SQLException {
