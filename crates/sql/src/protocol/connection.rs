@@ -77,9 +77,7 @@ impl Connection {
         let wire = &mut self.link.wire;
         let was_idle = wire.is_drained();
         let message = wire.receive().await?;
-        if let Err(refusal) = check_rights(&self.link.client.caller) {
-            return Err(wire.close(refusal).await);
-        }
+        self.link.check_rights().await?;
         if was_idle {
             self.link.client.forget_cancellation();
         }
@@ -136,6 +134,8 @@ impl Connection {
 
     /// Starts `statement` if it is one that gives rows. `request` has all but its text.
     pub async fn open(&mut self, statement: &Statement, request: Request) -> Result<Option<Cursor>, Failure> {
+        // A client can put off the later statements of a message for hours, by not reading.
+        self.link.check_rights().await?;
         self.session.admit(statement)?;
         self.start_clock();
         match statement {
@@ -225,6 +225,14 @@ impl Connection {
 }
 
 impl Link {
+    /// Ends the connection of a user who may no longer read.
+    async fn check_rights(&mut self) -> io::Result<()> {
+        match check_rights(&self.client.caller) {
+            Ok(()) => Ok(()),
+            Err(refusal) => Err(self.wire.close(refusal).await),
+        }
+    }
+
     /// Waits for `work`, unless the client cancels it, hangs up, or a time limit passes.
     pub async fn wait<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T, Failure> {
         let cancelled = |cause| Err(SqlState::CANCELLED.error(format!("canceling statement due to {cause}")).into());

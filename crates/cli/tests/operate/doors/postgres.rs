@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
-use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use weir_clients::{Access, block_on};
 use weir_runtime::Tls;
 
 use super::{PATIENCE, Secured};
+use crate::command::succeed;
 
 const TLS_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
 
@@ -76,6 +78,27 @@ async fn cancels(cluster: &Secured, reader: &Client) {
     let outcome =
         tokio::select! { outcome = timeout(PATIENCE, endless) => outcome.unwrap(), () = cancelling => unreachable!() };
     assert_eq!(outcome.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+}
+
+#[test]
+fn a_removed_user_runs_no_statement_that_it_had_queued() {
+    let cluster = Secured::start(0);
+    block_on(async |_| {
+        let reader = format!("user=reader password={}", cluster.password("reader"));
+        let client = connect(&cluster, &reader).await.unwrap();
+        // The node cannot get past the first statement while its rows, more than any socket holds, go unread.
+        let sql = "SELECT repeat('x', 100000) FROM generate_series(1, 1000); SELECT 'too late'";
+        let mut answers = std::pin::pin!(client.simple_query_raw(sql).await.unwrap());
+        answers.next().await.unwrap().unwrap();
+        succeed(cluster.0.dir(), "user remove reader");
+        while connect(&cluster, &reader).await.is_ok() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        while let Some(Ok(answer)) = answers.next().await {
+            assert!(!matches!(answer, SimpleQueryMessage::Row(row) if row.get(0) == Some("too late")));
+        }
+        assert!(client.simple_query("SELECT 1").await.is_err());
+    });
 }
 
 #[test]
