@@ -686,3 +686,11 @@ SELECT count(*) FROM (SELECT DISTINCT k, id FROM (SELECT k, id, count(*) FROM (S
 SELECT k, sum(total) FROM (SELECT k, id, sum(n) total FROM (SELECT DISTINCT k FROM c) x JOIN a USING (k) GROUP BY k, id) y GROUP BY k, id
 SELECT id FROM c WHERE id = (SELECT count(*) FROM (SELECT DISTINCT k, id FROM (SELECT k, id, count(*) FROM (SELECT DISTINCT k FROM c) x JOIN a USING (k) GROUP BY k, id) y) z)
 SELECT DISTINCT k, round(sum(n), 2) FROM (SELECT DISTINCT k FROM c) x JOIN a USING (k) GROUP BY k, id
+
+-- A key of ROLLUP that looks like a part of coalesce, CASE or concat.
+SELECT k IS NOT NULL, coalesce(k, 0), count(*) FROM a GROUP BY ROLLUP (k IS NOT NULL, k) -- refused
+SELECT k = 1, CASE k WHEN 1 THEN 'one' ELSE 'other' END, count(*) FROM a GROUP BY ROLLUP (k = 1, k) -- refused
+SELECT concat('k', k), count(*) FROM a GROUP BY ROLLUP (k::text, k) -- refused
+SELECT greatest(k, id), count(*) FROM a GROUP BY CUBE (k IS NOT NULL, k, id) -- refused
+SELECT known, coalesce(k, 0), count(*) FROM (SELECT k IS NOT NULL known, k FROM a) x GROUP BY ROLLUP (known, k)
+SELECT coalesce(id / 3, -1), coalesce(id, -1), count(*) FROM a GROUP BY ROLLUP (id / 3, id)
