@@ -89,6 +89,18 @@ impl Client {
         self.answer()
     }
 
+    /// Runs `sql` with one parameter, whose type is left open if `kind` is 0.
+    pub fn query_with(&mut self, sql: &str, kind: u32, value: &str) -> Answer {
+        self.send('P', &[format!("\0{sql}\0\0\x01").as_bytes(), &kind.to_be_bytes()].concat());
+        self.send(
+            'B',
+            &[&[0, 0, 0, 0, 0, 1], &(value.len() as u32).to_be_bytes()[..], value.as_bytes(), &[0, 0]].concat(),
+        );
+        self.send('D', b"P\0");
+        self.send('E', &[0; 5]);
+        self.pipeline(&[])
+    }
+
     pub fn send(&mut self, kind: char, body: &[u8]) {
         self.send_raw(&[&[kind as u8], &with_length(body)[..]].concat());
     }

@@ -218,3 +218,23 @@ fn columns_are_described_as_postgresql_describes_them() {
         assert_eq!(ledger.query(sql).columns, postgres.query(sql).columns, "{sql}");
     }
 }
+
+#[test]
+fn a_parameter_gets_the_type_that_postgresql_gives_it() {
+    const ROWS: &str = "(VALUES (3::bigint, 2.5), (4, 3.5), (5, 9.5)) v (whole, exact)";
+    let pair = Pair::start();
+    let [mut ledger, mut postgres] = pair.connect("application_name\0test");
+    for (sql, kind) in [
+        (format!("SELECT sum(whole / $1) FROM {ROWS} WHERE exact > $1"), 0),
+        (format!("SELECT whole FROM {ROWS} GROUP BY 1 HAVING whole / $1 = 2 ORDER BY max(exact) * $1"), 0),
+        (format!("SELECT count(*) OVER (PARTITION BY whole / $1) FROM {ROWS} WHERE exact > $1"), 0),
+        (format!("SELECT count(*) OVER (PARTITION BY whole / $1) FROM {ROWS} ORDER BY whole"), 0),
+        (format!("SELECT sum(whole / $1 ORDER BY exact * $1) FROM {ROWS}"), 0),
+        ("SELECT * FROM (SELECT $1, ($1) UNION SELECT 2, 2) q".into(), 23),
+    ] {
+        let [ours, theirs] = [&mut ledger, &mut postgres].map(|client| client.query_with(&sql, kind, "2"));
+        assert_eq!((ours.error, ours.columns, ours.rows), (None, theirs.columns, theirs.rows), "{sql}");
+    }
+    assert_eq!(ledger.query_with("SELECT 'a'::text = $1", 1042, "a").rows, ["t"]);
+    assert_eq!(ledger.query_with("SELECT 'a'::text = $1", 1042, "a ").state(), "0A000");
+}

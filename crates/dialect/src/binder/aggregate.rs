@@ -73,9 +73,9 @@ impl Binder<'_> {
             [_] if call.order.is_empty() && !call.distinct => (Form::OrderedSet, call.within_group),
             _ => return Err(SqlState::SYNTAX.error("WITHIN GROUP takes one column, and no DISTINCT")),
         };
+        let mut arguments = self.expressions(call.arguments.iter().copied())?;
         let order = order.iter().map(|item| Ordered::new(self.expression(&item.expr)?, item));
         let mut order = order.collect::<Result<Vec<_>>>()?;
-        let mut arguments = self.expressions(call.arguments.iter().copied())?;
         match form {
             Form::OrderedSet => arguments.insert(0, self.expression(&call.within_group[0].expr)?),
             _ if call.star && call.name == "count" && !call.distinct => arguments.push(Typed::constant(1i64)),

@@ -24,6 +24,7 @@ mod subquery;
 mod window;
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use datafusion::catalog::SchemaProvider;
@@ -80,6 +81,7 @@ pub fn bind(query: &ast::Query, context: &Context) -> Result<Bound> {
         common_tables: Vec::new(),
         dependents: Vec::new(),
         parameters: Vec::new(),
+        parameters_in_windows: BTreeMap::new(),
         repeatable: true,
     };
     let (relation, zone_use) = session_zone::watch(|| binder.query(query).and_then(|it| binder.finish(it)));
@@ -89,7 +91,9 @@ pub fn bind(query: &ast::Query, context: &Context) -> Result<Bound> {
     plan.apply_with_subqueries(|node| {
         node.apply_expressions(|it| Ok(check_constants(it).map(|()| TreeNodeRecursion::Continue)?))
     })?;
-    let parameters = binder.parameters.iter().map(|kind| kind.get()).collect();
+    let in_window = |index| binder.parameters_in_windows.get(&index).copied();
+    let parameters =
+        binder.parameters.iter().enumerate().map(|(index, kind)| kind.get().or(in_window(index))).collect();
     Ok(Bound { plan, names, declared, parameters, repeatable: binder.repeatable, zone_use })
 }
 
@@ -103,6 +107,8 @@ struct Binder<'a> {
     common_tables: Vec<CommonTable>,
     dependents: Vec<Rc<Dependent>>,
     parameters: Vec<Rc<Cell<Option<Type>>>>,
+    /// The types that they get if nothing but the definition of a window gives them one.
+    parameters_in_windows: BTreeMap<usize, Type>,
     repeatable: bool,
 }
 

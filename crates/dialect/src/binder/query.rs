@@ -8,8 +8,8 @@ use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::logical_expr::logical_plan::RecursiveQuery;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, LimitClause, ObjectName, OrderByExpr, OrderByKind, SetExpr, SetOperator, SetQuantifier, Visit,
-    visit_relations,
+    self, Distinct, Expr, LimitClause, ObjectName, OrderByExpr, OrderByKind, SetExpr, SetOperator, SetQuantifier,
+    Visit, visit_relations,
 };
 
 use super::names::{Scope, identifier, name_in};
@@ -53,7 +53,10 @@ impl Binder<'_> {
     pub(super) fn open_query(&mut self, query: &ast::Query) -> Result<OpenQuery> {
         let is_foreign = query.for_clause.is_some() || query.settings.is_some() || query.format_clause.is_some();
         refuse_if(is_foreign || !query.locks.is_empty() || !query.pipe_operators.is_empty(), "this form of query")?;
-        refuse_if(is_merged_with_inner(query), "ORDER BY, LIMIT or OFFSET both inside and after parentheses")?;
+        refuse_if(
+            is_merged_with_inner(query),
+            "ORDER BY, LIMIT, OFFSET or DISTINCT ON both inside and after parentheses",
+        )?;
         let order = match &query.order_by {
             None => &[][..],
             Some(ast::OrderBy { kind: OrderByKind::Expressions(order), interpolate: None }) => order,
@@ -228,8 +231,10 @@ fn is_merged_with_inner(query: &ast::Query) -> bool {
         SetExpr::Query(inner) => Some(inner),
         _ => None,
     });
+    let picks =
+        |inner: &ast::Query| inner.body.as_select().is_some_and(|it| matches!(it.distinct, Some(Distinct::On(_))));
     let clashes = |inner: &ast::Query| match query.order_by {
-        Some(_) => is_limited(inner) || inner.order_by.is_some(),
+        Some(_) => is_limited(inner) || inner.order_by.is_some() || picks(inner),
         None => is_limited(inner) && is_limited(query),
     };
     nested.skip(1).any(clashes)

@@ -50,26 +50,23 @@ impl Binder<'_> {
         let (input, scope) = self.sources(&select.from)?;
         self.within(scope, |binder| {
             binder.level.named_windows = select.named_window.clone();
+            // A parameter gets its type where it is first met, so the clauses are bound in PostgreSQL's order.
+            let list = binder.allowing(Allowed::Windows, |binder| binder.select_list(&select.projection))?;
+            let (names, mut values): (Vec<_>, Vec<_>) = list.into_iter().unzip();
             let condition = select.selection.as_ref().map(|condition| binder.condition(condition)).transpose()?;
+            binder.level.allowed = Allowed::Aggregates;
+            let having = select.having.as_ref().map(|condition| binder.condition(condition)).transpose()?;
             binder.level.allowed = Allowed::Windows;
-            let (names, mut values): (Vec<_>, Vec<_>) = binder.select_list(&select.projection)?.into_iter().unzip();
-            let mut output_or_input =
-                |binder: &mut Self, expression| match output_reference(expression, &names, &values)? {
-                    Some(index) => values[index].clone().settled().inspect(|value| values[index] = value.clone()),
-                    None => binder.expression(expression)?.settled(),
-                };
-            let order = order.iter().map(|item| Ordered::new(output_or_input(binder, &item.expr)?, item));
+            let order = order.iter().map(|it| Ordered::new(binder.output_or_input(&it.expr, &names, &mut values)?, it));
             let order = order.collect::<Result<_>>()?;
+            let grouping =
+                binder.allowing(Allowed::Scalars, |it| it.group_by(&select.group_by, &names, &mut values))?;
             let distinct_on = match &select.distinct {
                 Some(Distinct::On(keys)) => {
-                    keys.iter().map(|key| output_or_input(binder, key)).collect::<Result<_>>()?
+                    keys.iter().map(|key| binder.output_or_input(key, &names, &mut values)).collect::<Result<_>>()?
                 }
                 _ => Vec::new(),
             };
-            binder.level.allowed = Allowed::Aggregates;
-            let having = select.having.as_ref().map(|condition| binder.condition(condition)).transpose()?;
-            binder.level.allowed = Allowed::Scalars;
-            let grouping = binder.group_by(&select.group_by, &names, &mut values)?;
             let is_grouped = having.is_some() || !binder.level.aggregates.is_empty();
             Ok(Block {
                 input,
@@ -85,6 +82,13 @@ impl Binder<'_> {
                 order,
             })
         })
+    }
+
+    fn output_or_input(&mut self, expression: &Expr, names: &[String], values: &mut [Typed]) -> Result<Typed> {
+        match output_reference(expression, names, values)? {
+            Some(index) => values[index].clone().settled().inspect(|value| values[index] = value.clone()),
+            None => self.expression(expression)?.settled(),
+        }
     }
 
     fn select_list(&mut self, items: &[SelectItem]) -> Result<Vec<(String, Typed)>> {

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::DFSchema;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::{MemTable, TableType, provider_as_source};
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder};
 use datafusion::physical_plan::{ExecutionPlan, collect};
 use futures::lock::Mutex;
 
@@ -21,8 +22,7 @@ use crate::error::Result;
 pub(super) fn share(plan: LogicalPlan) -> Result<LogicalPlan> {
     let may_vary = |node: &LogicalPlan| match node {
         LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
-        // The order in which floats are added up changes their sum.
-        LogicalPlan::Aggregate(node) => node.schema.fields().iter().any(|field| field.data_type().is_floating()),
+        LogicalPlan::Aggregate(node) => node.aggr_expr.iter().any(|call| depends_on_order(call, node.input.schema())),
         _ => node.expressions().iter().any(Expr::is_volatile),
     };
     let visit =
@@ -34,6 +34,13 @@ pub(super) fn share(plan: LogicalPlan) -> Result<LogicalPlan> {
     let scan = LogicalPlanBuilder::scan("kept", table, None)?.build()?;
     let columns = columns_of(&scan).zip(scan.schema().fields()).map(|(column, field)| column.alias(field.name()));
     projection(scan.clone(), columns.collect())
+}
+
+/// Floats add up otherwise in another order, and of equal values such as `1.0` and `1.00` the first or last is picked.
+fn depends_on_order(call: &Expr, input: &DFSchema) -> bool {
+    let Expr::AggregateFunction(call) = call.clone().unalias() else { return true };
+    let is_loose = |kind: DataType| kind.is_floating() || matches!(kind, DataType::LargeBinary | DataType::Interval(_));
+    call.func.name() == "string_agg" || call.params.args.iter().any(|it| it.get_type(input).ok().is_none_or(is_loose))
 }
 
 #[derive(Debug)]

@@ -16,11 +16,13 @@ use super::names::identifier;
 use super::plan::{Ordered, named, sort_keys};
 use super::{Allowed, Binder, refuse_if};
 use crate::error::{Result, SqlError, SqlState, unsupported};
+use crate::kernel::IntoKernel;
+use crate::numeric::fixed::{self, Fixed};
 use crate::resolve::common_type;
 use crate::session_zone;
 use crate::signatures::{Form, Implementation, Signatures};
 use crate::typed::Typed;
-use crate::types::{Interval, Timestamp, TimestampTz, Type};
+use crate::types::{FIXED_DIGITS, Interval, Timestamp, TimestampTz, Type};
 
 /// Offsets stay so far below the largest `bigint` that DataFusion can add a row's number to them.
 const MAX_OFFSET: i64 = 1 << 60;
@@ -68,10 +70,19 @@ impl Binder<'_> {
         };
         let (call, result) = self.allowing(Allowed::Aggregates, |binder| {
             let (function, arguments, result) = binder.window_function(call)?;
+            let open: Vec<_> = binder.parameters.iter().map(|kind| kind.get().is_none()).collect();
             let partition =
                 binder.expressions(&window.partition_by)?.into_iter().map(Typed::settled).collect::<Result<_>>()?;
             let order = window.order_by.iter().map(|item| Ordered::new(binder.expression(&item.expr)?, item));
             let mut order = order.collect::<Result<Vec<_>>>()?;
+            // PostgreSQL comes to a window last, so any other use of a parameter decides its type.
+            for (index, kind) in
+                binder.parameters.iter().enumerate().filter(|(index, _)| open.get(*index) != Some(&false))
+            {
+                if let Some(kind) = kind.take() {
+                    binder.parameters_in_windows.entry(index).or_insert(kind);
+                }
+            }
             let frame = binder.frame(window.window_frame.as_ref(), &mut order)?;
             let is_count = matches!(call.name.as_str(), "row_number" | "rank" | "dense_rank" | "ntile");
             let output = binder.new_column(&call.name, if is_count { &DataType::UInt64 } else { &result });
@@ -156,7 +167,7 @@ impl Binder<'_> {
         Ok(WindowSpec { order_by, window_frame: window.window_frame.clone(), ..base })
     }
 
-    /// For a `RANGE` with an offset, also turns the one value of `order` into the `bigint` that the offset counts.
+    /// For a `RANGE` with an offset, also turns the one value of `order` into the integer that the offset counts.
     fn frame(&mut self, frame: Option<&ast::WindowFrame>, order: &mut [Ordered]) -> Result<WindowFrame> {
         use ast::WindowFrameBound::{CurrentRow, Following, Preceding};
         use ast::WindowFrameUnits::{Groups, Range, Rows};
@@ -184,7 +195,7 @@ impl Binder<'_> {
             let (Preceding(offset) | Following(offset)) = bound else { return Ok(Bound::CurrentRow) };
             let offset = offset.as_ref().map(|offset| self.offset(offset, measured)).transpose()?;
             let offset = if measured.is_some() {
-                ScalarValue::Int64(offset)
+                ScalarValue::Decimal128(offset.map(i128::from), FIXED_DIGITS, 0)
             } else {
                 ScalarValue::UInt64(offset.map(|it| it as u64))
             };
@@ -293,7 +304,7 @@ fn constant_count(count: &Typed, least: i32, state: SqlState) -> Result<Typed> {
     }
 }
 
-/// An integer as it is, and a time in microseconds.
+/// An integer as it is, and a time in microseconds. It has 128 bits: a bound that overflowed would take in the `NULL`s.
 ///
 /// The frame of a `NULL` includes all the other `NULL`s. If a frame `ends_early`, before its row, DataFusion does not wait
 /// for them. It would also reverse a frame to reuse a sort, but cannot see the order of a computed column.
@@ -307,7 +318,12 @@ fn measure(value: Typed, kind: Type, ends_early: bool) -> Result<Typed> {
     };
     let check = |value: Option<i64>, ends_early: bool| {
         refuse_if(ends_early && value.is_none(), "ordering by NULL, in a RANGE that ends with PRECEDING,")?;
-        Ok(value)
+        Ok(value.map(Fixed::from))
     };
-    Ok(Typed::compute("measure", check, vec![value, Typed::constant(ends_early)]))
+    Ok(Typed::compute_as(
+        "measure",
+        check.into_kernel().2,
+        fixed::data_type(0),
+        vec![value, Typed::constant(ends_early)],
+    ))
 }

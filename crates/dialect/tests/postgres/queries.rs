@@ -78,3 +78,14 @@ fn compare_drawn(pair: &Pair, grammar: &'static str, count: usize, most_depth: u
     }
     tally.finish();
 }
+
+/// Its partitions arrive in any order, so only rows that are kept are sure to be the same for both.
+#[test]
+fn two_readers_of_a_with_query_share_what_depends_on_order() {
+    let pair = pair_with_tables();
+    for value in ["string_agg(s, ',')", "max(n / 3)", "min(id * interval '1 day')", "sum(f)"] {
+        let sql = format!("WITH w AS (SELECT {value} v FROM a) SELECT x.v::text = y.v::text FROM w x, w y");
+        assert!(pair.bind(&sql).unwrap().plan.to_string().contains("TableScan: kept"), "{sql}");
+        assert_eq!(pair.compare(&sql), Verdict::Same, "{sql}");
+    }
+}

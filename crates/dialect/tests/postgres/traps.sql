@@ -694,3 +694,9 @@ SELECT concat('k', k), count(*) FROM a GROUP BY ROLLUP (k::text, k) -- refused
 SELECT greatest(k, id), count(*) FROM a GROUP BY CUBE (k IS NOT NULL, k, id) -- refused
 SELECT known, coalesce(k, 0), count(*) FROM (SELECT k IS NOT NULL known, k FROM a) x GROUP BY ROLLUP (known, k)
 SELECT coalesce(id / 3, -1), coalesce(id, -1), count(*) FROM a GROUP BY ROLLUP (id / 3, id)
+
+(SELECT DISTINCT ON (k) k, id FROM a) ORDER BY k, id DESC -- refused
+((SELECT DISTINCT ON (k) k, id FROM a)) ORDER BY k, id -- refused
+SELECT x, count(*) OVER (ORDER BY x RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING) FROM (VALUES (9223372036854775807), (NULL), (1)) v (x)
+SELECT x, count(*) OVER (ORDER BY x NULLS FIRST RANGE 2 PRECEDING) FROM (VALUES (-9223372036854775807), (NULL), (1)) v (x)
+SELECT x, count(*) OVER (ORDER BY x DESC RANGE BETWEEN 5 PRECEDING AND 1 FOLLOWING) FROM (VALUES (9223372036854775806), (NULL), (1)) v (x)

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, Ident, ObjectName, Select, SelectItem, SetExpr, Statement,
-    Value, Visit, Visitor, visit_expressions, visit_expressions_mut, visit_relations,
+    Value, Visit, VisitMut, Visitor, VisitorMut, visit_expressions, visit_expressions_mut, visit_relations,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, Tokenizer};
@@ -171,18 +171,7 @@ pub(super) fn unwrap_array_parameters(statement: &mut Statement) -> Vec<usize> {
 
 /// Puts `constants` in the place of the parameters that have one.
 pub(super) fn bind(statement: &mut Statement, constants: &[Option<Expr>]) -> Result<()> {
-    // A cast would give its column the name of its type.
-    if let Statement::Query(query) = statement
-        && let SetExpr::Select(select) = &mut *query.body
-    {
-        for item in &mut select.projection {
-            if let SelectItem::UnnamedExpr(expr) = item
-                && parameter_number(expr).is_some()
-            {
-                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', "?column?") };
-            }
-        }
-    }
+    let _ = VisitMut::visit(statement, &mut NameParameters);
     let mut budget = MAX_BOUND_BYTES;
     let outcome = visit_expressions_mut(statement, |expression| {
         if let Some(constant) = parameter_number(expression).and_then(|number| constants.get(number - 1)?.as_ref()) {
@@ -195,6 +184,27 @@ pub(super) fn bind(statement: &mut Statement, constants: &[Option<Expr>]) -> Res
         ControlFlow::Continue(())
     });
     outcome.break_value().map_or(Ok(()), Err)
+}
+
+/// Keeps the name of a column that is only a parameter. The cast in its place would give it the name of its type.
+struct NameParameters;
+
+impl VisitorMut for NameParameters {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        fn is_parameter(expression: &Expr) -> bool {
+            matches!(expression, Expr::Nested(inner) if is_parameter(inner)) || parameter_number(expression).is_some()
+        }
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expr) = item
+                && is_parameter(expr)
+            {
+                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', "?column?") };
+            }
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 /// The names that PostgreSQL would give the columns of a query on the catalog, unless there is a `*` among them.

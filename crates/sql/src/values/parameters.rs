@@ -73,6 +73,16 @@ fn constant(kind: &Type, format: Format, value: Option<&[u8]>) -> Result<Expr> {
         Format::Binary => binary_to_text(kind, bytes),
     };
     let text = text.ok_or_else(|| invalid(kind, format))?;
+    let would_be_cut = match *kind {
+        Type::BPCHAR => text.ends_with(' '),
+        Type::NAME => text.len() > 63,
+        Type::CHAR => text.len() > 1,
+        _ => false,
+    };
+    if would_be_cut {
+        let message = format!("PostgreSQL would cut this parameter of type {kind} short; send it as text");
+        return Err(SqlState::NOT_SUPPORTED.error(message));
+    }
     Ok(cast(Value::SingleQuotedString(text), data_type))
 }
 
