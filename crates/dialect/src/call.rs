@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 
 use datafusion::arrow::array::new_empty_array;
 use datafusion::arrow::datatypes::DataType;
@@ -11,8 +12,8 @@ use datafusion::logical_expr::{
     self as logical, ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Volatility, lit,
 };
 
-use crate::error::Result;
-use crate::kernel::Kernel;
+use crate::error::{Result, SqlError};
+use crate::kernel::{Input, Kernel};
 
 /// The one kernel that gives another result each time.
 pub(crate) const RANDOM: &str = "random";
@@ -28,8 +29,15 @@ pub(crate) fn call(name: &'static str, kernel: Kernel, result: DataType, argumen
     value_of_call(&call).map_or(call, lit)
 }
 
+/// An expression of type `result` that fails with `error` as soon as a row needs its value.
+pub(crate) fn failure(error: SqlError, result: DataType) -> Expr {
+    // Calls with the same name and arguments count as the same.
+    let reason = lit(error.message.as_str());
+    call("fail", Arc::new(move |_: &[Input], _, _: &DataType| Err(error.clone())), result, vec![reason])
+}
+
 /// Replaces the calls on constants in `expr` with their values. One that fails stays, since no row may need it.
-pub fn fold_constants(expr: Expr) -> Expr {
+pub(crate) fn fold_constants(expr: Expr) -> Expr {
     let fold = |expr: Expr| Ok(value_of_call(&expr).map_or(Transformed::no(expr), |it| Transformed::yes(lit(it))));
     expr.transform_up(fold).expect("folding does not fail").data
 }

@@ -80,6 +80,7 @@ impl SqlState {
     pub const DUPLICATE_PORTAL: Self = Self::new("42P03");
     pub const DUPLICATE_STATEMENT: Self = Self::new("42P05");
     pub const INVALID_REFERENCE: Self = Self::new("42P10");
+    pub const UNKNOWN_TYPE_OF_PARAMETER: Self = Self::new("42P18");
     pub const WINDOWING: Self = Self::new("42P20");
     pub const OUT_OF_MEMORY: Self = Self::new("53200");
     pub const TOO_MANY_CONNECTIONS: Self = Self::new("53300");
@@ -119,6 +120,10 @@ pub(crate) fn unsupported(what: impl fmt::Display) -> SqlError {
 
 pub(crate) fn invalid_text(kind: crate::types::Type, text: &str) -> SqlError {
     SqlState::INVALID_TEXT.error(format!("invalid input syntax for type {kind}: \"{text:.100}\""))
+}
+
+pub(crate) fn too_many_rows() -> SqlError {
+    SqlState::TOO_MANY_ROWS.error("more than one row returned by a subquery used as an expression")
 }
 
 pub(crate) fn division_by_zero() -> SqlError {

@@ -1,6 +1,6 @@
 //! PostgreSQL's meaning of SQL, as DataFusion plans. A query gets PostgreSQL's answer or an error, never another answer.
 //!
-//! [`bind`] makes a plan of what [`parse`] has read, a [`session`] runs it, and [`to_text`] writes its results. The plan calls
+//! [`bind`] makes a plan of what [`parse`] has read, [`prepare`] readies it to run in a [`session`], and [`to_text`] writes its results. The plan calls
 //! only what is in the table of [`Signatures`], each of which the tests compare with a real PostgreSQL. DataFusion scans,
 //! joins, groups and sorts; what a value means is decided here.
 
@@ -25,11 +25,10 @@ mod typed;
 mod types;
 
 pub use self::binder::{Bound, Context, bind, split_array};
-pub use self::call::fold_constants;
 pub use self::error::{Result, SqlError, SqlState};
 pub use self::kernel::{Argument, Input, IntoKernel, Kernel, MAX_TEXT_BYTES, Output};
 pub use self::numeric::Numeric;
-pub use self::optimizer::session;
+pub use self::optimizer::{prepare, session};
 pub use self::parse::parse;
 pub use self::signatures::{Coercion, Form, Signature, Signatures};
 pub use self::typed::to_text;

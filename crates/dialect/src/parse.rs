@@ -62,6 +62,13 @@ fn refuse_misread(tokens: &[TokenWithSpan]) -> Result<()> {
                     tokens.get(index + 1).is_some_and(|it| is(it, Keyword::LEADING) || is(it, Keyword::TRAILING)),
                 );
             }
+            // After a type, it would be taken for an alias.
+            _ if is(token, Keyword::ARRAY)
+                && !matches!(tokens.get(index + 1), Some(Token::LBracket | Token::LParen))
+                && !tokens[..index].last().is_some_and(|it| is(it, Keyword::AS) || **it == Token::Period) =>
+            {
+                return Err(unsupported("an array as a type"));
+            }
             Token::RParen => drop(open.pop()),
             Token::Comma if open.last() == Some(&true) => {
                 return Err(unsupported("trim with both a side and a comma (use ltrim or rtrim)"));

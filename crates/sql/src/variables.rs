@@ -57,6 +57,14 @@ const IGNORED: &[(&str, &str)] = &[
     ("transaction_read_only", "on"),
 ];
 
+/// Settings of PostgreSQL's that the ledger lacks, and that change no answer there. A client may name them when it connects.
+const HARMLESS_AT_START: &str = "effective_cache_size geqo idle_in_transaction_session_timeout idle_session_timeout jit \
+    lc_messages max_parallel_workers_per_gather plan_cache_mode random_page_cost row_security ssl_renegotiation_limit \
+    synchronous_commit work_mem";
+
+/// The same for whole families of them.
+const HARMLESS_PREFIXES: [&str; 4] = ["enable_", "jit_", "log_", "tcp_"];
+
 const CHANGEABLE: &[(&str, &str)] =
     &[(EPOCH, "newest"), (EXPIRED_CHANGES, "error"), ("statement_timeout", "0"), ("application_name", "")];
 
@@ -98,7 +106,10 @@ impl Variables {
         if find(IGNORED, name).is_none() && !is_equivalent(name, fixed, value) {
             return Err(SqlState::NOT_SUPPORTED.error(format!("{name} can only be set to {fixed} in the ledger")));
         }
-        self.0.remove(name);
+        match shown(name, self.get(name)?, value).filter(|shown| shown != fixed) {
+            Some(shown) => self.0.insert(name, shortened(&shown)),
+            None => self.0.remove(name),
+        };
         Ok(())
     }
 
@@ -108,12 +119,10 @@ impl Variables {
         match known(name) {
             // JDBC always sends the computer's zone. Only the queries that depend on it are refused.
             Ok((TIME_ZONE, _)) => drop(self.0.insert(TIME_ZONE, shortened(value))),
-            // `psql` sends the terminal's, and then goes by what is reported to it.
-            Ok(("client_encoding", _)) => {}
-            _ if error.state == SqlState::NOT_SUPPORTED || name.to_lowercase().starts_with("weir.") => {
-                return Err(error);
-            }
-            _ => {}
+            // `psql` sends this in the locale C. It asks for the bytes as they are.
+            Ok(("client_encoding", _)) if letters(value) == "sqlascii" => {}
+            Err(_) if is_harmless_at_start(&name.to_lowercase()) => {}
+            _ => return Err(error),
         }
         Ok(())
     }
@@ -126,7 +135,7 @@ impl Variables {
         Ok(())
     }
 
-    /// The session's time zone, unless that is UTC.
+    /// The session's time zone, unless that is `UTC` by this very name.
     pub fn zone(&self) -> Option<&str> {
         self.0.get(TIME_ZONE).map(String::as_str)
     }
@@ -156,7 +165,7 @@ fn is_equivalent(name: &str, fixed: &str, value: &str) -> bool {
     let mut items = value.split(',').map(|item| item.trim().trim_matches('"'));
     match (name, fixed) {
         (TIME_ZONE, _) => is_utc(&value),
-        ("client_encoding", _) => matches!(value.as_str(), "utf8" | "utf-8" | "unicode"),
+        ("client_encoding", _) => matches!(letters(&value).as_str(), "utf8" | "unicode"),
         // Only dates that begin with their year are read, so the order makes no difference.
         ("DateStyle", _) => items.all(|item| matches!(item, "iso" | "mdy" | "dmy" | "ymd" | "us" | "european")),
         // All of these ask for the shortest text that is exact.
@@ -171,8 +180,44 @@ fn is_equivalent(name: &str, fixed: &str, value: &str) -> bool {
     }
 }
 
-/// Whether `zone`, in lower case, is a name of UTC or an offset of zero, such as `etc/utc` or `gmt+00:00`.
-fn is_utc(zone: &str) -> bool {
+/// What `SHOW` gives once a setting has gone from `before` to the equivalent `value`, where that can differ.
+fn shown(name: &str, before: &str, value: &str) -> Option<String> {
+    match name {
+        TIME_ZONE if value.eq_ignore_ascii_case("utc") => None,
+        TIME_ZONE | "extra_float_digits" | "search_path" => Some(value.into()),
+        "DateStyle" => {
+            let order = value.rsplit(',').find_map(|item| match letters(item).as_str() {
+                "dmy" | "european" => Some("ISO, DMY"),
+                "mdy" | "us" => Some("ISO, MDY"),
+                "ymd" => Some("ISO, YMD"),
+                _ => None,
+            });
+            Some(order.unwrap_or(before).into())
+        }
+        _ => None,
+    }
+}
+
+/// Without case and punctuation, as PostgreSQL compares the names of encodings.
+fn letters(text: &str) -> String {
+    text.to_lowercase().replace(|character: char| !character.is_ascii_alphanumeric(), "")
+}
+
+/// `name` is in lower case. One with a dot is the client's own, or an extension's.
+fn is_harmless_at_start(name: &str) -> bool {
+    HARMLESS_AT_START.split(' ').any(|harmless| harmless == name)
+        || HARMLESS_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+        || name.contains('.') && !name.starts_with("weir.")
+}
+
+/// Whether `to_char` writes `zone` as `UTC`, and not as `GMT` or an offset.
+pub(crate) fn is_written_as_utc(zone: &str) -> bool {
+    matches!(zone.to_lowercase().trim_start_matches("etc/"), "utc" | "uct" | "universal" | "zulu")
+}
+
+/// Whether `zone` is a name of UTC or an offset of zero, such as `Etc/UTC` or `GMT+00:00`.
+pub(crate) fn is_utc(zone: &str) -> bool {
+    let zone = zone.to_lowercase();
     let name = zone.trim_start_matches("etc/").trim_end_matches(['+', '-', '0', ':']);
     matches!(name, "utc" | "uct" | "gmt" | "greenwich" | "universal" | "zulu") || name.is_empty() && zone.contains('0')
 }

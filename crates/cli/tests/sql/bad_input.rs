@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use weir_ledger::RowBuffer;
+
 use super::client::Client;
-use super::fixture::Fixture;
+use super::fixture::{Fixture, schemas};
 
 #[test]
 fn bad_statements_get_their_states() {
@@ -158,4 +160,17 @@ fn a_cancelled_query_stops() {
     let mut sleeper = fixture.client();
     sleeper.send('Q', b"SELECT * FROM range(9000000000000)\0");
     fixture.wait_until_idle();
+}
+
+#[test]
+fn a_text_with_a_zero_byte_is_sent_only_as_bytes() {
+    let mut fixture = Fixture::start(1, 0, Duration::from_secs(3600));
+    fixture.commit_with(|_| {
+        let mut tables = schemas().map(RowBuffer::new);
+        tables[3].upsert().text("readings").integer(0).integer(0).text("a\0b").finish().unwrap();
+        tables
+    });
+    let mut client = fixture.client();
+    client.fails("SELECT reason FROM rejects", "22021");
+    assert_eq!(client.row("SELECT convert_to(reason, 'UTF8') FROM weir.public.rejects"), "\\x610062");
 }

@@ -97,6 +97,9 @@ fn changes_are_read_only_if_the_condition_rules_out_every_expired_epoch() {
         "FROM bills_changes WHERE epoch > ? + 1 OR (epoch = ? + 1 AND account >= 0)",
         "FROM bills_changes WHERE epoch > (SELECT max(epoch) FROM epochs WHERE epoch <= ?)",
         "FROM bills_changes WHERE epoch > (WITH seen AS (SELECT ? AS epoch) SELECT epoch FROM seen)",
+        "FROM bills_changes WHERE epoch = (SELECT max(epoch) FROM bills_changes WHERE epoch > (SELECT ?))",
+        "FROM bills WHERE account IN (SELECT account FROM bills_changes WHERE epoch > (SELECT ?) LIMIT 1000)",
+        "FROM epochs e LEFT JOIN bills_changes c ON c.epoch = e.epoch AND c.epoch > (SELECT ?) WHERE c.epoch > 0",
         "FROM (SELECT epoch AS number FROM bills_changes) renamed WHERE number > ?",
         "FROM bills_changes JOIN epochs USING (epoch) WHERE epochs.epoch > ?",
     ];

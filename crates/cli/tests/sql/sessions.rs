@@ -238,3 +238,23 @@ fn a_parameter_gets_the_type_that_postgresql_gives_it() {
     assert_eq!(ledger.query_with("SELECT 'a'::text = $1", 1042, "a").rows, ["t"]);
     assert_eq!(ledger.query_with("SELECT 'a'::text = $1", 1042, "a ").state(), "0A000");
 }
+
+#[test]
+fn no_setting_is_ignored_in_silence() {
+    let pair = Pair::start();
+    for (settings, state) in [
+        ("options\0-c statement_timeout=1.5s", "22023"),
+        ("options\0-c no_such_setting=1", "42704"),
+        ("lc_numeric\0de_DE", "42704"),
+        ("client_encoding\0LATIN1", "0A000"),
+        ("client_encoding\0'utf-8'\0options\0-c work_mem=1GB -c my.own=1", "no error"),
+    ] {
+        assert_eq!(Client::start(&pair.ledger.address(0), &startup(settings)).1.state(), state, "{settings:?}");
+    }
+    let mut clients = pair.connect("TimeZone\0GMT");
+    assert_refused(&mut clients, &of_moments("to_char(t, 'TZ')"), "SET TIME ZONE");
+    assert_alike(&mut clients, "SHOW timezone; SET extra_float_digits = 3; SHOW extra_float_digits");
+    assert_alike(&mut clients, "SET DateStyle = 'ISO, DMY'; SHOW DateStyle; SET DateStyle = iso; SHOW DateStyle");
+    assert_alike(&mut clients, &format!("SET TIME ZONE 'Etc/UTC'; {}", of_moments("to_char(t, 'TZ')")));
+    assert_eq!(clients[0].query_with("SELECT $1 IS NULL", 0, "1").state(), "42P18");
+}

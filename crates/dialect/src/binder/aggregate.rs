@@ -10,7 +10,7 @@ use datafusion::logical_expr::{AggregateUDF, Expr as Planned, LogicalPlan};
 use datafusion::sql::sqlparser::ast::Expr;
 
 use super::call::Call;
-use super::plan::{Ordered, has_sort, named};
+use super::plan::{Ordered, has_sort, named, refuse_same_draw};
 use super::{Allowed, Binder, refuse_if};
 use crate::aggregate::{self, Arrangement, Choice, Reducer};
 use crate::error::{Result, SqlError, SqlState, unsupported};
@@ -39,6 +39,7 @@ pub(super) enum Aggregator {
 impl Binder<'_> {
     pub(super) fn aggregate_call(&mut self, call: &Call) -> Result<Typed> {
         let (function, arguments, result) = self.allowing_only_scalars(|binder| binder.aggregate(call))?;
+        refuse_same_draw(&arguments, self.level.aggregates.iter().flat_map(|known| &known.arguments))?;
         Ok(self.note_aggregate(&call.name, function, arguments, &result))
     }
 

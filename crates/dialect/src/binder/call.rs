@@ -95,6 +95,10 @@ impl Binder<'_> {
                 let draw = || Ok((RandomState::new().hash_one(()) >> 11) as f64 / (1u64 << 53) as f64);
                 Ok(Typed::compute(RANDOM, draw, arguments))
             }
+            ("to_char", [time, template]) if matches!(time.kind(), Some(Type::TimestampTz | Type::Date)) => {
+                self.names_zone |= template.text().is_none_or(|template| template.to_lowercase().contains("tz"));
+                Typed::call("to_char", Form::Function, arguments)
+            }
             (name, _) => Typed::call(name, Form::Function, arguments),
         }
     }

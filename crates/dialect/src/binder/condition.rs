@@ -37,14 +37,27 @@ impl Binder<'_> {
             return Ok(Quantifier::Any.join(rows.collect::<Result<_>>()?));
         }
         let (value, mut items) = (self.expression(value)?, self.expressions(list)?);
-        // Several items without columns are first given one type, together with the value.
-        let is_fixed = |item: &Typed| !item.expr.any_column_refs();
+        // Several items without this query's columns are first given one type, together with the value.
+        let is_fixed = |item: &Typed| !self.reads_own_column(item);
         let fixed = || items.iter().filter(|item| is_fixed(item));
         if let (2.., Ok(kind)) = (fixed().count(), common_type([&value].into_iter().chain(fixed()).map(Typed::kind))) {
             let converted = items.into_iter().map(|item| if is_fixed(&item) { item.coerce(kind) } else { Ok(item) });
             items = converted.collect::<Result<_>>()?;
         }
         compare_each(&value, "=", Quantifier::Any, items)
+    }
+
+    /// Whether it reads a column of the innermost `FROM`, be it through a subquery, an aggregate or a window's function.
+    fn reads_own_column(&self, value: &Typed) -> bool {
+        let aggregates = self.level.aggregates.iter().map(|call| (&call.output, &call.arguments));
+        let calls = aggregates.chain(self.level.windows.iter().map(|call| (&call.output, &call.arguments)));
+        let own = self.scopes.last().into_iter().flat_map(|scope| {
+            scope.columns.iter().chain(scope.tables.iter().flat_map(|(_, columns)| columns)).map(|(_, column)| column)
+        });
+        let read = self.columns_read([&value.expr]);
+        let is_read = |column: &Typed| column.expr.try_as_col().is_some_and(|column| read.contains(column));
+        let arguments = calls.filter(|(output, _)| is_read(output)).flat_map(|(_, arguments)| arguments);
+        own.into_iter().any(is_read) || arguments.into_iter().any(|argument| self.reads_own_column(argument))
     }
 
     /// `value = ANY (…)` and the like.

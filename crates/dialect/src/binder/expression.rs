@@ -9,7 +9,7 @@ use super::condition::{Quantifier, is_distinct};
 use super::constant::{TypeName, number, signed_number};
 use super::names::{identifier, trim_function};
 use super::{Binder, precedence};
-use crate::error::{Result, unsupported};
+use crate::error::{Result, SqlState, unsupported};
 use crate::signatures::Form;
 use crate::typed::Typed;
 use crate::types::{Declared, Type};
@@ -28,7 +28,9 @@ impl Binder<'_> {
             Expr::CompoundIdentifier(parts) => self.column(parts),
             Expr::Value(value) => self.constant(&value.value),
             Expr::Interval(interval) => self.interval(interval),
-            Expr::TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false }) => {
+            Expr::TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false })
+                if value.clone().into_string().is_some() =>
+            {
                 TypeName::of(data_type)?.cast(self.constant(&value.value)?)
             }
             Expr::Cast {
@@ -80,8 +82,8 @@ impl Binder<'_> {
             }
             Expr::BinaryOp { left, op: BinaryOperator::Or, right } => self.condition(left)?.or(self.condition(right)?),
             Expr::UnaryOp { op: UnaryOperator::Not, expr } => not_if(&true, self.condition(expr)?),
-            Expr::IsNull(operand) => self.expression(operand)?.settled()?.expr.is_null(),
-            Expr::IsNotNull(operand) => self.expression(operand)?.settled()?.expr.is_not_null(),
+            Expr::IsNull(operand) => self.of_any_type(operand)?.is_null(),
+            Expr::IsNotNull(operand) => self.of_any_type(operand)?.is_not_null(),
             Expr::IsUnknown(operand) => self.condition(operand)?.is_null(),
             Expr::IsNotUnknown(operand) => self.condition(operand)?.is_not_null(),
             Expr::IsTrue(operand) => self.condition(operand)?.is_true(),
@@ -118,6 +120,16 @@ impl Binder<'_> {
         }))
     }
 
+    /// An expression in a place that gives a parameter no type.
+    fn of_any_type(&mut self, expression: &Expr) -> Result<Planned> {
+        let value = self.expression(expression)?;
+        if value.inferred.is_some() {
+            let message = format!("could not determine data type of parameter {expression}; add a cast");
+            return Err(SqlState::UNKNOWN_TYPE_OF_PARAMETER.error(message));
+        }
+        Ok(value.settled()?.expr)
+    }
+
     fn matches(
         &mut self,
         name: &str,
@@ -151,6 +163,9 @@ impl Binder<'_> {
             Expr::Ceil { expr, field } if *field == PLAIN => ("ceil", vec![self.expression(expr)?]),
             Expr::Floor { expr, field } if *field == PLAIN => ("floor", vec![self.expression(expr)?]),
             Expr::Position { expr, r#in } => ("position", self.expressions([&**r#in, expr])?),
+            Expr::Substring { shorthand: true, special: false, .. } => {
+                return Err(SqlState::SYNTAX.error("syntax error: substr takes commas; write substring(… FROM …)"));
+            }
             Expr::Substring { expr, substring_from, substring_for, shorthand, .. } => {
                 let mut arguments = self.expressions([&**expr].into_iter().chain(substring_from.as_deref()))?;
                 if let Some(length) = substring_for {

@@ -141,7 +141,7 @@ impl Binder<'_> {
 
     fn table(&mut self, written: &ObjectName) -> Result<Relation> {
         let is_file = written.0.iter().any(|part| part.as_ident().is_some_and(|it| it.quote_style == Some('\'')));
-        let name = if is_file { written.to_string() } else { name_in("public", written)? };
+        let name = if is_file { written.to_string() } else { name_in("public", &self.without_database(written)?)? };
         let common = self.common_tables.iter().rfind(|table| table.name == name && written.0.len() == 1);
         if let Some(table) = common {
             return self.finish(table.relation.clone()?);
@@ -151,6 +151,14 @@ impl Binder<'_> {
         let mut relation = self.scan(&name, table.ok_or_else(missing)?)?;
         relation.values.iter_mut().for_each(|column| column.declared = Declared::of_column(&column.data_type));
         Ok(relation)
+    }
+
+    /// Another database's name stays, so that nothing is found there.
+    pub(super) fn without_database(&self, written: &ObjectName) -> Result<ObjectName> {
+        let [first, rest @ ..] = &written.0[..] else { return Ok(written.clone()) };
+        let first = first.as_ident().filter(|_| rest.len() == 2).map(identifier).transpose()?;
+        let is_own = first.is_some_and(|first| self.context.facts.contains(&("current_database", &first)));
+        Ok(if is_own { ObjectName(rest.into()) } else { written.clone() })
     }
 
     pub(super) fn scan(&mut self, name: &str, table: Arc<dyn TableProvider>) -> Result<Relation> {

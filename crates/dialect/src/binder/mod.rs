@@ -69,6 +69,8 @@ pub struct Bound {
     pub repeatable: bool,
     /// Something in it that depends on the session's time zone. The plan is then right only in UTC.
     pub zone_use: Option<String>,
+    /// Whether it may write the zone's name. The plan writes `UTC`, so it is not right even in `GMT`.
+    pub names_zone: bool,
 }
 
 /// Plans `query`, or says why it cannot be answered as PostgreSQL would.
@@ -83,6 +85,7 @@ pub fn bind(query: &ast::Query, context: &Context) -> Result<Bound> {
         parameters: Vec::new(),
         parameters_in_windows: BTreeMap::new(),
         repeatable: true,
+        names_zone: false,
     };
     let (relation, zone_use) = session_zone::watch(|| binder.query(query).and_then(|it| binder.finish(it)));
     let Relation { plan, names, values } = relation?;
@@ -94,7 +97,15 @@ pub fn bind(query: &ast::Query, context: &Context) -> Result<Bound> {
     let in_window = |index| binder.parameters_in_windows.get(&index).copied();
     let parameters =
         binder.parameters.iter().enumerate().map(|(index, kind)| kind.get().or(in_window(index))).collect();
-    Ok(Bound { plan, names, declared, parameters, repeatable: binder.repeatable, zone_use })
+    Ok(Bound {
+        plan,
+        names,
+        declared,
+        parameters,
+        repeatable: binder.repeatable,
+        zone_use,
+        names_zone: binder.names_zone,
+    })
 }
 
 struct Binder<'a> {
@@ -110,6 +121,7 @@ struct Binder<'a> {
     /// The types that they get if nothing but the definition of a window gives them one.
     parameters_in_windows: BTreeMap<usize, Type>,
     repeatable: bool,
+    names_zone: bool,
 }
 
 /// The calls that the expressions of the innermost `SELECT` have made. Each stands in them as a column.

@@ -74,7 +74,7 @@ pub(super) fn name_in(schema: &str, name: &ObjectName) -> Result<String> {
     let parts = name.0.iter().map(|part| identifier(part.as_ident().ok_or_else(|| unsupported(name))?));
     let parts = parts.collect::<Result<Vec<_>>>()?;
     Ok(match &parts[..] {
-        [.., given, last] if given == schema && parts.len() <= 3 => last.clone(),
+        [given, last] if given == schema => last.clone(),
         _ => parts.join("."),
     })
 }

@@ -98,6 +98,12 @@ impl Binder<'_> {
     }
 }
 
+/// Equal expressions are computed once, where PostgreSQL would draw a number for each.
+pub(super) fn refuse_same_draw<'a>(values: &[Typed], others: impl IntoIterator<Item = &'a Typed>) -> Result<()> {
+    let is_same = others.into_iter().any(|other| other.expr.is_volatile() && values.contains(other));
+    refuse_if(is_same, "the same expression with random() twice in this SELECT")
+}
+
 /// Whether a query may be counting on the order of a subquery, which PostgreSQL would keep and DataFusion would not.
 pub(super) fn has_sort(plan: &LogicalPlan) -> Result<bool> {
     Ok(plan.exists(|node| Ok(matches!(node, LogicalPlan::Sort(_))))?)

@@ -197,8 +197,9 @@ impl Binder<'_> {
             .map(|(value, column)| Ok(value.coerce(column.kind().expect("it was settled"))?.with_own_scale()));
         let next = self.project(next.plan, &values.collect::<Result<Vec<_>>>()?, &first.values)?;
         // DataFusion runs the same operators again in each round, and most of them remember the last.
-        let is_simple = |node: &LogicalPlan| {
-            matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::TableScan(_))
+        let is_simple = |node: &LogicalPlan| match node {
+            LogicalPlan::TableScan(scan) => scan.table_name.table() == round,
+            _ => matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Filter(_)),
         };
         let mut steps = std::iter::successors(Some(&next), |node| node.inputs().first().copied());
         if !is_bare || times_read(right, &name) != 1 || !steps.all(is_simple) {

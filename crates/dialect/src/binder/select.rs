@@ -12,7 +12,7 @@ use super::aggregate::AggregateCall;
 use super::constant::signed_number;
 use super::group::Grouping;
 use super::names::{column_name, identifier, name_in};
-use super::plan::{Ordered, has_sort};
+use super::plan::{Ordered, has_sort, refuse_same_draw};
 use super::window::WindowCall;
 use super::{Allowed, Binder, Relation, refuse_if};
 use crate::error::{Result, SqlState, unsupported};
@@ -105,7 +105,7 @@ impl Binder<'_> {
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), options)
                     if is_plain(options) =>
                 {
-                    columns.extend_from_slice(self.table_columns(&name_in("public", table)?)?);
+                    columns.extend_from_slice(self.table_columns(&name_in("public", &self.without_database(table)?)?)?);
                 }
                 _ => return Err(unsupported(item)),
             }
@@ -116,6 +116,10 @@ impl Binder<'_> {
     pub(super) fn plan_block(&mut self, mut block: Block) -> Result<Relation> {
         if block.takes_order_of_input() && has_sort(&block.input)? {
             return Err(unsupported("DISTINCT ON or OVER on a sorted subquery, without an ORDER BY of its own,"));
+        }
+        if block.distinct || block.grouping.is_some() || !block.order.is_empty() || !block.distinct_on.is_empty() {
+            let values = &block.values;
+            (1..values.len()).try_for_each(|index| refuse_same_draw(&values[..index], [&values[index]]))?;
         }
         let mut plan = self.filter(block.input.clone(), std::mem::take(&mut block.conditions))?;
         if let Some(grouping) = block.grouping.take() {

@@ -15,6 +15,7 @@ use futures::lock::Mutex;
 
 use super::plan::{columns_of, projection};
 use crate::error::Result;
+use crate::optimizer::prepare;
 
 /// A plan whose copies all give the same rows.
 ///
@@ -71,7 +72,8 @@ impl TableProvider for Kept {
         let table = match rows.take() {
             Some(table) => table,
             None => {
-                let batches = collect(session.create_physical_plan(&self.plan).await?, session.task_ctx()).await?;
+                let context = session.task_ctx();
+                let batches = collect(prepare(self.plan.clone(), session, &context).await?, context).await?;
                 let batches =
                     batches.into_iter().map(|batch| RecordBatch::try_new(self.schema(), batch.columns().into()));
                 MemTable::try_new(self.schema(), vec![batches.collect::<Result<_, _>>()?])?

@@ -4,6 +4,7 @@
 
 use std::rc::Rc;
 
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::utils::disjunction;
 use datafusion::logical_expr::{Expr as Planned, LogicalPlan, lit, scalar_subquery, try_cast};
 use datafusion::sql::sqlparser::ast::{self, Expr};
@@ -16,7 +17,7 @@ use super::query::{Body, OpenQuery};
 use super::select::Block;
 use super::shared::share;
 use super::{Binder, Relation, refuse_if};
-use crate::error::{Result, SqlState};
+use crate::error::{Result, SqlState, too_many_rows};
 use crate::typed::Typed;
 
 /// A subquery's rows for one outer row: `values`, on the rows of `input` that meet `conditions`.
@@ -39,12 +40,7 @@ impl Binder<'_> {
                 let Rows { input, conditions, values } = self.rows(query)?;
                 let calls = vec![self.any_of(only(values)?.settled()?), self.count(Typed::constant(1i64))];
                 let [value, count] = self.depend(input, conditions, calls);
-                let is_single =
-                    |count: i64| match count {
-                        ..=1 => Ok(true),
-                        _ => Err(SqlState::TOO_MANY_ROWS
-                            .error("more than one row returned by a subquery used as an expression")),
-                    };
+                let is_single = |count: i64| if count > 1 { Err(too_many_rows()) } else { Ok(true) };
                 value.only_if(Typed::compute("is_single", is_single, vec![count]).expr)
             }
             _ => {
@@ -65,6 +61,7 @@ impl Binder<'_> {
 
     /// `(SELECT sum(…) FROM … WHERE …)`, which has one row unless `HAVING` takes it away.
     fn correlated_total(&mut self, block: Block) -> Result<Typed> {
+        refuse_draws(&block)?;
         let is_total = block.grouping.is_some_and(|grouping| grouping.keys.is_empty() && grouping.sets.len() == 1);
         refuse_if(!is_total || !block.windows.is_empty(), "GROUP BY or OVER in a correlated subquery")?;
         let value = only(block.values)?.settled()?;
@@ -169,6 +166,7 @@ impl Binder<'_> {
                     !is_plain || query.limits != (0, None),
                     "an aggregate, OVER or LIMIT in this correlated subquery",
                 )?;
+                refuse_draws(&block)?;
                 Ok(Rows { input: block.input, conditions: block.conditions, values: block.values })
             }
             _ => {
@@ -197,6 +195,14 @@ impl Binder<'_> {
         self.dependents.push(Rc::new(Dependent { input, conditions, calls }));
         outputs
     }
+}
+
+/// A correlated subquery is run once for all outer rows, where PostgreSQL would draw new numbers for each.
+fn refuse_draws(block: &Block) -> Result<()> {
+    let values = block.aggregates.iter().flat_map(|call| &call.arguments).chain(&block.values);
+    let draws = values.map(|value| &value.expr).chain(&block.conditions).any(Planned::is_volatile)
+        || block.input.exists(|node| Ok(node.expressions().iter().any(Planned::is_volatile)))?;
+    refuse_if(draws, "random() in a correlated subquery")
 }
 
 fn only(mut values: Vec<Typed>) -> Result<Typed> {

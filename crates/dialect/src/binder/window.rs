@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{self, Ident, NamedWindowExpr, WindowSpec, 
 use super::aggregate::{Aggregator, misplaced_aggregate};
 use super::call::Call;
 use super::names::identifier;
-use super::plan::{Ordered, named, sort_keys};
+use super::plan::{Ordered, named, refuse_same_draw, sort_keys};
 use super::{Allowed, Binder, refuse_if};
 use crate::error::{Result, SqlError, SqlState, unsupported};
 use crate::kernel::IntoKernel;
@@ -30,7 +30,7 @@ const MAX_OFFSET: i64 = 1 << 60;
 #[derive(Clone)]
 pub(super) struct WindowCall {
     function: WindowFunctionDefinition,
-    arguments: Vec<Typed>,
+    pub arguments: Vec<Typed>,
     partition: Vec<Typed>,
     order: Vec<Ordered>,
     frame: WindowFrame,
@@ -88,6 +88,7 @@ impl Binder<'_> {
             let output = binder.new_column(&call.name, if is_count { &DataType::UInt64 } else { &result });
             Ok((WindowCall { function, arguments, partition, order, frame, output }, result))
         })?;
+        refuse_same_draw(&call.arguments, self.level.windows.iter().flat_map(|known| &known.arguments))?;
         let is_same = |known: &&WindowCall| {
             known.sorts_like(&call)
                 && (&known.function, &known.arguments, &known.frame) == (&call.function, &call.arguments, &call.frame)

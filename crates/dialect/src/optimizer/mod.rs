@@ -6,6 +6,7 @@
 mod columns;
 mod conditions;
 mod opaque;
+mod subqueries;
 
 use std::sync::Arc;
 
@@ -34,6 +35,7 @@ use datafusion::prelude::SessionConfig;
 use self::columns::PruneColumns;
 use self::conditions::PushConditions;
 use self::opaque::HideFacts;
+pub use self::subqueries::prepare;
 
 /// A session that runs the plans of [`bind`](crate::bind) as they are meant.
 pub fn session(mut config: SessionConfig) -> SessionStateBuilder {

@@ -104,8 +104,9 @@ impl Pair {
     }
 
     fn run(&self, bound: Bound) -> Result<RecordBatch> {
-        let plan = self.runtime.block_on(self.session.create_physical_plan(&bound.plan))?;
-        let batches = self.runtime.block_on(collect(plan, self.session.task_ctx()))?;
+        let context = self.session.task_ctx();
+        let plan = self.runtime.block_on(weir_dialect::prepare(bound.plan.clone(), &self.session, &context))?;
+        let batches = self.runtime.block_on(collect(plan, context))?;
         let fields = bound.names.iter().zip(bound.plan.schema().fields());
         let fields: Vec<_> = fields.map(|(name, field)| Field::new(name, field.data_type().clone(), true)).collect();
         Ok(concat_batches(&Schema::new(fields).into(), &batches)?)

@@ -700,3 +700,19 @@ SELECT coalesce(id / 3, -1), coalesce(id, -1), count(*) FROM a GROUP BY ROLLUP (
 SELECT x, count(*) OVER (ORDER BY x RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING) FROM (VALUES (9223372036854775807), (NULL), (1)) v (x)
 SELECT x, count(*) OVER (ORDER BY x NULLS FIRST RANGE 2 PRECEDING) FROM (VALUES (-9223372036854775807), (NULL), (1)) v (x)
 SELECT x, count(*) OVER (ORDER BY x DESC RANGE BETWEEN 5 PRECEDING AND 1 FOLLOWING) FROM (VALUES (9223372036854775806), (NULL), (1)) v (x)
+SELECT 0.1::real IN (0.1, count(*)), 0.1::real IN (0.1, sum(id)), 0.1::real IN (0.1, count(*) OVER ()) FROM a
+SELECT id, (SELECT count(*) FROM c WHERE 0.1::real IN (0.1, a.id)), 0.1::real IN (0.1, id) FROM a
+SELECT sum(random()) = sum(random()) FROM a -- refused
+SELECT DISTINCT min(random()) OVER () = max(random()) OVER (), sum(random()) OVER () = sum(random()) OVER () FROM a -- refused
+SELECT count(*) FROM (SELECT random() x, random() y FROM a ORDER BY 1) r WHERE x = y -- refused
+SELECT count(DISTINCT r) FROM (SELECT (SELECT random() WHERE a.b) r FROM a) x -- refused
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT (SELECT max(n) FROM r) FROM generate_series(1, 1)) SELECT n FROM r LIMIT 3
+SELECT CASE WHEN (SELECT count(*) FROM a) = 1 THEN (SELECT id FROM a) ELSE 0 END, coalesce(1, (SELECT id FROM a))
+SELECT id FROM a WHERE CASE WHEN id > 0 THEN true ELSE (SELECT 1 / min(k - k) FROM c) > 0 END
+SELECT CASE WHEN id > 9 THEN (SELECT id FROM a) END FROM a
+SELECT int 1
+SELECT substr('abc' FROM 2)
+SELECT 1::int array
+SELECT count(*) FROM elsewhere.public.a
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT m FROM (SELECT 2 * n AS m FROM r WHERE n < 4) q WHERE m > 0 LIMIT 2
+SELECT substr('abc', 2), 1 AS array

@@ -86,7 +86,15 @@ pub(super) async fn plan(session: &SessionState, mut statement: Statement) -> Re
     reads_only.verify_plan(&plan).map_err(|_| syntax::read_only())?;
     // The casts that this adds can change the types of the result's columns.
     let plan = session.analyzer().execute_and_check(plan, session.config_options(), |_, _| {})?;
-    Ok(Bound { plan, names, declared: Vec::new(), parameters: Vec::new(), repeatable: false, zone_use: None })
+    Ok(Bound {
+        plan,
+        names,
+        declared: Vec::new(),
+        parameters: Vec::new(),
+        repeatable: false,
+        zone_use: None,
+        names_zone: false,
+    })
 }
 
 /// Rewrites two things that pgjdbc sends and the library does not know.

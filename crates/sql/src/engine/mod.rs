@@ -5,7 +5,6 @@
 
 mod catalog;
 mod planner;
-mod subqueries;
 mod syntax;
 #[cfg(test)]
 mod tests;
@@ -57,7 +56,7 @@ pub(crate) struct Request {
     pub parameters: Vec<Parameter>,
     /// The formats of the result's columns.
     pub formats: Vec<Format>,
-    /// The session's time zone, unless that is UTC.
+    /// The session's time zone, unless that is `UTC` by this very name.
     pub zone: Option<String>,
 }
 

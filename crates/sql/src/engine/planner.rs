@@ -15,10 +15,10 @@ use pgwire::api::Type;
 use weir_dialect::{Bound, Context, Declared, TimestampTz};
 
 use super::catalog::{self, SystemCatalog};
-use super::{Description, Request, Tables, subqueries, syntax};
+use super::{Description, Request, Tables, syntax};
 use crate::error::{Result, SqlState};
 use crate::values::{Column, Parameter, array_type, postgres_type};
-use crate::variables::{DATABASE, SERVER_VERSION, USER};
+use crate::variables::{DATABASE, SERVER_VERSION, USER, is_utc, is_written_as_utc};
 
 /// PostgreSQL's own limits.
 const MAX_COLUMNS: usize = 1664;
@@ -67,9 +67,10 @@ impl Planner {
             let message = format!("the statement has {} parameters, but got {}", types.len(), request.parameters.len());
             return Err(SqlState::UNKNOWN_PARAMETER.error(message));
         }
-        let Bound { plan, names, declared, repeatable, zone_use, .. } =
+        let Bound { plan, names, declared, repeatable, zone_use, names_zone, .. } =
             parsed.plan(&types, &request.parameters).await?;
-        if let (Some(what), Some(zone)) = (zone_use, &request.zone) {
+        let matters = |zone: &&String| !is_utc(zone) || names_zone && !is_written_as_utc(zone);
+        if let (Some(what), Some(zone)) = (zone_use, request.zone.as_ref().filter(matters)) {
             return Err(SqlState::NOT_SUPPORTED.error(format!(
                 "{what} depends on the session's time zone, which is {zone}, and only UTC is supported; \
                  run SET TIME ZONE 'UTC' first, or use AT TIME ZONE and write times with their offsets"
@@ -81,8 +82,7 @@ impl Planner {
         };
         let context = TaskContext::default().with_session_config(session.config().clone());
         let context = &Arc::new(context.with_runtime(session.runtime_env().clone()));
-        let run = |plan| async move { execute_stream(session.create_physical_plan(&plan).await?, context.clone()) };
-        let batches = run(subqueries::evaluate_in_filters(plan, run).await?).await?;
+        let batches = execute_stream(weir_dialect::prepare(plan, session, context).await?, context.clone())?;
         Ok(Query { columns: columns(&names, &declared, &batches.schema())?, repeatable, batches })
     }
 

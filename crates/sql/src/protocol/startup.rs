@@ -120,10 +120,13 @@ pub(crate) fn initial_variables(parameters: &BTreeMap<String, String>) -> Result
     // As in PostgreSQL, a parameter of its own overrides one among the options.
     for option in parameters.get("options").into_iter().flat_map(|options| split_options(options)) {
         let option = option.trim_start_matches("-c").trim_start_matches("--");
-        let (name, value) = option.split_once('=').unwrap_or((option, ""));
-        variables.set_at_start(&name.replace('-', "_"), value)?;
+        if !option.is_empty() {
+            let (name, value) = option.split_once('=').unwrap_or((option, ""));
+            variables.set_at_start(&name.replace('-', "_"), value)?;
+        }
     }
-    for (name, value) in parameters {
+    let is_setting = |name: &str| !matches!(name, "user" | "database" | "options" | "replication");
+    for (name, value) in parameters.iter().filter(|(name, _)| is_setting(name)) {
         variables.set_at_start(name, value)?;
     }
     Ok(variables)

@@ -31,6 +31,7 @@ impl RowEncoder {
     pub fn new(batch: &RecordBatch, formats: &[Format]) -> Result<Self> {
         let columns = batch.columns().iter().enumerate().map(|(index, array)| {
             let array = normalise(array)?;
+            refuse_zero_bytes(&array)?;
             let writer = match Format::of(formats, index) {
                 Format::Text => text_writer(&array)?,
                 Format::Binary => binary_writer(&array)?,
@@ -54,6 +55,15 @@ impl RowEncoder {
         }
         set_length(output, message, message);
     }
+}
+
+/// A job may write one, but no text of PostgreSQL's has any, and clients would cut the text there.
+fn refuse_zero_bytes(array: &ArrayRef) -> Result<()> {
+    if array.as_string_opt::<i32>().is_some_and(|texts| texts.iter().flatten().any(|text| text.contains('\0'))) {
+        let message = "a text in the result has a zero byte; select convert_to(that text, 'UTF8') in its place";
+        return Err(SqlState::NOT_UTF8.error(message));
+    }
+    Ok(())
 }
 
 /// Until it is set, the length says that the value is null.
