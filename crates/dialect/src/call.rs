@@ -13,7 +13,7 @@ use datafusion::logical_expr::{
 };
 
 use crate::error::{Result, SqlError};
-use crate::kernel::{Input, Kernel};
+use crate::kernel::{Input, Kernel, check_batch_length};
 
 /// The one kernel that gives another result each time.
 pub(crate) const RANDOM: &str = "random";
@@ -34,6 +34,26 @@ pub(crate) fn failure(error: SqlError, result: DataType) -> Expr {
     // Calls with the same name and arguments count as the same.
     let reason = lit(error.message.as_str());
     call("fail", Arc::new(move |_: &[Input], _, _: &DataType| Err(error.clone())), result, vec![reason])
+}
+
+/// Has each long constant that is a result of `expr` go through a call, which checks that a batch has room for its copies.
+pub(crate) fn guard_long_constants(expr: Expr) -> Expr {
+    /// No batch has so many rows that shorter ones could fill it.
+    const LONG_BYTES: usize = 64 << 10;
+    let guard = |part: Expr| match &part {
+        Expr::Literal(value, _) if value.size() > LONG_BYTES => {
+            let kernel = Arc::new(|inputs: &[Input], _, _: &DataType| Ok(inputs[0].clone()));
+            let signature = logical::Signature::any(1, Volatility::Immutable);
+            let same = Call { name: "constant", kernel, result: value.data_type(), signature };
+            Ok(Transformed::new(ScalarUDF::new_from_impl(same).call(vec![part]), true, TreeNodeRecursion::Jump))
+        }
+        // Their operands are not copied.
+        Expr::ScalarFunction(_) | Expr::BinaryExpr(_) | Expr::InList(_) => {
+            Ok(Transformed::new(part, false, TreeNodeRecursion::Jump))
+        }
+        _ => Ok(Transformed::no(part)),
+    };
+    expr.transform_down(guard).expect("guarding does not fail").data
 }
 
 /// Replaces the calls on constants in `expr` with their values. One that fails stays, since no row may need it.
@@ -97,6 +117,10 @@ impl ScalarUDFImpl for Call {
         let once = !self.is_volatile() && call.args.iter().all(|argument| matches!(argument, ColumnarValue::Scalar(_)));
         let inputs = call.args.into_iter().map(|argument| argument.into_array(1)).collect::<Result<Vec<_>, _>>()?;
         let array = (self.kernel)(&inputs, if once { 1 } else { call.number_rows }, &self.result)?;
+        // DataFusion may copy the one value for each row, and would panic if the copies were too many.
+        if let (true, Some(text)) = (once, array.to_data().buffers().get(1)) {
+            check_batch_length(text.len() * call.number_rows)?;
+        }
         Ok(if once { ScalarValue::try_from_array(&array, 0)?.into() } else { array.into() })
     }
 }

@@ -217,10 +217,7 @@ macro_rules! string {
                     let row = row?;
                     let length = row.as_ref().map_or(0, |value| value.len());
                     check_text_length(length)?;
-                    // Arrow counts an array's bytes in 31 bits.
-                    if builder.values_slice().len() + length > i32::MAX as usize {
-                        return Err(SqlState::LIMIT_EXCEEDED.error("a batch of rows may have 2 GiB of text"));
-                    }
+                    check_batch_length(builder.values_slice().len() + length)?;
                     builder.append_option(row);
                 }
                 Ok(Arc::new(builder.finish()))
@@ -237,6 +234,14 @@ pub(crate) fn check_text_length(bytes: usize) -> Result<()> {
     if bytes > MAX_TEXT_BYTES {
         let message = format!("a function may give {} MiB of text", MAX_TEXT_BYTES >> 20);
         return Err(SqlState::LIMIT_EXCEEDED.error(message));
+    }
+    Ok(())
+}
+
+/// Refuses `bytes` of text in one array, if Arrow cannot count them in its 31 bits.
+pub(crate) fn check_batch_length(bytes: usize) -> Result<()> {
+    if bytes > i32::MAX as usize {
+        return Err(SqlState::LIMIT_EXCEEDED.error("a batch of rows may have 2 GiB of text"));
     }
     Ok(())
 }

@@ -174,3 +174,16 @@ fn a_text_with_a_zero_byte_is_sent_only_as_bytes() {
     client.fails("SELECT reason FROM rejects", "22021");
     assert_eq!(client.row("SELECT convert_to(reason, 'UTF8') FROM weir.public.rejects"), "\\x610062");
 }
+
+#[test]
+fn a_long_text_in_many_rows_is_refused_without_a_panic() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    for value in ["repeat('x', 30000000)", "CASE WHEN readings > 0 THEN repeat('x', 30000000) END"] {
+        client.fails(&format!("SELECT {value} FROM bills"), "54000");
+    }
+    client.fails(&format!("SELECT '{}' FROM generate_series(1, 9000)", "x".repeat(500_000)), "54000");
+    assert_eq!(client.row("SELECT repeat('x', 30000000) FROM bills LIMIT 1").len(), 30_000_000);
+    let found = std::process::Command::new("grep").args(["-rlI", "panicked"]).arg(fixture.cluster.dir()).output();
+    assert_eq!(String::from_utf8_lossy(&found.unwrap().stdout), "");
+}

@@ -36,6 +36,7 @@ use self::columns::PruneColumns;
 use self::conditions::PushConditions;
 use self::opaque::HideFacts;
 pub use self::subqueries::prepare;
+use crate::call::guard_long_constants;
 
 /// A session that runs the plans of [`bind`](crate::bind) as they are meant.
 pub fn session(mut config: SessionConfig) -> SessionStateBuilder {
@@ -122,7 +123,9 @@ impl OptimizerRule for GuardCalls {
             LogicalPlan::Join(join) => {
                 Ok(Transformed::yes(LogicalPlan::Join(Join { filter: join.filter.map(guarded), ..join })))
             }
-            LogicalPlan::Projection(_) => plan.map_expressions(|value| value.transform_up(guard_branches)),
+            LogicalPlan::Projection(_) => plan.map_expressions(|value| {
+                Ok(Transformed::yes(guard_long_constants(value.transform_up(guard_branches)?.data)))
+            }),
             _ => Ok(Transformed::no(plan)),
         }
     }
