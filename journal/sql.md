@@ -7,6 +7,7 @@ ready-made `datafusion-postgres` server was not tried: it only acknowledges `BEG
 ## The libraries' defaults give wrong bills
 
 [sql-dialect.md](sql-dialect.md) has since replaced DataFusion's planner and functions, and with them three of these remedies.
+[B7](bugs/B7-catalog-queries.md) has replaced `datafusion-pg-catalog`.
 
 The first four were found by reading their source, and the last by the pgjdbc test.
 

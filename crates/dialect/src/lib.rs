@@ -24,7 +24,7 @@ mod time;
 mod typed;
 mod types;
 
-pub use self::binder::{Bound, Context, bind, split_array};
+pub use self::binder::{Bound, Catalog, CatalogTable, Context, bind, own_name, split_array};
 pub use self::error::{Result, SqlError, SqlState};
 pub use self::kernel::{Argument, Input, IntoKernel, Kernel, MAX_TEXT_BYTES, Output};
 pub use self::numeric::Numeric;

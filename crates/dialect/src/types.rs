@@ -39,6 +39,10 @@ pub enum Declared {
     Varchar(Option<i32>),
     /// The type of names such as `current_user`.
     Name,
+    /// The catalog's `"char"`, which is held as text.
+    Char,
+    /// The catalog's `oid`, which is held as an `integer`.
+    Oid,
 }
 
 impl Declared {

@@ -164,7 +164,7 @@ fn a_setting_is_accepted_only_if_it_changes_no_answer() {
 }
 
 #[test]
-fn a_query_of_the_catalog_may_not_compute_what_would_differ() {
+fn a_query_of_the_catalog_computes_as_postgresql_does() {
     let pair = Pair::start();
     let mut clients = pair.connect("application_name\0test");
     for value in [
@@ -188,12 +188,29 @@ fn a_query_of_the_catalog_may_not_compute_what_would_differ() {
         "(ARRAY[1, 2])[-1]",
         "1 NOT IN (SELECT NULL::int)",
         r"E'a\nb' ~ 'a.b'",
+        "(1) NOT IN (SELECT NULL::int)",
+        "nspname = '' OR nspname NOT IN (SELECT NULL::text)",
+        r"(E'a\nb') ~ 'a.b'",
+        "nspname ~ '[[:<:]]pub'",
+        "ARRAY[1, 2]",
+        "3 = ANY (ARRAY[1, nullif(2, 2)])",
+        "'current_catalog'",
+        "quote_ident('A')",
+        "'pg_class'::regclass",
+        "9223372036854775807 + 1",
+        "(SELECT x + 1 FROM (SELECT '9223372036854775807'::bigint AS x FROM pg_namespace LIMIT 1) s)",
+        "(SELECT nspname FROM pg_namespace) IS NULL",
+        "(SELECT max(x) FROM (SELECT '9' AS x UNION ALL SELECT 10) q)",
+        "(SELECT count(*) FROM pg_attribute WHERE attrelid = 'nothing'::regclass)",
     ] {
-        assert_refused(&mut clients, &format!("SELECT {value}, pg_backend_pid()"), "catalog");
-        assert_refused(&mut clients, &format!("SELECT (SELECT {value}) FROM pg_namespace"), "catalog");
+        for value in [value, &format!("(SELECT {value})")] {
+            let sql = format!("SELECT {value} FROM pg_namespace WHERE nspname = 'public'");
+            let [ours, theirs] = clients.each_mut().map(|client| client.query(&sql));
+            let is_refused = ["0A000", "42883"].contains(&ours.state());
+            let is_same = (ours.state(), &ours.rows) == (theirs.state(), &theirs.rows);
+            assert!(is_refused || is_same, "{sql}: PostgreSQL gives {theirs:?}, and the ledger {ours:?}");
+        }
     }
-    clients[0].fails("SELECT 9223372036854775807 + 1, pg_backend_pid()", "0A000");
-    clients[0].fails("SELECT x + 1 FROM (SELECT 9223372036854775807 AS x FROM pg_namespace) AS s", "0A000");
     assert_alike(
         &mut clients,
         "SELECT upper(nspname) || '!', count(*), CASE WHEN nspname ~ '^pu' THEN -1 END FROM pg_namespace
@@ -257,4 +274,44 @@ fn no_setting_is_ignored_in_silence() {
     assert_alike(&mut clients, "SET DateStyle = 'ISO, DMY'; SHOW DateStyle; SET DateStyle = iso; SHOW DateStyle");
     assert_alike(&mut clients, &format!("SET TIME ZONE 'Etc/UTC'; {}", of_moments("to_char(t, 'TZ')")));
     assert_eq!(clients[0].query_with("SELECT $1 IS NULL", 0, "1").state(), "42P18");
+}
+
+#[test]
+fn the_catalog_describes_a_table_as_postgresql_does() {
+    let pair = Pair::start();
+    let mut clients = pair.connect("application_name\0test");
+    clients[1].rows(
+        "CREATE TABLE kinds (name text NOT NULL, whole bigint, exact numeric(38, 12), real float8, flag boolean,
+         moment timestamptz, blob bytea, epoch bigint NOT NULL)",
+    );
+    let known_types = clients[0].row("SELECT string_agg(oid::text, ', ') FROM pg_type");
+    // All of the ledger's columns are compared, but for those that hold numbers of each server's own choice.
+    for (table, condition, left_out) in [
+        ("pg_class", "relname = 'kinds'", "oid relowner reltoastrelid"),
+        ("pg_attribute", "attrelid = 'kinds'::regclass AND attnum > 0", "attrelid"),
+        ("pg_type", &format!("oid IN ({known_types})"), ""),
+        ("pg_namespace", "nspname = 'pg_catalog'", ""),
+        ("pg_collation", "collname IN ('C', 'default')", ""),
+        ("pg_tables", "tablename = 'kinds'", ""),
+        ("information_schema.tables", "table_name = 'kinds'", ""),
+        ("information_schema.columns", "table_name = 'kinds'", ""),
+    ] {
+        let all = clients[0].query(&format!("SELECT * FROM {table}")).columns;
+        let names = all.iter().filter_map(|column| column.split(' ').next());
+        let names: Vec<_> = names.filter(|name| !left_out.split(' ').any(|other| other == *name)).collect();
+        let sql = format!("SELECT {} FROM {table} WHERE {condition} ORDER BY 1, 2, 3", names.join(", "));
+        let [mut ours, mut theirs] = clients.each_mut().map(|client| client.query(&sql));
+        [&mut ours, &mut theirs].into_iter().for_each(|answer| answer.rows.sort());
+        assert_eq!((ours.error, ours.columns, ours.rows), (None, theirs.columns, theirs.rows), "{sql}");
+    }
+    for sql in [
+        "SELECT format_type(atttypid, atttypmod), atttypid::regtype::text, format_type(atttypid, NULL)
+         FROM pg_attribute WHERE attrelid = 'public.\"kinds\"'::regclass AND attnum > 0 ORDER BY attnum",
+        &format!("SELECT format_type(oid, NULL) FROM pg_type WHERE oid IN ({known_types}) ORDER BY oid"),
+        "SELECT (SELECT count(*) FROM pg_attribute a WHERE a.attrelid = c.oid AND attnum > 0), pg_table_is_visible(oid),
+         pg_get_userbyid(relowner), has_table_privilege('kinds', 'SELECT') FROM pg_class c WHERE relname = 'kinds'",
+    ] {
+        let [ours, theirs] = clients.each_mut().map(|client| client.query(sql));
+        assert_eq!((ours.error, ours.columns, ours.rows), (None, theirs.columns, theirs.rows), "{sql}");
+    }
 }

@@ -99,6 +99,15 @@ impl Binder<'_> {
                 self.names_zone |= template.text().is_none_or(|template| template.to_lowercase().contains("tz"));
                 Typed::call("to_char", Form::Function, arguments)
             }
+            (name, _)
+                if let Some(function) = self.context.catalog.and_then(|it| it.function(name, arguments.len())) =>
+            {
+                let (name, parameters, result, kernel) = function;
+                let arguments = arguments.into_iter().zip(parameters).map(|(value, kind)| value.coerce(kind));
+                let value = Typed::compute_as(name, kernel, result.data_type(), arguments.collect::<Result<_>>()?);
+                Ok(value
+                    .declared_as(matches!(name, "pg_get_userbyid" | "pg_encoding_to_char").then_some(Declared::Name)))
+            }
             (name, _) => Typed::call(name, Form::Function, arguments),
         }
     }

@@ -146,6 +146,17 @@ impl Binder<'_> {
         if let Some(table) = common {
             return self.finish(table.relation.clone()?);
         }
+        // As in PostgreSQL, a name without a schema is first looked for in the catalog.
+        let in_catalog = match (self.context.catalog, name.split_once('.')) {
+            (Some(catalog), Some((schema, name))) if written.0.len() > 1 => catalog.table(schema, name)?,
+            (Some(catalog), None) if written.0.len() == 1 => catalog.table("pg_catalog", &name)?,
+            _ => None,
+        };
+        if let Some(table) = in_catalog {
+            let mut relation = self.scan(&name, table.rows)?;
+            relation.values.iter_mut().zip(table.declared).for_each(|(column, declared)| column.declared = declared);
+            return Ok(relation);
+        }
         let table = self.context.tables.table(&name).now_or_never().expect("looking up a table does not wait")?;
         let missing = || SqlState::UNKNOWN_TABLE.error(format!("relation \"{name}\" does not exist"));
         let mut relation = self.scan(&name, table.ok_or_else(missing)?)?;

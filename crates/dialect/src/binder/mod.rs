@@ -26,8 +26,9 @@ mod window;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
-use datafusion::catalog::SchemaProvider;
+use datafusion::catalog::{SchemaProvider, TableProvider};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
@@ -36,11 +37,13 @@ use self::aggregate::AggregateCall;
 pub use self::array::split_array;
 use self::dependent::Dependent;
 use self::names::Scope;
+pub use self::names::own_name;
 pub(crate) use self::precedence::takes_too_much;
 use self::query::CommonTable;
 use self::window::WindowCall;
 use crate::call::check_constants;
 use crate::error::Result;
+use crate::kernel::Kernel;
 use crate::session_zone;
 use crate::typed::Typed;
 use crate::types::{Declared, TimestampTz, Type};
@@ -49,10 +52,29 @@ use crate::types::{Declared, TimestampTz, Type};
 pub struct Context<'a> {
     /// The schema `public`. Looking up a table must not have to wait.
     pub tables: &'a dyn SchemaProvider,
+    /// The other schemas, if there are any.
+    pub catalog: Option<&'a dyn Catalog>,
     /// What `now()` gives.
     pub now: TimestampTz,
     /// The functions that describe the server, such as `version` and `current_user`, and the text that each gives.
     pub facts: &'a [(&'a str, &'a str)],
+}
+
+/// The schemas in which a server describes itself: `pg_catalog` and `information_schema`.
+pub trait Catalog {
+    /// One of their tables.
+    fn table(&self, schema: &str, name: &str) -> Result<Option<CatalogTable>>;
+
+    /// The function of `pg_catalog` that takes so many arguments: its name, its parameters, its result and its kernel.
+    fn function(&self, name: &str, arguments: usize) -> Option<(&'static str, Vec<Type>, Type, Kernel)>;
+}
+
+/// A table of the [`Catalog`].
+pub struct CatalogTable {
+    /// Its rows.
+    pub rows: Arc<dyn TableProvider>,
+    /// What clients are told about each column, beyond its type.
+    pub declared: Vec<Option<Declared>>,
 }
 
 /// A query that is ready for a [`session`](crate::session).

@@ -45,7 +45,9 @@ impl Binder<'_> {
         let found = match &parts[..] {
             [name] => self.scopes.iter().rev().find_map(|scope| find(&scope.columns, name).transpose()).transpose()?,
             [table, name] => find(self.table_columns(table)?, name)?,
-            [schema, table, name] if schema == "public" => find(self.table_columns(table)?, name)?,
+            [schema, table, name] if ["public", "pg_catalog", "information_schema"].contains(&schema.as_str()) => {
+                find(self.table_columns(table)?, name)?
+            }
             _ => None,
         };
         let missing = || SqlState::UNKNOWN_COLUMN.error(format!("column \"{}\" does not exist", parts.join(".")));
@@ -84,7 +86,8 @@ pub(super) fn column_name(expression: &Expr) -> String {
     own_name(expression).unwrap_or_else(|| fallback_name(expression).into())
 }
 
-fn own_name(expression: &Expr) -> Option<String> {
+/// The name that an expression gives its column even through a cast, if it has one.
+pub fn own_name(expression: &Expr) -> Option<String> {
     let word = match expression {
         Expr::Identifier(name) => return identifier(name).ok(),
         Expr::CompoundIdentifier(parts) => return identifier(parts.last()?).ok(),

@@ -100,7 +100,7 @@ impl Pair {
         let [Statement::Query(query)] = &weir_dialect::parse(sql)?[..] else {
             return Err(SqlState::NOT_SUPPORTED.error("not a query"));
         };
-        weir_dialect::bind(query, &Context { tables: &self.tables, now: TimestampTz(0), facts: &[] })
+        weir_dialect::bind(query, &Context { tables: &self.tables, catalog: None, now: TimestampTz(0), facts: &[] })
     }
 
     fn run(&self, bound: Bound) -> Result<RecordBatch> {

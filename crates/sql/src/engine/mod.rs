@@ -8,7 +8,6 @@ mod planner;
 mod syntax;
 #[cfg(test)]
 mod tests;
-mod vocabulary;
 
 use std::cell::OnceCell;
 use std::sync::{Arc, LazyLock};
@@ -117,7 +116,7 @@ impl Engine {
 
     pub async fn describe(&self, text: Arc<str>, declared: Vec<u32>, tables: Tables) -> Result<Description> {
         let planner = self.planner.clone();
-        let task = self.threads().spawn(async move { planner.describe(&text, &declared, tables).await });
+        let task = self.threads().spawn(async move { planner.describe(&text, &declared, tables) });
         task.await.map_err(|_| panicked())?
     }
 

@@ -14,7 +14,7 @@ use datafusion::sql::sqlparser::ast::Statement;
 use pgwire::api::Type;
 use weir_dialect::{Bound, Context, Declared, TimestampTz};
 
-use super::catalog::{self, SystemCatalog};
+use super::catalog::{self, Catalog};
 use super::{Description, Request, Tables, syntax};
 use crate::error::{Result, SqlState};
 use crate::values::{Column, Parameter, array_type, postgres_type};
@@ -26,7 +26,6 @@ const MAX_NAME_CHARACTERS: usize = 63;
 
 pub(super) struct Planner {
     session: SessionState,
-    system: SystemCatalog,
 }
 
 pub(super) struct Query {
@@ -38,37 +37,33 @@ pub(super) struct Query {
 /// A statement, and what it reads.
 struct Parsed {
     statement: Statement,
-    subject: Subject,
-}
-
-enum Subject {
-    Ledger(Tables),
-    Catalog(Box<SessionState>),
+    tables: Tables,
+    catalog: Catalog,
 }
 
 impl Planner {
     pub fn new(threads: usize) -> Self {
         let session = weir_dialect::session(configuration(threads)).with_runtime_env(runtime()).build();
-        Self { session, system: SystemCatalog::default() }
+        Self { session }
     }
 
-    pub async fn describe(&self, text: &str, declared: &[u32], tables: Tables) -> Result<Description> {
-        let parsed = self.parse(text, tables).await?;
-        let types = parsed.parameter_types(declared).await?;
-        let bound = parsed.plan(&types, &vec![Parameter::NULL; types.len()]).await?;
+    pub fn describe(&self, text: &str, declared: &[u32], tables: Tables) -> Result<Description> {
+        let parsed = Parsed::new(text, tables)?;
+        let types = parsed.parameter_types(declared)?;
+        let bound = parsed.plan(&types, &vec![Parameter::NULL; types.len()])?;
         let columns = columns(&bound.names, &bound.declared, bound.plan.schema().as_arrow())?;
         Ok(Description { parameters: types.iter().map(Type::oid).collect(), columns })
     }
 
     pub async fn start(&self, request: &Request, tables: Tables) -> Result<Query> {
-        let parsed = self.parse(&request.text, tables).await?;
-        let types = parsed.parameter_types(&request.types).await?;
+        let parsed = Parsed::new(&request.text, tables)?;
+        let types = parsed.parameter_types(&request.types)?;
         if types.len() != request.parameters.len() {
             let message = format!("the statement has {} parameters, but got {}", types.len(), request.parameters.len());
             return Err(SqlState::UNKNOWN_PARAMETER.error(message));
         }
         let Bound { plan, names, declared, repeatable, zone_use, names_zone, .. } =
-            parsed.plan(&types, &request.parameters).await?;
+            parsed.plan(&types, &request.parameters)?;
         let matters = |zone: &&String| !is_utc(zone) || names_zone && !is_written_as_utc(zone);
         if let (Some(what), Some(zone)) = (zone_use, request.zone.as_ref().filter(matters)) {
             return Err(SqlState::NOT_SUPPORTED.error(format!(
@@ -76,33 +71,25 @@ impl Planner {
                  run SET TIME ZONE 'UTC' first, or use AT TIME ZONE and write times with their offsets"
             )));
         }
-        let session = match &parsed.subject {
-            Subject::Ledger(_) => &self.session,
-            Subject::Catalog(session) => session,
-        };
+        let session = &self.session;
         let context = TaskContext::default().with_session_config(session.config().clone());
         let context = &Arc::new(context.with_runtime(session.runtime_env().clone()));
         let batches = execute_stream(weir_dialect::prepare(plan, session, context).await?, context.clone())?;
         Ok(Query { columns: columns(&names, &declared, &batches.schema())?, repeatable, batches })
     }
-
-    async fn parse(&self, text: &str, tables: Tables) -> Result<Parsed> {
-        let (statement, subject) = match syntax::parse(text) {
-            Ok(statement) if !catalog::is_read_by(&statement, &tables) => (statement, Subject::Ledger(tables)),
-            // The catalog's parser would only take longer.
-            Err(error) if error.state == SqlState::TOO_COMPLEX || !catalog::is_mentioned(text, &tables) => {
-                return Err(error);
-            }
-            _ => self.system.parse(text, &tables).await.map(|(it, session)| (it, Subject::Catalog(session.into())))?,
-        };
-        syntax::check(&statement)?;
-        Ok(Parsed { statement, subject })
-    }
 }
 
 impl Parsed {
+    fn new(text: &str, tables: Tables) -> Result<Self> {
+        let mut statement = syntax::parse(catalog::simpler_statement(text).unwrap_or(text))?;
+        syntax::check(&statement)?;
+        let catalog = Catalog::of(tables.schema.clone());
+        catalog::restate(&mut statement, &catalog)?;
+        Ok(Self { statement, tables, catalog })
+    }
+
     /// A parameter has the type that the client declared, or else the one that its place gives it, or else text.
-    async fn parameter_types(&self, declared: &[u32]) -> Result<Vec<Type>> {
+    fn parameter_types(&self, declared: &[u32]) -> Result<Vec<Type>> {
         let count = syntax::parameter_count(&self.statement).max(declared.len());
         let declared = |index: usize| Type::from_oid(*declared.get(index)?).filter(|kind| *kind != Type::UNKNOWN);
         if let Some(types) = (0..count).map(declared).collect() {
@@ -112,51 +99,47 @@ impl Parsed {
         let mut statement = self.statement.clone();
         syntax::bind(&mut statement, &nulls.collect::<Result<Vec<_>>>()?)?;
         let arrays = syntax::unwrap_array_parameters(&mut statement);
-        let inferred: Vec<_> = match &self.subject {
-            Subject::Ledger(tables) => {
-                bind(&statement, tables)?.parameters.into_iter().map(|it| Some(it?.data_type())).collect()
-            }
-            Subject::Catalog(session) => catalog::parameter_types(session, statement, count).await,
-        };
+        let inferred = self.bind(&statement)?.parameters;
         let inferred = |index: usize| {
-            let kind = inferred.get(index).and_then(Option::as_ref).map_or(Type::TEXT, postgres_type);
+            let kind = inferred.get(index).copied().flatten().map_or(Type::TEXT, |it| postgres_type(&it.data_type()));
             if arrays.contains(&(index + 1)) { array_type(&kind) } else { kind }
         };
         Ok((0..count).map(|index| declared(index).unwrap_or_else(|| inferred(index))).collect())
     }
 
-    async fn plan(&self, types: &[Type], parameters: &[Parameter]) -> Result<Bound> {
+    fn plan(&self, types: &[Type], parameters: &[Parameter]) -> Result<Bound> {
         let constants = parameters.iter().zip(types).map(|(parameter, kind)| parameter.to_constant(kind).map(Some));
         let mut statement = self.statement.clone();
         syntax::bind(&mut statement, &constants.collect::<Result<Vec<_>>>()?)?;
-        match &self.subject {
-            Subject::Ledger(tables) => bind(&statement, tables),
-            Subject::Catalog(session) => catalog::plan(session, statement).await,
-        }
+        self.bind(&statement)
     }
-}
 
-fn bind(statement: &Statement, tables: &Tables) -> Result<Bound> {
-    match statement {
-        Statement::Query(query) => {
-            let version = format!("PostgreSQL {SERVER_VERSION}");
-            let facts = [
-                ("version", version.as_str()),
-                ("current_user", USER),
-                ("session_user", USER),
-                ("current_database", DATABASE),
-                ("current_catalog", DATABASE),
-                ("current_schema", "public"),
-            ];
-            let now = TimestampTz(tables.now.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64);
-            weir_dialect::bind(query, &Context { tables: &*tables.schema, now, facts: &facts })
+    fn bind(&self, statement: &Statement) -> Result<Bound> {
+        let Self { tables, catalog, .. } = self;
+        match statement {
+            Statement::Query(query) => {
+                let version = format!("PostgreSQL {SERVER_VERSION}");
+                let facts = [
+                    ("version", version.as_str()),
+                    ("current_user", USER),
+                    ("session_user", USER),
+                    ("current_database", DATABASE),
+                    ("current_catalog", DATABASE),
+                    ("current_schema", "public"),
+                ];
+                let now = TimestampTz(tables.now.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64);
+                weir_dialect::bind(
+                    query,
+                    &Context { tables: &*tables.schema, catalog: Some(catalog), now, facts: &facts },
+                )
+            }
+            Statement::Explain { analyze, verbose, statement, options: None, format: None, .. } => {
+                let bound = self.bind(statement)?;
+                let plan = LogicalPlanBuilder::from(bound.plan).explain(*verbose, *analyze)?.build()?;
+                Ok(Bound { plan, names: Vec::new(), declared: Vec::new(), repeatable: false, ..bound })
+            }
+            _ => Err(SqlState::NOT_SUPPORTED.error("EXPLAIN takes only ANALYZE and VERBOSE, without parentheses")),
         }
-        Statement::Explain { analyze, verbose, statement, options: None, format: None, .. } => {
-            let bound = bind(statement, tables)?;
-            let plan = LogicalPlanBuilder::from(bound.plan).explain(*verbose, *analyze)?.build()?;
-            Ok(Bound { plan, names: Vec::new(), declared: Vec::new(), repeatable: false, ..bound })
-        }
-        _ => Err(SqlState::NOT_SUPPORTED.error("EXPLAIN takes only ANALYZE and VERBOSE, without parentheses")),
     }
 }
 
@@ -173,7 +156,7 @@ fn columns(names: &[String], declared: &[Option<Declared>], schema: &Schema) -> 
     Ok(columns.collect())
 }
 
-pub(super) fn configuration(partitions: usize) -> SessionConfig {
+fn configuration(partitions: usize) -> SessionConfig {
     SessionConfig::new()
         .with_default_catalog_and_schema(DATABASE, "public")
         .with_target_partitions(partitions)
@@ -184,7 +167,7 @@ pub(super) fn configuration(partitions: usize) -> SessionConfig {
 }
 
 /// It never spills to disk.
-pub(super) fn runtime() -> Arc<RuntimeEnv> {
+fn runtime() -> Arc<RuntimeEnv> {
     RuntimeEnvBuilder::new()
         .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled))
         .build_arc()

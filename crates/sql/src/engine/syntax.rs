@@ -1,14 +1,11 @@
 //! What is done to a query's syntax tree before it is planned.
 
-use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, Ident, ObjectName, Select, SelectItem, SetExpr, Statement,
-    Value, Visit, VisitMut, Visitor, VisitorMut, visit_expressions, visit_expressions_mut, visit_relations,
+    self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, Ident, Select, SelectItem, Statement, Value, Visit,
+    VisitMut, Visitor, VisitorMut, visit_expressions, visit_expressions_mut,
 };
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::tokenizer::{Span, Token, Tokenizer};
 
 use crate::error::{Result, SqlError, SqlState};
 
@@ -23,10 +20,7 @@ const MAX_DEPTH: usize = 100;
 
 /// Parses one statement, whatever it does.
 pub(super) fn parse(text: &str) -> Result<Statement> {
-    only(weir_dialect::parse(text)?)
-}
-
-pub(super) fn only(statements: Vec<Statement>) -> Result<Statement> {
+    let statements = weir_dialect::parse(text)?;
     let [statement] = statements.try_into().map_err(|_| SqlState::SYNTAX.error("expected one statement"))?;
     Ok(statement)
 }
@@ -87,46 +81,8 @@ fn nesting(expression: &Expr) -> usize {
     usize::from(!matches!(expression, Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. }))
 }
 
-pub(super) fn read_only() -> SqlError {
+fn read_only() -> SqlError {
     SqlState::READ_ONLY.error("the ledger is read-only: only its job writes to it")
-}
-
-/// Whether the statement reads a table for which `is_wanted` holds.
-pub(super) fn reads_table(statement: &Statement, is_wanted: impl Fn(&str) -> bool) -> bool {
-    let check = |name: &ObjectName| match last_part(name).is_some_and(|name| is_wanted(&name)) {
-        true => ControlFlow::Break(()),
-        false => ControlFlow::Continue(()),
-    };
-    visit_relations(statement, check).is_break()
-}
-
-/// The names that the statement's `WITH` clauses define, at any depth.
-pub(super) fn with_names(statement: &Statement) -> HashSet<String> {
-    struct Names(HashSet<String>);
-
-    impl Visitor for Names {
-        type Break = ();
-
-        fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
-            let tables = query.with.iter().flat_map(|with| &with.cte_tables);
-            self.0.extend(tables.map(|table| normalise(&table.alias.name)));
-            ControlFlow::Continue(())
-        }
-    }
-
-    let mut names = Names(HashSet::new());
-    let _ = statement.visit(&mut names);
-    names.0
-}
-
-/// The names and keywords in `text`, which need not parse. Strings and comments have none.
-pub(super) fn words(text: &str) -> Vec<String> {
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().unwrap_or_default();
-    let words = tokens.into_iter().filter_map(|token| match token {
-        Token::Word(word) => Some(normalise(&word.into_ident(Span::empty()))),
-        _ => None,
-    });
-    words.collect()
 }
 
 /// The highest `n` of any `$n`.
@@ -205,58 +161,4 @@ impl VisitorMut for NameParameters {
         }
         ControlFlow::Continue(())
     }
-}
-
-/// The names that PostgreSQL would give the columns of a query on the catalog, unless there is a `*` among them.
-///
-/// DataFusion names a column after its whole expression, and refuses two of one name, so repeats get an alias here.
-pub(super) fn name_columns(statement: &mut Statement) -> Option<Vec<String>> {
-    let Statement::Query(query) = statement else { return None };
-    let mut body = &mut *query.body;
-    let select = loop {
-        match body {
-            SetExpr::Select(select) => break select,
-            SetExpr::SetOperation { left, .. } => body = left,
-            SetExpr::Query(query) => body = &mut query.body,
-            _ => return None,
-        }
-    };
-    let names = select.projection.iter().map(|item| match item {
-        SelectItem::UnnamedExpr(expression) => Some(column_name(expression).unwrap_or_else(|| "?column?".into())),
-        SelectItem::ExprWithAlias { alias, .. } => Some(normalise(alias)),
-        _ => None,
-    });
-    let names: Vec<String> = names.collect::<Option<_>>()?;
-    let mut seen = HashSet::new();
-    for (index, (item, name)) in select.projection.iter_mut().zip(&names).enumerate() {
-        if let SelectItem::UnnamedExpr(expression) = item
-            && !seen.insert(name)
-        {
-            let alias = Ident::with_quote('"', format!("{name} {index}"));
-            *item = SelectItem::ExprWithAlias { expr: expression.clone(), alias };
-        }
-    }
-    Some(names)
-}
-
-fn column_name(expression: &Expr) -> Option<String> {
-    match expression {
-        Expr::Identifier(name) => Some(normalise(name)),
-        Expr::CompoundIdentifier(parts) => parts.last().map(normalise),
-        Expr::Function(function) => last_part(&function.name),
-        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => column_name(inner),
-        _ => None,
-    }
-}
-
-pub(super) fn parts(name: &ObjectName) -> Vec<String> {
-    name.0.iter().filter_map(|part| part.as_ident().map(normalise)).collect()
-}
-
-pub(super) fn last_part(name: &ObjectName) -> Option<String> {
-    name.0.last()?.as_ident().map(normalise)
-}
-
-fn normalise(name: &Ident) -> String {
-    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
 }

@@ -64,7 +64,6 @@ async fn a_panic_is_an_error_and_never_a_short_answer() {
     assert_eq!(count_rows(&engine, "SELECT 1", 1).await.unwrap(), 1);
 }
 
-/// The catalog's planner truncates casts, and takes a correlated subquery for `NULL`.
 #[tokio::test]
 async fn a_query_that_only_looks_like_one_of_the_catalog_is_not_planned_as_one() {
     let engine = Engine::new(1);
@@ -99,4 +98,25 @@ async fn every_backend_gives_a_table_the_same_number() {
         answers.push(rows.messages);
     }
     assert!(answers.iter().all(|answer| *answer == answers[0]));
+}
+
+/// An upgrade may add a table between those two queries.
+#[tokio::test]
+async fn a_table_keeps_its_number_when_others_come() {
+    let mut answers = Vec::new();
+    for names in [&["bills", "held"][..], &["accounts", "bills", "credits", "held"]] {
+        let tables = MemorySchemaProvider::new();
+        for name in names {
+            let schema = Arc::new(Schema::new(vec![Field::new("n", DataType::Int64, false)]));
+            tables.register_table(name.to_string(), Arc::new(EmptyTable::new(schema))).unwrap();
+        }
+        let (engine, tables) = (Engine::new(1), Tables { schema: Arc::new(tables), now: SystemTime::now() });
+        let text = "SELECT oid FROM pg_class WHERE relname IN ('bills', 'held') ORDER BY relname";
+        let mut running = engine.run(Request { text: text.into(), ..Request::default() }, tables);
+        running.next().await.unwrap();
+        let Event::Rows { rows, last: true } = running.next().await.unwrap() else { panic!("the answer is short") };
+        assert_eq!(rows.count, 2);
+        answers.push(rows.messages);
+    }
+    assert_eq!(answers[0], answers[1]);
 }

@@ -62,6 +62,8 @@ impl Column {
             Some(Declared::Numeric(precision, scale)) => (Type::NUMERIC, (precision << 16 | scale & 0x7ff) + 4),
             Some(Declared::Varchar(length)) => (Type::VARCHAR, length.map_or(-1, |length| length + 4)),
             Some(Declared::Name) => (Type::NAME, -1),
+            Some(Declared::Char) => (Type::CHAR, -1),
+            Some(Declared::Oid) => (Type::OID, -1),
         };
         Self { kind, modifier, ..self }
     }
@@ -69,9 +71,9 @@ impl Column {
     /// The width of the column's binary form, or -1 if it varies.
     pub fn width(&self) -> i16 {
         match self.kind {
-            Type::BOOL => 1,
+            Type::BOOL | Type::CHAR => 1,
             Type::INT2 => 2,
-            Type::INT4 | Type::FLOAT4 | Type::DATE => 4,
+            Type::INT4 | Type::OID | Type::FLOAT4 | Type::DATE => 4,
             Type::INT8 | Type::FLOAT8 | Type::TIME | Type::TIMESTAMP | Type::TIMESTAMPTZ => 8,
             Type::INTERVAL => 16,
             Type::NAME => 64,
@@ -118,9 +120,4 @@ pub(crate) fn postgres_type(data_type: &DataType) -> Type {
         DataType::Dictionary(_, values) => postgres_type(values),
         _ => Type::TEXT,
     }
-}
-
-/// That of a table's column.
-pub(crate) fn type_modifier(data_type: &DataType) -> i32 {
-    Column::new("", data_type).declared_as(Declared::of_column(data_type)).modifier
 }

@@ -94,8 +94,8 @@ fn sql_type(kind: &Type) -> Result<DataType> {
     Ok(match *kind {
         Type::BOOL => DataType::Boolean,
         Type::INT2 => DataType::SmallInt(None),
-        Type::INT4 => DataType::Int(None),
-        Type::INT8 | Type::OID => DataType::BigInt(None),
+        Type::INT4 | Type::OID => DataType::Int(None),
+        Type::INT8 => DataType::BigInt(None),
         Type::FLOAT4 => DataType::Real,
         Type::FLOAT8 => DataType::DoublePrecision,
         Type::NUMERIC => DataType::Numeric(ExactNumberInfo::None),

@@ -1,0 +1,20 @@
+# B7: queries of the catalog gave wrong answers, and `\d` could show another table (A38)
+
+**How it showed.** 21 kinds of wrong answer, and parentheses got round each earlier refusal. An upgrade that added a table renumbered the others
+between psql's two queries.
+
+**Cause.** These queries had DataFusion's planner, behind a library that rewrote them loosely. It numbered tables in order.
+
+**Fix.** The second planner is gone. `engine/catalog/` offers 14 plain tables and eight functions, and the dialect binds them like any
+other. A few idioms of psql and pgjdbc are restated, and five statements of `\d` that never have rows are known by their text.
+A table's number is a hash of its name.
+
+**Test.** `a_query_of_the_catalog_computes_as_postgresql_does` and `the_catalog_describes_a_table_as_postgresql_does` in
+`crates/cli/tests/sql/sessions.rs` were seen to fail. `a_table_keeps_its_number_when_others_come` in `engine/tests.rs` was not run on the old
+code. The first reproductions now agree or are refused.
+
+**Cost.** The library's other tables and functions, many of them empty or placeholders, are now errors: `pg_settings`, `pg_index`,
+`pg_constraint`, `pg_roles`, `pg_backend_pid` and `quote_ident` among them. So are arrays as values.
+
+**Left.** An `oid` computes as an `integer`, so `oid + 1` is answered where PostgreSQL refuses. Two names with the same hash, one pair in two
+billion, could still change numbers in an upgrade. `datafusion-pg-catalog` is still a dependency, only for the features that it turns on.
