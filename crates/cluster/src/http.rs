@@ -1,12 +1,18 @@
 //! Asking machines' consoles.
 
-use base64::prelude::{BASE64_STANDARD, Engine};
-use reqwest::header::{AUTHORIZATION, WWW_AUTHENTICATE};
-use reqwest::{Method, RequestBuilder, Response};
+use std::net::Ipv6Addr;
+
+use anyhow::{Context, Result};
+use hyper::client::conn::http1;
+use hyper_util::rt::TokioIo;
+use reqwest::header::HOST;
+use reqwest::{Body, Method, RequestBuilder, Response};
 use rustls::ClientConfig;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use weir_runtime::{Credentials, Host, Realm};
+use tokio::net::TcpStream;
+use weir_runtime::real::secret;
+use weir_runtime::{Address, Credentials, Host, Realm};
 
 use crate::{Machine, Role};
 
@@ -48,52 +54,32 @@ impl Peers {
     }
 }
 
-/// What the console of an open cluster answers to a change that comes without proof of the cluster's secret.
+/// Sends `request` to the console of `machine`, once that has proved to be the cluster's. The caller limits the time.
 ///
-/// The secret itself is never sent, since anybody can listen on the port of a machine that is down. A proof is good only
-/// for one run of one machine, and so is of no use to whoever gets it in that way.
-pub struct Challenge {
-    /// The header `WWW-Authenticate`: the scheme and a nonce.
-    header: String,
-    machine: String,
-}
-
-impl Challenge {
-    const SCHEME: &str = "Weir ";
-
-    /// The challenge for one run of `machine`.
-    pub fn new(machine: &str) -> Challenge {
-        Challenge { header: format!("{}nonce={:032x}", Self::SCHEME, rand::random::<u128>()), machine: machine.into() }
+/// Anybody can listen on the port of a machine that is down. So without TLS, each side first proves that it knows the secret
+/// of `realm`, as on the cluster's other ports. That proof is good for this connection alone.
+pub async fn send_with_proof(request: RequestBuilder, realm: Realm, machine: &Machine) -> Result<Response> {
+    let (client, request) = request.build_split();
+    let request = request?;
+    if request.url().scheme() == "https" {
+        return Ok(client.execute(request).await?);
     }
+    let address = machine.address(Role::Machine);
+    let mut stream = TcpStream::connect((address.host.as_str(), address.port))
+        .await
+        .with_context(|| format!("cannot connect to {address}"))?;
+    stream.set_nodelay(true)?;
+    let proving = secret::call(&mut stream, realm).await;
+    proving.with_context(|| format!("what listens on {address} has not proved to be of this cluster"))?;
 
-    /// The value of the header `WWW-Authenticate`.
-    pub fn header(&self) -> &str {
-        &self.header
-    }
-
-    /// Whether this value of the header `Authorization` answers it.
-    pub fn is_answered(&self, realm: Realm, authorization: &str) -> bool {
-        let proof = authorization.strip_prefix(Self::SCHEME).and_then(|proof| BASE64_STANDARD.decode(proof).ok());
-        proof.is_some_and(|proof| realm.is_proved(self.occasion().as_bytes(), &proof))
-    }
-
-    fn answer(&self, realm: Realm) -> String {
-        format!("{}{}", Self::SCHEME, BASE64_STANDARD.encode(realm.prove(self.occasion().as_bytes())))
-    }
-
-    fn occasion(&self) -> String {
-        format!("console {}\n{}", self.machine, self.header)
-    }
-}
-
-/// Sends `request` to the console of `machine`. If that refuses it with a [`Challenge`], sends it again with the answer.
-pub async fn send_with_proof(request: RequestBuilder, realm: Realm, machine: &Machine) -> reqwest::Result<Response> {
-    let again = request.try_clone().expect("no body is a stream");
-    let response = request.send().await?;
-    let header = response.headers().get(WWW_AUTHENTICATE).and_then(|header| header.to_str().ok());
-    let Some(header) = header.filter(|header| header.starts_with(Challenge::SCHEME)) else { return Ok(response) };
-    let challenge = Challenge { header: header.to_owned(), machine: machine.name.clone() };
-    again.header(AUTHORIZATION, challenge.answer(realm)).send().await
+    let mut request = hyper::Request::<Body>::try_from(request)?;
+    let url = request.uri().clone();
+    request.headers_mut().insert(HOST, url.authority().context("the URL has no host")?.as_str().try_into()?);
+    *request.uri_mut() = url.path_and_query().context("the URL has no path")?.clone().into();
+    let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+    // It ends when the answer has been read, or is no longer wanted.
+    tokio::spawn(connection);
+    Ok(sender.send_request(request).await?.map(Body::wrap).into())
 }
 
 /// A client that trusts only whom `tls` trusts, and that no proxy or redirection leads elsewhere. It is cheap to make.
@@ -109,22 +95,8 @@ pub fn console_client(tls: Option<ClientConfig>) -> reqwest::Client {
 impl Machine {
     /// Where its console is, without a path.
     pub fn console_url(&self, is_secured: bool) -> String {
-        format!("{}://{}", if is_secured { "https" } else { "http" }, self.address(Role::Machine))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_proof_is_good_only_for_one_run_of_one_machine() {
-        let (realm, challenge) = (Realm::new(1, 7), Challenge::new("m1"));
-        assert!(challenge.is_answered(realm, &challenge.answer(realm)));
-        assert!(!challenge.is_answered(realm, &challenge.answer(Realm::new(1, 8))));
-        assert!(!Challenge::new("m1").is_answered(realm, &challenge.answer(realm)));
-        // A stranger on the port of m2 passes on the challenge of m1.
-        let passed_on = Challenge { header: challenge.header.clone(), machine: "m2".into() };
-        assert!(!challenge.is_answered(realm, &passed_on.answer(realm)));
+        let Address { host, port } = self.address(Role::Machine);
+        let host = if host.parse::<Ipv6Addr>().is_ok() { format!("[{host}]") } else { host };
+        format!("{}://{host}:{port}", if is_secured { "https" } else { "http" })
     }
 }

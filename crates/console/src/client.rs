@@ -9,6 +9,7 @@ use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
+use tokio::time::error::Elapsed;
 use weir_cluster::{Config, LocalCluster, Machine, console_client, send_with_proof};
 use weir_runtime::{Tls, TlsFiles};
 
@@ -124,12 +125,12 @@ impl Client {
                     chosen => chosen?,
                 };
                 tries -= 1;
-                let reply = self.exchange(machine, request(machine)).await;
+                let reply = self.exchange(machine, request(machine), PATIENCE).await;
                 let is_passing = match &reply {
                     Ok((status, _)) => *status == StatusCode::SERVICE_UNAVAILABLE,
                     Err(error) => {
                         silent = Some(&machine.name);
-                        !error.is_timeout()
+                        !error.is::<Elapsed>()
                     }
                 };
                 if tries == 0 || !is_passing {
@@ -148,8 +149,8 @@ impl Client {
     /// The first machine that is ready, or else one that answers at all, and so can say what is wrong.
     async fn choose(&self) -> Result<&Machine> {
         let probe = async |machine| {
-            let response = self.request(machine, Method::GET, "/ready").timeout(PROBE_PATIENCE).send().await;
-            (machine, response.map(|response| response.status().is_success()))
+            let reply = self.exchange(machine, self.request(machine, Method::GET, "/ready"), PROBE_PATIENCE).await;
+            (machine, reply.map(|(status, _)| status.is_success()))
         };
         let mut probes = futures::stream::iter(&self.config.machines).map(probe).buffer_unordered(PROBES_AT_ONCE);
         let (mut unready, mut last_error) = (None, None);
@@ -160,24 +161,29 @@ impl Client {
                 Err(error) => last_error = Some(error),
             }
         }
-        let cause = last_error.map(|error| format!("{:#}", anyhow::Error::new(error))).unwrap_or_default();
+        let cause = last_error.map(|error| format!("{error:#}")).unwrap_or_default();
         unready.with_context(|| format!("no machine of the cluster answers. Is it up? ({cause})"))
     }
 
     fn request(&self, machine: &Machine, method: Method, path: &str) -> RequestBuilder {
         let url = machine.console_url(self.config.security.is_some()) + path;
-        let request = self.http.request(method, url).timeout(PATIENCE);
+        let request = self.http.request(method, url);
         match &self.login {
             Some(Login { user, password }) => request.basic_auth(user, Some(password)),
             None => request,
         }
     }
 
-    async fn exchange(&self, machine: &Machine, request: RequestBuilder) -> reqwest::Result<(StatusCode, Vec<u8>)> {
-        let response = send_with_proof(request, self.config.id.realm(), machine).await?;
-        Ok((response.status(), response.bytes().await?.into()))
+    async fn exchange(&self, machine: &Machine, request: RequestBuilder, patience: Duration) -> Result<Reply> {
+        let exchange = async {
+            let response = send_with_proof(request, self.config.id.realm(), machine).await?;
+            Ok((response.status(), response.bytes().await?.into()))
+        };
+        tokio::time::timeout(patience, exchange).await?
     }
 }
+
+type Reply = (StatusCode, Vec<u8>);
 
 fn understand<T: DeserializeOwned>(status: StatusCode, body: &[u8], machine: &Machine) -> Result<T> {
     if status.is_success() {
@@ -197,6 +203,9 @@ mod tests {
 
     use axum::Router;
     use axum::routing::{get, post};
+    use hyper::server::conn::http1;
+    use hyper_util::rt::TokioIo;
+    use hyper_util::service::TowerToHyperService;
 
     use super::*;
 
@@ -211,12 +220,20 @@ mod tests {
             _ => (StatusCode::OK, "null"),
         };
         let routes = Router::new().route("/ready", get(async || "")).route("/change", post(change));
-        server.spawn(async { axum::serve(listener, routes).await });
         let config = format!(
             "id = '0123456789abcdef0123456789abcdef'\n[[machine]]\nname = 'm1'\nhost = '127.0.0.1'\n\
              roles = ['meta', 'store', 'log', 'ledger']\nports.console = {port}\n"
         );
-        let client = Client::new(&config.parse().unwrap(), None).unwrap();
+        let config: Config = config.parse().unwrap();
+        let realm = config.id.realm();
+        server.spawn(async move {
+            while let Ok((mut stream, _)) = listener.accept().await {
+                weir_runtime::real::secret::answer(&mut stream, realm).await.unwrap();
+                let service = TowerToHyperService::new(routes.clone());
+                tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+            }
+        });
+        let client = Client::new(&config, None).unwrap();
 
         assert!(client.post::<_, ()>("/change", &()).is_err());
         assert_eq!(calls.load(Ordering::SeqCst), 1);

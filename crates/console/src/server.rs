@@ -15,7 +15,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use weir_cluster::machine::Site;
-use weir_runtime::{Credentials, Standing};
+use weir_runtime::real::secret;
+use weir_runtime::{Credentials, Realm, Standing};
 use weir_security::{USERS_FILE, Users};
 
 use crate::connections::{Connections, Rank, Ticket};
@@ -32,18 +33,25 @@ const ACCEPT_PAUSE: Duration = Duration::from_secs(1);
 pub async fn serve(site: Rc<Site>, listener: std::net::TcpListener) -> Result<()> {
     let credentials = site.host.credentials();
     let users = credentials.as_ref().map(|credentials| Users::open(credentials.folder().join(USERS_FILE)));
-    let (machine, realm) = (site.machine(), site.config().id.realm());
-    let guard = Arc::new(Guard::new(&machine.name, &machine.host, realm, users));
+    let proof = credentials.map_or(Proof::Secret(site.config().id.realm()), Proof::Certificate);
+    let guard = Arc::new(Guard::new(&site.machine().host, users));
     let (bridge, errands) = Bridge::to(site);
     let router = api::routes().into_router(guard, bridge);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let thread = std::thread::Builder::new().name("console".into());
-    let thread = thread.spawn(move || runtime.block_on(accept(listener, credentials, router)))?;
+    let thread = thread.spawn(move || runtime.block_on(accept(listener, proof, router)))?;
     errands.await;
     thread.join().map_err(|_| anyhow!("the console has panicked"))?.context("the console cannot listen")
 }
 
-async fn accept(listener: std::net::TcpListener, credentials: Option<Credentials>, router: Router) -> Result<()> {
+/// What the console and the cluster's own callers prove themselves to each other with.
+#[derive(Clone)]
+enum Proof {
+    Certificate(Credentials),
+    Secret(Realm),
+}
+
+async fn accept(listener: std::net::TcpListener, proof: Proof, router: Router) -> Result<()> {
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
     let connections = Connections::default();
@@ -53,7 +61,7 @@ async fn accept(listener: std::net::TcpListener, credentials: Option<Credentials
             continue;
         };
         let ticket = Arc::new(connections.admit(from.ip()));
-        let conversation = greet(stream, ticket.clone(), credentials.clone(), router.clone());
+        let conversation = greet(stream, ticket.clone(), proof.clone(), router.clone());
         tokio::spawn(async move {
             tokio::select! {
                 biased;
@@ -66,18 +74,33 @@ async fn accept(listener: std::net::TcpListener, credentials: Option<Credentials
     }
 }
 
-async fn greet(stream: TcpStream, ticket: Arc<Ticket>, credentials: Option<Credentials>, router: Router) -> Result<()> {
+async fn greet(mut stream: TcpStream, ticket: Arc<Ticket>, proof: Proof, router: Router) -> Result<()> {
     stream.set_nodelay(true)?;
-    let Some(credentials) = credentials else {
-        return converse(stream, Peer { ticket, standing: Standing::Stranger }, router).await;
-    };
-    let handshake = TlsAcceptor::from(credentials.public_server()).accept(stream);
-    let stream = tokio::time::timeout(HEAD_PATIENCE, handshake).await??;
-    let standing = Standing::of(stream.get_ref().1);
+    match proof {
+        Proof::Certificate(credentials) => {
+            let handshake = TlsAcceptor::from(credentials.public_server()).accept(stream);
+            let stream = tokio::time::timeout(HEAD_PATIENCE, handshake).await??;
+            let peer = rank(ticket, Standing::of(stream.get_ref().1));
+            converse(stream, peer, router).await
+        }
+        Proof::Secret(realm) => {
+            let handshake = async {
+                if !secret::is_greeting(&stream).await? {
+                    return Ok(Standing::Stranger);
+                }
+                secret::answer(&mut stream, realm).await.map(|()| Standing::Trusted)
+            };
+            let peer = rank(ticket, tokio::time::timeout(HEAD_PATIENCE, handshake).await??);
+            converse(stream, peer, router).await
+        }
+    }
+}
+
+fn rank(ticket: Arc<Ticket>, standing: Standing) -> Peer {
     if standing == Standing::Trusted {
         ticket.promote(Rank::Administrator);
     }
-    converse(stream, Peer { ticket, standing }, router).await
+    Peer { ticket, standing }
 }
 
 pub(crate) async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, peer: Peer, router: Router) -> Result<()> {

@@ -28,8 +28,16 @@ fn a_change_whose_answer_is_lost_is_not_said_to_have_failed() {
     let cluster = LocalCluster::create_temporary(WEIR, &Layout { machines: 1, ..Layout::default() }).unwrap();
     let listener = TcpListener::bind(cluster.config().machines[0].address(Role::Machine).to_string()).unwrap();
     // A machine that is ready, takes the request, and dies.
+    let realm = cluster.config().id.realm();
     let machine = std::thread::spawn(move || {
-        for mut connection in listener.incoming().map(Result::unwrap) {
+        for connection in listener.incoming().map(Result::unwrap) {
+            connection.set_nonblocking(true).unwrap();
+            let mut connection = weir_runtime::real::run(".".as_ref(), async |_| {
+                let mut stream = tokio::net::TcpStream::from_std(connection).unwrap();
+                weir_runtime::real::secret::answer(&mut stream, realm).await.unwrap();
+                stream.into_std().unwrap()
+            });
+            connection.set_nonblocking(false).unwrap();
             let mut request = [0; 4096];
             let length = connection.read(&mut request).unwrap();
             if request[..length].starts_with(b"POST") {
@@ -38,8 +46,9 @@ fn a_change_whose_answer_is_lost_is_not_said_to_have_failed() {
             connection.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\nconnection: close\r\n\r\n").unwrap();
         }
     });
-    fail(cluster.dir(), "set retention 3days --dir .", "may or may not have happened");
+    fail(cluster.dir(), "set retention 3days --config cluster.toml", "may or may not have happened");
     machine.join().unwrap();
+    fail(cluster.dir(), "set retention 3days --config cluster.toml", "nothing was done");
     fail(cluster.dir(), "set retention 3days --dir .", "nothing was done");
 }
 

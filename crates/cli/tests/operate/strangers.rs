@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -13,7 +13,7 @@ use serde_json::json;
 use weir_cluster::{Layout, LocalCluster, Role};
 use weir_console::{Access, Client};
 
-use crate::command::WEIR;
+use crate::command::{WEIR, fail};
 use crate::http::{one_machine, request, send};
 
 #[test]
@@ -34,11 +34,47 @@ fn a_stranger_cannot_change_an_open_cluster_or_have_it_run_a_program() {
     let mut guessed = cluster.config().clone();
     guessed.id.0 ^= 1;
     let refusal = Client::new(&guessed, None).unwrap().post::<_, ()>("/api/upgrade", &upgrade).unwrap_err();
-    assert!(refusal.to_string().contains("cluster.toml") && !trace.exists(), "{refusal}");
+    assert!(format!("{refusal:#}").contains("cluster.toml") && !trace.exists(), "{refusal:#}");
 
     // The owner can. It is no job's program, so the upgrade goes no further.
     Client::new(cluster.config(), None).unwrap().post::<_, ()>("/api/upgrade", &upgrade).unwrap_err();
     assert!(trace.exists());
+}
+
+/// A `cluster.toml` for `cluster` by which the console of its one machine is on a port that a stranger has taken.
+fn with_console_taken(cluster: &LocalCluster) -> TcpListener {
+    let (taken, mut config) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.config().clone());
+    config.machines[0].ports.console = taken.local_addr().unwrap().port();
+    config.save(&cluster.dir().join("taken.toml")).unwrap();
+    taken
+}
+
+#[test]
+fn a_command_does_not_believe_a_stranger_on_the_port_of_a_console() {
+    let cluster = LocalCluster::create_temporary(WEIR, &one_machine(false)).unwrap();
+    let taken = with_console_taken(&cluster);
+    std::thread::spawn(move || {
+        for mut stream in taken.incoming().flatten() {
+            _ = stream.read(&mut [0; 4096]);
+            _ = stream.write_all(b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\n{}");
+        }
+    });
+    fail(cluster.dir(), "savepoint list --config taken.toml", "has not proved to be of this cluster");
+}
+
+#[test]
+fn a_stranger_who_is_called_cannot_pass_the_owners_proof_on() {
+    let cluster = LocalCluster::temporary(WEIR, &one_machine(false)).unwrap();
+    let (taken, console) = (with_console_taken(&cluster), cluster.config().machines[0].address(Role::Machine));
+    std::thread::spawn(move || {
+        for near in taken.incoming().flatten() {
+            let far = TcpStream::connect((console.host.as_str(), console.port)).unwrap();
+            for (mut from, mut to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
+                std::thread::spawn(move || (std::io::copy(&mut from, &mut to), to.shutdown(std::net::Shutdown::Write)));
+            }
+        }
+    });
+    fail(cluster.dir(), "set retention 6days --config taken.toml", "has not proved to be of this cluster");
 }
 
 /// The mark is in every message, so it reaches whoever has taken the port of a process that is down.

@@ -11,12 +11,11 @@ use std::time::Duration;
 use axum::Extension;
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tokio::sync::Semaphore;
-use weir_cluster::Challenge;
-use weir_runtime::{Realm, Standing};
+use weir_runtime::Standing;
 use weir_security::{Right, Users};
 
 use crate::connections::{Rank, Ticket};
@@ -36,22 +35,16 @@ const LOGGED_BYTES: usize = 1024;
 pub(crate) struct Guard {
     /// The machine's `host` in `cluster.toml`.
     host: String,
-    proofs: Proofs,
-}
-
-/// How a caller without a certificate shows its rights.
-enum Proofs {
-    /// On a secured cluster.
-    Logins(Box<Logins>),
-    /// On an open one, anybody may look. A change may run a program, so it needs the cluster's secret.
-    Secret(Realm, Challenge),
+    /// Only a secured cluster has any. On an open one anybody may look, but a change may run a program, and so needs the
+    /// cluster's secret.
+    logins: Option<Logins>,
 }
 
 /// What a request's connection tells of who sent it.
 #[derive(Clone)]
 pub(crate) struct Peer {
     pub ticket: Arc<Ticket>,
-    /// Only a certificate makes it trusted.
+    /// Only a certificate makes it trusted, or on an open cluster the handshake with the cluster's secret.
     pub standing: Standing,
 }
 
@@ -69,35 +62,27 @@ pub(crate) struct Admission {
 }
 
 impl Guard {
-    /// That of the machine `name` on `host`. Only a secured cluster has `users`.
-    pub fn new(name: &str, host: &str, realm: Realm, users: Option<Users>) -> Guard {
-        let proofs = match users {
-            Some(users) => Proofs::Logins(Box::new(Logins::new(users))),
-            None => Proofs::Secret(realm, Challenge::new(name)),
-        };
-        Guard { host: host.to_owned(), proofs }
+    /// That of a machine on `host`. Only a secured cluster has `users`.
+    pub fn new(host: &str, users: Option<Users>) -> Guard {
+        Guard { host: host.to_owned(), logins: users.map(Logins::new) }
     }
 
     /// What the log is to call a sender who has this `access`, and what it has proved.
     async fn identify(&self, access: Access, peer: &Peer, headers: &HeaderMap) -> Result<(String, Rank), Failure> {
         let from = peer.ticket.address;
-        match (&self.proofs, access) {
-            _ if peer.standing == Standing::Trusted => Ok(("(a certificate)".into(), Rank::Administrator)),
-            (_, Access::Public) | (Proofs::Secret(..), Access::Read) => Ok(("(anybody)".into(), Rank::Stranger)),
-            (Proofs::Logins(logins), Access::Read) => {
-                Ok((logins.authorize(headers, from, Right::Read).await?, Rank::Reader))
-            }
-            (Proofs::Logins(logins), Access::Administer) => {
+        let is_trusted = peer.standing == Standing::Trusted;
+        match (&self.logins, access) {
+            (Some(_), _) if is_trusted => Ok(("(a certificate)".into(), Rank::Administrator)),
+            (None, _) if is_trusted => Ok(("(the cluster's secret)".into(), Rank::Administrator)),
+            (_, Access::Public) | (None, Access::Read) => Ok(("(anybody)".into(), Rank::Stranger)),
+            (Some(logins), Access::Read) => Ok((logins.authorize(headers, from, Right::Read).await?, Rank::Reader)),
+            (Some(logins), Access::Administer) => {
                 Ok((logins.authorize(headers, from, Right::Administer).await?, Rank::Administrator))
             }
-            (Proofs::Secret(realm, challenge), Access::Administer) => {
-                let authorization = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-                if authorization.is_some_and(|authorization| challenge.is_answered(*realm, authorization)) {
-                    return Ok(("(the cluster's secret)".into(), Rank::Administrator));
-                }
+            (None, Access::Administer) => {
                 let advice = "only somebody who can read this cluster's cluster.toml may change it, with a `weir` \
                               command. Nothing was changed";
-                Err(Failure::unproved(challenge.header(), advice))
+                Err(Failure::unproved("Weir", advice))
             }
         }
     }

@@ -22,6 +22,7 @@ use tokio::time::Instant;
 use network::Guard;
 #[doc(hidden)]
 pub use network::frames_in;
+pub use network::secret;
 
 use crate::{Address, Connection, Credentials, Disk, Host, Listener, Moment, Platform, Realm, ThreadMain, Tls, faults};
 

@@ -4,7 +4,7 @@ mod complaints;
 mod encrypted;
 mod frames;
 mod port;
-mod secret;
+pub mod secret;
 
 use std::io;
 use std::sync::Arc;

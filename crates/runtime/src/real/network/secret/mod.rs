@@ -24,7 +24,15 @@ const GREETING: [u8; 4] = *b"WHS1";
 
 type Nonce = [u8; 16];
 
-pub(super) async fn call(stream: &mut TcpStream, realm: Realm) -> io::Result<()> {
+/// Waits for the caller's first byte, and says whether it begins this handshake. No request of HTTP, TLS or Kafka does.
+pub async fn is_greeting(stream: &TcpStream) -> io::Result<bool> {
+    let mut first = [0];
+    stream.peek(&mut first).await?;
+    Ok(first[0] == GREETING[0])
+}
+
+/// The caller's part.
+pub async fn call(stream: &mut TcpStream, realm: Realm) -> io::Result<()> {
     let own: Nonce = rand::random();
     stream.write_all(&[&GREETING[..], &own].concat()).await?;
     let handshake = Handshake { nonces: [own, read(stream).await?], ends: [stream.local_addr()?, stream.peer_addr()?] };
@@ -32,7 +40,8 @@ pub(super) async fn call(stream: &mut TcpStream, realm: Realm) -> io::Result<()>
     stream.write_all(&realm.prove(&handshake.occasion("caller"))).await
 }
 
-pub(super) async fn answer(stream: &mut TcpStream, realm: Realm) -> io::Result<()> {
+/// The listener's part.
+pub async fn answer(stream: &mut TcpStream, realm: Realm) -> io::Result<()> {
     let ends = [stream.peer_addr()?, stream.local_addr()?];
     answer_between(ends, stream, realm).await
 }
