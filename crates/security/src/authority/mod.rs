@@ -15,8 +15,8 @@ mod certificates;
 mod tests;
 
 use std::fs::{self, DirBuilder, File};
-use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -127,7 +127,10 @@ impl Authority {
     fn issue(&self, name: &str, host: Option<&str>) -> Result<PathBuf> {
         let (folder, key) = (self.root.join(name), certificates::new_key()?);
         let certificate = certificates::of_holder(&self.key, &key, name, host, self.lifetime)?;
-        make_folder(&folder)?;
+        if !folder.exists() {
+            make_folder(&folder)?;
+            hand_over(&File::open(&folder)?, &self.root)?;
+        }
         self.copy(Credentials::AUTHORITY_FILE, &folder)?;
         self.copy(USERS_FILE, &folder)?;
         host.map(|host| write_secret(&folder.join(HOST_FILE), format!("{host}\n"))).transpose()?;
@@ -146,7 +149,16 @@ impl Authority {
 
     fn copy(&self, file: &str, folder: &Path) -> Result<()> {
         let original = self.root.join(file);
-        let contents = fs::read(&original).with_context(|| format!("cannot read {}", original.display()))?;
+        let read = || {
+            let (mut file, mut contents) = (File::open(&original)?, Vec::new());
+            // The copy goes to the cluster's account, which must not get at another's file by putting a link here.
+            let (found, owner) = (file.metadata()?, self.root.metadata()?.uid());
+            let is_owners = owner == 0 || found.uid() == owner || found.mode() & 0o004 != 0;
+            ensure!(is_owners, "it has another owner than its folder: mend that with `chown`");
+            file.read_to_end(&mut contents)?;
+            Ok(contents)
+        };
+        let contents = read().with_context(|| format!("cannot read {}", original.display()))?;
         write_secret(&folder.join(file), contents)
     }
 }
@@ -159,11 +171,27 @@ fn make_folder(path: &Path) -> Result<()> {
     make().with_context(|| format!("cannot create {}", path.display()))
 }
 
-/// Replaces a file in one durable step, with one that only its owner can read.
+/// Gives `new` to the owner of `folder`, if this process may. Root must not lock the cluster's own account out.
+fn hand_over(new: &File, folder: &Path) -> io::Result<()> {
+    let folder = folder.metadata()?;
+    match fchown(new, Some(folder.uid()), Some(folder.gid())) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        outcome => outcome,
+    }
+}
+
+/// Replaces a file in one durable step. Whoever could read it still can, and a new one is for its folder's owner alone.
 fn write_secret(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     let folder = path.parent().expect("every file here is in a folder");
     let write = || {
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        match path.metadata() {
+            Ok(old) => {
+                fchown(&draft, Some(old.uid()), Some(old.gid()))?;
+                draft.as_file().set_permissions(fs::Permissions::from_mode(old.mode() & 0o660))?;
+            }
+            Err(_) => hand_over(draft.as_file(), folder)?,
+        }
         draft.write_all(contents.as_ref())?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;

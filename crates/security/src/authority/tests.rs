@@ -1,4 +1,3 @@
-use std::os::unix::fs::PermissionsExt;
 use std::time::SystemTime;
 
 use super::*;
@@ -30,6 +29,28 @@ fn a_machine_gets_the_users_and_nothing_that_signs_or_logs_in() {
     let login = users.check_password(Authority::READER, fs::read_to_string(password_file).unwrap().trim()).unwrap();
     assert_eq!(users.rights(&login).unwrap().iter().collect::<Vec<_>>(), [Right::Read]);
     assert!(Authority::create(&authority.root).is_err(), "an authority must never be overwritten");
+}
+
+#[test]
+fn whoever_could_read_a_machines_files_still_can_after_another_account_has_changed_them() {
+    let (_dir, authority) = new_authority();
+    let folder = authority.issue_to_machine("m1", "one.example").unwrap();
+    let within = |folder: &Path| Vec::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
+    let access = |path: &PathBuf| path.metadata().map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+    // Only root can give files away. For anybody else, the modes are all that this tests.
+    for path in [vec![authority.root.clone()], within(&authority.root), within(&folder)].concat() {
+        _ = std::os::unix::fs::chown(path, Some(65534), Some(65534));
+    }
+    fs::set_permissions(folder.join(USERS_FILE), fs::Permissions::from_mode(0o640)).unwrap();
+    let files = within(&folder);
+    let before = Vec::from_iter(files.iter().map(access));
+
+    authority.share_users().unwrap();
+    assert_eq!(Vec::from_iter(files.iter().map(access)), before);
+    authority.renew().unwrap();
+    assert_eq!(Vec::from_iter(files.iter().map(access)), before);
+    let added = authority.issue_to_machine("m2", "two.example").unwrap();
+    assert!(within(&added).iter().chain([&added]).all(|path| access(path).0 == access(&folder).0));
 }
 
 #[test]
