@@ -28,7 +28,7 @@ pub struct Client {
     directory: Option<Rc<Directory>>,
     /// The id of the only Kafka cluster that it may talk to.
     cluster_id: Option<Rc<str>>,
-    /// Whose secret signs its commits of offsets.
+    /// Whose secret its brokers must know, and signs its commits of offsets.
     pub(crate) realm: Option<Realm>,
     /// How many questions in a row have had no answer, since the directory was last asked.
     unanswered: Rc<Cell<usize>>,
@@ -95,6 +95,8 @@ impl Client {
     }
 
     /// Has the client sign its commits of offsets, without which an open cluster does not let it move the job's hold.
+    ///
+    /// It then believes only brokers that prove to be of `realm`, since anybody can listen on the port of one that is down.
     pub fn signing_for(self, realm: Realm) -> Client {
         Client { realm: Some(realm), ..self }
     }
@@ -231,7 +233,7 @@ impl Client {
     }
 
     pub(crate) async fn connect(&self, broker: &Address) -> Result<Connection, Error> {
-        let mut connection = self.security.connect(&self.host, broker).await?;
+        let mut connection = self.security.connect(&self.host, broker, self.realm).await?;
         if let Some(wanted) = &self.cluster_id
             && connection.call(&describing(&[])).await?.cluster_id.as_deref() != Some(wanted)
         {

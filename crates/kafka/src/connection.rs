@@ -6,7 +6,7 @@ use kafka_protocol::messages::{
     SaslHandshakeRequest,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
-use weir_runtime::{Address, Host, Tls};
+use weir_runtime::{Address, Host, Realm, Tls};
 
 use crate::Error;
 
@@ -53,6 +53,12 @@ impl Connection {
     /// Connects to `broker`.
     pub async fn open(host: &Host, broker: &Address) -> Result<Connection, Error> {
         let link = host.connect(broker, LARGEST_RESPONSE).await.map_err(Error::unanswered)?;
+        Ok(Connection { link, sent: 0, received: 0 })
+    }
+
+    /// Connects to `broker` only if it proves to be of `realm`.
+    pub(crate) async fn open_within(host: &Host, broker: &Address, realm: Realm) -> Result<Connection, Error> {
+        let link = host.connect_as_member(realm, broker, LARGEST_RESPONSE).await.map_err(Error::unanswered)?;
         Ok(Connection { link, sent: 0, received: 0 })
     }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kafka_protocol::messages::{SaslAuthenticateRequest, SaslHandshakeRequest};
 use kafka_protocol::protocol::StrBytes;
 use serde::{Deserialize, Serialize};
-use weir_runtime::{Address, Host, Tls, TlsFiles};
+use weir_runtime::{Address, Host, Realm, Tls, TlsFiles};
 use weir_security::scram::{Hash, Opening};
 
 use crate::{Connection, Error, ErrorCode};
@@ -54,11 +54,12 @@ impl Security {
         Security { is_outside: true, tls_files, tls: RefCell::default(), sasl }
     }
 
-    pub async fn connect(&self, host: &Host, broker: &Address) -> Result<Connection, Error> {
-        let mut connection = match &self.tls_files {
-            Some(files) => Connection::open_securely(host, broker, &self.tls(files)?).await?,
-            None if self.is_outside => Connection::open_plainly(host, broker).await?,
-            None => Connection::open(host, broker).await?,
+    pub async fn connect(&self, host: &Host, broker: &Address, realm: Option<Realm>) -> Result<Connection, Error> {
+        let mut connection = match (&self.tls_files, realm) {
+            (Some(files), _) => Connection::open_securely(host, broker, &self.tls(files)?).await?,
+            (None, _) if self.is_outside => Connection::open_plainly(host, broker).await?,
+            (None, Some(realm)) => Connection::open_within(host, broker, realm).await?,
+            (None, None) => Connection::open(host, broker).await?,
         };
         if let Some(sasl) = &self.sasl {
             sasl.log_in(host, &mut connection).await?;

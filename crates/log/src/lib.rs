@@ -90,7 +90,7 @@ impl Settings {
 ///
 /// Returns only if the port cannot be opened. The caller stops it when the session [ends](Meta::ended).
 pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> io::Result<Infallible> {
-    let listener = host.listen_publicly(&settings.listen, settings.max_batch_bytes).await?;
+    let listener = host.listen_publicly(meta.realm(), &settings.listen, settings.max_batch_bytes).await?;
     let broker = Rc::new(Broker::new(host.clone(), meta, store, settings));
     broker.survey().await;
 

@@ -110,8 +110,15 @@ impl Host {
     }
 
     /// Like [`Host::listen`], but also for callers without a certificate. See [`Listener::accept_with_standing`].
-    pub async fn listen_publicly(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
-        self.0.listen_publicly(address, largest_frame).await
+    ///
+    /// The processes of `realm` have a way in of their own: [`Host::connect_as_member`].
+    pub async fn listen_publicly(
+        &self,
+        realm: Realm,
+        address: &Address,
+        largest_frame: usize,
+    ) -> io::Result<Box<dyn Listener>> {
+        self.0.listen_publicly(address, largest_frame, realm).await
     }
 
     /// Connects to a process of this cluster, which may take for ever. The limit is as in [`Host::listen`].
@@ -129,6 +136,16 @@ impl Host {
         largest_frame: usize,
     ) -> io::Result<Connection> {
         self.0.connect(address, largest_frame, Some(realm)).await
+    }
+
+    /// Like [`Host::connect_within`], to a port of [`Host::listen_publicly`], where it does not wait behind other callers.
+    pub async fn connect_as_member(
+        &self,
+        realm: Realm,
+        address: &Address,
+        largest_frame: usize,
+    ) -> io::Result<Connection> {
+        self.0.connect_as_member(address, largest_frame, realm).await
     }
 
     /// Connects to an outside system without TLS, whatever credentials the host has.
@@ -185,11 +202,20 @@ pub trait Platform {
         realm: Option<Realm>,
     ) -> io::Result<Box<dyn Listener>>;
     /// See [`Host::listen_publicly`].
-    async fn listen_publicly(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
+    async fn listen_publicly(
+        &self,
+        address: &Address,
+        largest_frame: usize,
+        _: Realm,
+    ) -> io::Result<Box<dyn Listener>> {
         self.listen(address, largest_frame, None).await
     }
     /// See [`Host::connect`], and with a `realm` [`Host::connect_within`].
     async fn connect(&self, address: &Address, largest_frame: usize, realm: Option<Realm>) -> io::Result<Connection>;
+    /// See [`Host::connect_as_member`].
+    async fn connect_as_member(&self, address: &Address, largest_frame: usize, realm: Realm) -> io::Result<Connection> {
+        self.connect(address, largest_frame, Some(realm)).await
+    }
     /// See [`Host::connect_plainly`].
     async fn connect_plainly(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {
         self.connect(address, largest_frame, None).await

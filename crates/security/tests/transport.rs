@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use weir_runtime::{Address, Connection, Credentials, Host, Listener, Standing, Tls, TlsFiles, real};
+use weir_runtime::{Address, Connection, Credentials, Host, Listener, Realm, Standing, Tls, TlsFiles, real};
 use weir_security::Authority;
 
 const LARGEST_FRAME: usize = 1 << 20;
 const MOMENT: Duration = Duration::from_millis(100);
+const REALM: Realm = Realm::new(1, 7);
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The folders of one machine of this cluster, of its operator, and of a machine of another cluster.
@@ -77,7 +78,7 @@ fn only_a_public_port_takes_strangers_and_none_takes_a_foreign_or_expired_certif
         let internal = free_address();
         let _internal = host.spawn(greet(host.listen(&internal, LARGEST_FRAME).await.unwrap()));
         let public = free_address();
-        let _public = host.spawn(greet(host.listen_publicly(&public, LARGEST_FRAME).await.unwrap()));
+        let _public = host.spawn(greet(host.listen_publicly(REALM, &public, LARGEST_FRAME).await.unwrap()));
         for (shown, expected) in [
             (Some(own), [Some(Standing::Trusted); 2]),
             (Some(operator), [Some(Standing::Trusted); 2]),
@@ -103,7 +104,8 @@ fn a_caller_refuses_a_server_of_another_cluster_or_host_and_an_operator_as_a_ser
             let place = address.clone();
             std::thread::spawn(move || {
                 real::run_as(&folder, Some(Credentials::load(&folder).unwrap()), async |host| {
-                    let _greeting = host.spawn(greet(host.listen_publicly(&place, LARGEST_FRAME).await.unwrap()));
+                    let _greeting =
+                        host.spawn(greet(host.listen_publicly(REALM, &place, LARGEST_FRAME).await.unwrap()));
                     is_listening.send(()).unwrap();
                     _ = ended.await;
                 });
@@ -115,6 +117,33 @@ fn a_caller_refuses_a_server_of_another_cluster_or_host_and_an_operator_as_a_ser
                 if is_accepted { Ok(()) } else { Err(true) }
             );
         }
+    });
+}
+
+#[test]
+fn the_clusters_own_caller_does_not_wait_behind_a_flood_of_handshakes() {
+    const FLOOD: usize = 2000;
+    check(async |host, folders| {
+        let address = free_address();
+        let port = host.listen_publicly(REALM, &address, LARGEST_FRAME).await.unwrap();
+        let (name, mut hello) = ("127.0.0.1".try_into().unwrap(), Vec::new());
+        let mut client = rustls::ClientConnection::new(caller(&folders.own, None).config().into(), name).unwrap();
+        client.write_tls(&mut hello).unwrap();
+        let say_hello = |_| {
+            let mut stream = TcpStream::connect(("127.0.0.1", address.port)).unwrap();
+            stream.write_all(&hello).and_then(|()| stream.set_nonblocking(true)).unwrap();
+            stream
+        };
+        // All of them have called before the port takes its first call.
+        let flood = Vec::from_iter((0..FLOOD).map(say_hello));
+        let _greeting = host.spawn(greet(port));
+
+        let mut own = host.connect_as_member(REALM, &address, LARGEST_FRAME).await.unwrap();
+        assert_eq!(own.receiver.receive().await.unwrap(), "Trusted");
+        let answered = flood.iter().filter(|stream| stream.peek(&mut [0]).is_ok()).count();
+        assert!(answered < FLOOD, "it waited for all the others");
+        // A user waits, and gets in.
+        assert_eq!(standing(&host, &address, &caller(&folders.own, None)).await, Some(Standing::Stranger));
     });
 }
 

@@ -45,7 +45,7 @@ impl Loaded {
         let expiry = check_now(&*required, &certificate)
             .map_err(|cause| unusable(&folder.join(Credentials::CERTIFICATE_FILE), explain(&cause)))?;
 
-        // A server takes P-384 whenever it is offered, which makes the storm of calls in a recovery several times dearer.
+        // The cheapest, for the storm of calls in a recovery.
         let offer = CryptoProvider { kx_groups: vec![kx_group::X25519], ..CryptoProvider::clone(&provider) };
         let mut client = ClientConfig::builder_with_provider(Arc::new(offer))
             .with_protocol_versions(&[&TLS13])
@@ -75,6 +75,8 @@ fn provider() -> Arc<CryptoProvider> {
     #[allow(deprecated, reason = "it lacks post-quantum key exchange, but the other provider needs more to build")]
     let mut provider = rustls::crypto::ring::default_provider();
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    // Any caller could ask for P-384, which costs several times as much as the others. Every client has one of these.
+    provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     Arc::new(provider)
 }
 

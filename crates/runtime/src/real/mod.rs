@@ -122,13 +122,25 @@ impl Platform for OperatingSystem {
             .await
     }
 
-    async fn listen_publicly(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
-        network::listen(address, largest_frame, self.credentials().map(Guard::Public)).await
+    async fn listen_publicly(
+        &self,
+        address: &Address,
+        largest_frame: usize,
+        realm: Realm,
+    ) -> io::Result<Box<dyn Listener>> {
+        network::listen(address, largest_frame, Some(Guard::Public(realm, self.credentials()))).await
+    }
+
+    async fn connect_as_member(&self, address: &Address, largest_frame: usize, realm: Realm) -> io::Result<Connection> {
+        match &self.credentials {
+            Some(credentials) => network::connect_as(address, largest_frame, credentials, Some(realm)).await,
+            None => network::connect_within(address, largest_frame, realm).await,
+        }
     }
 
     async fn connect(&self, address: &Address, largest_frame: usize, realm: Option<Realm>) -> io::Result<Connection> {
         match (&self.credentials, realm) {
-            (Some(credentials), _) => network::connect_as(address, largest_frame, credentials).await,
+            (Some(credentials), _) => network::connect_as(address, largest_frame, credentials, None).await,
             (None, Some(realm)) => network::connect_within(address, largest_frame, realm).await,
             (None, None) => network::connect(address, largest_frame).await,
         }

@@ -159,8 +159,17 @@ impl Platform for Afflicted {
         self.sound.listen(address, largest_frame, realm).await
     }
 
-    async fn listen_publicly(&self, address: &Address, largest_frame: usize) -> io::Result<Box<dyn Listener>> {
-        self.sound.listen_publicly(address, largest_frame).await
+    async fn listen_publicly(
+        &self,
+        address: &Address,
+        largest_frame: usize,
+        realm: Realm,
+    ) -> io::Result<Box<dyn Listener>> {
+        self.sound.listen_publicly(address, largest_frame, realm).await
+    }
+
+    async fn connect_as_member(&self, address: &Address, largest_frame: usize, realm: Realm) -> io::Result<Connection> {
+        network::connect(self, address, self.sound.connect_as_member(address, largest_frame, realm)).await
     }
 
     async fn connect_plainly(&self, address: &Address, largest_frame: usize) -> io::Result<Connection> {

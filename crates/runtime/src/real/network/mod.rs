@@ -3,6 +3,7 @@
 mod complaints;
 mod encrypted;
 mod frames;
+mod line;
 mod port;
 pub mod secret;
 
@@ -63,8 +64,19 @@ pub(super) async fn connect_within(address: &Address, largest_frame: usize, real
 }
 
 /// Connects to another process of a secured cluster. Callers only retry, so a refusal is logged here.
-pub(super) async fn connect_as(address: &Address, largest: usize, own: &Credentials) -> io::Result<Connection> {
-    connect_securely(address, largest, own.client()).await.inspect_err(|error| {
+///
+/// At a public port, it first shows that it is a `member`, so as not to wait in line.
+pub(super) async fn connect_as(
+    address: &Address,
+    largest: usize,
+    own: &Credentials,
+    member: Option<Realm>,
+) -> io::Result<Connection> {
+    let mut stream = dial(address).await?;
+    if let Some(realm) = member {
+        secret::call_between(secret::ANY_ENDS, &mut stream, realm).await?;
+    }
+    encrypt(stream, address, largest, own.client()).await.inspect_err(|error| {
         if Tls::is_rejection(error) && complaints::is_due() {
             tracing::error!("{address} is not trusted: {}", crate::credentials::explain(error));
         }
@@ -76,8 +88,17 @@ pub(super) async fn connect_securely(
     largest_frame: usize,
     config: Arc<ClientConfig>,
 ) -> io::Result<Connection> {
+    encrypt(dial(address).await?, address, largest_frame, config).await
+}
+
+async fn encrypt(
+    stream: TcpStream,
+    address: &Address,
+    largest_frame: usize,
+    config: Arc<ClientConfig>,
+) -> io::Result<Connection> {
     let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
-    let stream = TlsConnector::from(config).connect(name, Socket::new(dial(address).await?)).await?;
+    let stream = TlsConnector::from(config).connect(name, Socket::new(stream)).await?;
     Ok(frames::connection(encrypted::split(stream.into()), largest_frame, None))
 }
 

@@ -15,6 +15,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use super::encrypted::{self, Socket};
+use super::line::Line;
 use super::{complaints, frames, secret};
 use crate::{Connection, Credentials, Listener, Realm, Standing};
 
@@ -23,13 +24,15 @@ const MOST_CONNECTIONS: usize = 16_384;
 /// Every process of a large cluster may call at once. One more ends the oldest, so idle callers cannot shut a port.
 const MOST_HANDSHAKES: usize = 2048;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
+/// A caller at a public port who has said nothing for this long is taken for one of the public.
+const SILENCE: Duration = Duration::from_secs(8);
 
 /// Whom a port lets in.
 pub(in crate::real) enum Guard {
     /// Only holders of the cluster's certificates.
     Internal(Credentials),
-    /// Also callers without any certificate.
-    Public(Credentials),
+    /// Also callers without any certificate. Those who know the secret get the port's proof, and do not wait in line.
+    Public(Realm, Option<Credentials>),
     /// Only those who know the secret of a cluster that has no certificates.
     Secret(Realm),
 }
@@ -43,7 +46,12 @@ pub(super) struct Port {
     largest_frame: usize,
     guard: Option<Guard>,
     seats: Seat,
-    handshakes: Handshakes,
+    /// The handshakes that callers begin with.
+    first: Handshakes,
+    /// At a secured public port, the TLS handshakes of the cluster's processes, and those of everybody else.
+    members: Handshakes,
+    others: Handshakes,
+    line: Line<(TcpStream, SocketAddr)>,
 }
 
 #[async_trait(?Send)]
@@ -54,22 +62,37 @@ impl Listener for Port {
 
     async fn accept_with_standing(&mut self) -> (Connection, Standing) {
         loop {
-            tokio::select! {
+            let step = tokio::select! {
                 biased;
-                Some(outcome) = self.handshakes.next() => {
-                    if let Some(caller) = outcome && let Some(seat) = self.seat() {
-                        return caller.seated(self.largest_frame, seat);
-                    }
+                Some(step) = self.members.next() => step,
+                Some(step) = self.first.next() => step,
+                Some(step) = self.others.next() => step,
+                (stream, caller) = self.line.next() => {
+                    let handshake = self.line.charge(secure(self.public_acceptor(), stream));
+                    self.others.begin(shake_hands(handshake.boxed_local(), caller));
+                    None
                 }
                 call = self.listener.accept() => match call.and_then(|call| self.answer(call)) {
-                    Ok(Some(connection)) => return (connection, Standing::Trusted),
-                    Ok(None) => {}
+                    Ok(step) => step,
                     Err(error) => {
                         // Usually the process is out of file descriptors, which only time can cure.
                         tracing::warn!("cannot accept a connection: {error}");
                         tokio::time::sleep(Duration::from_millis(100)).await;
+                        None
                     }
                 },
+            };
+            match step {
+                Some(Step::Admit(caller)) => {
+                    if let Some(seat) = self.seat() {
+                        return caller.seated(self.largest_frame, seat);
+                    }
+                }
+                Some(Step::SecureNow(stream, caller)) => {
+                    self.members.begin(shake_hands(secure(self.public_acceptor(), stream).boxed_local(), caller));
+                }
+                Some(Step::SecureInTurn(stream, caller)) => self.line.join((stream, caller)),
+                None => {}
             }
         }
     }
@@ -77,20 +100,30 @@ impl Listener for Port {
 
 impl Port {
     pub fn new(listener: TcpListener, largest_frame: usize, guard: Option<Guard>) -> Port {
-        Port { listener, largest_frame, guard, seats: Seat::default(), handshakes: Handshakes::default() }
+        let [first, members, others] = std::array::from_fn(|_| Handshakes::default());
+        Port { listener, largest_frame, guard, seats: Seat::default(), first, members, others, line: Line::new() }
     }
 
-    /// Gives a connection at once only if the port has no guard.
-    fn answer(&mut self, (stream, caller): (TcpStream, SocketAddr)) -> io::Result<Option<Connection>> {
+    /// Admits a caller at once only if the port has no guard.
+    fn answer(&mut self, (stream, caller): (TcpStream, SocketAddr)) -> io::Result<Option<Step>> {
         stream.set_nodelay(true)?;
         let handshake = match &self.guard {
             Some(Guard::Internal(credentials)) => secure(credentials.internal_server().into(), stream).boxed_local(),
-            Some(Guard::Public(credentials)) => secure(credentials.public_server().into(), stream).boxed_local(),
+            Some(Guard::Public(realm, credentials)) => {
+                sort(*realm, credentials.is_some(), stream, caller).boxed_local()
+            }
             Some(Guard::Secret(realm)) => challenge(*realm, stream).boxed_local(),
-            None => return Ok(self.seat().map(|seat| Admitted::Bare(stream).seated(self.largest_frame, seat).0)),
+            None => return Ok(Some(Step::Admit(Admitted::Bare(stream)))),
         };
-        self.handshakes.begin(shake_hands(handshake, caller));
+        self.first.begin(shake_hands(handshake, caller));
         Ok(None)
+    }
+
+    fn public_acceptor(&self) -> TlsAcceptor {
+        let Some(Guard::Public(_, Some(credentials))) = &self.guard else {
+            unreachable!("only a secured public port has a second handshake")
+        };
+        credentials.public_server().into()
     }
 
     fn seat(&self) -> Option<Seat> {
@@ -100,6 +133,13 @@ impl Port {
         }
         has_room.then(|| self.seats.clone())
     }
+}
+
+/// What comes after a handshake.
+enum Step {
+    Admit(Admitted),
+    SecureNow(TcpStream, SocketAddr),
+    SecureInTurn(TcpStream, SocketAddr),
 }
 
 /// A caller who has passed the port's guard.
@@ -125,13 +165,13 @@ impl Admitted {
 /// They all run in the task that accepts, so that a storm of them takes turns with the process's other work.
 #[derive(Default)]
 struct Handshakes {
-    running: FuturesUnordered<LocalBoxFuture<'static, (u64, Option<Admitted>)>>,
+    running: FuturesUnordered<LocalBoxFuture<'static, (u64, Option<Step>)>>,
     oldest_first: BTreeMap<u64, AbortHandle>,
     begun: u64,
 }
 
 impl Handshakes {
-    fn begin(&mut self, handshake: impl Future<Output = Option<Admitted>> + 'static) {
+    fn begin(&mut self, handshake: impl Future<Output = Option<Step>> + 'static) {
         if self.oldest_first.len() >= MOST_HANDSHAKES
             && let Some((_, oldest)) = self.oldest_first.pop_first()
         {
@@ -144,23 +184,37 @@ impl Handshakes {
     }
 
     /// The outcome of the next to end, or at once `None` if none is under way.
-    async fn next(&mut self) -> Option<Option<Admitted>> {
+    async fn next(&mut self) -> Option<Option<Step>> {
         let (number, outcome) = self.running.next().await?;
         self.oldest_first.remove(&number);
         Some(outcome)
     }
 }
 
-async fn secure(acceptor: TlsAcceptor, stream: TcpStream) -> io::Result<Admitted> {
-    Ok(Admitted::Secured(Box::new(acceptor.accept(Socket::new(stream)).await?)))
+async fn secure(acceptor: TlsAcceptor, stream: TcpStream) -> io::Result<Step> {
+    Ok(Step::Admit(Admitted::Secured(Box::new(acceptor.accept(Socket::new(stream)).await?))))
 }
 
-async fn challenge(realm: Realm, mut stream: TcpStream) -> io::Result<Admitted> {
+async fn challenge(realm: Realm, mut stream: TcpStream) -> io::Result<Step> {
     secret::answer(&mut stream, realm).await?;
-    Ok(Admitted::Bare(stream))
+    Ok(Step::Admit(Admitted::Bare(stream)))
 }
 
-async fn shake_hands(handshake: LocalBoxFuture<'_, io::Result<Admitted>>, caller: SocketAddr) -> Option<Admitted> {
+/// Tells the cluster's processes from a public port's other callers, which costs next to nothing.
+async fn sort(realm: Realm, is_secured: bool, mut stream: TcpStream, caller: SocketAddr) -> io::Result<Step> {
+    let is_member = tokio::time::timeout(SILENCE, secret::is_greeting(&stream)).await.unwrap_or(Ok(false))?;
+    match (is_member, is_secured) {
+        (true, false) => challenge(realm, stream).await,
+        (false, false) => Ok(Step::Admit(Admitted::Bare(stream))),
+        (true, true) => {
+            secret::answer_between(secret::ANY_ENDS, &mut stream, realm).await?;
+            Ok(Step::SecureNow(stream, caller))
+        }
+        (false, true) => Ok(Step::SecureInTurn(stream, caller)),
+    }
+}
+
+async fn shake_hands(handshake: LocalBoxFuture<'_, io::Result<Step>>, caller: SocketAddr) -> Option<Step> {
     let outcome = tokio::time::timeout(HANDSHAKE_PATIENCE, handshake).await.ok()?;
     // Probes and callers that gave up merely hang up, which is no news.
     let complain = |error: &io::Error| {

@@ -13,7 +13,7 @@
 mod tests;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -21,6 +21,9 @@ use tokio::net::TcpStream;
 use crate::{Proof, Realm};
 
 const GREETING: [u8; 4] = *b"WHS1";
+
+/// For a handshake that TLS follows. It then only earns a caller its turn, and need not name the connection.
+pub(super) const ANY_ENDS: [SocketAddr; 2] = [SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0); 2];
 
 type Nonce = [u8; 16];
 
@@ -33,9 +36,13 @@ pub async fn is_greeting(stream: &TcpStream) -> io::Result<bool> {
 
 /// The caller's part.
 pub async fn call(stream: &mut TcpStream, realm: Realm) -> io::Result<()> {
+    call_between([stream.local_addr()?, stream.peer_addr()?], stream, realm).await
+}
+
+pub(super) async fn call_between(ends: [SocketAddr; 2], stream: &mut TcpStream, realm: Realm) -> io::Result<()> {
     let own: Nonce = rand::random();
     stream.write_all(&[&GREETING[..], &own].concat()).await?;
-    let handshake = Handshake { nonces: [own, read(stream).await?], ends: [stream.local_addr()?, stream.peer_addr()?] };
+    let handshake = Handshake { nonces: [own, read(stream).await?], ends };
     check(realm, &handshake.occasion("listener"), read(stream).await?)?;
     stream.write_all(&realm.prove(&handshake.occasion("caller"))).await
 }
