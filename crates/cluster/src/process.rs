@@ -13,6 +13,9 @@ pub(crate) use weir::logs::NODE_VARIABLE;
 
 use crate::config::{Machine, Role};
 
+/// Tells a machine of a local cluster its name. Its folder has that name in its working folder, wherever that is moved.
+pub(crate) const LOCAL_VARIABLE: &str = "WEIR_LOCAL_MACHINE";
+
 /// A running process of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Process {
@@ -69,6 +72,12 @@ impl ProcessTable {
         supervisor.map_or_else(Vec::new, |supervisor| self.family(supervisor.pid, machine, dir))
     }
 
+    /// The names of the machines that were started in the local cluster in `dir`, whatever its files now say.
+    pub fn local_machines_in(&self, dir: &Path) -> Vec<String> {
+        let own = self.0.iter().filter(|stat| working_folder(stat.pid).is_some_and(|folder| folder == dir));
+        own.filter_map(|stat| variable(stat.pid, LOCAL_VARIABLE)).collect()
+    }
+
     /// The process `supervisor`, which runs `machine` in `dir`, and then its children.
     pub fn family(&self, supervisor: u32, machine: &Machine, dir: &Path) -> Vec<Process> {
         let describe = |stat: &Stat, role, dir| {
@@ -77,7 +86,7 @@ impl ProcessTable {
         };
         let own = self.0.iter().filter(|stat| stat.pid == supervisor);
         let children = self.0.iter().filter(|stat| stat.parent == supervisor).filter_map(|stat| {
-            let name = node_name(stat.pid)?;
+            let name = variable(stat.pid, NODE_VARIABLE)?;
             // A worker that the plan no longer has may still be running.
             let role = machine.roles.iter().copied().chain([Role::Worker]).find(|it| name.starts_with(it.name()))?;
             Some(describe(stat, role, dir.join(name)))
@@ -94,14 +103,26 @@ fn runs_machine_in(pid: u32, dir: &Path) -> bool {
     let is_dir = |word| {
         word == dir || Path::new(&format!("/proc/{pid}/cwd")).join(word).canonicalize().is_ok_and(|path| path == dir)
     };
-    words.get(1).is_some_and(|&word| word == "machine")
-        && words.windows(2).any(|pair| pair[0] == "--dir" && is_dir(pair[1]))
+    if words.get(1).is_none_or(|&word| word != "machine") {
+        return false;
+    }
+    match variable(pid, LOCAL_VARIABLE).zip(working_folder(pid)) {
+        Some((name, cluster)) => cluster.join(name) == dir,
+        None => words.windows(2).any(|pair| pair[0] == "--dir" && is_dir(pair[1])),
+    }
 }
 
-fn node_name(pid: u32) -> Option<String> {
+/// Where it is now, or where it was when it was deleted.
+fn working_folder(pid: u32) -> Option<PathBuf> {
+    let path = fs::read_link(format!("/proc/{pid}/cwd")).ok()?;
+    let bytes = path.as_os_str().as_bytes();
+    Some(OsStr::from_bytes(bytes.strip_suffix(b" (deleted)").filter(|_| !path.exists()).unwrap_or(bytes)).into())
+}
+
+fn variable(pid: u32, name: &str) -> Option<String> {
     let environment = fs::read(format!("/proc/{pid}/environ")).ok()?;
     let mut variables = environment.split(|&byte| byte == 0).flat_map(str::from_utf8);
-    variables.find_map(|variable| Some(variable.strip_prefix(NODE_VARIABLE)?.strip_prefix('=')?.to_owned()))
+    variables.find_map(|variable| Some(variable.strip_prefix(name)?.strip_prefix('=')?.to_owned()))
 }
 
 /// The fields of `/proc/PID/stat` that matter here.

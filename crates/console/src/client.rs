@@ -65,13 +65,24 @@ impl Target {
 
     /// Reads the cluster's description.
     pub fn config(&self) -> Result<Config> {
+        self.local()?;
         let path = self.config.clone().or(self.dir.as_deref().map(LocalCluster::config_path));
         Config::load(&path.context("name a cluster, with --dir or --config")?)
     }
 
     /// A client of that cluster.
     pub fn client(&self) -> Result<Client> {
-        Client::new(&self.config()?, self.login()?)
+        let config = self.config()?;
+        // Whatever answered now would be running from another folder.
+        if self.local()?.is_some_and(|local| local.processes().is_empty()) {
+            bail!("nothing was done: no machine of the cluster answers. Is it up? (None runs in its folder)");
+        }
+        Client::new(&config, self.login()?)
+    }
+
+    /// The cluster, if it is on this computer. A copy of one that runs is refused.
+    fn local(&self) -> Result<Option<LocalCluster>> {
+        self.dir.as_ref().map(|dir| LocalCluster::open(std::env::current_exe()?, dir)).transpose()
     }
 
     fn login(&self) -> Result<Option<Login>> {

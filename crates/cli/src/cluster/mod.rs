@@ -31,7 +31,7 @@ pub struct Status {
 impl Status {
     pub fn run(self) -> Result<()> {
         let status = match self.dir {
-            Some(dir) => LocalCluster::open(current_exe()?, &dir)?.status(),
+            Some(dir) => LocalCluster::open_any(current_exe()?, &dir)?.status(),
             None => weir_cluster::Status::of(&Config::load(&self.config.context("give --dir or --config")?)?),
         };
         let report = if self.json { serde_json::to_string(&status)? } else { status.to_string() };
@@ -48,7 +48,14 @@ pub struct Down {
 
 impl Down {
     pub fn run(self) -> Result<()> {
-        LocalCluster::open(current_exe()?, &self.dir)?.down()?;
+        let cluster = LocalCluster::open_any(current_exe()?, &self.dir)?;
+        cluster.down()?;
+        if let Some(elsewhere) = cluster.runs_elsewhere() {
+            let (here, elsewhere) = (self.dir.display(), elsewhere.display());
+            return Ok(say!(
+                "Nothing runs in {here}. But the same cluster still runs from another folder: {elsewhere}."
+            )?);
+        }
         say!("The cluster is down. `weir up --dir {}` starts it again.", self.dir.display())?;
         Ok(())
     }

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use weir_cluster::{Layout, LocalCluster};
 
-use crate::command::WEIR;
+use crate::command::{WEIR, fail, succeed};
+use crate::http::one_machine;
 use crate::strangers::everything_in;
 
 /// A cluster that has run, and is down.
@@ -82,4 +83,58 @@ fn folders_that_were_swapped_are_refused() {
     swap(&cluster.dir().join("m1"), &cluster.dir().join("m2"));
     fs::remove_file(cluster.dir().join("m1/owner")).unwrap();
     assert_m1_refuses(&cluster, "belongs to machine m2");
+}
+
+#[test]
+fn a_command_for_a_copy_of_a_folder_leaves_the_original_alone() {
+    let (cluster, root) = (LocalCluster::temporary(WEIR, &one_machine(false)).unwrap(), tempfile::tempdir().unwrap());
+    let copy = root.path().join("copy");
+    fs::create_dir(&copy).unwrap();
+    fs::copy(LocalCluster::config_path(cluster.dir()), LocalCluster::config_path(&copy)).unwrap();
+    let settings = succeed(cluster.dir(), "settings --dir .");
+
+    for command in ["set retention 1s", "restart --cancel", "load --seconds 1", "up"] {
+        fail(&root, &format!("{command} --dir copy"), "the same cluster runs from another folder");
+    }
+    assert!(succeed(&root, "down --dir copy").contains("still runs from another folder"));
+    assert_eq!(succeed(cluster.dir(), "settings --dir ."), settings);
+}
+
+#[test]
+fn a_cluster_is_found_in_its_folder_when_that_has_been_renamed() {
+    let root = tempfile::tempdir().unwrap();
+    let cluster = LocalCluster::create(WEIR, &root.path().join("old"), &one_machine(false)).unwrap();
+    let cluster = cluster.stopping_on_drop().unwrap();
+    cluster.up().unwrap();
+    let processes = cluster.processes();
+    fs::rename(root.path().join("old"), root.path().join("new")).unwrap();
+    succeed(&root, "settings --dir new");
+    succeed(&root, "down --dir new");
+    assert!(!processes.iter().any(|process| process.is_running()));
+}
+
+#[test]
+fn a_first_up_that_was_killed_does_not_block_its_folder() {
+    let root = tempfile::tempdir().unwrap();
+    let (dir, layout) = (root.path().join("data"), Layout { machines: 20, is_secure: true, ..Layout::default() });
+    // The kill may come too late, and the folder then holds a cluster.
+    while !dir.exists() || LocalCluster::exists(&dir) {
+        if dir.exists() {
+            succeed(&root, "down --dir data");
+            fs::remove_dir_all(&dir).unwrap();
+        }
+        let arguments = "up --dir data --machines 20 --secure".split(' ');
+        let mut up = Command::new(WEIR).args(arguments).current_dir(&root).spawn().unwrap();
+        while !dir.join("m2").exists() {
+            assert!(up.try_wait().unwrap().is_none(), "it has ended by itself");
+            std::thread::yield_now();
+        }
+        up.kill().unwrap();
+        up.wait().unwrap();
+    }
+    LocalCluster::create(WEIR, &dir, &layout).unwrap();
+
+    // Without a draft, the folders may hold data.
+    fs::remove_file(LocalCluster::config_path(&dir)).unwrap();
+    fail(&root, "up --dir data", "exists, but cluster.toml does not");
 }

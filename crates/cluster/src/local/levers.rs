@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use super::LocalCluster;
 use crate::process::ProcessTable;
-use crate::{Process, Role};
+use crate::{Machine, Process, Role};
 
 /// How long a process may take to die or stop. It may be waiting for a slow disk.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -24,7 +24,16 @@ pub struct Backup {
 impl LocalCluster {
     /// Kills every process at once, and waits until they are gone. The data stays.
     pub fn down(&self) -> Result<()> {
-        self.kill_families(self.processes())
+        let (mut processes, table) = (self.processes(), ProcessTable::read());
+        // Only the voters' folders tell of machines that were added, and those may be gone.
+        for name in table.local_machines_in(&self.dir) {
+            if !processes.iter().any(|process| process.machine == name) {
+                let roles = vec![Role::Meta, Role::Store, Role::Log, Role::Ledger, Role::Coordinator];
+                let unknown = Machine { name, roles, ..self.file.machines[0].clone() };
+                processes.extend(table.machine_in(&unknown, &self.dir.join(&unknown.name)));
+            }
+        }
+        self.kill_families(processes)
     }
 
     /// Kills all of a machine's processes, and waits until they are gone. It stays down until it is started.

@@ -1,5 +1,7 @@
 //! A cluster on this computer: one `weir machine` for each simulated machine, on loopback.
 
+mod copies;
+mod draft;
 mod levers;
 mod ports;
 mod up;
@@ -102,8 +104,12 @@ impl LocalCluster {
 
     /// Like [`LocalCluster::create`], with a choice of zones, brokers and ledger nodes.
     pub fn create_spread(weir: impl AsRef<Path>, dir: &Path, layout: &Layout, spread: Spread) -> Result<LocalCluster> {
-        ensure!(!LocalCluster::exists(dir), "{} already holds a cluster: choose another folder", dir.display());
         crate::private::adopt_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        // Another command's draft must not be taken for one that was given up.
+        let turn = fs::File::open(dir)?;
+        turn.lock()?;
+        ensure!(!LocalCluster::exists(dir), "{} already holds a cluster: choose another folder", dir.display());
+        draft::discard(dir)?;
         let dir = dir.canonicalize()?;
         crate::sync_parent(&dir)?;
 
@@ -116,24 +122,34 @@ impl LocalCluster {
         }
         config.check()?;
 
-        if let Some(used) = config.machines.iter().map(|machine| dir.join(&machine.name)).find(|dir| dir.exists()) {
+        config.security = layout.is_secure.then(Security::default);
+        if let Some(used) = draft::folders(&config, &dir).find(|dir| dir.exists()) {
             bail!("{} exists, but {CONFIG_FILE} does not: put that back, or choose another folder", used.display());
         }
+        let file = Config { settings: Settings::default(), connections: Connections::default(), ..config.clone() };
+        draft::begin(&file, &dir)?;
         for machine in &config.machines {
             machine::format(&config, &machine.name, &dir.join(&machine.name))?;
         }
-        config.security = layout.is_secure.then(Security::default);
         if let Some(security) = &config.security {
             config.create_credentials(&dir.join(&security.credentials))?;
         }
-        // Written last: from here on, a folder that is missing is one that was wiped.
-        Config { settings: Settings::default(), connections: Connections::default(), ..config }
-            .save(&dir.join(CONFIG_FILE))?;
-        LocalCluster::open(weir, &dir)
+        // From here on, a folder that is missing is one that was wiped.
+        draft::finish(&dir)?;
+        LocalCluster::open_any(weir, &dir)
     }
 
     /// The cluster in `dir`, whether it runs or not. What it starts outlives this process.
+    ///
+    /// It fails if the cluster runs [from another folder](LocalCluster::runs_elsewhere), which all would then go to.
     pub fn open(weir: impl AsRef<Path>, dir: &Path) -> Result<LocalCluster> {
+        let cluster = LocalCluster::open_any(weir, dir)?;
+        cluster.refuse_copy()?;
+        Ok(cluster)
+    }
+
+    /// Like [`LocalCluster::open`], also for a copy. It is for looking, and for stopping what runs in `dir`.
+    pub fn open_any(weir: impl AsRef<Path>, dir: &Path) -> Result<LocalCluster> {
         ensure!(LocalCluster::exists(dir), "there is no cluster in {0}: `weir up --dir {0}` makes one", dir.display());
         let file = Config::load(&dir.join(CONFIG_FILE))?;
         Ok(LocalCluster {

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use weir_runtime::real;
 
 use super::{CONFIG_FILE, LocalCluster};
+use crate::process::LOCAL_VARIABLE;
 use crate::status::UNSOUND_PROGRAM;
 use crate::{Machine, Role, Status, machine};
 
@@ -44,7 +45,7 @@ impl LocalCluster {
         let log = machine::open_log(&dir, Role::Machine.name())?;
         let mut command = Command::new(&self.weir);
         command.arg("machine").arg("--config").arg(self.dir.join(CONFIG_FILE)).args(["--name", machine]);
-        command.arg("--dir").arg(&dir).envs(environment.iter().copied());
+        command.arg("--dir").arg(&dir).env(LOCAL_VARIABLE, machine).envs(environment.iter().copied());
         // In a group of its own, it does not get the signals that a terminal sends to this process.
         command.current_dir(&self.dir).process_group(0).stdout(log.try_clone()?).stderr(log);
         match &self.lifeline {
