@@ -1,9 +1,11 @@
 //! The way from a handler to the machine's own thread, whose `Host` and clients cannot leave it.
 
+use std::panic::AssertUnwindSafe;
 use std::rc::Rc;
 
-use futures::StreamExt;
+use axum::http::StatusCode;
 use futures::future::LocalBoxFuture;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, oneshot};
 use weir_cluster::machine::Site;
 
@@ -45,11 +47,30 @@ impl Bridge {
                 tokio::select! {
                     biased;
                     () = sender.closed() => {}
-                    outcome = work(site) => drop(sender.send(outcome)),
+                    outcome = contain(async { work(site).await }) => drop(sender.send(outcome)),
                 }
             })
         });
         self.0.try_send(errand).map_err(|_| Failure::unavailable("this machine has too many requests: try again"))?;
-        answer.await.map_err(|_| Failure::unavailable("this machine is stopping: ask another"))
+        answer.await.map_err(|_| Failure::unavailable("this machine is stopping: ask another"))?
+    }
+}
+
+/// The machine's processes die with its thread, and a request that panics on one machine would on all. So it fails alone.
+async fn contain<T>(work: impl Future<Output = T>) -> Result<T, Failure> {
+    let advice = "the request met a bug in Weir, and may or may not have been carried out: see logs/machine.log";
+    AssertUnwindSafe(work).catch_unwind().await.map_err(|_| Failure::new(StatusCode::INTERNAL_SERVER_ERROR, advice))
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::response::IntoResponse;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_panic_fails_its_request_and_nothing_else() {
+        let failure = contain::<()>(async { panic!("as planned") }).await.unwrap_err();
+        assert_eq!(failure.into_response().status(), StatusCode::INTERNAL_SERVER_ERROR);
     }
 }

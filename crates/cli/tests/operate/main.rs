@@ -14,6 +14,7 @@ mod http;
 #[path = "../jars/mod.rs"]
 mod jars;
 mod moves;
+mod odd_input;
 mod programs;
 mod settings;
 mod stale_files;

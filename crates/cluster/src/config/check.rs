@@ -12,6 +12,8 @@ const LONGEST_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 const LONGEST_QUEUE_TIME: Duration = Duration::from_secs(60);
 const MOST_QUEUE_BYTES: u64 = 1 << 30;
 const MOST_PARTITIONS: u32 = 4096;
+/// A name is also that of a folder, and no host has a longer one.
+const LONGEST_NAME_BYTES: usize = 255;
 const LEAST_WORKER_MEMORY_MIB: u64 = 16;
 const MOST_WORKER_MEMORY_MIB: u64 = 1 << 24;
 
@@ -93,12 +95,16 @@ impl Settings {
 
 impl Machine {
     pub(crate) fn check(&self) -> Result<()> {
+        for (field, text) in [("name", &*self.name), ("zone", self.zone()), ("host", &self.host)] {
+            ensure!(text.len() <= LONGEST_NAME_BYTES, "`{field}` may have {LONGEST_NAME_BYTES} bytes: shorten it");
+        }
         let is_word = |text: &str| !text.is_empty() && text.chars().all(|c| c.is_alphanumeric() || "-_".contains(c));
         ensure!(is_word(&self.name), "`name` must be letters, digits, - and _");
         ensure!(is_word(self.zone()), "`zone` must be letters, digits, - and _");
         let is_reachable = match self.host.parse::<std::net::IpAddr>() {
             Ok(address) => !address.is_unspecified(),
-            Err(_) => self.host.split('.').all(is_word),
+            // No URL can hold a mistyped address, like 10.0.4.08.
+            Err(_) => self.host.split('.').all(is_word) && reqwest::Url::parse(&self.console_url(false)).is_ok(),
         };
         ensure!(is_reachable, "`host` must be the name or IP address at which others reach it, without a port");
 

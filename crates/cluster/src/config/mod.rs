@@ -36,6 +36,9 @@ pub use spread::Spread;
 
 const FORMAT: Format = Format { name: "cluster.toml", version: 1 };
 
+/// A launch travels in one environment variable, which Linux allows 128 KiB. The catalog tells of the other brokers.
+const MOST_FIRST_BROKERS: usize = 256;
+
 fn first_format() -> u32 {
     1
 }
@@ -63,7 +66,7 @@ pub struct Config {
 }
 
 impl Config {
-    /// The environment variable in which a machine gives this to its processes, so that they never read the file.
+    /// The environment variable that tells a machine's processes where it keeps this for them. They never read the file.
     pub const VARIABLE: &str = "WEIR_CLUSTER";
 
     /// Reads and checks a file. It may be out of date: see [`Config::as_the_cluster_has_it`].
@@ -79,7 +82,8 @@ impl Config {
 
     /// What the machine that started this process knew of its cluster.
     pub fn from_environment() -> Result<Config> {
-        parse(&std::env::var(Config::VARIABLE).context("only `weir machine` can start this process")?)
+        let path = std::env::var(Config::VARIABLE).context("only `weir machine` can start this process")?;
+        parse(&std::fs::read_to_string(path).context("cannot read what the machine knows of its cluster")?)
     }
 
     /// Reads a file that has only the sections for outside systems.
@@ -180,7 +184,8 @@ impl Config {
 
     /// What the job's program is told when it is started as `identity`, with a folder of `credentials`.
     pub(crate) fn launch(&self, identity: Identity, credentials: Option<PathBuf>) -> weir::Launch {
-        let (kafka, workers) = (self.addresses(Role::Log), self.workers() as usize);
+        let (mut kafka, workers) = (self.addresses(Role::Log), self.workers() as usize);
+        kafka.truncate(MOST_FIRST_BROKERS);
         weir::Launch { identity, kafka, workers, program: Default::default(), credentials }
     }
 

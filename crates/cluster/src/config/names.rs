@@ -10,6 +10,8 @@ use super::{Config, Settings};
 
 /// The value that gives a setting its default, or takes an outside system away.
 const DEFAULT: &str = "default";
+/// More than any setting has. Names and values are walked by recursion, so deep ones would overflow the stack.
+const MOST_DEPTH: usize = 8;
 
 impl Config {
     /// Every setting. A part of an outside system's is called like `postgres.host`. One that is not set is null.
@@ -23,6 +25,7 @@ impl Config {
     pub(crate) fn with_setting(&self, name: &str, value: &str) -> Result<Config> {
         let name = name.replace('-', "_");
         let (tree, path): (_, Vec<_>) = (self.settings_tree(), name.split('.').collect());
+        ensure!(path.len() <= MOST_DEPTH, "there is no setting `{name:.100}`: `weir settings` lists them");
         match path[0] {
             "job" => bail!("`weir upgrade` changes the job's program"),
             "workers" => bail!("`weir rescale` changes the number of workers"),
@@ -66,7 +69,9 @@ fn readings(text: &str) -> Vec<Option<Value>> {
     if text == DEFAULT {
         return vec![None];
     }
-    let as_toml = text.parse::<toml::Value>().ok().map(|value| json!(value));
+    // The parser limits the parts of a key, and the depth of lists, but not how many such keys lie within each other.
+    let is_shallow = text.matches('{').count() <= MOST_DEPTH;
+    let as_toml = is_shallow.then(|| text.parse::<toml::Value>().ok()).flatten().map(|value| json!(value));
     as_toml.into_iter().chain([json!(text), json!(text.split(',').collect::<Vec<_>>())]).map(Some).collect()
 }
 

@@ -113,6 +113,9 @@ fn a_wrong_description_names_the_field_and_the_fix() {
         ("\"meta\", ", "", "4 machines have \"meta\" in their `roles`: give it to 1, 3 or 5"),
         ("\"log\"", "\"worker\"", "set `workers` to their number"),
         ("10.0.0.1", "10.0.0.1:7400", "`host` must be"),
+        ("10.0.0.1", "10.0.0.777", "`host` must be"),
+        ("10.0.0.1", "10.0.4.08", "`host` must be"),
+        ("10.0.0.1", "node.7", "`host` must be"),
         ("10.0.0.1", "10.0.0.2", "change the `ports` of one"),
         ("internal = 7400", "internal = 65534", "`ports.internal` leaves no room"),
     ] {

@@ -1,12 +1,15 @@
 //! Keeps one process running.
 
 use std::ffi::OsString;
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::process::{ExitStatus, Stdio};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tokio::process::Command;
 use weir::Launch;
@@ -44,8 +47,12 @@ impl Program {
         match &self.code {
             Code::Weir(cluster) => {
                 let run = async || {
+                    // It may be too long for the environment, and the disk may be full. So it stays in memory here.
+                    let mut description = File::from(memfd_create("cluster", MemfdFlags::CLOEXEC)?);
+                    description.write_all(cluster.as_bytes())?;
+                    let place = format!("/proc/{}/fd/{}", std::process::id(), description.as_raw_fd());
                     let mut command = Command::new(OWN_IMAGE);
-                    command.arg0("weir").env(Config::VARIABLE, cluster);
+                    command.arg0("weir").env(Config::VARIABLE, place);
                     self.run_once(folder, command).await
                 };
                 self.repeat(run).await
