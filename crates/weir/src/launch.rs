@@ -61,6 +61,9 @@ impl Launch {
     /// Runs `main` on this thread, on a host that the cluster trusts.
     pub fn on_host<T>(&self, main: impl AsyncFnOnce(Host) -> anyhow::Result<T>) -> anyhow::Result<T> {
         let credentials = self.credentials.as_deref().map(Credentials::load).transpose()?;
+        if let Some((credentials, address)) = credentials.as_ref().zip(self.identity.address.as_ref()) {
+            credentials.check_host(&address.host)?;
+        }
         weir_runtime::real::run_as(Path::new("."), credentials, main)
     }
 

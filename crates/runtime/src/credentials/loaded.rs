@@ -27,6 +27,7 @@ pub(super) struct Loaded {
     pub expiry: SystemTime,
     certificate: CertificateDer<'static>,
     server_verifier: Arc<WebPkiServerVerifier>,
+    client_verifier: Arc<dyn ClientCertVerifier>,
 }
 
 impl Loaded {
@@ -55,12 +56,18 @@ impl Loaded {
         client.resumption = Resumption::disabled();
         Ok(Loaded {
             client: Arc::new(client),
-            internal_server: server(&provider, &[&TLS13], required, own.clone()),
+            internal_server: server(&provider, &[&TLS13], required.clone(), own.clone()),
             public_server: server(&provider, rustls::DEFAULT_VERSIONS, optional, own),
             expiry,
             certificate,
             server_verifier,
+            client_verifier: required,
         })
+    }
+
+    /// Refuses `other` unless its certificate is from the authority of this one.
+    pub fn check_authority_of(&self, other: &Loaded) -> io::Result<()> {
+        check_now(&*self.client_verifier, &other.certificate).map(drop)
     }
 
     pub fn check_host(&self, host: &str) -> io::Result<()> {

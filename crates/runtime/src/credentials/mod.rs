@@ -30,6 +30,8 @@ struct Current {
     loaded: Loaded,
     stamps: Stamps,
     checked: Instant,
+    /// The host that its holder is called by.
+    host: Option<String>,
 }
 
 type Stamps = [Option<SystemTime>; 3];
@@ -44,14 +46,17 @@ impl Credentials {
 
     /// Reads `folder`, and refuses a certificate that the cluster would refuse.
     pub fn load(folder: &Path) -> io::Result<Credentials> {
-        let current = Current { stamps: stamps(folder), loaded: Loaded::read(folder)?, checked: Instant::now() };
+        let current =
+            Current { stamps: stamps(folder), loaded: Loaded::read(folder)?, checked: Instant::now(), host: None };
         Ok(Credentials(Arc::new(Shared { folder: folder.to_owned(), current: Mutex::new(current) })))
     }
 
-    /// Refuses a certificate that callers of `host` would refuse.
+    /// Refuses a certificate that callers of `host` would refuse. If this one is good, the same goes for any renewal.
     pub fn check_host(&self, host: &str) -> io::Result<()> {
-        let file = self.folder().join(Credentials::CERTIFICATE_FILE);
-        self.current().loaded.check_host(host).map_err(|cause| crate::tls::unusable(&file, explain(&cause)))
+        let (file, mut current) = (self.folder().join(Credentials::CERTIFICATE_FILE), self.current());
+        current.loaded.check_host(host).map_err(|cause| crate::tls::unusable(&file, explain(&cause)))?;
+        current.host = Some(host.to_owned());
+        Ok(())
     }
 
     /// The folder that they came from.
@@ -103,13 +108,21 @@ impl Current {
         if stamps == self.stamps {
             return;
         }
-        match Loaded::read(folder) {
+        match Loaded::read(folder).and_then(|loaded| self.check_renewal(loaded, folder)) {
             Ok(loaded) => {
                 tracing::info!("took up the new certificate in {}", folder.display());
                 (self.loaded, self.stamps) = (loaded, stamps);
             }
             Err(error) => tracing::warn!("keeping the certificate in use: {error}"),
         }
+    }
+
+    /// The other processes know this one by the same host as before, and trust the same authority.
+    fn check_renewal(&self, renewed: Loaded, folder: &Path) -> io::Result<Loaded> {
+        let check_host = |()| self.host.iter().try_for_each(|host| renewed.check_host(host));
+        let verdict = self.loaded.check_authority_of(&renewed).and_then(check_host);
+        verdict.map_err(|cause| crate::tls::unusable(&folder.join(Credentials::CERTIFICATE_FILE), explain(&cause)))?;
+        Ok(renewed)
     }
 }
 

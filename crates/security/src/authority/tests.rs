@@ -98,6 +98,23 @@ fn a_running_process_takes_up_a_renewal_and_survives_a_broken_one() {
 }
 
 #[test]
+fn a_running_process_takes_up_no_certificate_for_another_host_or_cluster() {
+    let ((_dir, ours), (_other_dir, theirs)) = (new_authority(), new_authority());
+    let folder = ours.issue_to_machine("m1", "one.example").unwrap();
+    let credentials = Credentials::load(&folder).unwrap();
+    credentials.check_host("one.example").unwrap();
+    let expiry = credentials.expiry();
+    for (authority, host) in [(ours, "two.example"), (theirs, "one.example")] {
+        let wrong = authority.issuing_for(Duration::from_secs(3600)).issue_to_machine("m2", host).unwrap();
+        for file in ["authority.pem", "certificate.pem", "key.pem"] {
+            fs::copy(wrong.join(file), folder.join(file)).unwrap();
+        }
+        std::thread::sleep(Duration::from_millis(1100));
+        assert_eq!(credentials.expiry(), expiry, "{host}");
+    }
+}
+
+#[test]
 fn a_clock_that_has_jumped_back_refuses_no_certificate() {
     use rustls::pki_types::pem::PemObject;
     use rustls::pki_types::{CertificateDer, UnixTime};
