@@ -1,5 +1,6 @@
 //! Asking machines' consoles.
 
+use std::io;
 use std::net::Ipv6Addr;
 
 use anyhow::{Context, Result};
@@ -39,6 +40,18 @@ impl Peers {
     /// Like [`Peers::get`], for a request with a `body`.
     pub async fn post<T: DeserializeOwned>(&self, machine: &Machine, path: &str, body: &impl Serialize) -> Option<T> {
         self.read(machine, self.request(machine, Method::POST, path).json(body)).await
+    }
+
+    /// Why `machine` and this computer reject each other's certificates, if they do. The caller limits the time.
+    pub(crate) async fn rejection(&self, machine: &Machine) -> Option<String> {
+        let failure =
+            send_with_proof(self.request(machine, Method::GET, "/health"), self.realm, machine).await.err()?;
+        // An I/O error does not give what it wraps as its source.
+        let causes = std::iter::successors(failure.chain().next(), |&cause| match cause.downcast_ref::<io::Error>() {
+            Some(wrapper) => wrapper.get_ref().map(|inner| inner as _),
+            None => cause.source(),
+        });
+        causes.filter_map(|cause| cause.downcast_ref::<rustls::Error>()).map(ToString::to_string).next()
     }
 
     fn request(&self, machine: &Machine, method: Method, path: &str) -> RequestBuilder {

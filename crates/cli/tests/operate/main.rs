@@ -20,6 +20,7 @@ mod settings;
 mod stale_files;
 mod strangers;
 mod transport;
+mod unheard;
 mod upgrade;
 
 use weir_cluster::LocalCluster;

@@ -22,7 +22,7 @@ use weir_runtime::{Address, Host};
 
 use self::catalog::read_catalog;
 use self::files::{stale_files, unsound_programs};
-use self::problems::{explain_no_quorum, explain_waiting};
+use self::problems::{explain_no_quorum, explain_rejection, explain_unheard_leader, explain_waiting};
 use crate::machine::{DISK_PATH, DiskReading, FILE_PATH, PROCESSES_PATH, PROGRAM_PATH};
 use crate::{Config, Diagnosis, Machine, Overview, Peers, Process, Role};
 
@@ -35,6 +35,10 @@ pub(crate) const SLOW_CHECKPOINT: &str = "A checkpoint is slow";
 pub(crate) const UNSOUND_PROGRAM: &str = "The job's program";
 /// Begins the problem of voters that have a quorum, and refuse to answer. The reason follows, and then the advice.
 pub(crate) const VOTERS_REFUSE: &str = "Nothing can be written or read: ";
+/// Begins the problem of a report whose credentials are of no use, and which therefore knows nothing.
+pub(crate) const UNASKED: &str = "No machine can be asked: ";
+/// Begins the problem of a report that reaches most voters, but not their leader. The cluster may well be serving.
+pub(crate) const LEADER_UNHEARD: &str = "Most voters answer, but no leader does: ";
 
 /// A report on a cluster. Its `Display` is a table, and its JSON is what `weir status --json` prints.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -101,11 +105,14 @@ impl Status {
     pub(crate) fn with_processes(config: &Config, known: Vec<Process>) -> Status {
         let (credentials, refusal) = match config.operator_credentials() {
             Ok(credentials) => (credentials, None),
-            Err(error) => (None, Some(format!("No machine can be asked: {error:#}."))),
+            Err(error) => (None, Some(format!("{UNASKED}{error:#}."))),
         };
         let gather = async |host| Status::gather(&host, config, known).await;
         let mut status = weir_runtime::real::run_as(".".as_ref(), credentials, gather);
-        status.problems.splice(..0, refusal);
+        if let Some(refusal) = refusal {
+            status.problems.insert(0, refusal);
+            status.health = Overview::new(config, &status, 0).health;
+        }
         status
     }
 
@@ -128,7 +135,10 @@ impl Status {
         let (catalog, problem) = match answer {
             Some(Ok(catalog)) => (Some(catalog), None),
             Some(Err(rewound)) => (None, Some(format!("{VOTERS_REFUSE}{rewound}."))),
-            None => (None, Some(explain_no_quorum(&votes))),
+            None if votes.iter().all(Option::is_none) && host.credentials().is_some() => {
+                (None, explain_rejection(host, &peers, config).await.or(Some(explain_no_quorum(&votes))))
+            }
+            None => (None, explain_unheard_leader(config, &votes).or(Some(explain_no_quorum(&votes)))),
         };
 
         let plan = catalog.as_ref().map(|catalog| &catalog.plan).or(plan.as_ref());

@@ -1,14 +1,16 @@
 //! What is amiss, in words.
 
+use futures::future::join_all;
 use weir_catalog::extents::Health;
 use weir_catalog::health::{Ailment, Verdict};
 use weir_catalog::job::ImportProgress;
 use weir_engine::report::JobReport;
 use weir_meta::VoterStatus;
+use weir_runtime::Host;
 
 use super::catalog::Catalog;
-use super::{SLOW_CHECKPOINT, Status, VOTERS_REFUSE};
-use crate::{Machine, Node, Role};
+use super::{LEADER_UNHEARD, PROBE_PATIENCE, SLOW_CHECKPOINT, Status, UNASKED, VOTERS_REFUSE};
+use crate::{Config, Machine, Node, Peers, Role};
 
 impl Status {
     pub(super) fn examine_job(&mut self, job: Option<(&Machine, JobReport)>) {
@@ -86,6 +88,25 @@ pub(super) fn explain_waiting(import: &ImportProgress) -> String {
         ),
         _ => "The job waits for its first state: run `weir import`, unless that is running.".into(),
     }
+}
+
+/// Machines that refuse this computer's certificate, or whose own it refuses, are not down.
+pub(super) async fn explain_rejection(host: &Host, peers: &Peers, config: &Config) -> Option<String> {
+    let ask = async |machine: &Machine| {
+        let cause = host.timeout(PROBE_PATIENCE, peers.rejection(machine)).await.ok()??;
+        Some(format!("{UNASKED}{} runs, but its credentials and those here do not fit ({cause}).", machine.name))
+    };
+    join_all(config.machines_with(Role::Meta).map(ask)).await.into_iter().flatten().next()
+}
+
+/// The voters that answer are enough to have a leader, and it may be one that only this computer does not reach.
+pub(super) fn explain_unheard_leader(config: &Config, votes: &[Option<VoterStatus>]) -> Option<String> {
+    let voters = config.machines_with(Role::Meta).zip(votes);
+    let silent = Vec::from_iter(voters.filter(|(_, vote)| vote.is_none()).map(|(machine, _)| machine.name.as_str()));
+    let ready = votes.iter().flatten().filter(|vote| !vote.is_catching_up).count();
+    let is_waiting = votes.iter().flatten().any(|vote| vote.awaits_stores);
+    (ready > votes.len() / 2 && !silent.is_empty() && !is_waiting)
+        .then(|| format!("{LEADER_UNHEARD}the voter of {} is down, or out of reach from here.", silent.join(" and ")))
 }
 
 pub(super) fn explain_no_quorum(votes: &[Option<VoterStatus>]) -> String {

@@ -6,12 +6,14 @@ use weir_catalog::health::Ailment;
 use weir_engine::report::RecoveryReport;
 
 use super::{Finding, Overview, list, show};
+use crate::status::{LEADER_UNHEARD, UNASKED};
 use crate::{MachineOverview, Role};
 
 /// For this long, a restart may be why the job is behind.
 const RECENTLY_MS: i64 = 60_000;
 /// Restarts this close together have one cause, which the one that was a failure names best.
 pub(super) const INCIDENT_MS: i64 = 15_000;
+const MOST_NAMED: usize = 5;
 const LEAST_FREE_SHARE: f64 = 0.02;
 
 const START_MACHINES: &str = "Start the machines that are down. No committed data is lost while they keep their disks.";
@@ -26,6 +28,16 @@ const CHECK_MEMORY: &str = "Nothing is lost or counted twice. If this lasts, see
 const FREE_SPACE: &str =
     "Free some space, shorten `retention`, or add a machine. Delete nothing in a machine's folder.";
 
+/// What keeps this report from the voters, and need not keep anybody else from them.
+pub(super) fn unknown(overview: &Overview) -> Option<Finding> {
+    let problem = |start| overview.problems.iter().find(|it| it.starts_with(start)).map(|it| uncapitalized(it));
+    if let Some(clause) = problem(UNASKED) {
+        return Finding::new(clause, "Copy this cluster's `credentials/operator` here, renewed if it has expired.");
+    }
+    let advice = "An election takes a few seconds. If this lasts, ask from another machine, and look at the network.";
+    Finding::new(problem(LEADER_UNHEARD).filter(|_| names(overview, is_full).is_empty())?, advice)
+}
+
 pub(super) fn no_quorum(overview: &Overview) -> Option<Finding> {
     (!overview.has_quorum).then_some(())?;
     let refusal = overview.problems.iter().find_map(|problem| problem.strip_prefix(crate::status::VOTERS_REFUSE));
@@ -34,14 +46,19 @@ pub(super) fn no_quorum(overview: &Overview) -> Option<Finding> {
     }
     let away = names(overview, |machine| machine.roles.contains(&Role::Meta) && !machine.is_up);
     if !away.is_empty() {
-        return Finding::new(format!("the voters have no quorum: {}", are_down(&away)), START_MACHINES);
+        let advice = "Start the machines that are down. No committed data is lost while they keep their disks. If they \
+                      run, this computer is cut off from them, and they may be serving others.";
+        return Finding::new(format!("the voters have no quorum: {}", are_down(&away)), advice);
     }
     let full = names(overview, is_full);
     if !full.is_empty() {
         return Finding::new(format!("the voters have no quorum: the disk is full on {}", list(&full)), FREE_SPACE);
     }
-    let advice = "An election takes a few seconds. If this lasts, look at the network between the voters, and at \
-                  logs/meta.log.";
+    let advice = if 2 * overview.catching_up > names(overview, |it| it.roles.contains(&Role::Meta)).len() {
+        "Most voters are starting, or have lost their disks. If this lasts, see \"A lost majority\" in docs/runbook.md."
+    } else {
+        "An election takes a few seconds. If this lasts, look at the network between the voters, and at logs/meta.log."
+    };
     Finding::new("the voters have no quorum, though their machines are up".into(), advice)
 }
 
@@ -65,7 +82,17 @@ pub(super) fn awaited_import(overview: &Overview) -> Option<Finding> {
 pub(super) fn full_disk(overview: &Overview) -> Option<Finding> {
     match &names(overview, is_full)[..] {
         [] if overview.full_stores == 0 => None,
-        [] => Finding::new(format!("the disk is full on {} of the machines", overview.full_stores), FREE_SPACE),
+        // A store that cannot measure its room says that it has none.
+        [] => match &names(overview, |machine| machine.is_up && machine.disk.is_none())[..] {
+            [] => {
+                let clause = format!("{} of the stores lack room, or their folders", overview.full_stores);
+                Finding::new(clause, FREE_SPACE)
+            }
+            lost => {
+                let advice = "Put the folder back, or restart the machine. With an empty folder it catches up.";
+                Finding::blaming(lost[0], format!("the folder of {} is gone, or cannot be read", list(lost)), advice)
+            }
+        },
         full => Finding::blaming(full[0], format!("the disk is full on {}", list(full)), FREE_SPACE),
     }
 }
@@ -82,29 +109,38 @@ pub(super) fn filling_disk(overview: &Overview) -> Option<Finding> {
     Finding::blaming(filling.first()?, format!("the disk is nearly full on {}", list(&filling)), FREE_SPACE)
 }
 
+/// A verdict outlasts its cause until the machine has passed its trial. So all suspects are named, after the machines that
+/// are certainly ill.
 pub(super) fn slow_machine(overview: &Overview) -> Option<Finding> {
-    overview.machines.iter().find_map(|machine| {
-        let verdict = machine.verdict?;
-        let advice = match verdict.ailment {
-            Ailment::Silent => return None,
-            Ailment::Disk => "Look at that disk, and at what else uses it. If it is failing, drain the machine.",
-            Ailment::Processor => {
-                "Look at what else runs there, and at its limits. It returns by itself once it keeps up."
-            }
-            Ailment::Workers => {
-                "Look for a firewall between the workers' ports. It is tried again, less and less often."
-            }
-            Ailment::Network | Ailment::Cut => {
-                "Look at its links, and at what else uses them. It returns by itself once it keeps up."
-            }
-        };
-        let mut clause = format!("{} {verdict}", machine.name);
-        let planned = planned_workers(overview);
-        if let Some(running) = overview.job.as_ref().map(|job| job.workers.len()).filter(|&it| it < planned) {
-            clause += &format!(", and the job runs on {running} of its {planned} workers");
+    let mut verdicts = overview.machines.iter().filter_map(|machine| machine.verdict);
+    let advice = verdicts.find_map(|verdict| match verdict.ailment {
+        Ailment::Silent => None,
+        Ailment::Disk => Some("Look at that disk, and at what else uses it. If it is failing, drain the machine."),
+        Ailment::Processor => {
+            Some("Look at what else runs there, and at its limits. It returns by itself once it keeps up.")
         }
-        Finding::blaming(&machine.name, clause, advice)
-    })
+        Ailment::Workers => {
+            Some("Look for a firewall between the workers' ports. It is tried again, less and less often.")
+        }
+        Ailment::Network | Ailment::Cut => {
+            Some("Look at its links, and at what else uses them. It returns by itself once it keeps up.")
+        }
+    })?;
+    let mut ill = Vec::from_iter(overview.machines.iter().filter(|it| !it.is_up || it.verdict.is_some()));
+    ill.sort_by_key(|it| (it.is_up, it.verdict.is_some_and(|verdict| verdict.ailment != Ailment::Silent)));
+    let describe = |machine: &&MachineOverview| match machine.verdict.filter(|_| machine.is_up) {
+        Some(verdict) => format!("{} {verdict}", machine.name),
+        None => are_down(&[&machine.name]),
+    };
+    let mut clause = Vec::from_iter(ill.iter().take(MOST_NAMED).map(describe)).join("; ");
+    if ill.len() > MOST_NAMED {
+        clause += &format!("; {} more are down or suspects", ill.len() - MOST_NAMED);
+    }
+    let planned = planned_workers(overview);
+    if let Some(running) = overview.job.as_ref().map(|job| job.workers.len()).filter(|&it| it < planned) {
+        clause += &format!(", and the job runs on {running} of its {planned} workers");
+    }
+    Finding::blaming(&ill[0].name, clause, if ill[0].is_up { advice } else { START_MACHINES })
 }
 
 pub(super) fn planned_workers(overview: &Overview) -> usize {

@@ -78,6 +78,9 @@ const WEAKNESSES: &[Check] =
 impl Diagnosis {
     /// Looks at nothing but `overview`.
     pub(super) fn of(overview: &Overview) -> Diagnosis {
+        if let Some(finding) = causes::unknown(overview) {
+            return finding.after(Level::Critical, "It is not known whether the cluster serves, because");
+        }
         if let Some(finding) = causes::no_quorum(overview) {
             return finding.after(Level::Critical, "Nothing can be written or read, because");
         }

@@ -179,6 +179,26 @@ fn a_verdict_is_named_before_the_failures_that_led_to_it() {
 }
 
 #[test]
+fn a_suspect_that_may_be_mended_hides_no_other_machine() {
+    let (waited, usual, harmless) = (milliseconds(900), milliseconds(4), milliseconds(100));
+    let verdict = |ailment| Some(Verdict { ailment, waited, usual, harmless });
+    let three_are_ill = |overview: &mut Overview| {
+        overview.machines[1].verdict = verdict(Ailment::Disk);
+        overview.machines[2].verdict = verdict(Ailment::Cut);
+        overview.machines[4].is_up = false;
+    };
+    let sentence = "Output is on time, but m5 is down; m2 has a slow disk: a write took 900 ms, where 4 ms is usual; m3 \
+                    does not reach some of the other machines.";
+    check(three_are_ill, Level::Warning, Some("m5"), sentence);
+}
+
+#[test]
+fn a_folder_that_is_gone_is_no_full_disk() {
+    let sentence = "Output is on time, but the folder of m4 is gone, or cannot be read.";
+    check(|it| (it.full_stores, it.machines[3].disk) = (1, None), Level::Warning, Some("m4"), sentence);
+}
+
+#[test]
 fn what_stops_the_job_is_said_plainly() {
     let lose_majority = |overview: &mut Overview| {
         overview.has_quorum = false;
