@@ -24,8 +24,8 @@ Each side proves with an HMAC that it knows the cluster's `id`. Nonces alone wer
 port, give the port up, wait for the real process to start, and pass the handshake on. So a proof also names both ends of its connection.
 It lives beside TLS in the real `Host`, and shares its limits: a stranger used to be able to take all 16,384 connections of a voter, or announce a frame of 1 GiB.
 
-The console does the same in HTTP's terms. It refuses a change with a nonce that it drew when it started, and the command sends the
-request again with a proof for that nonce and that machine's name. A stranger holds the port only while no console does, so what it collects is good for none.
+The console first had a proof of its own, in HTTP's terms, and the Kafka port none. [Both](bugs/C1-strangers-console.md) [were](bugs/A28-impostor-broker.md) holes, and both
+ports now take this handshake.
 
 ## A limit that refuses newcomers belongs to whoever came first
 

@@ -1,0 +1,19 @@
+# A31: a command for a copy of a folder changed the original
+
+**How it showed.** `weir set retention 1s --dir COPY` deleted the log of the original, just after `weir down --dir COPY` had said
+that the cluster was down.
+
+**Cause.** `--dir` only said where `cluster.toml` was, and a copy has the same id and ports.
+
+**Fix.** A folder's cluster is the machines that run in that folder. `LocalCluster::open`, which every command with `--dir` that
+reaches the cluster goes through, refuses a folder in which nothing runs while one of its machines answers from elsewhere
+(`cluster/src/local/copies.rs`). A command for the console is never sent for a folder in which nothing runs. `weir down` says
+where the cluster still runs.
+
+**Test.** `cli/tests/operate/folders.rs`: `a_command_for_a_copy_of_a_folder_leaves_the_original_alone`, seen to fail with the old
+program. The first reproduction now finds the bug gone.
+
+**Cost.** Whoever runs all machines by hand from other folders, or in another container, must use `--config`.
+
+**Left.** `--config COPY/cluster.toml` reaches the original, since a copy of that file is how an operator names a cluster. `weir
+status --dir COPY` shows the original. `weir up` and `weir load` do not notice an original that is silent for 5 s.

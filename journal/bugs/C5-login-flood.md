@@ -1,0 +1,20 @@
+# C5: a flood of TLS greetings held up the job
+
+**How it showed.** One process without a password repeated a TLS greeting at the Kafka port, and a recovery took about a minute. A
+user's flood of logins made the broker lose touch with the voters.
+
+**Cause.** Handshakes were served in the order of arrival, the job's among them, on the broker's one thread and without limit. A
+caller could also ask for P-384, the dearest kind.
+
+**Fix.** The port accepts every call at once, and sorts it by its first byte. The job first gives the cheap proof of
+[A28](A28-impostor-broker.md), and gets its TLS handshake straight away. All others wait in a line
+(`runtime/src/real/network/line.rs`), whose handshakes may take a quarter of the thread's time. No port offers P-384.
+
+**Test.** `security/tests/transport.rs`: `the_clusters_own_caller_does_not_wait_behind_a_flood_of_handshakes`, seen to fail when
+the caller has to join the line. The first reproduction now finds the bug gone.
+
+**Cost.** One round trip for each of the job's connections. A storm of honest logins takes up to four times as long. A client that
+has only P-384 is refused.
+
+**Left.** In a flood of more than 4,096 callers at once, an honest login may be dropped, and must try again. Whoever can read
+`cluster.toml` can skip the line, though not the login. The internal ports have no such line.
