@@ -9,7 +9,7 @@ read".
 whether the cluster serves, and names the silent voter.
 
 **Test.** `cli/tests/operate/unheard.rs`: `a_leader_that_only_this_computer_cannot_reach_is_no_outage`, seen to fail with the old
-program.
+program. The checker's `cuts`, seed 11, secured, now keeps P67.
 
 **Cost.** None.
 

@@ -98,7 +98,7 @@ impl Diagnosis {
             // Rounded up, or it might look no longer than the promise.
             let lag = Duration::from_secs(lag.as_secs_f64().ceil() as u64);
             let finding = first(&[HINDRANCES, EXPLANATIONS, WEAKNESSES]).unwrap_or_else(|| causes::backlog(overview));
-            return finding
+            return (finding.and_ill_machines(overview))
                 .after(Level::Critical, &format!("Output is late ({}, promised {promise}) because", show(lag)));
         }
         let (opening, all_well) = match lag {
@@ -108,7 +108,7 @@ impl Diagnosis {
             None => ("The cluster is up, but", "every machine is up, and no job runs".to_owned()),
         };
         match first(&[HINDRANCES, WEAKNESSES, evidence::REQUIRED]) {
-            Some(finding) => finding.after(Level::Warning, opening),
+            Some(finding) => finding.and_ill_machines(overview).after(Level::Warning, opening),
             None => Diagnosis { sentence: format!("All is well: {all_well}."), ..Diagnosis::default() },
         }
     }
@@ -121,6 +121,17 @@ impl Finding {
 
     fn blaming(suspect: &str, clause: String, advice: &'static str) -> Option<Finding> {
         Some(Finding { clause, advice, suspect: Some(suspect.to_owned()) })
+    }
+
+    /// The likeliest cause may be the wake of an earlier fault, and must not hide a machine that is ill now.
+    fn and_ill_machines(mut self, overview: &Overview) -> Finding {
+        let words =
+            Vec::from_iter(self.clause.split(|letter: char| !letter.is_alphanumeric() && !"-_".contains(letter)));
+        let ill = causes::names(overview, |it| (!it.is_up || !it.problems.is_empty()) && !words.contains(&&*it.name));
+        if !ill.is_empty() {
+            self.clause = format!("{}. Look at {} too", self.clause.trim_end_matches('.'), list(&ill));
+        }
+        self
     }
 
     fn after(self, level: Level, opening: &str) -> Diagnosis {

@@ -193,6 +193,19 @@ fn a_suspect_that_may_be_mended_hides_no_other_machine() {
 }
 
 #[test]
+fn an_earlier_fault_hides_no_machine_that_is_ill_now() {
+    let later_faults = |overview: &mut Overview| {
+        [50, 40, 30].into_iter().for_each(|ago| fail(overview, ago));
+        overview.machines[2].problems.push("Machine m3 fell silent.".into());
+        overview.machines[3].problems.push("On m4, store is not in touch with the voters.".into());
+        overview.machines[4].is_up = false;
+    };
+    let sentence = "Output is on time, but the job has failed 3 times in a minute, most recently: lost worker 0 of m3. \
+                    Look at m4 and m5 too.";
+    check(later_faults, Level::Warning, None, sentence);
+}
+
+#[test]
 fn a_folder_that_is_gone_is_no_full_disk() {
     let sentence = "Output is on time, but the folder of m4 is gone, or cannot be read.";
     check(|it| (it.full_stores, it.machines[3].disk) = (1, None), Level::Warning, Some("m4"), sentence);
