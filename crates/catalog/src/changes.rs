@@ -125,6 +125,8 @@ pub(crate) const LONGEST_STEP_MS: i64 = 60_000;
 pub struct History {
     /// Which history this is.
     pub timelines: Timelines,
+    /// The time of day of the first change.
+    pub(crate) first_stamp_ms: Option<i64>,
     last_stamp_ms: i64,
     running_ms: u64,
     halted: Option<Rewound>,
@@ -159,6 +161,7 @@ impl Catalog {
             return Outcome::Halted(rewound);
         }
         self.history.timelines.advance(index);
+        self.history.first_stamp_ms.get_or_insert(stamp_ms);
         let step_ms = stamp_ms.saturating_sub(std::mem::replace(&mut self.history.last_stamp_ms, stamp_ms));
         self.history.running_ms += step_ms.clamp(0, LONGEST_STEP_MS) as u64;
         let context =

@@ -206,6 +206,7 @@ queries! {
     job::ListSavepoints,
     job::CheckpointWanted,
     job::ReadDiary,
+    job::FoundedAt,
 
     // Objects.
     extents::DeadObjects,

@@ -303,6 +303,18 @@ impl Query for LatestCheckpoint {
     }
 }
 
+/// Asks for the time of day at which the cluster was founded, in milliseconds since 1970.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FoundedAt;
+
+impl Query for FoundedAt {
+    type Reply = i64;
+
+    fn answer(&self, Catalog { history, .. }: &Catalog) -> Self::Reply {
+        history.first_stamp_ms.unwrap_or_default()
+    }
+}
+
 /// Asks for the [`Job`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobState;

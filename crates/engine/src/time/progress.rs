@@ -9,13 +9,17 @@ use super::FURTHEST;
 const LEAP_PER_SPAN: i64 = 1000;
 
 /// So many leaps in a row outweigh a first record, however long they are. It may come from a clock that was never set.
+/// They also outweigh a time of day that no record has agreed with.
 const OUTWEIGHING_LEAPS: u8 = 10;
 
-/// One partition's progress. No machine's clock has a say in it.
+/// One partition's progress.
 ///
 /// A record far ahead of those before it is a *leap*. Either time has passed in silence, or its producer's clock is
 /// wrong, and believing that would make all other records late for good. So the partition follows a leap only once
 /// it has had nothing but leaps for a while, as measured by their own times.
+///
+/// Records alone cannot show that they are from the future, however many agree. So a record past the *horizon* is a
+/// leap too, and the partition waits for the time of day to catch up. That can only hold the watermark back.
 ///
 /// Until the job has a watermark, a partition's first record cannot be compared with anything. It stands *alone* until
 /// another bears it out, and the [clock](super::clock::Claim) compares it with the other partitions meanwhile.
@@ -23,7 +27,7 @@ const OUTWEIGHING_LEAPS: u8 = 10;
 pub(super) struct Progress {
     /// The highest event time that is believed.
     pub highest: i64,
-    /// The timestamp of the last record that was believed. Records about times before it are history, and never leap.
+    /// The last timestamp that was believed. Records about times before it are history, and never leap.
     timestamp: i64,
     /// The leaps since then.
     leaps: Option<Leaps>,
@@ -65,6 +69,8 @@ pub(super) struct Limits {
     pub most_ahead: i64,
     /// How much event time the leaps must span at least.
     pub confirmation: i64,
+    /// `most_ahead` past the time of day.
+    pub horizon: i64,
 }
 
 impl Default for Progress {
@@ -83,14 +89,20 @@ impl Progress {
         if let Some(leaps) = self.leaps
             && self.is_leap(time, limits)
             && time - leaps.lowest >= self.span(leaps, limits)
+            && let Some(highest) = self.end_of(leaps, limits)
         {
-            *self =
-                Progress { highest: leaps.reach, timestamp: self.timestamp, is_active: true, ..Progress::default() };
+            *self = Progress { highest, timestamp: self.timestamp, is_active: true, ..Progress::default() };
         }
+        let known = self.known(limits);
         if self.is_leap(time, limits) {
             self.leaps = Some(self.leaps.map_or(Leaps::of(time), |leaps| leaps.and(time, limits.most_ahead)));
+            // A slow clock must not make a partition idle that goes on in ordinary steps.
+            self.is_active |= time <= known + limits.most_ahead;
         } else {
-            let (highest, is_alone) = (self.highest.max(time), self.known(limits) == -FURTHEST);
+            // A timestamp that leaps may be as wrong as a time that does, and must not vouch for the next record.
+            let is_in_step = self.timestamp == -FURTHEST || timestamp <= known + limits.most_ahead;
+            let timestamp = if is_in_step && timestamp <= limits.horizon { timestamp } else { self.timestamp };
+            let (highest, is_alone) = (self.highest.max(time), known == -FURTHEST);
             *self = Progress { highest, timestamp, leaps: None, is_alone, is_active: true };
         }
     }
@@ -112,15 +124,26 @@ impl Progress {
 
     /// How much event time `leaps` must span to be believed.
     fn span(&self, leaps: Leaps, limits: Limits) -> i64 {
-        let is_outweighed = self.is_alone && leaps.count >= OUTWEIGHING_LEAPS;
-        let length = if is_outweighed { 0 } else { leaps.lowest - self.known(limits) };
+        let known = self.known(limits);
+        let is_outweighed = known == -FURTHEST || self.is_alone && leaps.count >= OUTWEIGHING_LEAPS;
+        let length = if is_outweighed { 0 } else { leaps.lowest - known };
         limits.confirmation.max(length / LEAP_PER_SPAN)
+    }
+
+    /// How far the time of day lets the partition follow `leaps`, if at all.
+    fn end_of(&self, leaps: Leaps, limits: Limits) -> Option<i64> {
+        let known = self.known(limits);
+        if leaps.lowest <= limits.horizon {
+            return Some(leaps.reach.min(limits.horizon));
+        }
+        let is_clock_in_doubt = known == -FURTHEST || known > limits.horizon;
+        (is_clock_in_doubt && leaps.count >= OUTWEIGHING_LEAPS).then_some(leaps.reach)
     }
 
     #[inline]
     fn is_leap(&self, time: i64, limits: Limits) -> bool {
         let known = self.known(limits);
-        time > known + limits.most_ahead && known > -FURTHEST
+        time > known + limits.most_ahead && known > -FURTHEST || time > limits.horizon && known <= limits.horizon
     }
 
     #[inline]
@@ -133,11 +156,12 @@ impl Progress {
 mod tests {
     use super::*;
 
+    const LIMITS: Limits = Limits { watermark: -FURTHEST, most_ahead: 100, confirmation: 10, horizon: FURTHEST };
+
     /// Where a partition stands after records whose timestamps are `timestamp`, or else their own times.
     fn highest(times: &[i64], timestamp: Option<i64>) -> i64 {
-        let (mut progress, limits) =
-            (Progress::default(), Limits { watermark: -FURTHEST, most_ahead: 100, confirmation: 10 });
-        times.iter().for_each(|&time| progress.note(time, timestamp.unwrap_or(time), limits));
+        let mut progress = Progress::default();
+        times.iter().for_each(|&time| progress.note(time, timestamp.unwrap_or(time), LIMITS));
         progress.highest
     }
 
@@ -162,9 +186,30 @@ mod tests {
 
     #[test]
     fn a_partition_catches_up_even_if_believing_a_leap_takes_as_long_as_a_leap() {
-        let (mut progress, limits) = (Progress::default(), Limits { watermark: 0, most_ahead: 100, confirmation: 100 });
+        let (mut progress, limits) = (Progress::default(), Limits { watermark: 0, confirmation: 100, ..LIMITS });
         (0..50).map(|step| 1000 + 7 * step).for_each(|time| progress.note(time, time, limits));
         assert_eq!(progress.highest, 1343);
+    }
+
+    #[test]
+    fn a_timestamp_that_leaps_vouches_for_nothing_even_in_the_past() {
+        let mut progress = Progress::default();
+        for (time, timestamp) in [(0, 0), (1, 1), (2, 9000), (9000, 9000)] {
+            progress.note(time, timestamp, LIMITS);
+        }
+        assert_eq!(progress.highest, 2);
+    }
+
+    #[test]
+    fn leaps_past_the_horizon_are_followed_once_the_time_of_day_has_come() {
+        let mut progress = Progress::default();
+        let mut note = |time, horizon| {
+            progress.note(time, time, Limits { horizon, ..LIMITS });
+            progress.highest
+        };
+        assert_eq!([note(0, 100), note(1, 100)], [0, 1]);
+        assert!((500..600).all(|time| note(time, 100) == 1));
+        assert_eq!(note(600, 700), 600);
     }
 
     #[test]

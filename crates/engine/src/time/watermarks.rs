@@ -1,4 +1,4 @@
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -6,6 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::Value;
+use weir_catalog::job::FoundedAt;
 use weir_catalog::{Token, TokenRange};
 use weir_runtime::{Moment, faults};
 use weir_state::Holds;
@@ -56,8 +57,8 @@ impl Watermarks {
 
     /// A record further ahead of its own [timestamp](Arrival) is [`Rejected::Future`]. The default is an hour.
     ///
-    /// One that is this far ahead of all before it is counted, but may come from a wrong clock. It moves the watermark
-    /// only once its partition has had no other kind of record for a while: see `docs/event-time.md`.
+    /// One that is this far ahead of all before it, or of the time of day, is counted, but may come from a wrong clock.
+    /// It moves the watermark only once it is borne out: see `docs/event-time.md`.
     pub fn most_ahead(self, most_ahead: Duration) -> Watermarks {
         Watermarks { most_ahead, ..self }
     }
@@ -161,6 +162,8 @@ pub(crate) struct SourceTimes {
     partitions: RefCell<BTreeMap<u32, Progress>>,
     quiet: RefCell<BTreeMap<u32, Quiet>>,
     frozen: RefCell<Option<Bytes>>,
+    /// It is no earlier than this, however far this machine's clock has been set back.
+    founded_at_ms: Cell<i64>,
 }
 
 impl SourceTimes {
@@ -170,8 +173,8 @@ impl SourceTimes {
         let input = input.filter(|_| stream.stage == Stage::SOURCES);
         let input =
             input.unwrap_or_else(|| panic!("watermarks follow `{source}`; give them straight after one source"));
-        let (context, (partitions, quiet, frozen)) = (pipeline.context().clone(), Default::default());
-        let times = Rc::new(SourceTimes { context, watermarks, input, partitions, quiet, frozen });
+        let (context, (partitions, quiet, frozen, founded_at_ms)) = (pipeline.context().clone(), Default::default());
+        let times = Rc::new(SourceTimes { context, watermarks, input, partitions, quiet, frozen, founded_at_ms });
         pipeline.add_state(&format!("{source}/watermarks"), times.clone());
         pipeline.dataflow().timed_sources.push(times.clone());
         times
@@ -179,7 +182,9 @@ impl SourceTimes {
 
     fn limits(&self) -> Limits {
         let Watermarks { idle_after, most_ahead, .. } = self.watermarks;
+        let now_ms = self.context.environment.host.wall_clock_ms().max(self.founded_at_ms.get());
         Limits {
+            horizon: now_ms + milliseconds(most_ahead),
             watermark: self.context.clock.watermark(),
             most_ahead: milliseconds(most_ahead),
             confirmation: milliseconds(idle_after.min(most_ahead)),
@@ -217,6 +222,7 @@ impl Saved for SourceTimes {
     async fn restore(&self, descriptions: Vec<Bytes>, _memory: usize) -> anyhow::Result<()> {
         let saved = decode_all::<BTreeMap<u32, Progress>>(&descriptions)?;
         self.partitions.replace(saved.into_iter().flatten().collect());
+        self.founded_at_ms.set(self.context.environment.meta.query(FoundedAt).await);
         Ok(())
     }
 

@@ -56,7 +56,7 @@ fn a_producer_whose_clock_is_far_ahead_makes_no_other_record_late() {
 #[test]
 fn time_goes_on_after_a_long_silence_and_no_record_is_lost() {
     run_with(settings(), counting(10 * SECOND), async |cluster| {
-        let (evening, morning) = (start_of(cluster), start_of(cluster) + 12 * HOUR_MS);
+        let (evening, morning) = (start_of(cluster) - 12 * HOUR_MS, start_of(cluster));
         for time in [evening, morning, morning + 5000] {
             send_at(cluster, time).await;
         }
@@ -142,5 +142,57 @@ fn nor_does_it_make_the_other_partitions_wait_that_long() {
             advance(cluster, "events", time).await;
         }
         assert_eq!(cluster.rows("lines").await, ["1 from 1000".to_owned(), format!("3 from {start}")]);
+    });
+}
+
+/// A punctual producer's records all count, though another writes `strays` among them: each a partition, and how far
+/// ahead its time and its timestamp are. They come `after` so many of the punctual ones.
+fn expect_strays_to_move_nothing(after: i64, strays: Vec<(u32, i64, i64)>) {
+    run_with(settings(), counting(10 * SECOND), async move |cluster| {
+        let start = start_of(cluster);
+        let punctual = |seconds: std::ops::Range<i64>| seconds.map(|second| start + 1000 * second);
+        for time in punctual(0..after) {
+            send_at(cluster, time).await;
+            cluster.simulation().sleep(SECOND).await;
+        }
+        for (partition, time, timestamp) in strays {
+            cluster.set_timestamp_ms(start + timestamp);
+            send_times(cluster, &[(partition, start + time)]).await;
+        }
+        cluster.simulation().sleep(30 * SECOND).await;
+        for time in punctual(3600..3603) {
+            send_at(cluster, time).await;
+        }
+        cluster.simulation().sleep(30 * SECOND).await;
+        let lines = cluster.rows("lines").await;
+        assert!(punctual(3600..3602).all(|time| lines.contains(&format!("1 from {time}"))), "{lines:?}");
+    });
+}
+
+#[test]
+fn a_wrong_timestamp_vouches_for_nothing() {
+    expect_strays_to_move_nothing(15, vec![(0, 15_000, YEAR_MS), (0, YEAR_MS, YEAR_MS)]);
+}
+
+#[test]
+fn leaps_that_bear_each_other_out_are_not_followed_past_the_time_of_day() {
+    let from_one_clock = |times: Vec<i64>| times.into_iter().map(|time| (0, time, time)).collect();
+    expect_strays_to_move_nothing(15, from_one_clock(vec![YEAR_MS, YEAR_MS + 24 * HOUR_MS]));
+    expect_strays_to_move_nothing(15, from_one_clock((0..100).map(|second| 3 * HOUR_MS + 1000 * second).collect()));
+    expect_strays_to_move_nothing(15, from_one_clock((1..100).map(|step| step * (HOUR_MS - 10_000)).collect()));
+}
+
+#[test]
+fn two_of_the_jobs_first_records_may_be_from_the_future() {
+    for ahead in [3 * HOUR_MS, YEAR_MS] {
+        expect_strays_to_move_nothing(0, vec![(0, ahead, ahead), (0, ahead + 1000, ahead + 1000)]);
+        expect_strays_to_move_nothing(0, vec![(0, ahead, ahead), (1, ahead, ahead)]);
+    }
+}
+
+#[test]
+fn a_job_gets_its_watermark_though_all_machines_are_a_year_behind_all_records() {
+    run_with(settings(), counting(10 * SECOND), async |cluster| {
+        expect_punctual_records_to_count(cluster, start_of(cluster) + YEAR_MS, 20, &[]).await;
     });
 }

@@ -1,0 +1,21 @@
+# A17: two records from a wrong clock made all later records late
+
+**How it showed.** Two records from a clock a year ahead moved the watermark a year, for good. There were three ways: a wrong timestamp vouched for the next
+record; two leaps a day apart bore each other out; and two of a job's first records agreed.
+
+**Cause.** `engine/src/time/progress.rs` judged records only by other records. Those of one wrong clock always agree, so no count of them is enough.
+
+**Fix.** The time of day is now a witness that can only hold the watermark back. A record more than `most_ahead` past it is a leap, and is not followed
+until that time has come. Nothing is rejected by it. A timestamp that leaps vouches for nothing, also in the past. A worker whose clock is set back
+goes by when the cluster was founded. If the job has believed no record yet, or is ahead of the clock already, the clock may be what is wrong, and
+ten leaps that span `idle_after` outweigh it.
+
+**Test.** In `testing/tests/event_time/clocks.rs`: `a_wrong_timestamp_vouches_for_nothing`, `leaps_that_bear_each_other_out_are_not_followed_past_the_time_of_day`
+and `two_of_the_jobs_first_records_may_be_from_the_future`. All failed before. Both first reproductions pass. `time_goes_on_after_a_long_silence_and_no_record_is_lost`
+had its morning twelve hours in the future; it now has its evening twelve hours in the past.
+
+**Cost.** A worker whose clock is more than `most_ahead` slow can delay results, by as much. A job's own test cannot run its records' times from
+before the simulated time of day to hours past it without sleeping. The catalog keeps its first stamp (journal 4, `WME5`).
+
+**Left.** What no input and no clock can tell from the truth: a wrong clock that writes a new job's first ten records in a partition, over `idle_after` (the same as
+slow machines); and wrong times that have passed by when they are read (the same as a silence). A record less than `most_ahead` ahead is believed, as that setting says.
