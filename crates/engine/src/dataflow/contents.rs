@@ -5,7 +5,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::Value;
 use weir_catalog::{Key, Token, TokenRange, Tokenizer};
-use weir_state::{ArchiveManifest, Shape, Table, TableManifest, decode, encode, scan_archive};
+use weir_state::{ArchiveManifest, Shape, Table, TableManifest, Unfit, check_type, decode, encode, scan_archive};
 
 use super::{Cold, Context, Hot, decode_all};
 use crate::Data;
@@ -26,6 +26,11 @@ pub(crate) type Visit<'a> = &'a mut dyn FnMut(Entry<'_>) -> Result<()>;
 pub(crate) trait Contents {
     fn layout(&self) -> StateLayout;
 
+    /// Refuses a job's own types, if they would not come back from a checkpoint.
+    fn check_types(&self) -> Result<(), Unfit> {
+        Ok(())
+    }
+
     /// Where the keys lie that are `key`, or begin with it. `None` if no key of this type can be.
     fn locate(&self, key: &Value) -> Option<Token>;
 
@@ -43,6 +48,10 @@ pub(crate) trait Contents {
 impl<K: Key, V: Data> Contents for Hot<K, V> {
     fn layout(&self) -> StateLayout {
         StateLayout::of::<K, V>(if self.is_broadcast { "a broadcast table" } else { "a table" })
+    }
+
+    fn check_types(&self) -> Result<(), Unfit> {
+        check_type::<K>().and(check_type::<V>()).map(drop)
     }
 
     fn locate(&self, key: &Value) -> Option<Token> {
@@ -84,6 +93,10 @@ impl<K: Key, V: Data> Contents for Hot<K, V> {
 impl<K: Key, V: Data> Contents for Cold<K, V> {
     fn layout(&self) -> StateLayout {
         StateLayout::of::<K, V>("an archive")
+    }
+
+    fn check_types(&self) -> Result<(), Unfit> {
+        check_type::<K>().and(check_type::<V>()).map(drop)
     }
 
     fn locate(&self, key: &Value) -> Option<Token> {

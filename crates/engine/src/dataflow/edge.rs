@@ -2,11 +2,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use weir_catalog::{Key, Token};
+use weir_state::{Assurance, check_type, encode, encode_checked};
 
 use super::{Context, Pipe};
+use crate::Data;
 use crate::protocol::{Stage, WorkerIndex};
 
 /// How many recent keys are kept to find the hottest, and how many records go by between two.
@@ -20,6 +20,8 @@ pub(crate) struct Shuffle<K, V> {
     operator: RefCell<Rc<str>>,
     /// Encoded records for each worker.
     outgoing: RefCell<Vec<Vec<u8>>>,
+    /// Whether each is read back, since the types may have values that would arrive as others.
+    checks_records: bool,
     /// No buffer in `outgoing` is longer.
     longest: Cell<usize>,
     /// How large parcels have lately been let grow.
@@ -51,9 +53,13 @@ pub(crate) trait Edge {
     fn is_well_sampled(&self) -> bool;
 }
 
-impl<K: Key, V: Serialize> Shuffle<K, V> {
+impl<K: Key, V: Data> Shuffle<K, V> {
+    /// # Panics
+    /// If the types would not arrive as they were sent.
     pub fn new(context: &Rc<Context>, stage: Stage, arrived: Rc<Pipe<(K, V)>>) -> Shuffle<K, V> {
+        let assurances = [check_type::<K>(), check_type::<V>()].map(|it| it.unwrap_or_else(|unfit| panic!("{unfit}")));
         Shuffle {
+            checks_records: assurances.contains(&Assurance::Partial),
             context: context.clone(),
             stage,
             operator: RefCell::new("an exchange".into()),
@@ -102,7 +108,11 @@ impl<K: Key, V: Serialize> Shuffle<K, V> {
 
     #[inline]
     fn encode(&self, record: &(K, V), buffer: &mut Vec<u8>) {
-        weir_state::encode(record, buffer);
+        if self.checks_records {
+            encode_checked(record, buffer)
+        } else {
+            encode(record, buffer)
+        }
         self.longest.set(self.longest.get().max(buffer.len()));
     }
 
@@ -117,7 +127,7 @@ impl<K: Key, V: Serialize> Shuffle<K, V> {
     }
 }
 
-impl<K: Key, V: Serialize + DeserializeOwned> Edge for Shuffle<K, V> {
+impl<K: Key, V: Data> Edge for Shuffle<K, V> {
     fn stage(&self) -> Stage {
         self.stage
     }

@@ -174,7 +174,7 @@ pub(crate) struct Cold<K, V> {
     frozen: Cell<Option<LocalBoxFuture<'static, ArchiveSnapshot>>>,
 }
 
-impl<K: Key, V: Serialize + DeserializeOwned> Cold<K, V> {
+impl<K: Key, V: Serialize + DeserializeOwned + 'static> Cold<K, V> {
     pub fn new(context: &Rc<Context>, retention: Option<u64>) -> Cold<K, V> {
         let options = ArchiveOptions { retention, ..ArchiveOptions::default() };
         let archive = RefCell::new(Archive::open(&context.storage, context.tokens(), options, []));

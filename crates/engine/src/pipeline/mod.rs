@@ -27,6 +27,10 @@ use crate::protocol::{Failure, Stage, WorkerIndex};
 use crate::report::PartKind;
 
 /// What can travel between workers, and be kept as state.
+///
+/// It is encoded without names. A job is refused if such a type would not come back as it was: one with serde's `tag`,
+/// `untagged`, `flatten` or `skip_serializing_if`, with `skip` on a variant that others follow, or a `serde_json::Value`.
+/// A field with `skip` comes back as its default.
 pub trait Data: Serialize + DeserializeOwned + 'static {}
 
 impl<T: Serialize + DeserializeOwned + 'static> Data for T {}
@@ -167,6 +171,7 @@ impl Pipeline {
 
     pub(crate) fn add_state(&self, name: &str, state: Rc<dyn Saved>) {
         let name = self.claim(name).to_string();
+        state.contents().check_types().unwrap_or_else(|unfit| panic!("in the state `{name}`, {unfit}"));
         let mut dataflow = self.dataflow();
         dataflow.outline.states.insert(name.clone());
         dataflow.states.insert(name, state);

@@ -37,7 +37,7 @@ use self::position::Position;
 pub use self::scan::scan_archive;
 use self::tree::Tree;
 use crate::Storage;
-use crate::encoding::{decode, encode, expect_end};
+use crate::encoding::{decode, encode, encode_checked, expect_end, is_checked_when_saved};
 
 /// A map from a key and a *slot*, which is usually a time, to a value. It may be far larger than memory.
 ///
@@ -46,6 +46,8 @@ pub struct Archive<K, V> {
     tree: Rc<Tree>,
     /// Room to encode a key and a value in.
     scratch: Vec<u8>,
+    /// Whether each put is read back, since the types may have values that do not decode.
+    checks_puts: bool,
     _background: Vec<Task>,
     types: PhantomData<fn(K, V)>,
 }
@@ -108,7 +110,7 @@ pub struct ArchiveUsage {
     pub compacted_bytes: u64,
 }
 
-impl<K: Key, V: Serialize + DeserializeOwned> Archive<K, V> {
+impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
     /// The keys in `range`, from the manifests that all workers gave at one checkpoint, or none. Reads nothing.
     ///
     /// Later snapshots build on the same runs, so that checkpoint must stay referenced until a later one is.
@@ -121,7 +123,8 @@ impl<K: Key, V: Serialize + DeserializeOwned> Archive<K, V> {
         let tree = Rc::new(Tree::new(storage.clone(), range, options, manifest::inherit(manifests, range)));
         let mut background = vec![storage.host.spawn(flush::run(tree.clone()))];
         background.extend((0..compaction::LANES).map(|_| storage.host.spawn(compaction::run(tree.clone()))));
-        Archive { tree, scratch: Vec::new(), _background: background, types: PhantomData }
+        let checks_puts = is_checked_when_saved::<(K, V)>();
+        Archive { tree, scratch: Vec::new(), checks_puts, _background: background, types: PhantomData }
     }
 
     /// The value of `key` at `slot`, as far as memory knows.
@@ -146,9 +149,17 @@ impl<K: Key, V: Serialize + DeserializeOwned> Archive<K, V> {
         let token = key.token(&self.tree.storage.tokenizer);
         assert!(self.tree.range.contains(token), "key {key:?} belongs to another worker");
         self.scratch.clear();
-        encode(key, &mut self.scratch);
+        if self.checks_puts {
+            encode_checked(key, &mut self.scratch)
+        } else {
+            encode(key, &mut self.scratch)
+        }
         let key_bytes = self.scratch.len();
-        encode(value, &mut self.scratch);
+        if self.checks_puts {
+            encode_checked(value, &mut self.scratch)
+        } else {
+            encode(value, &mut self.scratch)
+        }
         let (key, value) = self.scratch.split_at(key_bytes);
         self.tree.put(Position::new(token, key, slot), value);
     }

@@ -4,6 +4,7 @@
 //! are nearly all that a job moves: an integer's first byte gives its length, so it is written and read with
 //! one store or load and no branch that depends on its size. `journal/cost.md` has the figures.
 
+mod check;
 mod decoder;
 mod encoder;
 #[cfg(test)]
@@ -12,30 +13,39 @@ mod tests;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::check::{Assurance, Unfit, check_type, encode_checked};
+pub(crate) use self::check::{encoder_for_saving, is_checked_when_saved};
 use self::decoder::Decoder;
 use self::encoder::Encoder;
 use crate::StateError;
 use crate::prefetch::prefetch_growth;
 
-/// Appends `value` to `out`.
+/// Appends `value` to `out`. That takes at least one byte, so whoever counts bytes misses no value.
 ///
 /// # Panics
 /// If its type needs a format that describes itself, as `#[serde(flatten)]` does.
 #[inline]
 pub fn encode<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
     prefetch_growth(out);
-    if let Err(error) = value.serialize(&mut Encoder(out)) {
+    if let Err(error) = try_encode(value, out) {
         panic!("{} cannot be encoded: {error}", std::any::type_name::<T>());
     }
+}
+
+#[inline(always)]
+fn try_encode<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(), EncodingError> {
+    let start = out.len();
+    value.serialize(&mut Encoder(out))?;
+    if out.len() == start {
+        out.push(FILLER);
+    }
+    Ok(())
 }
 
 /// Takes a value from the front of `bytes`.
 #[inline]
 pub fn decode<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, StateError> {
-    let mut decoder = Decoder(bytes);
-    let value = T::deserialize(&mut decoder).map_err(wrong_type::<T>)?;
-    *bytes = decoder.0;
-    Ok(value)
+    take(bytes).map_err(wrong_type::<T>)
 }
 
 /// Like [`decode`], without the reason for a failure, and quicker for it: the value stays in registers.
@@ -43,8 +53,22 @@ pub fn decode<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, StateError> {
 pub fn try_decode<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
     let mut decoder = Decoder(bytes);
     let value = T::deserialize(&mut decoder).ok()?;
-    *bytes = decoder.0;
+    *bytes = after_value(bytes, decoder.0)?;
     Some(value)
+}
+
+#[inline(always)]
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, EncodingError> {
+    let mut decoder = Decoder(bytes);
+    let value = T::deserialize(&mut decoder)?;
+    *bytes = after_value(bytes, decoder.0).ok_or(EncodingError::Truncated)?;
+    Ok(value)
+}
+
+/// What follows the value that begins `bytes`, and has left `rest` unread.
+#[inline(always)]
+fn after_value<'a>(bytes: &[u8], rest: &'a [u8]) -> Option<&'a [u8]> {
+    if rest.len() == bytes.len() { rest.strip_prefix(&[FILLER]) } else { Some(rest) }
 }
 
 /// Checks that nothing was left over after values of type `T`, as it would be if they were written as another.
@@ -85,6 +109,8 @@ impl serde::de::Error for EncodingError {
     }
 }
 
+/// Stands for a value that has no bytes of its own, such as `()`.
+const FILLER: u8 = 0;
 /// A first byte with no bit set is followed by all 8 bytes of an integer of over 56 bits. Otherwise its lowest
 /// set bit, counted from 1, is the length, and the integer lies above that bit.
 const FULL_WIDTH: u8 = 0;

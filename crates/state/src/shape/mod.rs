@@ -11,6 +11,8 @@ mod tracer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::tracer::try_out;
+
 /// A type's name and its parts, as serde sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {

@@ -21,6 +21,8 @@ const DEEPEST_PART: usize = 32;
 const SAMPLES: usize = 12;
 /// The first samples have small numbers, for types that refuse large ones.
 const SMALL_SAMPLES: usize = 4;
+/// How many values a type is tried on beyond those that trace it, with choices and numbers left to chance.
+const RANDOM_TRIES: usize = 256;
 
 type Made<T> = Result<T, EncodingError>;
 
@@ -37,6 +39,42 @@ pub(super) fn trace<T: DeserializeOwned>() -> Shape {
 pub(super) fn samples<T: DeserializeOwned>() -> impl Iterator<Item = T> {
     let walks = (0..SAMPLES).map(|sample| Walk { pass: sample, sample, ..Walk::default() });
     walks.map_while(|walk| make(&mut Node::default(), walk)).flatten()
+}
+
+/// What came of trying a type on made-up values.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Trial {
+    /// The type, or the test of a value, said [`EncodingError::Unsupported`].
+    pub is_unsupported: bool,
+    /// Some part of the type may have been in no value that passed.
+    pub has_gaps: bool,
+    pub has_enum: bool,
+}
+
+/// Gives `test` values that have every part of `T` between them, as far as `T` lets them be made.
+pub(crate) fn try_out<T: DeserializeOwned>(test: impl Fn(T) -> Made<()>) -> Trial {
+    let (mut trial, mut root) = (Trial::default(), Node::default());
+    let mut attempt = |node: &mut Node, walk| {
+        let made = make::<T>(node, walk)?;
+        let outcome = catch_unwind(AssertUnwindSafe(|| made.and_then(&test))).ok()?;
+        trial.is_unsupported |= outcome == Err(EncodingError::Unsupported);
+        Some(outcome.is_ok())
+    };
+    let mut has_gaps = false;
+    for pass in 0..MOST_PASSES {
+        let has_passed = attempt(&mut root, Walk { pass, ..Walk::default() });
+        has_gaps |= has_passed != Some(true);
+        if has_passed.is_none() || root.is_seen() {
+            break;
+        }
+    }
+    for pass in 0..RANDOM_TRIES {
+        let walk = Walk { pass, sample: SMALL_SAMPLES + pass, is_random: true, ..Walk::default() };
+        if attempt(&mut Node::default(), walk).is_none() {
+            break;
+        }
+    }
+    Trial { has_gaps: has_gaps || !root.is_seen(), has_enum: root.has_enum(), ..trial }
 }
 
 /// `None` if it panics, as hand-written code may on values that its own `Serialize` would never write.
@@ -59,6 +97,10 @@ struct Node {
 impl Node {
     fn is_seen(&self) -> bool {
         !self.kind.is_empty() && self.parts.iter().all(|(_, part)| part.is_seen())
+    }
+
+    fn has_enum(&self) -> bool {
+        self.kind.starts_with(ENUM) || self.parts.iter().any(|(_, part)| part.has_enum())
     }
 
     fn into_shape(self) -> Shape {
@@ -90,6 +132,8 @@ struct Walk {
     pass: usize,
     /// In sample 0 every number is 1. A shape is traced with that.
     sample: usize,
+    /// Whether chance picks the variants and what is left empty. The numbers are then 0 or 1.
+    is_random: bool,
     /// How many numbers have been made up.
     drawn: u64,
     /// The named types that are being deserialized, outermost first.
@@ -100,12 +144,18 @@ struct Walk {
 
 impl Walk {
     fn draw(&mut self) -> u64 {
-        self.drawn += 1;
+        let chance = self.chance();
         match self.sample {
+            _ if self.is_random => chance % 2,
             0 => 1,
             small @ ..SMALL_SAMPLES => small as u64 + self.drawn,
-            large => Tokenizer::new(large as _).integer(self.drawn).0,
+            _ => chance,
         }
+    }
+
+    fn chance(&mut self) -> u64 {
+        self.drawn += 1;
+        Tokenizer::new(self.sample as _).integer(self.drawn).0
     }
 }
 
@@ -140,7 +190,10 @@ impl<'a> Tracer<'a> {
 
     /// Whether an option, a list or a map gets an element. Without one it is sure to be made, so that what follows it is
     /// reached even if the element refuses.
-    fn is_filled(&self) -> bool {
+    fn is_filled(&mut self) -> bool {
+        if self.walk.is_random {
+            return self.walk.repeats == 0 && !self.walk.chance().is_multiple_of(4);
+        }
         self.walk.repeats == 0 && !self.node.is_seen() && self.node.visits % 2 == 1
     }
 
@@ -168,7 +221,10 @@ impl<'a> Tracer<'a> {
     }
 
     /// A variant that has more to show, the least visited first. Failing that, each in turn.
-    fn next_variant(&self) -> usize {
+    fn next_variant(&mut self) -> usize {
+        if self.walk.is_random && self.walk.repeats == 0 {
+            return self.walk.chance() as usize % self.node.parts.len().max(1);
+        }
         let unseen = self.node.parts.iter().enumerate().filter(|(_, (_, variant))| !variant.is_seen());
         let is_searching = self.walk.repeats == 0 && self.walk.sample == 0;
         let unseen = unseen.min_by_key(|(_, (_, variant))| variant.visits).filter(|_| is_searching);

@@ -1,13 +1,14 @@
 //! Writing a delta, and describing a chain of them.
 //!
 //! A delta is a few *sections* by token, so that a new owner reads little that is not its own. A section is its
-//! tombstones and then its entries, each as [`encode`] writes it.
+//! tombstones and then its entries, each as [`encode`](crate::encode) writes it.
 
 use std::cell::OnceCell;
 use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use weir_catalog::extents::Span;
 use weir_catalog::{Key, Token, TokenRange};
@@ -16,7 +17,7 @@ use weir_runtime::faults::planted;
 use super::bitmap::Bitmap;
 use super::chain::Label;
 use super::{Table, WARM_BATCH, warm_entries};
-use crate::encoding::encode;
+use crate::encoding::encoder_for_saving;
 use crate::storage::cover_by_extent;
 
 const ENTRIES_AT_A_TIME: usize = 8192;
@@ -92,7 +93,7 @@ impl<K: Key, V> Table<K, V> {
     }
 }
 
-impl<K: Key, V: Serialize> Table<K, V> {
+impl<K: Key, V: Serialize + DeserializeOwned + 'static> Table<K, V> {
     /// Fixes the contents of the next snapshot without encoding them, which is nearly all of the work.
     ///
     /// The table may be used meanwhile: an entry that is about to change is encoded first.
@@ -102,12 +103,14 @@ impl<K: Key, V: Serialize> Table<K, V> {
         let spare = std::mem::take(&mut self.last_sections);
         let delta = (entries + self.removed.len() > 0).then(|| self.begin_delta(entries, spare));
         self.unencoded = self.changed.take();
-        self.frozen = Some(Frozen { delta, entries, next_place: 0, encode });
+        self.frozen = Some(Frozen { delta, entries, next_place: 0, encode: encoder_for_saving() });
     }
 
     /// Encodes a fraction of a millisecond's worth of the frozen snapshot, and says whether any is left.
     pub fn encode_some(&mut self) -> bool {
-        let Some(Frozen { delta: Some((writer, label)), next_place, .. }) = &mut self.frozen else { return false };
+        let Some(Frozen { delta: Some((writer, label)), next_place, encode, .. }) = &mut self.frozen else {
+            return false;
+        };
         let mut places = Vec::with_capacity(ENTRIES_AT_A_TIME + 64);
         *next_place = self.unencoded.drain_from(*next_place, ENTRIES_AT_A_TIME, &mut places);
         for batch in places.chunks(WARM_BATCH) {
@@ -164,6 +167,7 @@ impl<K: Key, V: Serialize> Table<K, V> {
         let mut writer = SectionWriter::new(self.range, records, self.record_bytes, spare);
         let delta = self.chain.push(records, Rc::default());
         delta.tombstones = std::mem::take(&mut self.removed);
+        let encode = encoder_for_saving::<K>();
         for key in &delta.tombstones {
             let (section, bytes) = writer.section_of(key.token(&self.tokenizer));
             section.tombstones += 1;

@@ -5,6 +5,7 @@ mod job;
 mod keys;
 mod refusals;
 mod sinks;
+mod types;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;

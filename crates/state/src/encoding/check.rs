@@ -1,0 +1,92 @@
+//! Making sure that what is encoded comes back.
+//!
+//! Serde lets a type write what it cannot read, or reads as something else: `tag` needs names, and after a `skip` the
+//! variants are numbered one way for writing and another for reading. So a type is tried on made-up values before a
+//! job may use it. Where those cannot show everything, each real value is read back as it is encoded.
+
+use std::any::{TypeId, type_name};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{EncodingError, encode, take, try_encode};
+use crate::shape::try_out;
+
+/// How much made-up values have shown of a type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Assurance {
+    /// Its own code refused some, so there may be parts that were not tried.
+    Partial,
+    /// Nothing is misread. But it has an enum, whose last variants may be ones that can only be written.
+    NeverMisread,
+    /// Every value comes back.
+    Full,
+}
+
+/// A type whose values would be lost, or turn into others.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error(
+    "`{0}` does not come back as it was encoded, so a job cannot keep it or send it. Weir stores no names: do without \
+     serde's `tag`, `untagged`, `flatten`, `skip_serializing`, `skip_serializing_if` and `skip_deserializing`, put \
+     variants with `skip` last, and keep JSON as text"
+)]
+pub struct Unfit(&'static str);
+
+/// Tries `T` on made-up values.
+pub fn check_type<T: Serialize + DeserializeOwned + 'static>() -> Result<Assurance, Unfit> {
+    thread_local! {
+        static KNOWN: RefCell<BTreeMap<TypeId, Result<Assurance, Unfit>>> = RefCell::default();
+    }
+    KNOWN.with_borrow_mut(|known| *known.entry(TypeId::of::<T>()).or_insert_with(try_type::<T>))
+}
+
+fn try_type<T: Serialize + DeserializeOwned>() -> Result<Assurance, Unfit> {
+    let trial = try_out(|value: T| {
+        let mut bytes = Vec::new();
+        try_encode(&value, &mut bytes)?;
+        comes_back::<T>(&bytes).then_some(()).ok_or(EncodingError::Unsupported)
+    });
+    tracing::debug!(name = type_name::<T>(), trial.has_gaps, trial.has_enum, "a type was tried on made-up values");
+    match trial {
+        _ if trial.is_unsupported => Err(Unfit(type_name::<T>())),
+        _ if trial.has_gaps => Ok(Assurance::Partial),
+        _ if trial.has_enum => Ok(Assurance::NeverMisread),
+        _ => Ok(Assurance::Full),
+    }
+}
+
+/// Like [`encode`], and reads the value back.
+///
+/// # Panics
+/// If it does not come back.
+#[inline(never)]
+pub fn encode_checked<T: Serialize + DeserializeOwned>(value: &T, out: &mut Vec<u8>) {
+    let start = out.len();
+    encode(value, out);
+    assert!(comes_back::<T>(&out[start..]), "{}", Unfit(type_name::<T>()));
+}
+
+/// A checkpoint that cannot be read is found out too late, so saving takes nothing on trust.
+pub(crate) fn is_checked_when_saved<T: Serialize + DeserializeOwned + 'static>() -> bool {
+    !matches!(check_type::<T>(), Ok(Assurance::Full))
+}
+
+pub(crate) fn encoder_for_saving<T: Serialize + DeserializeOwned + 'static>() -> fn(&T, &mut Vec<u8>) {
+    if is_checked_when_saved::<T>() { encode_checked } else { encode }
+}
+
+/// Whether all of `bytes` decode, to a value that is encoded as them.
+fn comes_back<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> bool {
+    let (mut rest, mut again) = (bytes, Vec::with_capacity(bytes.len() + 8));
+    let is_read = take::<T>(&mut rest).and_then(|value| try_encode(&value, &mut again)).is_ok() && rest.is_empty();
+    // A hash map has its entries in another order each time.
+    is_read && (again == bytes || counts(&again) == counts(bytes))
+}
+
+fn counts(bytes: &[u8]) -> [usize; 256] {
+    let mut counts = [0; 256];
+    bytes.iter().for_each(|&byte| counts[usize::from(byte)] += 1);
+    counts
+}

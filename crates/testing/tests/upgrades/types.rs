@@ -1,0 +1,255 @@
+//! Types that serde can write, but that would not come back as they were.
+
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+
+use serde::{Deserialize, Serialize};
+use weir::{Current, Data, Epoch, Interrupt, Key, Operator, Output, Pipeline, State, Token, Tokenizer};
+use weir::{Stream, Watermarks, Windows};
+use weir_testing::{TestCluster, run};
+
+use crate::job::{NUMBERS, expect_rounds, note, send_round, settle, version, with};
+
+/// Serde writes `Active` as 1, and reads 1 as `Closed`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+enum Skipping {
+    #[serde(skip)]
+    #[expect(dead_code, reason = "only its place matters")]
+    Unknown,
+    #[default]
+    Active,
+    Closed,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(tag = "kind")]
+enum Tagged {
+    #[default]
+    New,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Untagged {
+    #[default]
+    Nothing,
+    Cents(u64),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Flattened {
+    #[serde(flatten)]
+    rest: BTreeMap<String, u64>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Sparse(u8, #[serde(default, skip_serializing_if = "Option::is_none")] Option<u8>);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Unread {
+    #[serde(skip_deserializing)]
+    cents: u64,
+}
+
+/// No made-up value shows that it has a second variant.
+#[derive(Default, Serialize, Deserialize)]
+enum WriteOnly {
+    Readable,
+    #[default]
+    #[serde(skip_deserializing)]
+    Unreadable,
+}
+
+/// It refuses made-up values, as a date does, and so hides all that comes after it.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+struct Blank(String);
+
+impl TryFrom<String> for Blank {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Blank, &'static str> {
+        if text == "\0" || text.is_empty() { Ok(Blank(text)) } else { Err("it is not blank") }
+    }
+}
+
+/// It takes no bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+struct Everything;
+
+impl Key for Everything {
+    fn token(&self, tokenizer: &Tokenizer) -> Token {
+        tokenizer.integer(0)
+    }
+}
+
+impl Key for Skipping {
+    fn token(&self, tokenizer: &Tokenizer) -> Token {
+        tokenizer.integer(0)
+    }
+}
+
+/// Puts a `V` in an archive for each record.
+struct Archiving<V>(weir::Archive<u64, V>);
+
+impl<V: Data + Default> Operator for Archiving<V> {
+    type Key = u64;
+    type Input = i64;
+    type Output = i64;
+
+    fn process(&mut self, key: Current<u64>, count: &i64, output: &mut Output<Self>) -> Result<(), Interrupt> {
+        self.0.put(key, 0, &V::default());
+        output.emit(key, *count);
+        Ok(())
+    }
+}
+
+fn in_state<V: Data + Default>() -> impl Fn(&Pipeline) {
+    with(|_, counts| note::<V, _>(counts, "keep"))
+}
+
+fn in_archive<V: Data + Default>() -> impl Fn(&Pipeline) {
+    with(|_, counts| counts.process("keep", |setup| Archiving::<V>(setup.archive("all", None))))
+}
+
+fn in_exchange<V: Data + Default>() -> impl Fn(&Pipeline) {
+    with(|_, counts| {
+        let moved = counts.into_stream().key_by(|counted| (counted.0 + 1, (counted, V::default())));
+        moved.into_stream().key_by(|(_, (counted, _))| counted)
+    })
+}
+
+fn beside(branch: impl Fn(Stream<u64>) + 'static) -> impl Fn(&Pipeline) {
+    move |pipeline| {
+        version(0)(pipeline);
+        branch(weir::log::read(pipeline, "others", |_| 0));
+    }
+}
+
+async fn refuse(cluster: &TestCluster, job: impl Fn(&Pipeline) + 'static, name: &str) {
+    let refusal = format!("{:#}", cluster.upgrade(job, &[]).await.expect_err(name));
+    assert!(refusal.contains(name) && refusal.contains("does not come back"), "{refusal}");
+}
+
+async fn refuse_everywhere<V: Data + Default>(cluster: &TestCluster, name: &str) {
+    refuse(cluster, in_state::<V>(), name).await;
+    refuse(cluster, in_state::<Vec<Option<Result<u8, V>>>>(), name).await;
+    refuse(cluster, in_archive::<V>(), name).await;
+    refuse(cluster, in_exchange::<V>(), name).await;
+    let broadcast = beside(|others| drop(others.key_by(|key| (key, ())).broadcast("all", |_: &mut V, ()| ())));
+    refuse(cluster, broadcast, name).await;
+}
+
+#[test]
+fn a_job_with_a_type_that_would_not_come_back_is_refused() {
+    run(with(|_, counts| counts), async |cluster| {
+        cluster.commit().await;
+        refuse_everywhere::<Skipping>(cluster, "Skipping").await;
+        refuse_everywhere::<Tagged>(cluster, "Tagged").await;
+        refuse_everywhere::<Untagged>(cluster, "Untagged").await;
+        refuse_everywhere::<Flattened>(cluster, "Flattened").await;
+        refuse_everywhere::<Sparse>(cluster, "Sparse").await;
+        refuse_everywhere::<Unread>(cluster, "Unread").await;
+        refuse(cluster, beside(|others| drop(others.key_by(|_| (Skipping::Active, ())))), "Skipping").await;
+        let windows = beside(|others| {
+            let timed = others.map(|_| (0, Ok::<_, ()>((0, ()))));
+            let (records, rejected) = timed.with_watermarks(Watermarks::with_lateness(Default::default()));
+            drop(rejected.map(drop));
+            let second = Windows::tumbling(std::time::Duration::from_secs(1));
+            drop(records.window("all", second, |()| (0, Skipping::Active), |_, _| ()));
+        });
+        refuse(cluster, windows, "Skipping").await;
+    });
+}
+
+#[test]
+fn as_a_first_program_it_commits_nothing() {
+    run(in_state::<Tagged>(), async |cluster| {
+        send_round(cluster).await;
+        settle(cluster).await;
+        assert_eq!(cluster.epoch().await, Epoch(0));
+    });
+}
+
+#[test]
+fn a_flaw_that_only_real_values_show_keeps_them_out_of_every_checkpoint() {
+    fn check(job: impl Fn(&Pipeline) + 'static, name: &'static str, drops: &'static [&str]) {
+        run(job, async move |cluster| {
+            cluster.expect_failures();
+            cluster.commit().await;
+            send_round(cluster).await;
+            settle(cluster).await;
+            let recoveries = cluster.report().await.unwrap().recoveries;
+            let cause = recoveries.back().map_or("the job went on", |recovery| &recovery.cause);
+            assert!(cause.contains(name) && cause.contains("does not come back"), "{cause}");
+            cluster.upgrade(with(|_, counts| counts), drops).await.unwrap();
+            expect_rounds(cluster, 1).await;
+        });
+    }
+    check(in_state::<WriteOnly>(), "WriteOnly", &["keep/notes"]);
+    check(in_archive::<WriteOnly>(), "WriteOnly", &["keep/all"]);
+    check(in_state::<(Blank, Tagged)>(), "Tagged", &["keep/notes"]);
+    check(in_archive::<(Blank, Skipping)>(), "Skipping", &["keep/all"]);
+    check(in_exchange::<(Blank, Skipping)>(), "Skipping", &[]);
+}
+
+#[test]
+fn types_that_only_look_odd_are_taken() {
+    #[derive(Serialize, Deserialize)]
+    enum Odd {
+        #[serde(alias = "Old")]
+        Unordered(std::collections::HashSet<u64>),
+        #[serde(skip)]
+        #[expect(dead_code, reason = "only its place matters")]
+        Last,
+    }
+
+    impl Default for Odd {
+        fn default() -> Odd {
+            Odd::Unordered((0..100).collect())
+        }
+    }
+
+    run(in_state::<(Odd, Blank)>(), async |cluster| {
+        send_round(cluster).await;
+        cluster.commit().await;
+        cluster.crash_a_machine();
+        send_round(cluster).await;
+        expect_rounds(cluster, 2).await;
+    });
+}
+
+/// Emits how many records it has had, and whether a state of no bytes knew of any before.
+struct CountAll(State<Everything, i64>, State<Everything, PhantomData<u8>>);
+
+impl Operator for CountAll {
+    type Key = Everything;
+    type Input = ();
+    type Output = (u64, i64);
+
+    fn process(&mut self, all: Current<Everything>, (): &(), output: &mut Output<Self>) -> Result<(), Interrupt> {
+        let mut count = self.0.get_mut(all);
+        assert_eq!(self.1.get(all).is_some(), *count > 0, "an entry of no bytes was lost");
+        self.1.get_mut(all);
+        output.emit(all, (*count as u64 % NUMBERS, *count / NUMBERS as i64 + 1));
+        *count += 1;
+        Ok(())
+    }
+}
+
+#[test]
+fn records_and_entries_of_no_bytes_count_like_any_other() {
+    let job = with(|_, counts| {
+        (counts.into_stream().key_by(|_| (Everything, ())))
+            .process("all", |setup| CountAll(setup.state("count"), setup.state("seen")))
+            .into_stream()
+            .key_by(|(_, counted)| counted)
+    });
+    run(job, async |cluster| {
+        send_round(cluster).await;
+        expect_rounds(cluster, 1).await;
+        cluster.crash_a_machine();
+        send_round(cluster).await;
+        expect_rounds(cluster, 2).await;
+    });
+}
