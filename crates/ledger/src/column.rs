@@ -137,6 +137,14 @@ impl Column {
         values + size_of_val(self.nulls.as_slice())
     }
 
+    /// The length of the strings in some rows, which is 0 in a column of another type.
+    pub(crate) fn string_bytes(&self, rows: Range<usize>) -> usize {
+        match &self.values {
+            Values::Strings(strings) => (strings.offsets[rows.end] - strings.offsets[rows.start]) as usize,
+            _ => 0,
+        }
+    }
+
     pub(crate) fn is_null(&self, row: u32) -> bool {
         self.nulls.binary_search(&row).is_ok()
     }

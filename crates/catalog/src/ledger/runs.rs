@@ -49,6 +49,10 @@ pub struct File {
     pub tokens: Bounds<u32>,
     /// Where its first row stands among the rows with that token, which may fill many files.
     pub first_rank: u64,
+    /// The same for its last row.
+    pub last_rank: u64,
+    /// The length of all its strings, which may take far less room in the file.
+    pub string_bytes: u64,
     /// The epochs that wrote its rows. If there is just one, the file has no epoch column.
     pub epochs: Bounds<Epoch>,
     /// Whether it is an index.

@@ -8,7 +8,7 @@ use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{ColumnType, File, TableSchema};
 
 use super::{epoch_position, stored_columns};
-use crate::column::{Column, Strings, Values};
+use crate::column::{Column, Pick, Strings, Values};
 use crate::error::ReadError;
 
 /// A file in memory, whose columns are decoded when first needed.
@@ -41,6 +41,21 @@ impl OpenFile {
 
     pub fn rows(&self) -> usize {
         self.rows
+    }
+
+    /// Stands in for a file with only some of these `rows`, and only the columns at `positions`.
+    pub fn part(mut self, schema: &TableSchema, rows: &[usize], positions: &[usize]) -> Result<Self, ReadError> {
+        let part = |(position, (_, kind))| {
+            let keep = || {
+                let (mut column, picks) =
+                    (Column::empty(kind), rows.iter().map(|&row| Pick { source: 0, row: row as u32 }));
+                column.gather(&[self.load(schema, position)?], picks);
+                Ok(column)
+            };
+            positions.contains(&position).then(keep).transpose()
+        };
+        let columns = stored_columns(schema).enumerate().map(part).collect::<Result<_, ReadError>>()?;
+        Ok(Self { parquet: None, rows: rows.len(), constant_epoch: None, columns })
     }
 
     /// A stored column, if it has been [loaded](Self::load).

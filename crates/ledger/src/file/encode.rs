@@ -31,6 +31,8 @@ pub(crate) struct EncodedFile {
     pub rows: usize,
     pub tokens: Bounds<u32>,
     pub first_rank: u64,
+    pub last_rank: u64,
+    pub string_bytes: u64,
     pub epochs: Bounds<Epoch>,
 }
 
@@ -46,9 +48,11 @@ pub(crate) fn encode(schema: &TableSchema, mut columns: Vec<Column>, tokenizer: 
     }
     let token = |row| if schema.is_keyed() { token(&columns[0].value(row), tokenizer) } else { 0 };
     let tokens = Bounds { first: token(0), last: token(rows - 1) };
-    let first_rank = rank(&Vec::from_iter(columns[..schema.key_columns].iter().skip(1)), 0, tokenizer);
+    let rest_of_key = Vec::from_iter(columns[..schema.key_columns].iter().skip(1));
+    let [first_rank, last_rank] = [0, rows - 1].map(|row| rank(&rest_of_key, row, tokenizer));
+    let string_bytes = columns.iter().map(|column| column.string_bytes(0..rows) as u64).sum();
     let bytes = write_parquet(schema, columns).expect("valid columns can be encoded in memory").into();
-    EncodedFile { bytes, rows, tokens, first_rank, epochs }
+    EncodedFile { bytes, rows, tokens, first_rank, last_rank, string_bytes, epochs }
 }
 
 fn write_parquet(schema: &TableSchema, mut columns: Vec<Column>) -> Result<Vec<u8>> {

@@ -41,6 +41,8 @@ impl<'a> FileSink<'a> {
             rows: files.iter().map(|file| file.rows as usize).sum(),
             tokens: Bounds::around(files.iter().map(|file| file.tokens)).expect("an index is not empty"),
             first_rank: 0,
+            last_rank: u64::MAX,
+            string_bytes: files.iter().map(|file| file.string_bytes).sum(),
             epochs: Bounds::around(files.iter().map(|file| file.epochs)).expect("an index is not empty"),
         };
         self.enqueue(index, true).await;
@@ -82,16 +84,18 @@ impl<'a> FileSink<'a> {
         };
         self.waiting_bytes = 0;
         let mut start = 0;
-        for (EncodedFile { bytes, rows, tokens, first_rank, epochs }, is_index) in self.waiting.drain(..) {
+        for (file, is_index) in self.waiting.drain(..) {
+            let EncodedFile { bytes, rows, tokens, first_rank, last_rank, string_bytes, epochs } = file;
             let span = written.span.slice(start..start + bytes.len() as u64);
-            self.files.push(File { span, rows: rows as u64, tokens, first_rank, epochs, is_index });
+            let rows = rows as u64;
+            self.files.push(File { span, rows, tokens, first_rank, last_rank, string_bytes, epochs, is_index });
             start += span.length;
         }
         self.written.push(written);
     }
 }
 
-const INDEX_FORMAT: Format = Format { name: "an index of the ledger's files", version: 1 };
+const INDEX_FORMAT: Format = Format { name: "an index of the ledger's files", version: 2 };
 
 /// The files that an index lists. None of them is an index.
 pub(crate) fn decode_index(bytes: &[u8]) -> Result<Vec<File>, ReadError> {
@@ -105,7 +109,7 @@ pub(crate) fn decode_index(bytes: &[u8]) -> Result<Vec<File>, ReadError> {
 mod tests {
     #[test]
     fn an_index_of_another_format_is_not_read() {
-        let refusal = super::decode_index(&[2, 0xff]).unwrap_err().to_string();
-        assert!(refusal.contains("an index of the ledger's files has format 2,"), "{refusal}");
+        let refusal = super::decode_index(&[1, 0xff]).unwrap_err().to_string();
+        assert!(refusal.contains("an index of the ledger's files has format 1,"), "{refusal}");
     }
 }

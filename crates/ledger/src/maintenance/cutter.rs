@@ -6,7 +6,7 @@ use std::sync::Arc;
 use weir_catalog::Tokenizer;
 use weir_catalog::ledger::TableSchema;
 
-use crate::column::{Batch, Column, Values};
+use crate::column::{Batch, Column};
 use crate::file::{EncodedFile, FILE_ROWS, FILE_STRING_BYTES, encode, stored_columns};
 
 pub(super) struct Cutter {
@@ -62,9 +62,5 @@ impl Cutter {
 }
 
 fn string_bytes(columns: &[Column], rows: Range<usize>) -> usize {
-    let bytes = |column: &Column| match &column.values {
-        Values::Strings(strings) => (strings.offsets[rows.end] - strings.offsets[rows.start]) as usize,
-        _ => 0,
-    };
-    columns.iter().map(bytes).sum()
+    columns.iter().map(|column| column.string_bytes(rows.clone())).sum()
 }

@@ -16,6 +16,9 @@ const MOST_PATIENT_RUNS: u64 = 24;
 const SMALL_RUN_ROWS: u64 = 4096;
 /// A run dwarfs others if it has this many times their rows.
 const DWARFING_RATIO: u64 = 4;
+/// A merge passes over its files once for each share that fits in memory, so it takes only about so much of the
+/// strings of overlapping writers. A backlog is then worked off a few runs at a time.
+const MOST_OVERLAPPING_BYTES: u64 = 4 << 30;
 /// Records of epochs leave the catalog when there are this many, or when they have this many offsets.
 const MOST_RECORDS: usize = 64;
 const MOST_OFFSETS: usize = 16 * 1024;
@@ -36,7 +39,7 @@ pub(super) fn due(view: &View, claims: &[Claim]) -> Vec<Work> {
     let mut work = Vec::new();
     for (name, table) in &view.tables {
         let free = &table.current[table.current.partition_point(|run| run.id.epochs.first <= claimed(name))..];
-        let inputs = free[choose_runs(free, view.expired)].to_vec();
+        let inputs = oldest_that_fit(&free[choose_runs(free, view.expired)]).to_vec();
         if let Some(epochs) = Bounds::around(inputs.iter().map(|run| run.id.epochs)) {
             work.push(Work { claim: Claim { table: name.clone(), epochs }, inputs });
         }
@@ -48,6 +51,16 @@ pub(super) fn due(view: &View, claims: &[Claim]) -> Vec<Work> {
         work.push(Work { claim: Claim { table: EPOCHS.into(), epochs }, inputs: Vec::new() });
     }
     work
+}
+
+/// As many of `runs` as one merge takes, which is at least two.
+fn oldest_that_fit(runs: &[Arc<Run>]) -> &[Arc<Run>] {
+    let mut bytes = 0;
+    let fits = |run: &&Arc<Run>| {
+        bytes += run.files.iter().filter(|_| run.overlapping).map(|file| file.string_bytes).sum::<u64>();
+        bytes <= MOST_OVERLAPPING_BYTES
+    };
+    &runs[..runs.iter().take_while(fits).count().max(2).min(runs.len())]
 }
 
 /// Which of a table's current runs to merge, if any.

@@ -100,18 +100,17 @@ impl Maintainer {
         sink: &mut FileSink<'_>,
     ) -> Result<(), ReadError> {
         let mut state = (decoder, Cutter::new(schema, self.meta.tokenizer()));
-        let mut reads_left = reads.len();
         let fetch = |spans: Vec<_>| {
             let snapshot = snapshot.clone();
             self.host.spawn(async move { snapshot.read(&spans).await })
         };
         let mut fetched = stream::iter(reads).map(fetch).buffered(READS_AHEAD);
         while let Some(bytes) = fetched.next().await.transpose()? {
-            reads_left -= 1;
+            // A file's rows are in order, so none goes on into the next pass.
+            let ends_file = state.0.is_ending_pass();
             let files;
-            (files, state) = self
-                .compute(move || (state.0.decode(bytes).map(|batch| state.1.cut(batch, reads_left == 0)), state))
-                .await;
+            (files, state) =
+                self.compute(move || (state.0.decode(bytes).map(|batch| state.1.cut(batch, ends_file)), state)).await;
             for file in files? {
                 sink.push(file).await;
             }

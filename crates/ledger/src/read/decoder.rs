@@ -10,18 +10,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::job::Epoch;
-use weir_catalog::ledger::{Bounds, File};
+use weir_catalog::ledger::{Bounds, File, TableSchema};
 
 use super::Selection;
-use super::plan::Step;
-use crate::column::{Batch, Column, Element, Pick};
+use super::plan::{Pass, Step};
+use crate::column::{Batch, Column, Element, Pick, Values};
 use crate::error::ReadError;
 use crate::file::{OpenFile, deleted_position, epoch_position, stored_columns};
 use crate::order::{latest_in_order, rank, tokens};
 
 /// Turns the reads of a [`Piece`](crate::Piece) into rows, on any thread.
 ///
-/// It holds about one file of each run. It can be serialized only until it has decoded something.
+/// It holds about one file of each run, or one pass's share of those. It can be serialized only until it has decoded something.
 #[derive(Serialize, Deserialize)]
 pub struct Decoder {
     selection: Arc<Selection>,
@@ -55,7 +55,7 @@ impl Decoder {
         assert_eq!(files.len(), step.files.len(), "reads must be decoded in order");
         for ((recency, file), bytes) in step.files.iter().zip(files) {
             let source = self.open(*recency, file, bytes, step.merges)?;
-            self.sources.push(source);
+            self.sources.extend(source.share(step.pass, &self.selection)?);
         }
         if let Some(file) = step.recorded.map(OpenFile::of_columns) {
             self.sources.push(Source { recency: 0, remaining: 0..file.rows(), file, tokens: Vec::new() });
@@ -68,6 +68,11 @@ impl Decoder {
         let batch = self.gather(&picks)?;
         self.sources.retain(|source| !source.remaining.is_empty());
         Ok(batch)
+    }
+
+    /// Whether the next read is the last of a pass, after which the order of the rows begins again.
+    pub(crate) fn is_ending_pass(&self) -> bool {
+        self.steps.len() == 1 || self.steps.front().is_some_and(|step| step.merges && step.next_start.is_none())
     }
 
     fn open(&self, recency: usize, entry: &File, bytes: Bytes, merges: bool) -> Result<Source, ReadError> {
@@ -164,7 +169,11 @@ impl Decoder {
             let (mut column, unused) = (Column::empty(kinds[position]), Column::empty(kinds[position]));
             let sources = self.sources.iter().map(|source| source.file.loaded(position).unwrap_or(&unused));
             let sources: Vec<_> = sources.collect();
-            check_size(sources.iter().map(|source| source.bytes()).sum())?;
+            let bytes =
+                |pick: &Pick| sources[pick.source as usize].string_bytes(pick.row as usize..pick.row as usize + 1);
+            if matches!(column.values, Values::Strings(_)) {
+                check_size(picks.iter().map(bytes).sum())?;
+            }
             column.gather(&sources, picks.iter().copied());
             Ok(column)
         };
@@ -176,17 +185,39 @@ impl Decoder {
 }
 
 impl Source {
+    /// The rows that belong to `pass`, if any do. The others take no more memory.
+    fn share(mut self, pass: Pass, selection: &Selection) -> Result<Option<Source>, ReadError> {
+        if pass.count == 1 {
+            return Ok(Some(self));
+        }
+        let Selection { schema, tokenizer, .. } = selection;
+        let rest = rest_of_key(&mut self.file, schema)?;
+        let is_kept = |&row: &usize| pass.has(self.tokens[row], rank(&rest, row, tokenizer), tokenizer);
+        let rows: Vec<usize> = self.remaining.clone().filter(is_kept).collect();
+        if rows.is_empty() || rows.len() == self.file.rows() {
+            return Ok((!rows.is_empty()).then_some(self));
+        }
+        let tokens = rows.iter().map(|&row| self.tokens[row]).collect();
+        let file = self.file.part(schema, &rows, &selection.needed_columns())?;
+        Ok(Some(Source { recency: self.recency, file, tokens, remaining: 0..rows.len() }))
+    }
+
     /// The first remaining row that has at least this token and rank.
     fn find(&mut self, (token, lowest_rank): (u32, u64), selection: &Selection) -> Result<usize, ReadError> {
         let Selection { schema, tokenizer, .. } = selection;
         let Range { start, end } = self.remaining;
         let first = start + self.tokens[start..end].partition_point(|&other| other < token);
-        (1..schema.key_columns).try_for_each(|position| self.file.load(schema, position).map(drop))?;
-        let rest: Vec<_> = (1..schema.key_columns).filter_map(|position| self.file.loaded(position)).collect();
+        let rest = rest_of_key(&mut self.file, schema)?;
         Ok((first..end)
             .find(|&row| self.tokens[row] > token || rank(&rest, row, tokenizer) >= lowest_rank)
             .unwrap_or(end))
     }
+}
+
+/// The columns of the key but for the first.
+fn rest_of_key<'a>(file: &'a mut OpenFile, schema: &TableSchema) -> Result<Vec<&'a Column>, ReadError> {
+    (1..schema.key_columns).try_for_each(|position| file.load(schema, position).map(drop))?;
+    Ok((1..schema.key_columns).filter_map(|position| file.loaded(position)).collect())
 }
 
 fn pick_all(ranges: &[Range<usize>]) -> Vec<Pick> {

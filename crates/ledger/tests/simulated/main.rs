@@ -3,6 +3,7 @@
 mod cluster;
 mod commits;
 mod model;
+mod overlap;
 mod planted;
 mod traps;
 mod upkeep;

@@ -133,6 +133,8 @@ impl Durable {
             epochs: Bounds::default(),
             is_index: false,
             first_rank: 0,
+            last_rank: 0,
+            string_bytes: 0,
         };
         let tables = vec![TableFiles::new(&table(), vec![file])];
         self.execute(Prepare { id: manifest.transaction(writer), tables, written: vec![span] }).is_ok()

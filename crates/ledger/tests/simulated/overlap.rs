@@ -1,0 +1,63 @@
+//! Many writers whose files all overlap, in a table with much text.
+
+use weir_catalog::ledger::CountRuns;
+use weir_ledger::{ColumnType, RowBuffer, Scan, Snapshot, TableSchema, Value};
+
+use crate::cluster::{Cluster, SECOND, describe, id};
+
+const WRITERS: u32 = 140;
+const EPOCHS: u64 = 8;
+const ROWS: i64 = 16;
+
+/// Each document's number, and the epoch that wrote it last.
+async fn scan(snapshot: &Snapshot) -> Vec<(i64, i64)> {
+    let mut rows = Vec::new();
+    for mut piece in snapshot.plan(&Scan::of("documents")).await.unwrap() {
+        for spans in &piece.reads {
+            let batch = piece.decoder.decode(snapshot.read(spans).await.unwrap()).unwrap();
+            rows.extend((0..batch.rows).map(|row| match [1, 2, 3].map(|column| batch.columns[column].value(row)) {
+                [Value::Integer(number), Value::String(body), Value::Integer(epoch)] if body[0] == epoch as u8 => {
+                    (number, epoch)
+                }
+                _ => panic!("a row has another's text"),
+            }));
+        }
+    }
+    rows.sort();
+    rows
+}
+
+/// All rows share the first part of their key, so no range of tokens would hold fewer.
+#[test]
+fn over_a_gigabyte_of_overlapping_files_is_scanned_and_merged() {
+    weir_simulator::simulate(0, async |simulation| {
+        let cluster = Cluster::start(&simulation, 3, None).await;
+        let client = cluster.client(&simulation).await;
+        let table = TableSchema::new("documents").key("tenant", ColumnType::BigInt).key("number", ColumnType::BigInt);
+        let table = table.column("body", ColumnType::Bytes);
+        client.ledger.declare(&table).await.unwrap();
+        let mut expected = std::collections::BTreeMap::new();
+        for epoch in 1..=EPOCHS {
+            let (ids, body) = (Vec::from_iter((0..WRITERS).map(|it| id(1, epoch, it))), vec![epoch as u8; 65_000]);
+            for id in &ids {
+                let mut buffer = RowBuffer::new(table.clone());
+                for row in 0..ROWS {
+                    // The first row of each writer is written again in every epoch.
+                    let number = row * 1_000_000 + row.min(1) * epoch as i64 * 1000 + i64::from(id.writer);
+                    buffer.upsert().integer(7).integer(number).bytes(&body).finish().unwrap();
+                    expected.insert(number, epoch as i64);
+                }
+                client.ledger.prepare(*id, &[buffer]).await.unwrap();
+            }
+            client.commit(&describe(epoch, epoch - 1, &ids)).await;
+        }
+        let expected = Vec::from_iter(expected);
+        assert!(scan(&client.reader.snapshot().await).await == expected);
+        simulation.sleep(30 * SECOND).await;
+        assert_eq!(client.meta.query(CountRuns).await["documents"], 1);
+        let merged = client.reader.snapshot().await;
+        assert!(scan(&merged).await == expected);
+        let lookup = Scan { key: Some(Value::Integer(7)), projection: Some(vec![1]), ..Scan::of("documents") };
+        assert_eq!(merged.rows(&lookup).await.unwrap().len(), expected.len());
+    });
+}
