@@ -90,7 +90,7 @@ pub(crate) struct WorkerSnapshot {
     pub counts: Counts,
 }
 
-const FORMAT: Format = Format { name: "the checkpoint", version: 6 };
+const FORMAT: Format = Format { name: "the checkpoint", version: 7 };
 /// An encoded manifest begins with a line of this, its own version, and that of the state which it lists.
 const HEADING: &str = "weir checkpoint ";
 
@@ -215,6 +215,6 @@ mod tests {
         assert!(Manifest::decode(&Manifest::default().encode()).is_ok());
         let refusal = |bytes: &[u8]| Manifest::decode(bytes).unwrap_err().to_string();
         assert!(refusal(b"weir checkpoint 4 1\n").starts_with("the checkpoint has format 4,"));
-        assert!(refusal(b"weir checkpoint 6 9\n").starts_with("the job's saved state has format 9,"));
+        assert!(refusal(b"weir checkpoint 7 9\n").starts_with("the job's saved state has format 9,"));
     }
 }

@@ -117,7 +117,7 @@ impl Run {
             fingerprints: Fingerprints::new(),
             identities: self.identities.clone(),
             state: Vec::new(),
-            clock: checkpoint.clock,
+            clock: checkpoint.clock.clone(),
             parts: parts.clone(),
         };
         let mut deployments: Vec<_> = (0..workers).map(WorkerIndex).map(without_shares).collect();

@@ -24,6 +24,8 @@ pub(crate) struct Trace {
     pub origins: RefCell<BTreeSet<usize>>,
     /// How many records the pipe has handed on.
     pub records: Rc<Cell<u64>>,
+    /// The lists, for places upstream, of the parts that come after them.
+    successors: RefCell<Vec<Rc<RefCell<BTreeSet<String>>>>>,
 }
 
 impl Chart {
@@ -37,6 +39,7 @@ impl Chart {
         }
         self.parts.push(Part { name: name.to_owned(), kind, stage: stage.0, inputs, records_per_second: 0.0 });
         self.records.push(trace.records.clone());
+        trace.successors.borrow().iter().for_each(|list| _ = list.borrow_mut().insert(name.to_owned()));
     }
 
     /// The place of the part that was added last.
@@ -62,5 +65,14 @@ impl Trace {
     /// Notes that the records of `other` flow here too.
     pub fn follow(&self, other: &Trace) {
         self.origins.borrow_mut().extend(other.origins.borrow().iter());
+        other.successors.borrow().iter().for_each(|list| self.list_successors(list.clone()));
+    }
+
+    /// Has the name of every part that these records will lead to put in `list`.
+    pub fn list_successors(&self, list: Rc<RefCell<BTreeSet<String>>>) {
+        let mut lists = self.successors.borrow_mut();
+        if !lists.iter().any(|known| Rc::ptr_eq(known, &list)) {
+            lists.push(list);
+        }
     }
 }

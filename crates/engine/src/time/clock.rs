@@ -1,5 +1,5 @@
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -12,14 +12,14 @@ use crate::protocol::Stage;
 /// with some left, and the job is *behind*. Its sources then stand still, and the next epochs only fire the rest.
 #[derive(Default)]
 pub(crate) struct Clock {
-    position: Cell<Position>,
+    position: RefCell<Position>,
     /// All that has been heard since the epoch began to close.
     reading: Cell<Reading>,
     has_fired: Cell<bool>,
 }
 
 /// What a checkpoint keeps of the clock. It belongs to the job, so it outlives every source and every program.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Position {
     /// All timers up to here have fired, and a record from before it is late.
     watermark: i64,
@@ -27,6 +27,8 @@ pub(crate) struct Position {
     target: i64,
     /// While the job is behind, the last stage that may have fired any. All before it have fired theirs.
     behind_at: Option<Stage>,
+    /// The operators that may have fired some under an earlier program, which had them in other stages.
+    fired_before: BTreeSet<String>,
 }
 
 /// What some workers know of event time. A barrier carries it, and hearing the same twice changes nothing.
@@ -56,18 +58,22 @@ pub(super) struct Claim {
 
 impl Default for Position {
     fn default() -> Position {
-        Position { watermark: -FURTHEST, target: -FURTHEST, behind_at: None }
+        Position { watermark: -FURTHEST, target: -FURTHEST, behind_at: None, fired_before: BTreeSet::new() }
     }
 }
 
 impl Position {
     /// The same position, for a program whose operators are at the `new` stages in place of the `old`.
-    pub fn restaged(self, old: &BTreeMap<String, Stage>, new: &BTreeMap<String, Stage>) -> Position {
-        let restage = |behind_at: Stage| {
+    ///
+    /// One that has fired may now come after one that has not, so no stage parts the two kinds any more.
+    pub fn restaged(&self, old: &BTreeMap<String, Stage>, new: &BTreeMap<String, Stage>) -> Position {
+        let mut position = self.clone();
+        if let Some(behind_at) = self.behind_at.filter(|_| old != new) {
             let may_have_fired = old.iter().filter(|(_, stage)| **stage <= behind_at);
-            may_have_fired.filter_map(|(name, _)| new.get(name).copied()).max().unwrap_or(Stage::SOURCES)
-        };
-        Position { behind_at: self.behind_at.map(restage), ..self }
+            position.fired_before.extend(may_have_fired.map(|(name, _)| name.clone()));
+            position.behind_at = Some(Stage::SOURCES);
+        }
+        position
     }
 }
 
@@ -99,16 +105,16 @@ impl Reading {
 
 impl Clock {
     pub fn watermark(&self) -> i64 {
-        self.position.get().watermark
+        self.position.borrow().watermark
     }
 
-    /// The time before which a record that sets out from `stage` is late.
+    /// The time before which a record is late that sets out from `stage`, towards the operators called `successors`.
     ///
-    /// While the job is behind, that is the target for the stages whose successors may have fired up to it. The others
-    /// still have timers to fire, whose results must be let through.
-    pub fn watermark_after(&self, stage: Stage) -> i64 {
-        let Position { watermark, target, behind_at } = self.position.get();
-        if behind_at > Some(stage) { target } else { watermark }
+    /// While the job is behind, that is the target if a successor may have fired up to it. Otherwise there may still be
+    /// timers to fire before here, whose results must be let through.
+    pub fn watermark_after(&self, stage: Stage, successors: &BTreeSet<String>) -> i64 {
+        let Position { watermark, target, behind_at, fired_before } = &*self.position.borrow();
+        if *behind_at > Some(stage) || !fired_before.is_disjoint(successors) { *target } else { *watermark }
     }
 
     /// The watermark, once it has moved.
@@ -118,7 +124,7 @@ impl Clock {
 
     /// Whether timers of an earlier barrier have yet to fire.
     pub fn is_behind(&self) -> bool {
-        self.position.get().behind_at.is_some()
+        self.position.borrow().behind_at.is_some()
     }
 
     /// What the next barrier carries.
@@ -152,24 +158,27 @@ impl Clock {
     pub fn end_epoch(&self) {
         let (target, left_at) = (self.target(), self.reading.take().behind_at);
         // An earlier stage may fall behind again, with timers that were set since. What has fired stays fired.
-        let behind_at = left_at.and(left_at.max(self.position.get().behind_at));
-        let watermark = if behind_at.is_some() { self.watermark() } else { target };
-        self.position.set(Position { watermark, target, behind_at });
+        let mut position = self.position.borrow_mut();
+        (position.target, position.behind_at) = (target, left_at.and(left_at.max(position.behind_at)));
+        if left_at.is_none() {
+            position.watermark = target;
+            position.fired_before.clear();
+        }
         self.has_fired.set(false);
     }
 
     fn target(&self) -> i64 {
-        let reached = self.position.get().target;
+        let reached = self.position.borrow().target;
         let offered = self.reading.get().offer(reached).filter(|_| !self.is_behind());
         reached.max(offered.unwrap_or(reached))
     }
 
     pub fn position(&self) -> Position {
-        self.position.get()
+        self.position.borrow().clone()
     }
 
     pub fn restore(&self, position: Position) {
-        self.position.set(position);
+        self.position.replace(position);
     }
 }
 
@@ -193,9 +202,13 @@ mod tests {
     #[test]
     fn a_clock_that_is_behind_follows_its_operators_to_their_new_stages() {
         let stages = |first, second| [("first".to_owned(), Stage(first)), ("second".to_owned(), Stage(second))].into();
-        let (clock, behind) = (Clock::default(), Position { watermark: 0, target: 9, behind_at: Some(Stage(1)) });
+        let behind = Position { watermark: 0, target: 9, behind_at: Some(Stage(1)), ..Position::default() };
+        let clock = Clock::default();
+        let before = |(stage, name): (u8, &str)| clock.watermark_after(Stage(stage), &[name.to_owned()].into());
         clock.restore(behind.restaged(&stages(1, 2), &stages(2, 3)));
-        assert_eq!([1, 2].map(|stage| clock.watermark_after(Stage(stage))), [9, 0]);
+        assert_eq!([(1, "first"), (2, "second")].map(before), [9, 0]);
+        clock.restore(clock.position().restaged(&stages(2, 3), &stages(4, 2)));
+        assert_eq!([(3, "first"), (1, "second")].map(before), [9, 0]);
         clock.restore(behind.restaged(&stages(1, 2), &BTreeMap::new()));
         assert!(clock.is_behind());
     }

@@ -1,3 +1,7 @@
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use weir_catalog::Key;
 
 use super::FURTHEST;
@@ -85,8 +89,10 @@ impl<T: 'static> Stream<T> {
         self.pipeline.require_watermarks(&self.origin);
         let late = self.follower(self.stage).required("late records");
         let (context, stage, diverted) = (self.pipeline.context().clone(), self.stage, late.pipe.clone());
+        let successors = Rc::<RefCell<BTreeSet<String>>>::default();
+        let watcher = successors.clone();
         let in_time = self.then("timed", move |batch, output| {
-            let watermark = context.clock.watermark_after(stage);
+            let watermark = context.clock.watermark_after(stage, &successors.borrow());
             for record in batch.drain(..) {
                 match time_of(&record) {
                     time if time < watermark => diverted.push(record),
@@ -94,6 +100,7 @@ impl<T: 'static> Stream<T> {
                 }
             }
         });
+        in_time.pipe.trace.list_successors(watcher);
         (Timed(in_time), late)
     }
 }

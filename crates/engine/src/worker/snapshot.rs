@@ -25,7 +25,7 @@ const EXTENTS: AppenderOptions = AppenderOptions { roll_bytes: 16 << 20, roll_ag
 
 /// Loads this worker's keys of every piece of state.
 pub(super) async fn restore(context: &Context, states: &States, deployment: &Deployment) -> Result<(), Failure> {
-    context.clock.restore(deployment.clock);
+    context.clock.restore(deployment.clock.clone());
     // The other half of the budget is for output that waits for its barrier.
     let archives = states.values().filter(|state| state.is_archive()).count();
     let memory = context.environment.settings.memory_budget as usize / 2 / archives.max(1);

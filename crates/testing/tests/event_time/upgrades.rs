@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir::{Pipeline, Watermarks, Windows};
+use weir::{Current, Interrupt, Operator, Output, Pipeline, Settings, Timers, Watermarks, Windows};
 use weir_testing::{TestCluster, run_with};
 
 use crate::{Event, SECOND, advance, read, send, settings, write};
@@ -73,5 +73,74 @@ fn a_source_that_is_added_has_its_past_rejected_and_holds_the_watermark_from_the
         advance(cluster, "old", 60_000).await;
         cluster.commit().await;
         expect_it_to_stay_closed(cluster).await;
+    });
+}
+
+const REMINDERS: i64 = 100_000;
+
+/// Emits its time a second after each record.
+struct Remind(Timers<i64>);
+
+impl Operator for Remind {
+    type Key = i64;
+    type Input = (i64, ());
+    type Output = i64;
+
+    fn process(&mut self, key: Current<i64>, (time, ()): &(i64, ()), _: &mut Output<Self>) -> Result<(), Interrupt> {
+        self.0.set(key, time + 1000);
+        Ok(())
+    }
+
+    fn on_timer(&mut self, key: Current<i64>, time: i64, output: &mut Output<Self>) -> weir::Result<()> {
+        output.emit(key, time);
+        Ok(())
+    }
+}
+
+/// Counts the reminders in one branch, and the events in another, which begins with so many `exchanges`.
+fn reminding(exchanges: usize) -> impl Fn(&Pipeline) {
+    move |pipeline| {
+        let (events, rejected) = read(pipeline, "events", Watermarks::with_lateness(Duration::ZERO));
+        let (events, mut copies) = events.filter(|event| event.key >= 0).tee();
+        let reminders = events.key_by(|event| (event.key, ())).process("remind", |setup| Remind(setup.timers()));
+        let (reminders, listed) = reminders.into_stream().tee();
+        let (reminders, late) = reminders.timed(|(_, time)| *time);
+        let mut lines = vec![rejected, listed.map(|_| "a reminder".into()), late.map(|_| "late".into())];
+        for _ in 0..exchanges {
+            let moved = copies.key_by(|event| (event.key, event.id)).into_stream();
+            let (moved, late) = moved.map(|(key, (time, id))| Event { id, time, key }).timed(|event| event.time);
+            lines.push(late.map(|_| "late".into()));
+            copies = moved;
+        }
+        for (name, records) in [("reminders", reminders.map(drop)), ("events seen", copies.map(drop))] {
+            let totals = records.window(name, Windows::tumbling(10 * SECOND), |()| (0, 1), |sum, more| *sum += more);
+            lines.push(totals.into_stream().map(move |(_, (_, _, total))| format!("{total} {name}")));
+        }
+        write(pipeline, lines);
+    }
+}
+
+#[test]
+fn what_timers_emit_is_not_late_though_an_upgrade_moves_another_branch_while_they_fire() {
+    run_with(Settings { workers: 2, memory_budget: 4 << 10, ..settings() }, reminding(0), async |cluster| {
+        let simulation = cluster.simulation();
+        let times_left = || simulation.times_reached("timers-wait-for-the-next-epoch");
+        send(cluster, "events", (0..REMINDERS).map(|key| (0, Event { id: key, time: 0, key }))).await;
+        advance(cluster, "events", 60_000).await;
+        simulation.until(60 * SECOND, "timers are left behind", || times_left() > 0).await;
+        cluster.upgrade(reminding(2), &[]).await.unwrap();
+        while cluster.report().await.is_none_or(|report| !report.recoveries.iter().any(|it| it.is_planned)) {
+            simulation.sleep(SECOND / 100).await;
+        }
+        // The new program must also find in its own checkpoints which operators have fired.
+        let before = times_left();
+        simulation.until(60 * SECOND, "timers are left behind again", || times_left() > before + 4).await;
+        cluster.crash_a_machine();
+        simulation.sleep(60 * SECOND).await;
+
+        let mut lines = cluster.rows("lines").await;
+        lines.retain(|line| line != "a reminder");
+        lines.dedup();
+        assert_eq!(lines, ["events seen", "reminders"].map(|name| format!("{REMINDERS} {name}")));
     });
 }

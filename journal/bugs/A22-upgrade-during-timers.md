@@ -1,0 +1,15 @@
+# A22: an upgrade while timers were behind committed short windows
+
+**How it showed.** An upgrade added an exchange to another branch while timers were left for later epochs. Nearly all that those timers emitted was late.
+
+**Cause.** One stage said which operators may have fired. In the new program no stage need part those from the rest.
+
+**Fix.** When the stages change, the clock keeps the names of the operators that may have fired, until all have. `Stream::timed` judges by the watermark's
+target only if one of those lies downstream of it. No upgrade has to wait or is refused.
+
+**Test.** `what_timers_emit_is_not_late_though_an_upgrade_moves_another_branch_while_they_fire` in `testing/tests/event_time/upgrades.rs`. It failed before. The first
+reproduction passes. The clock's unit test of restaging asks the same by name, and also through a second upgrade.
+
+**Cost.** The checkpoint has format 7.
+
+**Left.** If an upgrade leads timers that have not fired into a window that has, their results are late, as they must be.
