@@ -119,15 +119,15 @@ impl Manifest {
         self.state.iter().flat_map(|part| &part.extents).copied().collect()
     }
 
-    /// Leaves out the states of these `names`, and sets such sources and sinks aside.
-    pub fn let_go(&mut self, names: &BTreeSet<String>) {
-        self.state.retain(|part| !names.contains(&part.name));
-        for (source, offsets) in names.iter().filter_map(|name| self.offsets.remove_entry(name)) {
+    /// Leaves out the states that a program with the `new` layout lacks, and sets such sources and sinks aside.
+    pub fn let_go(&mut self, new: &Layout) {
+        self.state.retain(|part| new.states.contains_key(&part.name));
+        for (source, offsets) in self.offsets.extract_if(.., |source, _| !new.sources.contains(source)) {
             let identity = self.identities.remove(&source);
             let fingerprints = self.fingerprints.remove(&source).unwrap_or_default();
             self.former_sources.insert(source, FormerSource { identity, offsets, fingerprints });
         }
-        let sinks = self.transactions.extract_if(.., |sink, _| names.contains(&sink_part(sink)));
+        let sinks = self.transactions.extract_if(.., |sink, _| !new.sinks.contains(sink));
         self.former_sinks.extend(sinks.map(|(sink, _)| (sink, self.epoch)));
     }
 

@@ -52,8 +52,7 @@ pub(crate) struct Misfit(Vec<String>);
 impl Layout {
     /// Refuses a program that would misread anything of this layout, or lose anything but what it `drops`.
     pub fn admit(&self, new: &Layout, drops: &BTreeSet<String>) -> Result<Changes, Misfit> {
-        let (old_names, new_names) = (self.names(), new.names());
-        let changes = Changes { added: &new_names - &old_names, dropped: &old_names - &new_names };
+        let changes = Changes { added: new.names_beyond(self), dropped: self.names_beyond(new) };
         let lost = changes.dropped.difference(drops).map(|name| {
             let caveat = if name.starts_with(SINK) { ", and a sink cannot be dropped unasked" } else { "" };
             format!(
@@ -78,9 +77,12 @@ impl Layout {
         problem.map_or(Ok(()), |problem| Err(Misfit(vec![format!("in the state `{name}`, {problem}")])))
     }
 
-    fn names(&self) -> BTreeSet<String> {
-        let names = self.states.keys().chain(&self.sources).chain(self.tables.keys()).cloned();
-        names.chain(self.sinks.iter().map(|sink| sink_part(sink))).collect()
+    /// What `other` lacks. A part of another kind is another part, whatever it is called.
+    fn names_beyond(&self, other: &Layout) -> BTreeSet<String> {
+        let states = self.states.keys().filter(|name| !other.states.contains_key(*name));
+        let tables = self.tables.keys().filter(|name| !other.tables.contains_key(*name));
+        let sinks = self.sinks.difference(&other.sinks).map(|sink| sink_part(sink));
+        states.chain(self.sources.difference(&other.sources)).chain(tables).cloned().chain(sinks).collect()
     }
 }
 

@@ -74,7 +74,7 @@ impl Committer {
         }
         faults::crash_point("coordinator-after-aborts");
 
-        manifest.let_go(&dropped);
+        manifest.let_go(&self.layout);
         manifest.clock = manifest.clock.restaged(&manifest.layout.stages, &self.layout.stages);
         if faults::planted("upgrade-forgets-watermark") && !dropped.is_disjoint(&manifest.layout.sources) {
             manifest.clock = Default::default();

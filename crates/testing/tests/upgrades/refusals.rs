@@ -244,3 +244,23 @@ fn a_program_that_keeps_failing_can_be_replaced() {
         assert!(expect_rounds(cluster, 2).await.iter().all(|versions| versions == &[0, 1]));
     });
 }
+
+#[test]
+fn a_source_does_not_stand_in_for_a_state_of_its_name_nor_a_state_for_a_source() {
+    let prices_in = |topic: &'static str, table: &'static str| {
+        move |pipeline: &Pipeline| {
+            version(0)(pipeline);
+            let prices = weir::log::read(pipeline, topic, crate::job::number).key_by(|price| (price, ()));
+            drop(prices.broadcast(table, |count: &mut u64, ()| *count += 1));
+        }
+    };
+    run(prices_in("changes", "prices"), async move |cluster| {
+        cluster.commit().await;
+        refuse(cluster, prices_in("prices", "changes"), "holds `prices`").await;
+        refuse(cluster, prices_in("prices", "changes"), "holds `changes`").await;
+        cluster.upgrade(prices_in("prices", "changes"), &["prices", "changes"]).await.unwrap();
+        settle(cluster).await;
+        send_round(cluster).await;
+        expect_rounds(cluster, 1).await;
+    });
+}
