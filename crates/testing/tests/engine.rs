@@ -226,3 +226,19 @@ fn output_that_outgrows_its_budget_brings_the_barrier_forward() {
         assert!(cluster.epoch().await > first);
     });
 }
+
+#[test]
+fn a_long_failure_message_is_cut_short() {
+    let hook: Hook = Rc::new(|_, key| if *key == 7 { panic!("{} is bad", "é".repeat(3 << 20)) } else { Ok(()) });
+    run(counting_as(|| "count", hook), async |cluster| {
+        cluster.expect_failures();
+        send_round(cluster).await;
+        cluster.simulation().sleep(Duration::from_secs(10)).await;
+        let report = cluster.report().await.expect("the report can be sent");
+        assert!(report.recoveries.len() > 3);
+        let failures = report.recoveries.iter().filter(|recovery| recovery.is_failure);
+        for cause in failures.map(|failure| &failure.cause).chain(&report.problem) {
+            assert!(cause.len() < 5000 && cause.contains("operator `count` failed") && cause.ends_with("is bad"));
+        }
+    });
+}

@@ -8,6 +8,7 @@ use weir_state::Storage;
 
 use crate::Environment;
 use crate::protocol::{Failure, WorkerIndex};
+use crate::report::abridged;
 use crate::time::Clock;
 use crate::worker::Watchdog;
 
@@ -81,7 +82,7 @@ impl Context {
 
     pub fn blame_running(&self, cause: String) {
         let operator = self.running.borrow().as_deref().unwrap_or("the pipeline's builder").to_owned();
-        self.fail(Failure::Operator { operator, cause });
+        self.fail(Failure::Operator { operator, cause: abridged(cause) });
     }
 
     /// Only the first failure is kept: the rest follow from it.

@@ -8,6 +8,7 @@ use weir_state::{Assurance, check_type, encode, encode_checked};
 use super::{Context, Pipe};
 use crate::Data;
 use crate::protocol::{Stage, WorkerIndex};
+use crate::report::abridged;
 
 /// How many recent keys are kept to find the hottest, and how many records go by between two.
 const SAMPLES: usize = 128;
@@ -173,7 +174,7 @@ impl<K: Key, V: Data> Edge for Shuffle<K, V> {
         let mut counts = BTreeMap::<&K, usize>::new();
         samples.iter().for_each(|key| *counts.entry(key).or_default() += 1);
         let (key, count) = counts.into_iter().max_by_key(|&(_, count)| count)?;
-        Some((format!("{key:?}"), count as f32 / samples.len() as f32))
+        Some((abridged(format!("{key:?}")), count as f32 / samples.len() as f32))
     }
 
     fn is_well_sampled(&self) -> bool {

@@ -126,6 +126,16 @@ impl Counts {
     }
 }
 
+/// Leaves out the middle of a long text, such as a failure that quotes a whole record. Reports and the catalog keep many.
+pub(crate) fn abridged(text: String) -> String {
+    const KEPT_AT_EACH_END: usize = 2000;
+    if text.len() <= 2 * KEPT_AT_EACH_END + 100 {
+        return text;
+    }
+    let (start, end) = (shortened(&text, KEPT_AT_EACH_END), shortened(&text, text.len() - KEPT_AT_EACH_END).len());
+    format!("{start} [{} bytes left out] {}", end - start.len(), &text[end..])
+}
+
 pub(crate) fn shortened(text: &str, most_bytes: usize) -> &str {
     let end = (0..=most_bytes.min(text.len())).rfind(|&end| text.is_char_boundary(end));
     &text[..end.unwrap_or(0)]

@@ -13,8 +13,8 @@ use weir_catalog::sessions::SessionId;
 use weir_runtime::rpc::{self, Realm};
 use weir_runtime::{Address, Host};
 
-pub(crate) use self::flow::shortened;
 pub use self::flow::{Counts, Graph, HotKey, Lag, Load, Part, PartKind, StageReport};
+pub(crate) use self::flow::{abridged, shortened};
 
 /// The job as its coordinator sees it. Its checkpoints go back only as far as this coordinator does.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use weir_runtime::Moment;
 use super::{Coordinator, Effect, Fault, KEPT_RECOVERIES, Phase, Setback, push_bounded, tell_all};
 use crate::coordinator::run::{Run, Step};
 use crate::protocol::Order;
-use crate::report::RecoveryReport;
+use crate::report::{RecoveryReport, abridged};
 
 /// The pause before the next generation doubles with each one that fails.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
@@ -26,8 +26,9 @@ impl Coordinator {
         let is_persistent = setback.fault == Fault::Job || setback.fault == Fault::OutsideSystem && self.failures > 1;
         let first = if is_persistent { 10 * SHORTEST_PAUSE } else { SHORTEST_PAUSE };
         let pause = (first * (1 << (self.failures - 1).min(10))).min(LONGEST_PAUSE);
-        self.report.problem = Some(setback.cause.clone());
-        self.restart(now, setback.cause, pause);
+        let cause = abridged(setback.cause);
+        self.report.problem = Some(cause.clone());
+        self.restart(now, cause, pause);
         self.note_failure(setback.fault);
     }
 
