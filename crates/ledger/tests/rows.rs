@@ -51,3 +51,12 @@ fn schemas_that_cannot_work_are_refused() {
         assert!(schema.validate().is_err(), "{schema:?}");
     }
 }
+
+#[test]
+fn a_transaction_may_have_over_a_gigabyte_of_text_beside_its_keys() {
+    let table = TableSchema::new("documents").key("name", ColumnType::Text).column("body", ColumnType::Text);
+    let (mut buffer, body) = (RowBuffer::new(table), "x".repeat(4 << 20));
+    (0..260).for_each(|number| buffer.upsert().text(&number.to_string()).text(&body).finish().unwrap());
+    let last = buffer.batches().last().unwrap().to_rows().remove(0);
+    assert!(last == ["259".into(), body].map(|text| weir_ledger::Value::String(text.into())));
+}

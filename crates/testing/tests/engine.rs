@@ -242,3 +242,22 @@ fn a_long_failure_message_is_cut_short() {
         }
     });
 }
+
+#[test]
+fn one_record_may_make_more_for_one_worker_than_a_message_holds() {
+    let job = |pipeline: &Pipeline| {
+        weir::log::read(pipeline, "numbers", |_| ())
+            .flat_map(|()| 0..270)
+            .key_by(|number: u64| (1u64, (number, "x".repeat(1 << 20))))
+            .into_stream()
+            .map(|(_, (number, text))| Counted(number, text.len() as i64))
+            .write_to(Ledger::new(pipeline).table());
+    };
+    run(job, async |cluster| {
+        cluster.commit().await;
+        let before = cluster.report().await.unwrap().generation;
+        cluster.send("numbers", "a key", "").await;
+        assert_eq!(cluster.rows("counts").await.len(), 270);
+        assert_eq!(cluster.report().await.unwrap().generation, before);
+    });
+}

@@ -7,12 +7,17 @@ use weir_state::{Assurance, check_type, encode, encode_checked};
 
 use super::{Context, Pipe};
 use crate::Data;
+use crate::link::LARGEST_MESSAGE;
 use crate::protocol::{Stage, WorkerIndex};
 use crate::report::abridged;
 
 /// How many recent keys are kept to find the hottest, and how many records go by between two.
 const SAMPLES: usize = 128;
 const SAMPLE_STRIDE: usize = 61;
+/// A parcel ends with the record that takes it past this, however much one step emits.
+const FULL_PARCEL_BYTES: usize = 4 << 20;
+/// With the rest of its parcel and of its shipment, a record must fit in one message.
+const LARGEST_RECORD_BYTES: usize = LARGEST_MESSAGE / 8 * 7;
 
 /// Both ends of a place where records change workers.
 pub(crate) struct Shuffle<K, V> {
@@ -21,6 +26,8 @@ pub(crate) struct Shuffle<K, V> {
     operator: RefCell<Rc<str>>,
     /// Encoded records for each worker.
     outgoing: RefCell<Vec<Vec<u8>>>,
+    /// Parcels that could grow no further. They go before what is in `outgoing`.
+    full: RefCell<Vec<(WorkerIndex, Vec<u8>)>>,
     /// Whether each is read back, since the types may have values that would arrive as others.
     checks_records: bool,
     /// No buffer in `outgoing` is longer.
@@ -65,6 +72,7 @@ impl<K: Key, V: Data> Shuffle<K, V> {
             stage,
             operator: RefCell::new("an exchange".into()),
             outgoing: RefCell::new(vec![Vec::new(); context.workers]),
+            full: RefCell::default(),
             longest: Cell::new(0),
             parcel_bytes: Cell::new(0),
             arrived,
@@ -87,7 +95,7 @@ impl<K: Key, V: Data> Shuffle<K, V> {
         match token.share(self.context.workers) {
             // Sources stand still while an epoch closes, so a record that stays here cannot pass a barrier.
             owner if owner == self.context.here.0 => self.arrived.push((key, value)),
-            owner => self.encode(&(key, value), &mut self.outgoing.borrow_mut()[owner]),
+            owner => self.encode(&(key, value), owner, &mut self.outgoing.borrow_mut()[owner]),
         }
     }
 
@@ -95,8 +103,9 @@ impl<K: Key, V: Data> Shuffle<K, V> {
     pub fn broadcast(&self, records: impl Iterator<Item = (K, V)>) {
         let mut outgoing = self.outgoing.borrow_mut();
         for record in records {
-            for (_, buffer) in outgoing.iter_mut().enumerate().filter(|(worker, _)| *worker != self.context.here.0) {
-                self.encode(&record, buffer);
+            for (worker, buffer) in outgoing.iter_mut().enumerate().filter(|(worker, _)| *worker != self.context.here.0)
+            {
+                self.encode(&record, worker, buffer);
             }
             self.arrived.push(record);
         }
@@ -108,13 +117,24 @@ impl<K: Key, V: Data> Shuffle<K, V> {
     }
 
     #[inline]
-    fn encode(&self, record: &(K, V), buffer: &mut Vec<u8>) {
+    fn encode(&self, record: &(K, V), worker: usize, buffer: &mut Vec<u8>) {
+        let start = buffer.len();
         if self.checks_records {
             encode_checked(record, buffer)
         } else {
             encode(record, buffer)
         }
+        if buffer.len() >= FULL_PARCEL_BYTES {
+            self.end_parcel(WorkerIndex(worker), buffer, start);
+        }
         self.longest.set(self.longest.get().max(buffer.len()));
+    }
+
+    #[cold]
+    fn end_parcel(&self, worker: WorkerIndex, buffer: &mut Vec<u8>, last_record_start: usize) {
+        let (mib, most_mib) = ((buffer.len() - last_record_start) >> 20, LARGEST_RECORD_BYTES >> 20);
+        assert!(mib < most_mib, "a record of {mib} MiB cannot go to another worker; keep each under {most_mib} MiB");
+        self.full.borrow_mut().push((worker, std::mem::take(buffer)));
     }
 
     fn sample(&self, arrived: &[(K, V)]) {
@@ -139,6 +159,7 @@ impl<K: Key, V: Data> Edge for Shuffle<K, V> {
 
     fn take_parcels(&self, parcel_bytes: usize, is_emptied: bool, take: &mut dyn FnMut(WorkerIndex, Vec<u8>)) {
         self.parcel_bytes.set(parcel_bytes);
+        self.full.take().into_iter().for_each(|(worker, records)| take(worker, records));
         let least_bytes = if is_emptied { 1 } else { parcel_bytes.max(1) };
         if self.longest.get() < least_bytes {
             return;

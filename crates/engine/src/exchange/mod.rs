@@ -31,6 +31,9 @@ use self::window::Window;
 use crate::protocol::{EdgeId, Stage, WorkerIndex};
 use crate::time::Reading;
 
+/// A shipment takes no more parcels once it has this much, however much credit there is.
+const FULL_SHIPMENT_BYTES: u64 = 16 << 20;
+
 /// One worker's ends of all channels.
 #[derive(Debug)]
 pub(crate) struct Exchange {
@@ -228,15 +231,21 @@ impl Exchange {
             if !self.lanes.values_mut().any(|channels| channels.is_due(peer)) {
                 continue;
             }
-            let mut shipment = Shipment::default();
+            let (mut shipment, mut bytes) = (Shipment::default(), 0);
             for (&lane, channels) in &mut self.lanes {
                 let window = channels.window.channel_bytes();
                 shipment.credits.extend(channels.from(peer).and_then(|channel| channel.grant(lane, window)));
                 if let Some(channel) = channels.to(peer) {
                     shipment.waited.extend(std::mem::take(&mut channel.has_waited).then_some(lane));
-                    shipment.items.extend(std::iter::from_fn(|| channel.pop()).map(|item| (lane, item)));
+                    while bytes < FULL_SHIPMENT_BYTES
+                        && let Some(item) = channel.pop()
+                    {
+                        bytes += if let Item::Parcel(parcel) = &item { parcel.size() } else { 0 };
+                        shipment.items.push((lane, item));
+                    }
                 }
             }
+            self.stirred.extend((bytes >= FULL_SHIPMENT_BYTES).then_some(peer));
             return Some((peer, shipment));
         }
         None

@@ -11,8 +11,8 @@ use crate::file::{epoch_position, is_narrow, stored_columns};
 
 /// The longest `TEXT` or `BYTEA` value.
 const LONGEST_STRING: usize = 4 << 20;
-/// Keeps string offsets and row numbers within 32 bits.
-const MOST_STRING_BYTES: usize = 1 << 30;
+/// Keeps string offsets and row numbers within 32 bits. Keys are sorted all together; other cells go a file at a time.
+const MOST_KEY_BYTES: usize = 1 << 30;
 const MOST_ROWS: usize = 1 << 30;
 
 /// The rows that one transaction writes to one table. Of several with the same key, the last wins.
@@ -209,9 +209,10 @@ impl Row<'_> {
             self.refuse(description);
         } else if value.len() > LONGEST_STRING {
             self.refuse("more than 4 MiB");
-        } else if self.cells.spilled_bytes() > MOST_STRING_BYTES {
+        } else if self.cells.key_bytes > MOST_KEY_BYTES {
             self.problem.get_or_insert(Problem::Full);
         } else {
+            self.cells.key_bytes += if self.given <= self.schema.key_columns { value.len() } else { 0 };
             self.cells.push_string(value);
         }
         self

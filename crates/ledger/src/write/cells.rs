@@ -27,12 +27,14 @@ pub(super) struct Cells {
     rows: usize,
     /// How much of `spilled` belongs to finished rows.
     finished_bytes: usize,
+    /// The length of the strings in the key's columns.
+    pub key_bytes: usize,
 }
 
 impl Cells {
     pub fn new(kinds: Vec<ColumnType>) -> Self {
         let nulls = vec![Vec::new(); kinds.len()];
-        Self { kinds, words: Vec::new(), spilled: Vec::new(), nulls, rows: 0, finished_bytes: 0 }
+        Self { kinds, words: Vec::new(), spilled: Vec::new(), nulls, rows: 0, finished_bytes: 0, key_bytes: 0 }
     }
 
     #[inline]
@@ -43,10 +45,6 @@ impl Cells {
     pub fn bytes(&self) -> usize {
         let nulls: usize = self.nulls.iter().map(|rows| size_of_val(rows.as_slice())).sum();
         size_of_val(self.words.as_slice()) + self.spilled.len() + nulls
-    }
-
-    pub fn spilled_bytes(&self) -> usize {
-        self.spilled.len()
     }
 
     #[inline(always)]
@@ -82,7 +80,7 @@ impl Cells {
     }
 
     pub fn clear(&mut self) {
-        (self.rows, self.finished_bytes) = (0, 0);
+        (self.rows, self.finished_bytes, self.key_bytes) = (0, 0, 0);
         self.words.clear();
         self.spilled.clear();
         self.nulls.iter_mut().for_each(Vec::clear);

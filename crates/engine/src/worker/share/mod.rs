@@ -29,6 +29,8 @@ use crate::{Environment, Job};
 /// The loop lets sockets and timers have their turn after this long, or this many rounds.
 const TIME_SLICE: Duration = Duration::from_millis(1);
 const ROUNDS_IN_A_SLICE: usize = 32;
+/// An epoch is hurried at this much output, whatever the budget. A table's transaction takes twice that of keys.
+const MOST_BUFFERED_BYTES: u64 = 512 << 20;
 const FLUSH_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) struct Share {
@@ -270,7 +272,8 @@ impl Share {
             self.reporter.report(Progress::CaughtUp);
         }
         let buffered_bytes: u64 = dataflow.outline.sinks.values().map(|sink| sink.buffered_bytes()).sum();
-        let is_over_budget = buffered_bytes > self.context.environment.settings.memory_budget / 2;
+        let is_over_budget =
+            buffered_bytes > (self.context.environment.settings.memory_budget / 2).min(MOST_BUFFERED_BYTES);
         match self.closing.get() {
             None if (is_over_budget || is_behind) && !self.is_crowded.replace(true) => {
                 self.reporter.report(Progress::Crowded(self.epoch.get()));
