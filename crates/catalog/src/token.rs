@@ -142,7 +142,8 @@ impl<First: Key, Second: Key> Key for (First, Second) {
     #[inline]
     fn whole_hash(&self, token: Token, tokenizer: &Tokenizer) -> u64 {
         let second = self.1.whole_hash(self.1.token(tokenizer), tokenizer);
-        self.0.whole_hash(token, tokenizer) ^ second.rotate_left(23)
+        // Only the first is mixed, or equal parts of nested pairs would cancel.
+        self.0.whole_hash(token, tokenizer).rotate_left(23).wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(second)
     }
 }
 
@@ -172,5 +173,16 @@ mod tests {
             (0..120_000u64).for_each(|index| counts[(index * step).token(&tokenizer).share(120)] += 1);
             assert!(counts.iter().all(|count| (850..1150).contains(count)), "steps of {step}: {counts:?}");
         }
+    }
+
+    #[test]
+    fn equal_parts_of_a_key_do_not_cancel_in_its_hash() {
+        fn distinct<K: Key>(key: impl Fn(u64) -> K) -> usize {
+            let tokenizer = Tokenizer::new(7);
+            let hashes = (0..1000).map(key).map(|key| key.whole_hash(key.token(&tokenizer), &tokenizer) >> 32);
+            hashes.collect::<std::collections::BTreeSet<_>>().len()
+        }
+        let counts = [distinct(|it| ((7, it), it)), distinct(|it| (it, (it, 7))), distinct(|it| ((7, it), (it, 7)))];
+        assert_eq!(counts, [1000; 3]);
     }
 }
