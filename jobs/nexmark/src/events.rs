@@ -111,9 +111,14 @@ impl Row for Rejection {
 
     fn write(&self, cells: &mut Cells<'_>) {
         match &self.0 {
-            Rejected::Late(time, event) => cells.text("late").integer(*time).text(&format!("{event:?}")),
-            Rejected::Future(time, event) => cells.text("future").integer(*time).text(&format!("{event:?}")),
+            Rejected::Late(time, event) => cells.text("late").integer(*time).text(&describe(event)),
+            Rejected::Future(time, event) => cells.text("future").integer(*time).text(&describe(event)),
             Rejected::Unreadable(place) => cells.text("unreadable").null().text(place),
         };
     }
+}
+
+/// The event's beginning. Its whole text can be six times the record's size, and too long for a cell.
+fn describe(event: &Event) -> String {
+    format!("{event:?}").chars().take(1000).collect()
 }

@@ -21,7 +21,7 @@ pub fn average_prices(events: Timed<Event>, ledger: &Ledger) {
             timers: setup.timers(),
         })
         .into_stream()
-        .combine_by(|(_, (category, price))| (category, Sales { auctions: 1, total: price }), Sales::add)
+        .combine_by(|(_, (category, price))| (category, Sales { auctions: 1, total: price.into() }), Sales::add)
         .process("categories", |setup| Categories(setup.state("sales")))
         .into_stream()
         .map(|(category, sales)| Average { category, sales })
@@ -90,7 +90,7 @@ impl Operator for Auctions {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Sales {
     auctions: i64,
-    total: i64,
+    total: i128,
 }
 
 impl Sales {
@@ -126,6 +126,8 @@ impl Row for Average {
     }
 
     fn write(&self, cells: &mut Cells<'_>) {
-        cells.integer(self.category).integer(self.sales.auctions).integer(self.sales.total / self.sales.auctions);
+        // An average of prices fits wherever they do.
+        let average = (self.sales.total / i128::from(self.sales.auctions)) as i64;
+        cells.integer(self.category).integer(self.sales.auctions).integer(average);
     }
 }

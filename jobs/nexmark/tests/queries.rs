@@ -119,3 +119,30 @@ fn ask_oracle(folder: &Path, query: &str) -> Vec<String> {
     rows.sort();
     rows
 }
+
+/// Sends `events` and then a tick to every partition, and gives the rows of `table`.
+fn check_odd_events(query: &str, events: Vec<String>, table: &'static str, check: fn(Vec<String>)) {
+    let query: Query = query.parse().unwrap();
+    let story = async move |cluster: &TestCluster| {
+        cluster.send_all(TOPIC, events.iter().map(|event| ("", event))).await;
+        cluster.send_all(TOPIC, (0..50).map(|key| (key.to_string(), r#"{"kind":"tick","date_time":99000}"#))).await;
+        check(cluster.rows(table).await);
+    };
+    weir_testing::run(move |pipeline| query.lay_out(pipeline), story);
+}
+
+#[test]
+fn a_rejected_record_of_any_size_fits_its_row() {
+    let (name, time) = ("\x7f".repeat(900_000), i64::MAX);
+    let person = format!(r#"{{"kind":"person","date_time":{time},"id":1,"name":"{name}","city":"","state":""}}"#);
+    check_odd_events("q1", vec![person], "rejected", |rows| assert!(rows.len() == 1 && rows[0].starts_with("future")));
+}
+
+#[test]
+fn the_highest_prices_have_an_average() {
+    let sale = |id| {
+        let auction = format!(r#"{{"kind":"auction","date_time":5,"id":{id},"seller":1,"category":1,"expires":5}}"#);
+        [auction, format!(r#"{{"kind":"bid","date_time":5,"auction":{id},"bidder":1,"price":{}}}"#, i64::MAX)]
+    };
+    check_odd_events("q4", [1, 2].map(sale).concat(), "q4", |rows| assert_eq!(rows, [format!("1 2 {}", i64::MAX)]));
+}
