@@ -261,3 +261,19 @@ fn one_record_may_make_more_for_one_worker_than_a_message_holds() {
         assert_eq!(cluster.report().await.unwrap().generation, before);
     });
 }
+
+#[test]
+fn records_of_one_key_keep_their_partitions_order_through_the_first_exchange() {
+    let job = |pipeline: &Pipeline| {
+        let mut expected = 0..;
+        weir::log::read(pipeline, "numbers", |record| record.offset)
+            .key_by(|offset| (1u64, offset))
+            .into_stream()
+            .map(move |(key, offset)| Counted(key, if expected.next() == Some(offset) { offset } else { panic!() }))
+            .write_to(Ledger::new(pipeline).table());
+    };
+    run(job, async |cluster| {
+        cluster.send_all("numbers", (0..5000).map(|_| ("a key", ""))).await;
+        assert_eq!(cluster.rows("counts").await, ["1 4999"]);
+    });
+}

@@ -73,7 +73,9 @@ impl<T: 'static> Stream<T> {
 
     /// Splits each record into a key and a value, and sends it to the worker that owns the key.
     ///
-    /// Records of one key keep the order that they had in one partition of a source.
+    /// Records of one key keep the order in which one worker sent them. So they keep the order that they had in one
+    /// partition of a source, for as long as they have had the same key as each other at every exchange. Records that an
+    /// earlier key has parted arrive in any order: carry their offset along if it matters.
     ///
     /// ```
     /// # use weir_engine::*;
