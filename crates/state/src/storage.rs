@@ -96,6 +96,11 @@ pub enum StateError {
          Keep the setting `s3`"
     )]
     NoBucket,
+    /// The keys of this type do not have the tokens that they were saved under.
+    #[error(
+        "`Key::token` has changed for saved keys of {0}. Nothing was changed. Run the build of the job that saved them"
+    )]
+    KeysMoved(&'static str),
     /// The bytes are intact, but were written for other types.
     #[error(
         "saved state does not decode as {type_name} ({cause}). Nothing was changed. Run the build of the job that saved it"

@@ -9,7 +9,7 @@ use weir_catalog::{Key, TokenRange};
 use weir_runtime::Host;
 
 use super::chain::Label;
-use super::snapshot::{SavedDelta, Section};
+use super::snapshot::{SavedDelta, Section, TokenSum};
 use super::{Table, TableManifest, WARM_BATCH};
 use crate::encoding::{decode, expect_end};
 use crate::index::Index;
@@ -67,8 +67,17 @@ impl<K: Key, V: DeserializeOwned> Table<K, V> {
         section: Section,
         mut bytes: &[u8],
     ) -> Result<(), StateError> {
+        let (mut tokens, tokenizer) = (TokenSum::default(), self.tokenizer);
+        let mut is_wanted = |key: &K| {
+            let token = key.token(&tokenizer);
+            tokens.add(token);
+            origin.range.contains(token)
+        };
         for _ in 0..section.tombstones {
-            self.replay_tombstone(origin, decode(&mut bytes)?);
+            let key = decode(&mut bytes)?;
+            if is_wanted(&key) {
+                self.replay_tombstone(origin, key);
+            }
         }
         let mut batch: Vec<(K, V)> = Vec::with_capacity(WARM_BATCH);
         for (number, start) in (0..section.entries).step_by(WARM_BATCH).enumerate() {
@@ -78,16 +87,17 @@ impl<K: Key, V: DeserializeOwned> Table<K, V> {
             for _ in start..section.entries.min(start + WARM_BATCH) {
                 batch.push(decode(&mut bytes)?);
             }
-            batch.retain(|(key, _)| origin.range.contains(key.token(&self.tokenizer)));
+            batch.retain(|(key, _)| is_wanted(key));
             self.prefetch(batch.iter().map(|(key, _)| key));
             batch.drain(..).for_each(|(key, value)| self.replay_entry(origin, key, value));
         }
-        expect_end::<(K, V)>(bytes)
+        expect_end::<(K, V)>(bytes)?;
+        // A key that has moved would be left out here, and not be looked for by its new owner.
+        if tokens == section.tokens { Ok(()) } else { Err(StateError::KeysMoved(std::any::type_name::<K>())) }
     }
 
     fn replay_tombstone(&mut self, origin: Origin, key: K) {
-        if origin.range.contains(key.token(&self.tokenizer))
-            && self.take(&key).is_some()
+        if self.take(&key).is_some()
             && let Some(delta) = origin.delta
         {
             self.chain.deltas[delta].tombstones.push(key);

@@ -61,6 +61,19 @@ pub(super) struct Section {
     pub tombstones: usize,
     pub entries: usize,
     pub bytes: u64,
+    /// Shows whether the program that reads these keys places them as the one that wrote them did.
+    pub tokens: TokenSum,
+}
+
+/// A checksum of some tokens, in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct TokenSum(u32);
+
+impl TokenSum {
+    #[inline]
+    pub fn add(&mut self, token: Token) {
+        self.0 = self.0.wrapping_add((token.0 ^ token.0 >> 32) as u32);
+    }
 }
 
 /// A delta whose contents are fixed, though some of its entries have yet to be encoded.
@@ -277,9 +290,12 @@ impl SectionWriter {
         SectionWriter { first: range.first, width_bits, sections: (0..count).map(section).collect() }
     }
 
+    /// Counts `token` in its section, and gives that.
     #[inline]
     fn section_of(&mut self, token: Token) -> &mut (Section, Vec<u8>) {
-        &mut self.sections[((token.0 - self.first.0) >> self.width_bits) as usize]
+        let section = &mut self.sections[((token.0 - self.first.0) >> self.width_bits) as usize];
+        section.0.tokens.add(token);
+        section
     }
 
     /// Where the next entry with `token` goes.

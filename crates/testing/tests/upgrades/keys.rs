@@ -7,7 +7,7 @@ use weir::{Current, Interrupt, Key, Operator, Output, Pipeline, State};
 use weir_catalog::{Token, Tokenizer};
 use weir_testing::run;
 
-use crate::job::{expect_rounds, send_round, with};
+use crate::job::{expect_rounds, send_round, settle, with};
 use crate::refusals::refuse;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -22,11 +22,13 @@ const BY_NUMBER: u8 = 1;
 const BY_TEN_ACCOUNTS: u8 = 2;
 const BY_HUNDRED_ACCOUNTS: u8 = 3;
 const BY_MAKER: u8 = 4;
+const BY_ACCOUNT_BUT_FOR_ACME: u8 = 5;
 
 impl<const PLACEMENT: u8> Key for Meter<PLACEMENT> {
     fn token(&self, tokenizer: &Tokenizer) -> Token {
         match PLACEMENT {
-            BY_ACCOUNT => tokenizer.integer(self.account),
+            BY_ACCOUNT_BUT_FOR_ACME if self.serial.starts_with("acme") => tokenizer.integer(self.number),
+            BY_ACCOUNT | BY_ACCOUNT_BUT_FOR_ACME => tokenizer.integer(self.account),
             BY_NUMBER => tokenizer.integer(self.number),
             BY_TEN_ACCOUNTS => tokenizer.integer(self.account / 10),
             BY_HUNDRED_ACCOUNTS => tokenizer.integer(self.account / 100),
@@ -84,5 +86,21 @@ fn a_job_runs_although_its_key_panics_on_made_up_values() {
         expect_rounds(cluster, 1).await;
         refuse(cluster, placed::<BY_MAKER>(None), "Weir cannot tell whether it has changed").await;
         cluster.upgrade(placed::<BY_MAKER>(Some(0)), &[]).await.unwrap();
+    });
+}
+
+#[test]
+fn a_change_of_place_that_only_real_keys_show_stops_the_job_until_the_old_program_is_back() {
+    run(placed::<BY_ACCOUNT>(None), async |cluster| {
+        cluster.expect_failures();
+        send_round(cluster).await;
+        cluster.commit().await;
+        cluster.upgrade(placed::<BY_ACCOUNT_BUT_FOR_ACME>(None), &[]).await.unwrap();
+        settle(cluster).await;
+        let problem = cluster.report().await.unwrap().problem.unwrap_or_default();
+        assert!(problem.contains("`Key::token` has changed"), "{problem}");
+        cluster.upgrade(placed::<BY_ACCOUNT>(None), &[]).await.unwrap();
+        send_round(cluster).await;
+        expect_rounds(cluster, 2).await;
     });
 }
