@@ -77,6 +77,11 @@ impl Layout {
         problem.map_or(Ok(()), |problem| Err(Misfit(vec![format!("in the state `{name}`, {problem}")])))
     }
 
+    /// The sources that move the watermark.
+    pub fn timed_sources(&self) -> impl Iterator<Item = &String> {
+        self.sources.iter().filter(|source| self.states.contains_key(&watermarks_part(source)))
+    }
+
     /// What `other` lacks. A part of another kind is another part, whatever it is called.
     fn names_beyond(&self, other: &Layout) -> BTreeSet<String> {
         let states = self.states.keys().filter(|name| !other.states.contains_key(*name));
@@ -91,6 +96,11 @@ const SINK: &str = "sink ";
 /// What an upgrade calls the sink `name`.
 pub(crate) fn sink_part(name: &str) -> String {
     format!("{SINK}{name}")
+}
+
+/// The name of the state that says how far in event time the source `name` has come.
+pub(crate) fn watermarks_part(name: &str) -> String {
+    format!("{name}/watermarks")
 }
 
 /// What an upgrade calls the records that expired while the job did without the source `name`.

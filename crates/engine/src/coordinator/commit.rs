@@ -4,6 +4,7 @@
 //! are committed afterwards, by whichever coordinator gets that far. Every step can be repeated, and a
 //! coordinator that has been replaced can only commit what was decided or abort what never can be.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -33,13 +34,15 @@ pub(super) struct Committer {
     layout: Layout,
     pub inputs: Inputs,
     manifests: DepotWriter,
+    /// Where the latest checkpoint takes the watermark.
+    target: Cell<i64>,
 }
 
 impl Committer {
     pub fn new(environment: &Environment, (layout, job): (Layout, Outline)) -> Committer {
         let manifests = environment.depot().appender(AppenderOptions::default());
         let inputs = Inputs::new(&environment.host, job.sources.clone());
-        Committer { environment: environment.clone(), job, layout, inputs, manifests }
+        Committer { environment: environment.clone(), job, layout, inputs, manifests, target: Cell::default() }
     }
 
     /// Begins a generation, and leaves the sinks with exactly the output of the checkpoint that it starts from.
@@ -79,6 +82,7 @@ impl Committer {
         if faults::planted("upgrade-forgets-watermark") && !dropped.is_disjoint(&manifest.layout.sources) {
             manifest.clock = Default::default();
         }
+        self.target.set(manifest.clock.target());
         self.open_sinks(generation, &mut manifest).await?;
         self.inputs.resume(&mut manifest, async || self.drops().await).await?;
         Ok(Event::Recovered(generation, Box::new(manifest)))
@@ -136,6 +140,12 @@ impl Committer {
         manifest.layout = self.layout.clone();
         let Environment { host, meta, .. } = &self.environment;
         let began = host.now();
+        // The watermark must not move past the first records of a partition that had no say in it.
+        if self.target.replace(manifest.clock.target()) < manifest.clock.target()
+            && let Some(source) = self.inputs.grown(self.layout.timed_sources(), &manifest.offsets).await
+        {
+            return Ok(Event::InputGrew(source));
+        }
         faults::crash_point("coordinator-before-manifest");
         let written = self.manifests.write_parts(&[manifest.encode()]).await;
         let checkpoint = Checkpoint { epoch: manifest.epoch, manifest: written.span };

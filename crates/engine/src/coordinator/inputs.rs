@@ -17,6 +17,8 @@ use crate::pipeline::held_topics;
 
 /// How often the sources are asked for new partitions.
 const WATCH_PERIOD: Duration = Duration::from_secs(5);
+/// For how long a checkpoint that moves the watermark waits to hear of them.
+const GROWTH_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Inputs {
     host: Host,
@@ -90,6 +92,18 @@ impl Inputs {
             }
             self.host.sleep(WATCH_PERIOD).await;
         }
+    }
+
+    /// The first of the sources called `names` that has partitions beside `known`. One that does not say in time has none.
+    pub async fn grown<'a>(&self, names: impl Iterator<Item = &'a String>, known: &Offsets) -> Option<String> {
+        let ask = async |name: &String| {
+            let asking = self.sources.get(name)?.added(known.get(name)?);
+            let added =
+                self.host.timeout(GROWTH_PATIENCE, asking).await.ok()?.ok().filter(|added| !added.is_empty())?;
+            self.added.borrow_mut().entry(name.clone()).or_default().extend(added);
+            Some(name.clone())
+        };
+        futures::future::join_all(names.map(ask)).await.into_iter().flatten().next()
     }
 
     /// Where the `known` partitions end, for the sources that can tell.

@@ -63,6 +63,11 @@ impl Default for Position {
 }
 
 impl Position {
+    /// The time that the watermark has reached, or is moving to.
+    pub fn target(&self) -> i64 {
+        self.target
+    }
+
     /// The same position, for a program whose operators are at the `new` stages in place of the `old`.
     ///
     /// One that has fired may now come after one that has not, so no stage parts the two kinds any more.

@@ -17,7 +17,7 @@ use super::quiet::Quiet;
 use super::{FURTHEST, Reading, Timed, milliseconds};
 use crate::Stream;
 use crate::dataflow::{Contents, Context, Durable, Entry, Input, Saved, Snapshot, Visit, decode_all, encode};
-use crate::layout::StateLayout;
+use crate::layout::{StateLayout, watermarks_part};
 use crate::protocol::Stage;
 
 /// No record was written later than this. A timestamp that says so is in another unit, or is garbage.
@@ -175,7 +175,7 @@ impl SourceTimes {
             input.unwrap_or_else(|| panic!("watermarks follow `{source}`; give them straight after one source"));
         let (context, (partitions, quiet, frozen, founded_at_ms)) = (pipeline.context().clone(), Default::default());
         let times = Rc::new(SourceTimes { context, watermarks, input, partitions, quiet, frozen, founded_at_ms });
-        pipeline.add_state(&format!("{source}/watermarks"), times.clone());
+        pipeline.add_state(&watermarks_part(source), times.clone());
         pipeline.dataflow().timed_sources.push(times.clone());
         times
     }

@@ -141,6 +141,20 @@ fn a_new_partition_holds_the_watermark_once_found_and_only_its_records_from_befo
 }
 
 #[test]
+fn the_watermark_waits_for_a_new_partition_from_the_moment_that_it_exists() {
+    run_with(settings(), counting(Duration::MAX), async |cluster| {
+        advance(cluster, "events", 1000).await;
+        cluster.commit().await;
+        cluster.log().grow_topic("events", 5).await.unwrap();
+        let keys = || (0..100).map(|number| number.to_string());
+        let is_new = |key: &String| weir_kafka::partition_for_key(key.as_bytes(), 5) == 4;
+        cluster.send_all("events", keys().filter(is_new).take(1).map(|key| (key, "1500 1500 0"))).await;
+        cluster.send_all("events", keys().map(|key| (key, "-1 9000 -1"))).await;
+        assert_eq!(cluster.rows("lines").await, ["1 from 1000"]);
+    });
+}
+
+#[test]
 fn absurd_times_are_rejected_and_move_nothing() {
     run_with(settings(), counting(Duration::MAX), async |cluster| {
         let tomorrow = cluster.simulation().host().wall_clock_ms() + 86_400_000;
