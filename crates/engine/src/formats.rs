@@ -18,14 +18,14 @@ fn mark<T: DeserializeOwned>() -> u16 {
 #[test]
 fn a_format_that_changes_gets_a_new_version() {
     let formats = [
-        ("the voter's journal 3, the machine's folder 3, WME4", vec![mark::<Catalog>(), mark::<AnyCommand>()]),
-        ("WME4", vec![mark::<AnyQuery>()]),
-        ("the checkpoint 6", vec![mark::<Manifest>()]),
-        ("the exported savepoint 4", vec![mark::<Origin>()]),
-        ("WEN4", vec![mark::<Hello>(), mark::<Order>(), mark::<Notice>(), mark::<PeerMessage>()]),
+        ("the voter's journal 4, the machine's folder 4, WME5", vec![mark::<Catalog>(), mark::<AnyCommand>()]),
+        ("WME5", vec![mark::<AnyQuery>()]),
+        ("the checkpoint 7", vec![mark::<Manifest>()]),
+        ("the exported savepoint 5", vec![mark::<Origin>()]),
+        ("WEN5", vec![mark::<Hello>(), mark::<Order>(), mark::<Notice>(), mark::<PeerMessage>()]),
         ("WJR4", vec![mark::<JobReport>()]),
     ];
-    let known: [&[u16]; 6] = [&[6262, 34671], &[47844], &[55083], &[35932], &[46447, 37646, 25839, 36532], &[46968]];
+    let known: [&[u16]; 6] = [&[64811, 47206], &[30276], &[21417], &[5723], &[46447, 25937, 10858, 36532], &[46968]];
     let changed = Vec::from_iter(formats.iter().zip(known).filter(|((_, marks), known)| marks != known).map(|it| it.0));
     assert!(changed.is_empty(), "raise these versions, and then note the new marks here: {changed:?}");
 }
