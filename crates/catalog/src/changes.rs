@@ -72,7 +72,7 @@ pub struct Submission {
 pub enum Outcome {
     /// The session is open.
     Registered(SessionId),
-    /// The node has this other session, which the registration did not name.
+    /// The node has this other session, which the registration did not name, or which is up at another address.
     Occupied(SessionId),
     /// The command's encoded reply.
     Replied(Bytes),
@@ -189,8 +189,10 @@ impl Catalog {
         if let Some(session) = self.sessions.iter().find(is_repeat) {
             return Outcome::Registered(session.id);
         }
-        if let Some(previous) = self.sessions.of_node(&node).map(|session| session.id) {
-            if replaces != Some(previous) {
+        if let Some(Session { id: previous, is_up, address: taken, .. }) = self.sessions.of_node(&node) {
+            // One that is up elsewhere is no earlier run of this process. Each would end the other's session for ever.
+            let (previous, is_twin) = (*previous, *is_up && *taken != address);
+            if replaces != Some(previous) || is_twin {
                 return Outcome::Occupied(previous);
             }
             self.end(Context { session: previous, ..context });

@@ -12,7 +12,7 @@ use weir_catalog::{Command, Query, Tokenizer};
 use weir_consensus::TICK;
 use weir_health::{Orders, Report, timeouts};
 use weir_runtime::rpc::Realm;
-use weir_runtime::{Host, Moment, Task};
+use weir_runtime::{Backoff, Host, Moment, Task};
 
 use crate::bookmark::Bookmark;
 use crate::protocol::{Ask, digest, encode};
@@ -78,7 +78,7 @@ impl Meta {
             _ => None,
         };
         voters.seen.set(bookmark.as_ref().and_then(|bookmark| bookmark.position).unwrap_or_default());
-        let registered = register(&voters, &identity, host.random()).await;
+        let registered = register(host, &voters, &identity).await;
         let shared = Rc::new(Shared {
             host: host.clone(),
             identity,
@@ -217,12 +217,17 @@ impl Meta {
     }
 }
 
-async fn register(voters: &Voters, identity: &Identity, nonce: u64) -> Result<SessionId, Rewound> {
-    let (zone, address) = (identity.zone.clone(), identity.address.clone());
+async fn register(host: &Host, voters: &Voters, identity: &Identity) -> Result<SessionId, Rewound> {
+    let (zone, address, nonce) = (identity.zone.clone(), identity.address.clone(), host.random());
+    let mut pauses = Backoff::new(TICK, Duration::from_secs(3));
     let mut registration = Registration { node: identity.node(), zone, address, nonce, replaces: None };
     loop {
         match voters.ask(None, Ask::Change(Urgency::AtOnce), encode(&Change::Register(registration.clone()))).await {
             Outcome::Registered(session) => return Ok(session),
+            Outcome::Occupied(previous) if registration.replaces == Some(previous) => {
+                tracing::warn!("{} runs at another address: stop one of the machines of that name", identity.node());
+                host.sleep(pauses.next_pause()).await;
+            }
             Outcome::Occupied(previous) => registration.replaces = Some(previous),
             Outcome::Halted(rewound) => return Err(rewound),
             outcome => panic!("the voters answered a registration with {outcome:?}"),

@@ -49,6 +49,8 @@ pub(crate) struct Caller {
     pub session: Option<SessionId>,
     /// The latest change that the caller has been told of.
     pub seen: Position,
+    /// Whether it knows of more than one voter. One that is [alone](VoterStatus::is_alone) is then none of its own.
+    pub knows_several: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -101,6 +103,8 @@ pub struct VoterStatus {
     pub term: u64,
     /// The index of the last change that it has applied.
     pub applied: u64,
+    /// It takes itself for the only voter. It needs nobody's consent for that, so it may lead a catalog of its own.
+    pub is_alone: bool,
 }
 
 /// The longest that the leader holds a watch before it has the caller ask again.

@@ -60,7 +60,7 @@ impl Voters {
 
     /// Each voter's status, in the order of their slots. `None` is a voter that did not answer within `limit`.
     pub async fn status(&self, limit: Duration) -> Vec<Option<VoterStatus>> {
-        futures::future::join_all(self.clients.iter().map(|client| status_of(client, limit))).await
+        futures::future::join_all((0..self.clients.len()).map(|slot| self.status_of(slot, limit))).await
     }
 
     /// Like [`Meta::query`](crate::Meta::query).
@@ -125,7 +125,8 @@ impl Voters {
         let began = self.host.now();
         loop {
             let (slot, started) = (self.guess.get(), self.host.now());
-            let request = Request::Leader(Caller { session, seen: self.seen.get() }, ask);
+            let caller = Caller { session, seen: self.seen.get(), knows_several: self.clients.len() > 1 };
+            let request = Request::Leader(caller, ask);
             let reply = tokio::select! {
                 biased;
                 reply = self.clients[slot].call(&request, vec![payload.clone()], held + limit) => reply.ok(),
@@ -172,8 +173,8 @@ impl Voters {
 
     async fn until_leading(&self, slot: usize) -> usize {
         loop {
-            match self.clients[slot].call(&Request::Status, Vec::new(), SEARCH_LIMIT).await {
-                Ok((Reply::Status(status), _)) if status.is_leader => return slot,
+            match self.status_of(slot, SEARCH_LIMIT).await {
+                Some(status) if status.is_leader => return slot,
                 _ => self.host.sleep(self.crowd.get().stretch(SEARCH_PAUSE)).await,
             }
         }
@@ -194,12 +195,12 @@ impl Voters {
             }
         }
     }
-}
 
-async fn status_of(client: &Client<MetaService>, limit: Duration) -> Option<VoterStatus> {
-    match client.call(&Request::Status, Vec::new(), limit).await {
-        Ok((Reply::Status(status), _)) => Some(status),
-        _ => None,
+    async fn status_of(&self, slot: usize, limit: Duration) -> Option<VoterStatus> {
+        match self.clients[slot].call(&Request::Status, Vec::new(), limit).await {
+            Ok((Reply::Status(status), _)) if !status.is_alone || self.clients.len() == 1 => Some(status),
+            _ => None,
+        }
     }
 }
 

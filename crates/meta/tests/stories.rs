@@ -192,3 +192,77 @@ fn a_client_that_lists_the_voters_in_another_order_finds_the_leader() {
         answer.unwrap();
     });
 }
+
+#[test]
+fn a_voter_that_takes_itself_for_the_only_one_is_not_followed() {
+    check_seeds(0..10, async |simulation| {
+        let (machines, voters, meta) = start(&simulation, 5).await;
+        meta.execute(Increment).await;
+        voters.processes()[0].stop();
+        let identity = voters.tool();
+        let settings = weir_meta::Settings::new(identity.cluster, identity.voters[..1].into(), 0);
+        machines[0].run("loner", async move |host| {
+            weir_meta::format(&host, &settings).await.unwrap();
+            weir_meta::serve(&host, settings.clone()).await
+        });
+        let of_loner = weir_meta::Voters::new(&simulation.host(), identity.cluster, &identity.voters[..1]);
+        assert_eq!(of_loner.query(Count).await, Ok(0));
+
+        let newcomer = simulation.within(seconds(30), "a session", Meta::join(&simulation.host(), identity)).await;
+        assert_eq!(newcomer.query(Count).await, 1);
+        assert_eq!(voters.observer().status(seconds(1)).await[0], None);
+    });
+}
+
+#[test]
+fn a_second_machine_of_the_same_name_waits_until_the_first_is_gone() {
+    check_seeds(0..10, async |simulation| {
+        let (_, voters, meta) = start(&simulation, 3).await;
+        let (first, twin) = (simulation.machine("first"), simulation.machine("twin"));
+        let identity = voters.identity(&first, Role::Log, 0, Some(9092));
+        let of_twin = weir_meta::Identity { address: Some(twin.address(9092)), ..identity.clone() };
+        let holder =
+            async || meta.query(ListSessions::default()).await.into_iter().find(|it| it.node.role == Role::Log);
+        let join = |machine: &Machine, identity: weir_meta::Identity| {
+            machine.run("log", async move |host| Meta::join(&host, identity.clone()).await.ended().await)
+        };
+        join(&first, identity);
+        simulation.sleep(seconds(5)).await;
+        let session = holder().await.unwrap();
+        join(&twin, of_twin.clone());
+        simulation.sleep(seconds(30)).await;
+        assert_eq!(holder().await.unwrap(), session);
+
+        first.cut_power();
+        simulation.sleep(seconds(10)).await;
+        assert_eq!(holder().await.unwrap().address, of_twin.address);
+    });
+}
+
+#[test]
+fn voters_that_are_formatted_after_losing_their_disks_outvote_nobody() {
+    check_seeds(0..10, async |simulation| {
+        let (machines, voters, meta) = start(&simulation, 5).await;
+        machines[3..].iter().for_each(Machine::cut_power);
+        meta.execute(Increment).await;
+        meta.leave().await;
+        machines[2].cut_power();
+        let identity = voters.tool();
+        for slot in [0, 1] {
+            let settings = weir_meta::Settings::new(identity.cluster, identity.voters.clone(), slot);
+            voters.processes()[slot].stop();
+            let disk = voters.processes()[slot].disk();
+            let formatter = machines[slot].client("formatter");
+            weir_meta::format(&formatter.host(), &settings).await.unwrap();
+            disk.restore(&formatter.disk().image());
+            voters.processes()[slot].start();
+        }
+        simulation.sleep(simulation.duration(Duration::ZERO..seconds(3))).await;
+        machines[3..].iter().for_each(Machine::start);
+
+        let newcomer = weir_meta::Voters::new(&simulation.host(), identity.cluster, &identity.voters);
+        assert!(simulation.host().timeout(seconds(30), newcomer.query(Count)).await.is_err());
+        machines[2].start();
+        assert_eq!(simulation.within(seconds(30), "an answer", newcomer.query(Count)).await, Ok(1));
+    });
+}

@@ -27,6 +27,11 @@ impl Journal {
         self.replace(bytes).await
     }
 
+    pub async fn discard(&self) -> io::Result<()> {
+        self.disk.remove(NAME).await?;
+        self.disk.sync_names().await
+    }
+
     pub async fn read(&self) -> io::Result<Bytes> {
         if !self.exists(NAME).await? {
             tracing::warn!("this voter's folder is empty, so it will wait for the other voters and catch up from them");

@@ -1,5 +1,6 @@
 //! A voter's process: the sockets, the disk and the clock around a [`Voter`].
 
+mod founding;
 mod journal;
 mod leadership;
 mod voter;
@@ -18,6 +19,7 @@ use weir_consensus::{Owner, Replica, TICK, founding_journal};
 use weir_health::ConnectionId;
 use weir_runtime::{Address, Host, rpc};
 
+use self::founding::check_founding;
 use self::journal::Journal;
 use self::voter::{Call, Voter};
 use crate::protocol::{GATHERING, MetaService, Reply, Request, Roster, encode};
@@ -81,7 +83,7 @@ pub enum ServeError {
 
 /// Makes the host's empty folder that of a founding voter. Do this once for each voter, when the cluster is created.
 ///
-/// Never do it for a voter that has lost its disk: that one is simply served, and catches up from the others.
+/// A voter that has lost its disk needs none of it: that one is simply served, and catches up from the others.
 /// Fails with [`io::ErrorKind::AlreadyExists`] if the folder holds a voter.
 pub async fn format(host: &Host, settings: &Settings) -> io::Result<()> {
     Journal::new(host.disk()).found(founding_journal(settings.owner())).await
@@ -94,11 +96,20 @@ pub async fn serve(host: &Host, settings: Settings) -> ServeError {
         Ok(server) => Rc::new(server),
         Err(error) => return error.into(),
     };
-    let _checks: Vec<_> = (0..settings.voters.len()).map(|slot| host.spawn(server.clone().check_link(slot))).collect();
-    let _ticks = host.spawn(server.clone().keep_time());
-    let _gathering = host.spawn(server.clone().keep_gathering());
-    let _settling = host.spawn(server.clone().keep_settling());
-    let writing = host.spawn(server.clone().keep_writing(journal));
+    let taking_part = async {
+        if server.is_held_back.get()
+            && let Err(error) = check_founding(host, &settings, &journal).await
+        {
+            return error;
+        }
+        server.is_held_back.set(false);
+        let _checks: Vec<_> =
+            (0..settings.voters.len()).map(|slot| host.spawn(server.clone().check_link(slot))).collect();
+        let _ticks = host.spawn(server.clone().keep_time());
+        let _gathering = host.spawn(server.clone().keep_gathering());
+        let _settling = host.spawn(server.clone().keep_settling());
+        host.spawn(server.clone().keep_writing(journal)).await
+    };
     let address = &settings.voters[settings.slot];
     let mut connections = 0;
     let new_handler = || {
@@ -111,7 +122,7 @@ pub async fn serve(host: &Host, settings: Settings) -> ServeError {
         error = rpc::serve::<MetaService, _, _>(host, settings.cluster.realm(), address, new_handler) => {
             ServeError::Listen(address.clone(), error)
         }
-        error = writing => error.into(),
+        error = taking_part => error.into(),
     }
 }
 
@@ -120,6 +131,8 @@ struct Server {
     roster: Roster,
     slot: usize,
     has_heard_stranger: Cell<bool>,
+    /// It was formatted, and tells only its status until it has made sure that the cluster is new.
+    is_held_back: Cell<bool>,
     voter: RefCell<Voter>,
     links: Vec<Link>,
     has_input: Notify,
@@ -137,8 +150,9 @@ struct Link {
 
 impl Server {
     async fn boot(host: &Host, settings: &Settings, journal: &Journal) -> io::Result<Server> {
-        let replica =
-            Replica::boot(settings.owner(), &journal.read().await?, host.random()).map_err(io::Error::other)?;
+        let bytes = journal.read().await?;
+        let is_held_back = Cell::new(bytes == founding_journal(settings.owner()));
+        let replica = Replica::boot(settings.owner(), &bytes, host.random()).map_err(io::Error::other)?;
         let link = |address: &Address| Link {
             client: rpc::Client::new(host, settings.cluster.realm(), address.clone()),
             unchecked_bytes: Cell::new(0),
@@ -151,6 +165,7 @@ impl Server {
             roster: settings.roster,
             slot: settings.slot,
             has_heard_stranger: Cell::new(false),
+            is_held_back,
             voter: RefCell::new(Voter::new(replica, Settings { compact_after_bytes, ..settings.clone() })),
             links: settings.voters.iter().map(link).collect(),
             has_input: Notify::new(),
@@ -168,8 +183,8 @@ impl Server {
     fn warn_of_stranger(&self) {
         if !self.has_heard_stranger.replace(true) {
             tracing::warn!(
-                "ignoring a voter that takes this one for another: their copies of cluster.toml differ in the voters' \
-                 order, roles or addresses"
+                "ignoring a process that takes this voter for another: their copies of cluster.toml differ in the \
+                 voters' order, roles or addresses"
             );
         }
     }
@@ -260,11 +275,15 @@ impl Visitor {
     fn handle(&self, request: Request, payload: Bytes) -> impl Future<Output = (Reply, Vec<Bytes>)> + use<> {
         let (responder, reply) = oneshot::channel();
         self.server.feed(|voter| match request {
+            Request::Peer { .. } if self.server.is_held_back.get() => {}
             Request::Peer { roster, to } if (roster, to) == (self.server.roster, self.server.slot) => {
                 voter.receive(&payload)
             }
             Request::Peer { .. } => self.server.warn_of_stranger(),
             Request::Status => drop(responder.send(Reply::Status(voter.status()))),
+            Request::Leader(caller, _) if caller.knows_several && voter.status().is_alone => {
+                self.server.warn_of_stranger()
+            }
             Request::Leader(caller, ask) => {
                 let call = Call { connection: self.connection, caller, ask, payload, responder };
                 voter.handle(call, self.server.host.wall_clock_ms());

@@ -133,6 +133,7 @@ impl Voter {
             is_catching_up: !replica.gate().is_caught_up(),
             term: replica.term(),
             applied: *applied,
+            is_alone: self.settings.voters.len() == 1,
         }
     }
 

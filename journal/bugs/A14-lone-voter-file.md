@@ -1,0 +1,16 @@
+# A14: one file that named a single voter founded a catalog of its own
+
+**How it showed.** Four machines had the right file, and one took itself for the only voter. It founded the cluster alone, or a second
+catalog with the same id, which processes of the others then joined.
+
+**Cause.** A lone voter needs nobody's consent, and clients believed any voter that led.
+
+**Fix.** `weir format` refuses a file with too few voters for its machines. A file that lists only one or two machines cannot be told from
+a small cluster's, so a voter that is alone does not answer a process that knows of several, and that process ignores its status.
+
+**Test.** `meta/tests/stories.rs`: `a_voter_that_takes_itself_for_the_only_one_is_not_followed`, seen to fail with the fix taken out.
+`cli/tests/operate/shapes.rs`: `a_shape_that_breaks_its_promise_is_not_founded`.
+
+**Cost.** The voters' protocol is `WME5`. If the file of a cluster with one voter is edited to name three, commands that use it find no quorum.
+
+**Left.** A machine that is formatted from a file which lists only itself is a cluster of one, and serves the producers that name it.

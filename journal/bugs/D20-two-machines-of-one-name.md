@@ -1,0 +1,13 @@
+# D20: two machines of one name caused recoveries without end
+
+**How it showed.** A second machine was started under a name that was in use, at another address: 17 recoveries in 70 s.
+
+**Cause.** Any process could end its node's session, and the one that lost it restarted and did the same.
+
+**Fix.** A session that is up at another address is not replaced. The newcomer waits, and its log says why.
+
+**Test.** `meta/tests/stories.rs`: `a_second_machine_of_the_same_name_waits_until_the_first_is_gone`, seen to fail with the fix taken out.
+
+**Cost.** A machine that has moved joins only once its old sessions have fallen silent.
+
+**Left.** The twin takes the place of any process of the first that restarts, and then keeps it. The status does not name it.
