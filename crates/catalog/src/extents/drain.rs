@@ -44,6 +44,7 @@ impl Extents {
         }
         for id in (0..self.stores.len() as u32).map(StoreId) {
             let duty = wanted.duty_of(&self.stores[id.index()].machine);
+            self.stores[id.index()].has_served |= duty == Duty::Serving;
             if std::mem::replace(&mut self.stores[id.index()].duty, duty) != duty {
                 reached("store-changes-duty");
                 self.stop_writes_to(id);
@@ -52,9 +53,10 @@ impl Extents {
         self.set_layout(wanted.layout(|machine| machine.duty != Duty::Removed && self.counts(machine)));
     }
 
-    /// An added store counts once it has joined. A cluster of one would stop writing if its second counted sooner.
+    /// An added store counts once it has joined and served. A cluster of one would stop writing if its second counted
+    /// sooner. And one that was drained before it joined was let go just because nothing counted on it.
     pub(crate) fn counts(&self, machine: &PlannedMachine) -> bool {
-        !machine.is_added || self.stores.iter().any(|store| store.machine == machine.name)
+        !machine.is_added || self.stores.iter().any(|store| store.machine == machine.name && store.has_served)
     }
 
     pub(super) fn stays(&self, store: StoreId) -> bool {

@@ -27,9 +27,14 @@ impl Layout {
         self.machines.clamp(1, if planted("catalog-keeps-two-copies") { 2 } else { COPIES })
     }
 
-    /// With fewer copies than this, nothing is written.
+    /// With fewer copies than this, nothing is written. One is let off only if losing a zone could leave no third.
     pub fn fewest_copies(self) -> usize {
-        self.copies().min(2)
+        if self.zones > COPIES { self.copies() } else { self.copies().min(2) }
+    }
+
+    /// How many copies of an extent count in one zone, so that a whole set lies in as many zones as it can.
+    fn most_in_a_zone(self) -> usize {
+        self.copies().saturating_sub(self.zones) + 1
     }
 }
 
@@ -52,7 +57,8 @@ impl Extents {
             // Each is worse than all after it, and better than a missing copy.
             let drawbacks = |id: StoreId| {
                 let shares_zone = chosen.iter().any(|other| self.share_zone(id, *other));
-                (!self.is_fit(id), !self.stays(id), request.dislike.contains(&id), shares_zone)
+                let counts = self.adds_to(id, chosen.iter().copied());
+                (!counts, !self.is_fit(id), !self.stays(id), request.dislike.contains(&id), shares_zone)
             };
             let fitting =
                 candidates.iter().copied().filter(|id| chosen.iter().all(|other| self.fail_apart(*id, *other)));
@@ -65,16 +71,25 @@ impl Extents {
         chosen
     }
 
-    /// Whether copies on these two stores count as two. With too few zones, different machines must do.
-    pub(super) fn fail_apart(&self, one: StoreId, other: StoreId) -> bool {
+    /// Whether an extent may have copies on both. With too few zones, different machines must do.
+    fn fail_apart(&self, one: StoreId, other: StoreId) -> bool {
         one != other && (self.layout.zones < self.layout.copies() || !self.share_zone(one, other))
     }
 
-    /// The first of `items` from each group of stores that may fail together.
+    /// Whether a copy on `store` brings those on `others` nearer to a whole set.
+    pub(super) fn adds_to(&self, store: StoreId, mut others: impl Iterator<Item = StoreId>) -> bool {
+        let mut in_zone = 0;
+        others.all(|other| {
+            in_zone += usize::from(self.share_zone(store, other));
+            other != store && in_zone < self.layout.most_in_a_zone()
+        })
+    }
+
+    /// Those of `items` that each add to the ones before them.
     pub(super) fn independent<T>(&self, items: impl Iterator<Item = T>, store: impl Fn(&T) -> StoreId) -> Vec<T> {
         let mut kept = Vec::new();
         for item in items {
-            if kept.iter().all(|other| self.fail_apart(store(&item), store(other))) {
+            if self.adds_to(store(&item), kept.iter().map(&store)) {
                 kept.push(item);
             }
         }

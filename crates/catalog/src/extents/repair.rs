@@ -77,7 +77,7 @@ impl Extents {
             let is_source = |copy: &Placement| {
                 copy.state != CopyState::Wanted && sessions.is_up(self.stores[copy.store.index()].session)
             };
-            let fits = |taker| self.expected_copies(extent).all(|copy| self.fail_apart(copy.store, taker));
+            let fits = |taker| self.adds_to(taker, self.expected_copies(extent).map(|copy| copy.store));
             let is_better = |other| self.is_fit(other) && self.can_take_copies(sessions, other) && fits(other);
             fits(store)
                 && extent.copies.iter().any(is_source)

@@ -37,6 +37,8 @@ pub(super) struct Store {
     pub(super) is_full: bool,
     /// Its machine's, by the plan.
     pub(super) duty: Duty,
+    /// Whether that has been to serve, at some time since it first joined.
+    pub(super) has_served: bool,
     pub(super) copies: BTreeMap<CopyId, ExtentId>,
     pub(super) placed_bytes: u64,
     /// How many changes `copies` has seen. The last of them are in `changes`.
@@ -151,6 +153,7 @@ impl Command for JoinAsStore {
                 is_given_up: false,
                 is_full: false,
                 duty: Duty::Serving,
+                has_served: false,
                 copies: BTreeMap::new(),
                 placed_bytes: 0,
                 revision: 0,

@@ -32,7 +32,7 @@ fn every_acknowledged_record_is_at_its_offset_once_and_in_order() {
     let seeds = std::env::var("WEIR_SEEDS").map_or(200, |count| count.parse().expect("WEIR_SEEDS is a number"));
     let summary = check_seeds(0..seeds, story);
     if summary.passed >= 200 {
-        let states = ["recognises-repeat", "refuses-sequence-gap", "append-by-former-leader", "stages-again"];
+        let states = ["recognises-repeat", "refuses-sequence-gap", "append-by-former-leader"];
         for state in states.iter().chain(&["isolated", "outcome-unknown", "reads-pages", "trims", "gathers-leaders"]) {
             assert!(summary.reached.contains_key(format!("log-{state}").as_str()), "no seed reached {state}");
         }

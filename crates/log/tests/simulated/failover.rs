@@ -38,6 +38,26 @@ fn batches_resent_to_a_new_leader_get_their_first_offsets() {
 }
 
 #[test]
+fn a_flush_whose_extent_is_sealed_before_its_commit_is_written_again_and_counts_once() {
+    let summary = check_seeds(0..20, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (producer, mut connection) = (world.new_producer().await, world.connect().await);
+        let stores = Vec::from_iter(world.cluster.machines.iter().map(|machine| machine.process("store")));
+        // The stores restart before the commit reaches the voters.
+        simulation.at_crash_point("log-before-sequencing", move |broker| {
+            broker.machine().set_link_delay(seconds(1));
+            stores.iter().for_each(|store| store.crash());
+        });
+        _ = write(&mut connection, numbered(producer, 0)).await;
+        world.cluster.machines.iter().for_each(|machine| machine.set_link_delay(seconds(0)));
+        simulation.sleep(seconds(20)).await;
+        assert_eq!(write(&mut world.connect().await, numbered(producer, 0)).await, Ok(0));
+        assert_eq!(world.values().await, ["0"]);
+    });
+    assert!(summary.passed == 1 || summary.reached.contains_key("log-stages-again"));
+}
+
+#[test]
 fn a_commit_that_times_out_is_a_retriable_error() {
     check_seeds(0..20, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;

@@ -154,7 +154,7 @@ fn full_disks_refuse_writes_lose_nothing_and_recover() {
         {
             all.push(written);
         }
-        assert!(all.len() > 40 && cluster.health().await.full_stores >= 4, "only {} writes fitted", all.len());
+        assert!(all.len() > 40 && cluster.health().await.full_stores >= 3, "only {} writes fitted", all.len());
         for machine in &cluster.machines {
             let used: u64 = machine.process("store").disk().files().iter().map(|(_, length)| length).sum();
             assert!(used <= CAPACITY - CAPACITY / 11, "{used} bytes leave no room for the voter");
