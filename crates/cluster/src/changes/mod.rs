@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use weir_catalog::extents::LoadOf;
-use weir_catalog::job::CurrentCoordinator;
+use weir_catalog::job::{CurrentCoordinator, ImportProgress, ImportState};
 use weir_catalog::log::Survey;
 use weir_catalog::plan::{Change, ChangePlan, Duty, Plan, PlannedMachine, ReadPlan};
 use weir_catalog::sessions::{self, ListSessions, NodeId};
@@ -51,8 +51,10 @@ pub struct Progress {
     pub interval: Duration,
     /// Whether the coordinator has put all that is wanted in force.
     pub is_enacted: bool,
-    /// Why the job has not yet committed on just the workers that are wanted.
+    /// Why the job has not yet committed on just the workers that are wanted, and can be had.
     pub job: Option<String>,
+    /// Why it cannot run on all that are wanted. No change waits for that, since it may last until somebody acts.
+    pub shortfall: Option<String>,
     /// Whose turn it is to restart.
     pub restart: Option<String>,
     /// Every machine that has not been removed.
@@ -141,14 +143,25 @@ async fn look(site: &Site) -> Result<Progress> {
     let plan = voters.query(ReadPlan).await?;
     let config = site.config().following(&plan);
     let machines: Vec<_> = plan.wanted.machines.iter().filter(|it| it.duty != Duty::Removed).cloned().collect();
-    let (sessions, (log, _), coordinator, loads) = tokio::try_join!(
+    let (sessions, (log, _), coordinator, import, loads) = tokio::try_join!(
         voters.query(ListSessions::default()),
         voters.query(Survey),
         voters.query(CurrentCoordinator),
+        voters.query(ImportState),
         try_join_all(machines.iter().map(|machine| voters.query(LoadOf(machine.name.clone())))),
     )?;
     let report = ask_coordinators(&site.host, &config).await.map(|(_, report)| report);
-    let job = (config.workers() > 0).then(|| job_remaining(&plan, &machines, report)).flatten();
+    let is_up = |name: &str| sessions.iter().any(|session| session.is_up && session.node.machine == name);
+    let (up, down): (Vec<_>, Vec<_>) = machines.iter().filter(|it| it.workers > 0).partition(|it| is_up(&it.name));
+    let (job, shortfall) = if config.workers() == 0 {
+        (None, None)
+    } else if config.settings.awaits_import && import != ImportProgress::Over {
+        (None, Some("the job waits for `weir import`".to_owned()))
+    } else {
+        let names = Vec::from_iter(down.iter().map(|machine| machine.name.as_str())).join(", ");
+        let shortfall = format!("the job does without the workers of machines that are down: {names}");
+        (job_remaining(&plan, &up, report), (!down.is_empty()).then_some(shortfall))
+    };
 
     let leaders = log.leaders();
     let describe = |(planned, load): (PlannedMachine, weir_catalog::extents::Load)| {
@@ -156,7 +169,8 @@ async fn look(site: &Site) -> Result<Progress> {
         let own = || sessions.iter().filter(|session| session.is_up && session.node.machine == *name);
         let leads = own().filter_map(|it| log.broker_of(it.id)).any(|broker| leaders.contains(&Some(broker.id)));
         let remaining = if planned.duty == Duty::Serving {
-            let absent = planned.roles.iter().find(|&&role| own().all(|session| session.node.role != role));
+            let mut roles = planned.roles.iter().chain((planned.workers > 0).then_some(&sessions::Role::Worker));
+            let absent = roles.find(|&&role| own().all(|session| session.node.role != role));
             absent.map(|role| format!("the {role} of {name} has not joined"))
         } else if plan.in_force.duty_of(name) == Duty::Serving {
             Some(format!("the job has not yet left {name}"))
@@ -173,12 +187,13 @@ async fn look(site: &Site) -> Result<Progress> {
         interval: config.settings.interval,
         is_enacted: plan.is_enacted(),
         job,
+        shortfall,
         restart: restart_remaining(&plan),
         machines: machines.into_iter().zip(loads).map(describe).collect(),
     })
 }
 
-fn job_remaining(plan: &Plan, machines: &[PlannedMachine], report: Option<JobReport>) -> Option<String> {
+fn job_remaining(plan: &Plan, machines: &[&PlannedMachine], report: Option<JobReport>) -> Option<String> {
     let Some(report) = report else { return Some("no coordinator leads the job".into()) };
     if let Some(problem) = report.problem {
         return Some(format!("the job is not committing: {problem}"));
@@ -191,7 +206,8 @@ fn job_remaining(plan: &Plan, machines: &[PlannedMachine], report: Option<JobRep
     let running: BTreeSet<_> = report.workers.into_iter().map(|worker| worker.name).collect();
     if let Some(absent) = wanted.difference(&running).next() {
         return Some(format!("the job runs on {} workers, and not yet on {absent}", running.len()));
-    } else if !plan.is_enacted() || running != wanted {
+    } else if !plan.is_enacted() || (running != wanted && !wanted.is_empty()) {
+        // With none to be had, it runs on a spare worker, or on those of the zone that rests.
         return Some("the job is taking a checkpoint to switch at".into());
     }
     let began_at_ms = report.recoveries.back().map(|restart| restart.began_at_ms);

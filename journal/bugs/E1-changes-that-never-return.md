@@ -1,0 +1,16 @@
+# E1: changes waited for machines that were down, and for an import
+
+**How it showed.** `weir drain` never returned while another machine with workers was down, or a restart was stuck. `rescale`, `drain` and
+`restart` never did while an import was awaited.
+
+**Cause.** Every command waited until the job had committed on every planned worker.
+
+**Fix.** A drain waits only until its machine is empty, as the documents say. The others wait for the workers of machines that are up, and not
+for a job that awaits its import. `weir rescale` and `weir plan` name what is lacking.
+
+**Test.** `cli/tests/operate/shapes.rs`: `changes_wait_neither_for_an_import_nor_for_machines_that_are_down`. It was not run without the fix,
+but takes the steps of the reproductions.
+
+**Cost.** None.
+
+**Left.** `rescale` and `add` still wait for a machine that is up and a suspect.
