@@ -93,12 +93,15 @@ impl Command {
         match self {
             Command::Plan { target } => show(&target.client()?.get(PLAN_PATH)?),
             Command::Rescale { workers, watch } => {
-                watch.change(&Request::Rescale(workers), |progress| {
+                let progress = watch.change(&Request::Rescale(workers), |progress| {
                     let planned: u32 = progress.machines.iter().map(|it| u32::from(it.planned.workers)).sum();
                     ensure!(planned == workers, "somebody else has since asked for {planned} workers");
                     Ok(progress.job.clone())
                 })?;
-                Ok(say!("The job runs on {workers} workers, and has committed there.")?)
+                match progress.shortfall {
+                    Some(shortfall) => Ok(say!("The plan has {workers} workers, but {shortfall}.")?),
+                    None => Ok(say!("The job runs on {workers} workers, and has committed there.")?),
+                }
             }
             Command::Add(add) => add.run(),
             Command::Drain { machine, undo: false, watch } => drain(&machine, &watch),
@@ -168,11 +171,11 @@ fn find<'a>(progress: &'a Progress, name: &str) -> Result<&'a MachineProgress> {
     progress.machines.iter().find(|it| it.planned.name == name).with_context(|| format!("{name} has been removed"))
 }
 
-/// What remains until the machine `name` does its `duty`, and the job has committed accordingly.
+/// What remains until the machine `name` does its `duty`. One that is empty is so whatever becomes of the job.
 fn until(progress: &Progress, name: &str, duty: Duty) -> Result<Option<String>> {
     let machine = find(progress, name)?;
     ensure!(machine.planned.duty == duty, "somebody else has since changed the plan for {name}");
-    Ok(machine.remaining.clone().or(progress.job.clone()))
+    Ok(machine.remaining.clone().or(progress.job.clone().filter(|_| duty == Duty::Serving)))
 }
 
 /// The machines wait for a job that cannot run, lest the restart be what broke it. The command does not wait with them.
@@ -215,7 +218,9 @@ impl Add {
     fn run(self) -> Result<()> {
         let Add { machine: name, host, zone, roles, workers, watch } = self;
         let (host, ports) = (host.unwrap_or("127.0.0.1".into()), Ports::default());
-        let mut machine = Machine { name: name.clone(), zone, host, roles, workers, most_workers: None, ports };
+        let (most_workers, has_spare_worker) = (None, false);
+        let mut machine =
+            Machine { name: name.clone(), zone, host, roles, workers, most_workers, has_spare_worker, ports };
         let local = watch.target.dir().map(|dir| LocalCluster::open(current_exe()?, dir)).transpose()?;
         if let Some(cluster) = &local {
             // A second try must ask for the same ports as the first.
@@ -257,6 +262,6 @@ fn show(progress: &Progress) -> Result<()> {
     }
     say!("\ninterval {}", humantime::format_duration(progress.interval))?;
     let of_machines = progress.machines.iter().map(|machine| &machine.remaining);
-    let mut remaining = of_machines.chain([&progress.restart, &progress.job]).flatten();
+    let mut remaining = of_machines.chain([&progress.restart, &progress.job, &progress.shortfall]).flatten();
     Ok(remaining.try_for_each(|what| say!("waiting: {what}"))?)
 }

@@ -24,8 +24,10 @@ const WARINESS: Duration = Duration::from_secs(20);
 /// Panics when bytes are confirmed that have been synced in too few zones.
 pub(crate) struct CopyCheck {
     simulation: Simulation,
-    /// Each machine, with its zone.
+    /// Each machine, with its zone. Among fewer than three zones, it counts as one of its own.
     machines: Vec<(Machine, usize)>,
+    /// Whether there are so many zones that a third store is worth waiting for.
+    has_four_zones: bool,
     /// Every voter applies a change, and again after a restart. Only the first time counts.
     checked_bytes: RefCell<BTreeMap<ExtentId, u64>>,
     /// From this time on, a third store is to be had.
@@ -34,9 +36,13 @@ pub(crate) struct CopyCheck {
 
 impl CopyCheck {
     pub(crate) fn start(simulation: &Simulation, cluster: &Cluster) -> Rc<CopyCheck> {
-        let machines = cluster.machines.iter().map(|machine| (machine.clone(), cluster.zone_of(machine))).collect();
+        let zone = |number, machine| if cluster.shape.zones < 3 { number } else { cluster.zone_of(machine) };
+        let machines = cluster.machines.iter().enumerate().map(|(number, it)| (it.clone(), zone(number, it))).collect();
         let (checked_bytes, third_from) = Default::default();
-        let check = Rc::new(CopyCheck { simulation: simulation.clone(), machines, checked_bytes, third_from });
+        // An operator may remove one machine, and its zone with it.
+        let has_four_zones = cluster.shape.zones - usize::from(cluster.shape.is_changeable) >= 4;
+        let check =
+            Rc::new(CopyCheck { simulation: simulation.clone(), machines, has_four_zones, checked_bytes, third_from });
         let weak = Rc::downgrade(&check);
         simulation.on_fact(move |confirmed| weak.upgrade().iter().for_each(|check| check.check(confirmed)));
         check
@@ -69,7 +75,8 @@ impl CopyCheck {
             copies.len()
         );
 
-        let has_third = self.third_from.get().is_some_and(|from| self.simulation.elapsed() >= from);
+        let has_third =
+            self.has_four_zones || self.third_from.get().is_some_and(|from| self.simulation.elapsed() >= from);
         if has_third {
             reached("three-copies-are-demanded");
         }

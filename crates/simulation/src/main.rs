@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use clap::{Parser, ValueEnum};
 use weir_simulation::{
-    PLANTED_BUGS, story, story_with_bucket, story_with_changes, story_with_import, story_with_import_in_parts,
+    PLANTED_BUGS, story, story_with_bucket, story_with_changes, story_with_few_zones, story_with_import,
+    story_with_import_in_parts,
 };
 use weir_simulator::{Campaign, Counts, Failure, Simulation, Summary, try_simulate};
 
@@ -67,6 +68,8 @@ enum Story {
     Plain,
     /// An operator rescales, drains and restarts the cluster.
     Changes,
+    /// The machines share one to four zones.
+    FewZones,
     /// The job's history is imported.
     Import,
     /// Several machines each import a part.
@@ -80,6 +83,7 @@ impl Story {
         match self {
             Story::Plain => story(simulation).await,
             Story::Changes => story_with_changes(simulation).await,
+            Story::FewZones => story_with_few_zones(simulation).await,
             Story::Import => story_with_import(simulation).await,
             Story::ImportInParts => story_with_import_in_parts(simulation).await,
             Story::Bucket => story_with_bucket(simulation).await,

@@ -62,11 +62,10 @@ impl Operator {
     }
 
     fn draw_change(&self) -> Change {
-        let (simulation, shape) = (&self.simulation, &self.cluster.shape);
+        let simulation = &self.simulation;
         let name = simulation.pick(&self.cluster.machines).name().to_owned();
         match simulation.number(0..=11) {
-            // A cluster that must work with any one zone away needs a worker in a second.
-            0..=3 => Change::Rescale(simulation.number(if shape.zones >= 5 { 2 } else { 1 }..=9) as u32),
+            0..=3 => Change::Rescale(simulation.number(1..=9) as u32),
             4..=6 => Change::Drain(name),
             7..=8 => Change::Undrain(name),
             9 => Change::Remove(self.cluster.machines.last().expect("a cluster has a machine").name().to_owned()),
@@ -162,7 +161,8 @@ impl Place {
     async fn until(&self, is_wanted: bool, voters: &Voters, identity: &Identity) {
         loop {
             let plan = voters.query(ReadPlan).await.unwrap_or_else(|rewound| panic!("{rewound}"));
-            let workers = plan.workers_of(&identity.machine);
+            let spare = plan.has_spare_worker(&identity.machine).into();
+            let workers = plan.workers_of(&identity.machine).map(|workers| workers.max(spare));
             self.is_wanted.set(workers.map_or(self.is_founding, |workers| identity.index < workers.into()));
             if self.is_wanted.get() == is_wanted {
                 return;

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use weir_catalog::log::{LogLimits, LogPolicy};
+use weir_catalog::plan::Survival;
 use weir_catalog::settings::Settings;
 use weir_engine::QueueBound;
 use weir_ledger::Retention;
@@ -137,7 +138,7 @@ impl Shape {
 
     /// How many machines run a voter.
     pub fn voters(&self) -> usize {
-        [5, 3, 1].into_iter().find(|voters| *voters <= self.machines).expect("a cluster has a machine")
+        Survival::of_size(self.machines, self.zones.min(self.machines)).voters()
     }
 }
 

@@ -55,6 +55,13 @@ pub async fn story_with_changes(simulation: Simulation) {
     story_of(simulation, shape).await;
 }
 
+/// As [`story`] or [`story_with_changes`], on machines that share one to four zones.
+pub async fn story_with_few_zones(simulation: Simulation) {
+    let (machines, zones) = simulation.pick(&[(2, 2), (3, 1), (4, 2), (6, 2), (5, 3), (5, 3), (6, 4)]);
+    let shape = Shape { is_changeable: simulation.chance(0.3), ..Shape::draw_for(&simulation, machines, zones) };
+    story_of(simulation, shape).await;
+}
+
 async fn story_of(simulation: Simulation, mut shape: Shape) {
     shape.has_upgrades = simulation.chance(0.4);
     let trial = Trial::start(&simulation, shape).await;

@@ -1,6 +1,6 @@
 //! Whole-system seeds: they pass, they replay, and they notice bugs.
 
-use weir_simulation::{PLANTED_BUGS, story, story_with_import, story_with_import_in_parts};
+use weir_simulation::{PLANTED_BUGS, story, story_with_few_zones, story_with_import, story_with_import_in_parts};
 use weir_simulator::{check_seeds, simulate};
 
 #[global_allocator]
@@ -23,6 +23,11 @@ fn a_thousand_seeds_pass() {
 #[test]
 fn the_seed_in_which_a_journal_loses_its_beginning_passes() {
     check_seeds(22_356_286..22_356_287, story);
+}
+
+#[test]
+fn seeds_with_few_zones_pass() {
+    check_seeds(0..SEEDS / 10, story_with_few_zones);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Blueprint, Duty, Plan, PlannedMachine};
+use super::{Blueprint, Duty, Flaw, Plan, PlannedMachine};
 use crate::sessions::Role;
 use crate::{Catalog, Command, Context};
 
@@ -67,6 +67,27 @@ pub enum Refusal {
          with an empty folder (docs/changing.md)"
     )]
     Voter(String),
+    #[error(
+        "{0} runs the only voter, so its folder has the only copy of the catalog, and it can never be empty. To \
+         replace it, stop it, and move its whole folder to the new machine (docs/changing.md)"
+    )]
+    OnlyVoter(String),
+    #[error("{0}. {way}", way = safe_way(.0))]
+    Unsafe(Flaw),
+}
+
+fn safe_way(flaw: &Flaw) -> &'static str {
+    match flaw {
+        Flaw::TooFewVoters { found: 1, .. } => {
+            "The voters are fixed. To grow, found a larger cluster, and move the job there with a savepoint: see \
+             \"Outgrowing the voters\" in docs/changing.md"
+        }
+        Flaw::TooFewVoters { .. } | Flaw::VotersShareZone(_) => {
+            "The voters are fixed. Give the machine a --zone that the cluster has, or see \"Outgrowing the voters\" in \
+             docs/changing.md"
+        }
+        Flaw::TooFewPlaces { .. } => "First add a machine that can run it, in another of the cluster's zones",
+    }
 }
 
 impl Command for ChangePlan {
@@ -75,6 +96,10 @@ impl Command for ChangePlan {
     fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
         let mut plan = catalog.plan.clone();
         plan.make(&self.0, catalog)?;
+        let known = catalog.plan.wanted.flaws();
+        if let Some(flaw) = plan.wanted.flaws().into_iter().find(|flaw| !known.contains(flaw)) {
+            return Err(Refusal::Unsafe(flaw));
+        }
         if plan != catalog.plan {
             plan.reason = self.0.to_string();
             catalog.plan = plan;
@@ -108,9 +133,11 @@ impl Plan {
             machines().any(|it| it == name) && machines().all(|it| self.wanted.duty_of(it) != Duty::Serving)
         };
         let needed = [Role::Log, Role::Ledger, Role::Coordinator].into_iter().find(is_needed);
+        let voters = self.wanted.voters();
         let (machine, copies) = (self.wanted.present(name)?, catalog.extents.load_of(name).copies);
         if machine.is_voter {
-            return Err(Refusal::Voter(name.to_owned()));
+            let refusal = if voters == 1 { Refusal::OnlyVoter } else { Refusal::Voter };
+            return Err(refusal(name.to_owned()));
         } else if machine.duty == Duty::Serving || self.in_force.duty_of(name) == Duty::Serving {
             return Err(Refusal::NotDrained(name.to_owned()));
         } else if copies > 0 {
@@ -150,8 +177,11 @@ impl Blueprint {
     }
 
     fn drain(&mut self, name: &str, catalog: &Catalog) -> Result<(), Refusal> {
+        let voters = self.voters();
         let machine = self.present(name)?;
-        if std::mem::replace(&mut machine.duty, Duty::Draining) == Duty::Draining {
+        if machine.is_voter && voters == 1 {
+            return Err(Refusal::OnlyVoter(name.to_owned()));
+        } else if std::mem::replace(&mut machine.duty, Duty::Draining) == Duty::Draining {
             return Ok(());
         }
         let roles = machine.roles.clone();

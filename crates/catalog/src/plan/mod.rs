@@ -8,6 +8,7 @@ mod blueprint;
 mod change;
 mod enact;
 mod restart;
+mod survival;
 
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,7 @@ pub use blueprint::{Blueprint, Duty, PlannedMachine};
 pub use change::{Change, ChangePlan, Refusal};
 pub use enact::{Assignment, AssignmentOf, Enact, PlanNews};
 pub use restart::{Restart, Restarted};
+pub use survival::{Flaw, Survival};
 
 use crate::job::Generation;
 use crate::settings::Settings;
@@ -62,6 +64,11 @@ impl Plan {
     /// How many workers `machine` runs: the new ones at once, and the old ones until the job has left them.
     pub fn workers_of(&self, machine: &str) -> Option<u16> {
         [&self.wanted, &self.in_force].into_iter().filter_map(|it| Some(it.machine(machine)?.workers)).max()
+    }
+
+    /// Likewise, whether it runs the [spare worker](Blueprint::spare_worker).
+    pub fn has_spare_worker(&self, machine: &str) -> bool {
+        [&self.wanted, &self.in_force].into_iter().any(|it| it.spare_worker() == Some(machine))
     }
 }
 

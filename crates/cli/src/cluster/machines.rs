@@ -27,6 +27,7 @@ impl Configure {
         let mut config =
             Config::spread(&self.hosts, workers, self.options.spread(), self.options.settings(Settings::default())?)?;
         config.connections = self.options.connections()?.unwrap_or_default();
+        let survival = config.check_survival()?;
         config.save(&self.config)?;
         let (path, machines, zones) = (self.config.display(), self.hosts.len(), zones_of(&config));
         let [voters, brokers, ledgers] = [Role::Meta, Role::Log, Role::Ledger].map(|role| config.addresses(role).len());
@@ -34,9 +35,7 @@ impl Configure {
             "Wrote {path}: {machines} machines in {zones} zones, with {voters} voters, {brokers} brokers, \
              {ledgers} ledger nodes and {workers} workers."
         )?;
-        if zones < 5 {
-            say!("With fewer than five zones, the loss of one may stop the cluster: see docs/guarantees.md.")?;
-        }
+        say!("It survives {survival}. Its voters are fixed, so see docs/guarantees.md before you found it.")?;
         say!("Make its certificates and first users:")?;
         say!("  weir credentials create --config {path}")?;
         say!("Then copy it to each machine, with that machine's credentials, and there:")?;

@@ -40,7 +40,7 @@ fn changes_that_are_struck_halfway_are_finished_and_cost_no_bill() {
 fn voters_that_wait_for_added_machines_are_reported_with_their_names() {
     let cluster = LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 0, ..Layout::default() }).unwrap();
     succeed(cluster.dir(), "add m4 --dir . --timeout 120s");
-    succeed(cluster.dir(), "add m5 --dir . --timeout 120s");
+    succeed(cluster.dir(), "add m5 --zone m1 --dir . --timeout 120s");
     cluster.down().unwrap();
     cluster.machines().for_each(|founder| cluster.start(founder).unwrap());
 

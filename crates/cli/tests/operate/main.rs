@@ -17,6 +17,7 @@ mod moves;
 mod odd_input;
 mod programs;
 mod settings;
+mod shapes;
 mod stale_files;
 mod strangers;
 mod transport;

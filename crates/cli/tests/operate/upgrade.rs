@@ -13,7 +13,7 @@ use weir_cluster::{Layout, LocalCluster, Process, Role, Settings};
 use crate::command::{WEIR, fail, succeed};
 
 /// Meter 17 belongs to account 5. It reports in three intervals of January 1970, and the last stays open.
-const RECORDS: &str = r#"
+pub const RECORDS: &str = r#"
     printf -- '-1\tprices\t1\t0\t{"tariff":1,"from":0,"until":900000,"price":7}\n'
     printf -- '-1\tcontracts\t17\t0\t{"meter":17,"from":0,"until":900000,"account":5,"tariff":1}\n'
     for at in 0 10 900 1800; do printf '0\treadings\t17\t9000000\t{"meter":17,"at":%d,"milli_wh":100}\n' $at; done"#;
@@ -73,13 +73,17 @@ pub fn next_program(dir: &Path) -> PathBuf {
     copy
 }
 
-fn load(dir: &Path, script: &str) {
+pub fn send(dir: &Path, script: &str) {
     let load = Command::new(WEIR).args(["load", "--dir", ".", "--workload", script]).current_dir(dir).status();
     assert!(load.unwrap().success());
+}
+
+pub fn load(dir: &Path, script: &str) {
+    send(dir, script);
     succeed(dir, "verify --dir .");
 }
 
-fn states(dir: &Path, arguments: &str) -> Value {
+pub fn states(dir: &Path, arguments: &str) -> Value {
     serde_json::from_str::<Value>(&succeed(dir, &format!("lookup --dir . --json {arguments}"))).unwrap()["states"]
         .take()
 }

@@ -22,6 +22,9 @@ pub struct Machine {
     pub workers: u16,
     /// How many `weir rescale` may give it. Without this, as many as it has free ports for.
     pub most_workers: Option<u16>,
+    /// Whether it runs a worker even if it has none, to stand in for another machine's. Only the plan says so.
+    #[serde(skip)]
+    pub has_spare_worker: bool,
     /// Where its processes listen.
     #[serde(default)]
     pub ports: Ports,
@@ -35,7 +38,8 @@ impl Machine {
 
     /// The processes that it keeps running.
     pub fn nodes(&self) -> impl Iterator<Item = Node> {
-        let workers = (0..self.workers).map(|index| Node { role: Role::Worker, index });
+        let workers =
+            (0..self.workers.max(self.has_spare_worker.into())).map(|index| Node { role: Role::Worker, index });
         self.roles.iter().map(|&role| Node::from(role)).chain(workers)
     }
 

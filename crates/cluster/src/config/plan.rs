@@ -5,10 +5,10 @@ use std::io::Write;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use weir_catalog::plan::{Duty, Plan, PlannedMachine, ReadPlan};
+use weir_catalog::plan::{Duty, Flaw, Plan, PlannedMachine, ReadPlan, Survival};
 use weir_catalog::settings::Found;
 use weir_meta::Voters;
 use weir_runtime::real;
@@ -32,6 +32,7 @@ impl Config {
                 (machine.host, machine.ports) = (own.host.clone(), own.ports);
             }
             machine.workers = plan.workers_of(&machine.name).unwrap_or(machine.workers);
+            machine.has_spare_worker = plan.has_spare_worker(&machine.name);
             machine
         };
         let machines = plan.wanted.machines.iter().filter(|it| it.duty != Duty::Removed).map(describe).collect();
@@ -53,6 +54,23 @@ impl Config {
                 host.timeout(ASKING_PATIENCE, founded).await.context("cannot reach the cluster: see `weir status`")?;
             Ok(self.following(&plan?))
         })
+    }
+
+    /// What the cluster will survive once it is founded from this. Fails if that is less than its size promises.
+    pub fn check_survival(&self) -> Result<Survival> {
+        self.check()?;
+        let shape = self.founding()?.into_plan().wanted;
+        match shape.flaws().first() {
+            None => Ok(shape.promise()),
+            Some(flaw @ Flaw::TooFewPlaces { .. }) => bail!(
+                "no cluster was founded: {flaw}. Spread it over more machines and zones, with --brokers and --ledgers, \
+                 or with `roles` and `most_workers` in cluster.toml"
+            ),
+            Some(flaw) => bail!(
+                "no cluster was founded: {flaw}. Give \"meta\" to one machine in each of five zones, or of three if \
+                 there are fewer, as `weir configure` does"
+            ),
+        }
     }
 
     /// The command that founds this cluster.

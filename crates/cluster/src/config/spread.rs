@@ -1,9 +1,10 @@
 //! Which machine of a new cluster gets which roles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZero;
 
 use anyhow::{Result, ensure};
+use weir_catalog::plan::Survival;
 use weir_catalog::sessions::ClusterId;
 
 use super::{Config, Machine, Ports, Role, Settings};
@@ -40,7 +41,11 @@ impl Config {
         let brokers =
             servers(spread.brokers, (count / 4).clamp(SMALL_CLUSTER, MOST_BROKERS_BY_DEFAULT), count, "brokers")?;
         let ledgers = servers(spread.ledgers, SMALL_CLUSTER, count, "ledgers")?;
-        let voters = [5, 3, 1].into_iter().find(|&voters| voters <= count).unwrap_or(0);
+        let voters = match machines.iter().map(Machine::zone).collect::<BTreeSet<_>>().len() {
+            ..=1 => [5, 3, 1].into_iter().find(|&voters| voters <= count).unwrap_or(0),
+            // More would have to share zones.
+            zones => Survival::of_size(count, zones).voters(),
+        };
         let core = CORE_MACHINES.min(count);
 
         // Brokers begin beside the voters, and ledger nodes where they end.
@@ -90,6 +95,7 @@ impl Spread {
             roles: Vec::new(),
             workers: 0,
             most_workers: None,
+            has_spare_worker: false,
             ports: Ports::default(),
         })
     }

@@ -28,6 +28,17 @@ fn roles_and_workers_are_spread_over_the_machines() {
 }
 
 #[test]
+fn no_zone_gets_a_second_voter_that_could_do_without() {
+    let hosts: Vec<_> = (0..10).map(|number| format!("host{number}")).collect();
+    for (zones, voters) in [(1, 5), (2, 3), (3, 3), (4, 3), (5, 5), (6, 5)] {
+        let spread = Spread { zones: NonZero::new(zones), ..Spread::default() };
+        let config = Config::spread(&hosts, 7, spread, Settings::default()).unwrap();
+        assert_eq!(config.addresses(Role::Meta).len(), voters);
+        config.check_survival().unwrap();
+    }
+}
+
+#[test]
 fn every_role_is_spread_evenly_over_zones_in_whatever_order_the_hosts_come() {
     let dealt: Vec<_> = (0..45).map(|number| format!("host{number}")).collect();
     let grouped: Vec<_> = (0..45).map(|number| format!("host{number}@rack{}", number / 9)).collect();

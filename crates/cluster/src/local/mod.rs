@@ -120,7 +120,7 @@ impl LocalCluster {
             ports::assign(&dir, &mut machine, &config.machines)?;
             config.machines.push(machine);
         }
-        config.check()?;
+        config.check_survival()?;
 
         config.security = layout.is_secure.then(Security::default);
         if let Some(used) = draft::folders(&config, &dir).find(|dir| dir.exists()) {

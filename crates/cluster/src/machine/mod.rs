@@ -129,6 +129,7 @@ fn removed(name: &str) -> anyhow::Error {
 /// It is a step of its own because a voter that formatted itself after losing its disk could help to elect a leader
 /// that lacks committed changes.
 pub fn format(config: &Config, name: &str, dir: &Path) -> Result<()> {
+    config.check_survival()?;
     let machine = config.machine(name)?;
     let folder = Folder::take(dir, config, machine)?;
     ensure!(

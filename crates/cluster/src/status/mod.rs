@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use weir_catalog::extents::Health;
 use weir_catalog::health::Verdict;
 use weir_catalog::job::{Diary, ImportProgress, Program};
-use weir_catalog::plan::ReadPlan;
+use weir_catalog::plan::{Flaw, ReadPlan, Survival};
 use weir_engine::report::{JobReport, inspect};
 use weir_meta::{VoterStatus, Voters};
 use weir_runtime::{Address, Host};
@@ -57,6 +57,8 @@ pub struct Status {
     pub missing_copies: Option<u64>,
     /// How many voters may not vote yet, or do not answer.
     pub catching_up: usize,
+    /// What it rides out while it is whole. Unknown without a quorum.
+    pub survives: Option<Survival>,
     /// The newest epoch that readers see, or 0 before the first. Unknown without a quorum, or, with an outside
     /// sink, without a coordinator that has reached it.
     pub epoch: Option<u64>,
@@ -81,6 +83,8 @@ pub struct Status {
     #[serde(skip)]
     pub(crate) stores: Option<Health>,
     #[serde(skip)]
+    pub(crate) flaws: Vec<Flaw>,
+    #[serde(skip)]
     pub(crate) diary: Diary,
     #[serde(skip)]
     pub(crate) unready_stores: usize,
@@ -92,9 +96,9 @@ impl Status {
         Status::with_processes(config, Vec::new())
     }
 
-    /// Whether every file has all its copies, and every voter may vote.
+    /// Whether every file has all its copies, every voter may vote, and the shape survives what its size promises.
     pub fn is_whole(&self) -> bool {
-        self.missing_copies == Some(0) && self.catching_up == 0
+        self.missing_copies == Some(0) && self.catching_up == 0 && self.flaws.is_empty()
     }
 
     /// The process that leads `role`, which is `meta` or `coordinator`. For `log`, the first that leads a partition.
@@ -188,6 +192,9 @@ impl Status {
             diary: catalog.as_ref().map(|catalog| catalog.diary.clone()).unwrap_or_default(),
             ..Status::default()
         };
+        if let Some(plan) = plan.filter(|plan| plan.is_founded()) {
+            status.examine_shape(&plan.wanted);
+        }
         status.mark_leader(Role::Meta, leading_voter(config, &votes));
         for machine in &config.machines {
             let vote = config.voter(machine).and_then(|voter| votes[voter.slot]);

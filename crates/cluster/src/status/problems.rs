@@ -4,6 +4,7 @@ use futures::future::join_all;
 use weir_catalog::extents::Health;
 use weir_catalog::health::{Ailment, Verdict};
 use weir_catalog::job::ImportProgress;
+use weir_catalog::plan::Blueprint;
 use weir_engine::report::JobReport;
 use weir_meta::VoterStatus;
 use weir_runtime::Host;
@@ -13,6 +14,12 @@ use super::{LEADER_UNHEARD, PROBE_PATIENCE, SLOW_CHECKPOINT, Status, UNASKED, VO
 use crate::{Config, Machine, Node, Peers, Role};
 
 impl Status {
+    pub(super) fn examine_shape(&mut self, shape: &Blueprint) {
+        self.flaws = shape.flaws();
+        self.survives = self.flaws.is_empty().then(|| shape.promise());
+        self.problems.extend(self.flaws.iter().map(|flaw| format!("The cluster's shape is unsafe: {flaw}.")));
+    }
+
     pub(super) fn examine_job(&mut self, job: Option<(&Machine, JobReport)>) {
         let Some((machine, report)) = job else { return self.problems.push("No coordinator leads the job.".into()) };
         self.mark_leader(Role::Coordinator, Some(machine));

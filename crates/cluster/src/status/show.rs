@@ -30,6 +30,7 @@ impl fmt::Display for Status {
         }
         writeln!(out, "missing copies  {}", known(self.missing_copies))?;
         writeln!(out, "catching up     {}", self.catching_up)?;
+        self.survives.iter().try_for_each(|survival| writeln!(out, "survives        {survival}"))?;
         write!(out, "\nThe cluster is {}.", if self.is_whole() { "whole" } else { "not whole" })?;
         self.problems.iter().try_for_each(|problem| write!(out, "\n{problem}"))
     }

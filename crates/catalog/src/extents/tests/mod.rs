@@ -1,6 +1,7 @@
 mod balance;
 mod fitness;
 mod plan;
+mod survival;
 
 use super::*;
 use crate::Query;

@@ -190,7 +190,7 @@ fn an_added_machine_that_never_came_replaces_none_and_can_be_taken_out_again() {
     fixture.add(3);
     assert_eq!(fixture.drain(2), Err(Refusal::TooFewStores { left: 2, needed: 3 }));
 
-    for (machines, zones) in [(1, 1), (2, 2), (4, 2)] {
+    for (machines, zones) in [(1, 1), (3, 1), (4, 1)] {
         let mut fixture = Fixture::new(machines, zones);
         fixture.add(9);
         fixture.drain(9).unwrap();

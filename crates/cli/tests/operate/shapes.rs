@@ -1,0 +1,91 @@
+//! A cluster survives what its size promises, and a shape that would not is refused.
+
+use std::fs;
+use std::time::Duration;
+
+use weir_cluster::{Layout, LocalCluster, Settings, Status};
+
+use crate::command::{WEIR, fail, succeed};
+use crate::stale_files::await_commits;
+use crate::upgrade::{RECORDS, load, send, states, wait_until};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+fn cluster(machines: u16, workers: u16, awaits_import: bool) -> LocalCluster {
+    let interval = Duration::from_millis(500);
+    let settings = Settings { interval, partitions: 3, awaits_import, ..Settings::default() };
+    LocalCluster::temporary(WEIR, &Layout { machines, workers, settings, ..Layout::default() }).unwrap()
+}
+
+/// As docs/changing.md has it, under "Outgrowing the voters".
+#[test]
+fn a_single_voter_is_outgrown_by_moving_to_a_new_cluster() {
+    let old = cluster(2, 2, false);
+    load(old.dir(), RECORDS);
+    fail(old.dir(), "add m3 --dir .", "Outgrowing the voters");
+    fail(old.dir(), "drain m1 --dir .", "runs the only voter");
+    assert!(succeed(old.dir(), "status --dir .").contains("not the loss of its only voter's disk"));
+    succeed(old.dir(), "savepoint take --dir . last");
+    succeed(old.dir(), "savepoint export --dir . last exported");
+    old.down().unwrap();
+
+    let new = cluster(5, 2, true);
+    succeed(new.dir(), &format!("import --dir . --new-input --savepoint {}", old.dir().join("exported").display()));
+    await_commits(&new);
+    new.wait_until_whole(PATIENCE).unwrap();
+    new.wipe("m1").unwrap();
+    new.up().unwrap();
+    send(new.dir(), r#"printf '0\treadings\t17\t9000000\t{"meter":17,"at":20,"milli_wh":100}\n'"#);
+    wait_until(|| states(new.dir(), "accumulate 5")[0]["entries"][0]["value"]["total"]["usage"]["readings"] == 5);
+}
+
+#[test]
+fn a_shape_that_breaks_its_promise_is_not_founded() {
+    let folder = tempfile::tempdir().unwrap();
+    let hosts = "--hosts 127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4,127.0.0.5";
+    fail(&folder, &format!("configure {hosts} --brokers 1"), "the role `log` would not outlast");
+    fail(&folder, "up --dir data --machines 6 --no-workers-on-voters", "the role `worker` would not outlast");
+    succeed(&folder, &format!("configure {hosts}"));
+    let right = fs::read_to_string(folder.path().join("cluster.toml")).unwrap();
+    for (wrong, message) in [
+        (right.replacen("\"meta\", ", "", 4), "needs 5 voters, not 1"),
+        (right.replace("name = \"m2\"", "name = \"m2\"\nzone = \"m1\""), "zone m1 has several voters"),
+    ] {
+        fs::write(folder.path().join("cluster.toml"), wrong).unwrap();
+        fail(&folder, "format --config cluster.toml --name m5 --dir m5", message);
+        assert!(!folder.path().join("m5").exists());
+    }
+}
+
+#[test]
+fn the_only_worker_is_replaced_when_its_machine_dies() {
+    let cluster = cluster(5, 1, false);
+    let runs_on = |machine: &str| {
+        let is_there = |status: &Status| {
+            let names = status.job.iter().flat_map(|job| &job.workers).map(|worker| worker.name.as_str());
+            names.eq([format!("worker 0 of {machine}")])
+        };
+        cluster.wait_until(&format!("running on {machine}"), PATIENCE, is_there).unwrap();
+        await_commits(&cluster);
+    };
+    runs_on("m1");
+    cluster.kill("m1").unwrap();
+    runs_on("m2");
+    cluster.up().unwrap();
+    runs_on("m1");
+}
+
+#[test]
+fn changes_wait_neither_for_an_import_nor_for_machines_that_are_down() {
+    let cluster = cluster(5, 5, true);
+    let change = |command: &str| succeed(cluster.dir(), &format!("{command} --dir . --timeout 120s"));
+    assert!(change("rescale --workers 6").contains("waits for `weir import`"));
+    change("add m6 --zone rack --workers 1");
+    change("add m7 --zone rack --workers 1");
+    succeed(cluster.dir(), "set awaits_import false --dir .");
+    await_commits(&cluster);
+
+    ["m6", "m7"].into_iter().for_each(|machine| cluster.kill(machine).unwrap());
+    change("drain m6");
+    assert!(change("rescale --workers 6").contains("machines that are down: m7"));
+}

@@ -1,0 +1,16 @@
+# D8: nobody took over from the only zone with workers
+
+**How it showed.** Five zones and one worker. Its machine died, and nothing committed until an operator acted. The same held for one broker.
+
+**Cause.** Workers are dealt only by a change, and nothing looked at the zones of any role.
+
+**Fix.** If all workers could be lost together, a machine elsewhere runs a spare (`Blueprint::spare_worker`). It has no place in the plan,
+so the coordinator takes it only as a last resort, as it did any unwanted worker. Founding and drains refuse a shape whose brokers, ledger nodes,
+coordinators or room for workers lie in one zone, or whose stores lie in two.
+
+**Test.** `cli/tests/operate/shapes.rs`: `the_only_worker_is_replaced_when_its_machine_dies`, which was not run without the fix, but takes the
+steps of the reproduction. `catalog/src/extents/tests/survival.rs`: `a_drain_leaves_no_role_in_a_single_zone`, seen to fail with the fix taken out.
+The simulator's operator now rescales five zones to one worker too.
+
+**Cost.** One idle process in such a cluster. From three machines on, `--brokers 1` and `--ledgers 1` are refused, as is
+`--no-workers-on-voters` on six.
