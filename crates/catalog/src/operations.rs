@@ -202,6 +202,7 @@ queries! {
     job::ImportState,
     job::JobRelease,
     job::SinksToClose,
+    job::LastOpened,
     job::LatestCheckpoint,
     job::ListSavepoints,
     job::CheckpointWanted,

@@ -29,7 +29,7 @@ pub use coordinator::coordinate;
 pub use exchange::QueueBound;
 pub use pipeline::{
     Archive, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Interrupt, Job, Keyed, Operator, Output,
-    Partitions, Pipeline, Reader, Replica, Setup, SideOutput, Sink, Skip, Source, State, Stream,
+    Partitions, Pipeline, Reader, Recovery, Replica, Setup, SideOutput, Sink, Skip, Source, State, Stream,
 };
 pub use settings::{Environment, ProgramId, Settings};
 pub use time::{Arrival, Expiring, Rejected, Timed, Timers, Watermarks, Window, Windows};

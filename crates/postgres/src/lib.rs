@@ -9,36 +9,35 @@
 mod copy;
 mod names;
 mod readiness;
+mod recovery;
 mod session;
 mod setup;
 mod tables;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
-use tokio_postgres::error::SqlState;
 use weir_engine::connections::Postgres;
-use weir_engine::{Commit, Settings, Sink, Skip, Transaction};
+use weir_engine::{Commit, Recovery, Settings, Sink, Skip, Transaction};
 use weir_ledger::{Epoch, Generation, RowBuffer, TableSchema};
 use weir_runtime::rpc::Realm;
 use weir_runtime::{Host, faults};
 
 use crate::names::{Owner, array, quote};
+use crate::recovery::{finish, list_prepared};
 use crate::session::{Server, Session};
-
-const EVICTION_POLL: Duration = Duration::from_millis(20);
-const EVICTION_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Writes the rows of some [`RowBuffer`]s, one for each table, to PostgreSQL.
 pub struct PostgresSink {
     server: Rc<Server>,
     owner: Owner,
     settings: Settings,
+    /// As last heard. A rescale does not restart the coordinator.
+    workers: Cell<usize>,
     buffers: Rc<RefCell<Vec<RowBuffer>>>,
 }
 
@@ -52,27 +51,12 @@ impl PostgresSink {
         buffers: Rc<RefCell<Vec<RowBuffer>>>,
     ) -> PostgresSink {
         let server = Rc::new(Server { host: host.clone(), connection: connection.clone() });
-        PostgresSink { server, owner: Owner::new(realm, &connection.schema), settings: settings.clone(), buffers }
+        let (owner, workers) = (Owner::new(realm, &connection.schema), Cell::new(settings.workers));
+        PostgresSink { server, owner, settings: settings.clone(), workers, buffers }
     }
 
     fn schemas(&self) -> Vec<Arc<TableSchema>> {
         self.buffers.borrow().iter().map(|table| table.schema().clone()).collect()
-    }
-
-    /// Ends the sessions of older writers. One may have passed the fence before it rose, and be about to prepare.
-    async fn evict_writers_before(&self, session: &Session, generation: Generation) -> Result<()> {
-        let (host, pattern) = (&self.server.host, self.owner.older_than("application_name", generation));
-        let evict = format!(
-            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND {pattern}"
-        );
-        let deadline = host.now() + EVICTION_PATIENCE;
-        while !session.run(&evict).await?.is_empty() {
-            if host.now() > deadline {
-                bail!("the sessions of old workers do not end: see pg_stat_activity");
-            }
-            host.sleep(EVICTION_POLL).await;
-        }
-        Ok(())
     }
 
     fn publication(&self, Commit { epoch, transactions, offsets }: Commit<'_>) -> String {
@@ -102,7 +86,12 @@ impl Sink for PostgresSink {
                 let relations = array("text", written.iter().map(|rows| format!("'{}_changes'", rows.schema().name)));
                 let totals = array("bigint", written.iter().map(RowBuffer::rows));
                 let receipt = format!("{}, {}, {writer}, {relations}, {totals}", generation.0, epoch.0);
-                session.run(&format!("BEGIN; SELECT enter('{owner}', {receipt})")).await?;
+                // The prepared transaction must keep no lock on `job`, which every other call needs.
+                let admission = format!("SELECT admit('{owner}', {}, {})", generation.0, epoch.0);
+                let entry = format!("INSERT INTO receipts VALUES ({receipt})");
+                session
+                    .run(&format!("BEGIN; SAVEPOINT look; {admission}; ROLLBACK TO look; RELEASE look; {entry}"))
+                    .await?;
                 // No epoch is decided without this writer. The database may have been replaced since the last.
                 if writer == 0 {
                     readiness::rehearse_epoch(session, transaction, &schemas).await?;
@@ -146,13 +135,20 @@ impl Sink for PostgresSink {
         self.server.call(&self.owner.coordinator(), check).await
     }
 
+    async fn settle(&self, recovery: Recovery<'_>) -> Result<()> {
+        self.workers.set(recovery.workers);
+        let schema = &self.server.connection.schema;
+        let settle = async |session: &Session| recovery::settle(session, schema, &self.owner, recovery).await;
+        self.server.call(&self.owner.coordinator(), settle).await
+    }
+
     async fn fence(&self, generation: Generation) -> Result<()> {
         let (schema, schemas) = (&self.server.connection.schema, self.schemas());
         let fence = async |session: &Session| {
-            setup::check_server(session, self.settings.workers).await?;
+            setup::check_server(session, self.workers.get()).await?;
             setup::claim_schema(session, schema, &self.owner).await?;
             session.run(&format!("SELECT fence('{}', {})", self.owner, generation.0)).await?;
-            self.evict_writers_before(session, generation).await?;
+            recovery::evict_writers(&self.server.host, session, &self.owner, generation).await?;
             setup::restore_views(session, schema, &schemas).await?;
             setup::declare(session, schema, &schemas).await
         };
@@ -161,8 +157,9 @@ impl Sink for PostgresSink {
 
     async fn commit(&self, commit: Commit<'_>) -> Result<()> {
         let publish = async |session: &Session| {
-            for &transaction in commit.transactions {
-                finish(session, "COMMIT", &self.owner.transaction(transaction)).await?;
+            let prepared = list_prepared(session, &self.owner).await?;
+            for &transaction in commit.transactions.iter().filter(|transaction| prepared.contains(transaction)) {
+                finish(session, "COMMIT", &self.owner, transaction).await?;
                 faults::crash_point("sink-between-commits");
             }
             session.run(&self.publication(commit)).await.map(drop)
@@ -171,11 +168,11 @@ impl Sink for PostgresSink {
     }
 
     async fn abort_before(&self, generation: Generation) -> Result<()> {
-        let pattern = self.owner.older_than("gid", generation);
-        let list = format!("SELECT gid FROM pg_prepared_xacts WHERE database = current_database() AND {pattern}");
         let abort = async |session: &Session| {
-            for row in session.run(&list).await? {
-                finish(session, "ROLLBACK", &row[0]).await?;
+            for transaction in list_prepared(session, &self.owner).await? {
+                if transaction.generation < generation {
+                    finish(session, "ROLLBACK", &self.owner, transaction).await?;
+                }
             }
             Ok(())
         };
@@ -185,17 +182,5 @@ impl Sink for PostgresSink {
     async fn skip(&self, Skip { generation, after, through }: Skip) -> Result<()> {
         let skip = format!("SELECT skip('{}', {}, {}, {})", self.owner, generation.0, after.0, through.0);
         self.server.call(&self.owner.coordinator(), async |session| session.run(&skip).await.map(drop)).await
-    }
-}
-
-/// A transaction that is gone was finished before, or lost. Only `publish` needs to know which, and finds out.
-async fn finish(session: &Session, verb: &str, name: &str) -> Result<()> {
-    match session.run(&format!("{verb} PREPARED {}", quote(name))).await {
-        Err(error)
-            if error.downcast_ref().and_then(tokio_postgres::Error::code) == Some(&SqlState::UNDEFINED_OBJECT) =>
-        {
-            Ok(())
-        }
-        outcome => outcome.map(drop),
     }
 }

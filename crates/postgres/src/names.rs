@@ -4,7 +4,7 @@ use std::fmt;
 
 use ring::digest::{SHA256, digest};
 use weir_engine::Transaction;
-use weir_ledger::Generation;
+use weir_ledger::{Epoch, Generation};
 use weir_runtime::rpc::Realm;
 
 /// Marks the transactions and sessions of one cluster in one schema. It gives away nothing of the cluster's id.
@@ -21,6 +21,13 @@ impl Owner {
         format!("{self}:{}:{}:{writer}", generation.0, epoch.0)
     }
 
+    /// The transaction that has this `name`, if it is one of this owner's.
+    pub fn transaction_called(&self, name: &str) -> Option<Transaction> {
+        let mut numbers = name.strip_prefix(&format!("{self}:"))?.split(':');
+        let (generation, epoch) = (Generation(numbers.next()?.parse().ok()?), Epoch(numbers.next()?.parse().ok()?));
+        Some(Transaction { generation, epoch, writer: numbers.next()?.parse().ok()? })
+    }
+
     /// The `application_name` of a worker's session.
     pub fn writer(&self, generation: Generation) -> String {
         format!("{self}:{}:worker", generation.0)
@@ -30,7 +37,7 @@ impl Owner {
         format!("{self}:coordinator")
     }
 
-    /// A condition: `column` names one of this owner's transactions or writers from before `generation`.
+    /// A condition: `column` names one of this owner's writers from before `generation`.
     pub fn older_than(&self, column: &str, generation: Generation) -> String {
         format!("substring({column} FROM '^{self}:([0-9]+):')::numeric < {}", generation.0)
     }

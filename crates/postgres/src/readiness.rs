@@ -6,7 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use weir_engine::Transaction;
 use weir_ledger::{Epoch, TableSchema};
 
-use crate::names::{Owner, list, quote};
+use crate::names::{Owner, list};
+use crate::recovery::list_prepared;
 use crate::session::Session;
 use crate::setup;
 
@@ -22,7 +23,7 @@ pub(crate) async fn rehearse_epoch(session: &Session, own: Transaction, tables: 
     // A prepared transaction would keep the rehearsal's locks.
     session.run("SAVEPOINT rehearsal").await?;
     rehearse(session).await?;
-    let known = session.run("ROLLBACK TO rehearsal; SELECT name FROM tables").await?;
+    let known = session.run("SELECT name FROM tables; ROLLBACK TO rehearsal; RELEASE rehearsal").await?;
     if let Some(table) = tables.iter().find(|table| !known.iter().any(|row| row[0] == table.name)) {
         bail!("{UNFIT}: the sink's table `tables` lacks `{}`", table.name);
     }
@@ -52,7 +53,7 @@ pub(crate) async fn check_holds(
 
     let is_there = |transaction: &Transaction| {
         receipts.contains(&vec![transaction.generation.0.to_string(), transaction.writer.to_string()])
-            || prepared.contains(&owner.transaction(*transaction))
+            || prepared.contains(transaction)
     };
     ensure!(
         visible >= latest || visible.next() == latest && !transactions.is_empty() && transactions.iter().all(is_there),
@@ -66,25 +67,11 @@ pub(crate) async fn check_holds(
 /// Each call finds the server anew by its name, which may have come to mean another, or not the same on all machines.
 pub(crate) async fn check_prepared(session: &Session, owner: &Owner, transactions: &[Transaction]) -> Result<()> {
     let prepared = list_prepared(session, owner).await?;
-    let absent = transactions.iter().filter(|transaction| !prepared.contains(&owner.transaction(**transaction)));
+    let absent = transactions.iter().filter(|transaction| !prepared.contains(transaction));
     let writers = list(absent.map(|transaction| transaction.writer));
     ensure!(
         writers.is_empty(),
         "it lacks what writers {{{writers}}} have prepared. Does its name lead to the same server on every machine?"
     );
     session.run("SELECT admit_copy()").await.map(drop)
-}
-
-/// The names of the job's prepared transactions. Fails if this user could not finish one.
-async fn list_prepared(session: &Session, owner: &Owner) -> Result<Vec<String>> {
-    let prepared = format!(
-        "SELECT gid, owner, owner = current_user OR current_setting('is_superuser')::boolean FROM pg_prepared_xacts
-         WHERE database = current_database() AND starts_with(gid, {})",
-        quote(&format!("{owner}:"))
-    );
-    let prepared = session.run(&prepared).await?;
-    if let Some(row) = prepared.iter().find(|row| row[2] != "t") {
-        bail!("only `{}` or a superuser could finish the job's prepared transaction {}", row[1], row[0]);
-    }
-    Ok(prepared.into_iter().map(|mut row| row.swap_remove(0)).collect())
 }

@@ -57,8 +57,9 @@ impl Server {
     /// No fixed limit would do: an epoch that takes longer to publish would be tried for ever.
     async fn silence(&self, session: &Session, process: &str) {
         // With `track_activities = off` the state is always `disabled`, and the wait still tells.
+        // A group that the user acts as may not see the user's sessions.
         let question = format!(
-            "SELECT 1 FROM pg_stat_activity
+            "SET ROLE NONE; SELECT 1 FROM pg_stat_activity
              WHERE pid = {process} AND state IN ('active', 'disabled') AND wait_event_type IS DISTINCT FROM 'Client'"
         );
         let is_busy = async || {

@@ -55,10 +55,8 @@ BEGIN
     UPDATE job SET head = greatest(head, through);
 END $$;
 
--- Begins a worker's transaction. It takes no lock on `job`: a prepared transaction would keep that, and block the fence.
-CREATE FUNCTION enter(
-    caller text, generation bigint, epoch bigint, writer bigint, relations text[], totals bigint[]
-) RETURNS void LANGUAGE plpgsql AS $$
+-- Fails unless a worker of `generation` may write `epoch`.
+CREATE FUNCTION admit(caller text, generation bigint, epoch bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM check_fence(job, caller, generation) FROM job;
     IF epoch <= (SELECT head FROM job) THEN
@@ -66,7 +64,6 @@ BEGIN
     END IF;
     -- An epoch that was decided in an older database could be published neither there nor in the right one.
     PERFORM check_head(job, epoch) FROM job;
-    INSERT INTO receipts VALUES (generation, epoch, writer, relations, totals);
 END $$;
 
 -- Shows an epoch whose transactions have been committed, and trims old changes. Calling it again does nothing.

@@ -85,7 +85,7 @@ pub use weir_catalog::{Key, Token, Tokenizer};
 pub use weir_engine::connections::{self, Connections};
 pub use weir_engine::{
     Archive, Arrival, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Environment, Expiring, Interrupt,
-    Job, Keyed, Offsets, Operator, Output, Partitions, Pipeline, ProgramId, QueueBound, Reader, Rejected, Replica,
-    Settings, Setup, SideOutput, Sink, Skip, Source, State, Stream, Timed, Timers, Transaction, Watermarks, Window,
-    Windows,
+    Job, Keyed, Offsets, Operator, Output, Partitions, Pipeline, ProgramId, QueueBound, Reader, Recovery, Rejected,
+    Replica, Settings, Setup, SideOutput, Sink, Skip, Source, State, Stream, Timed, Timers, Transaction, Watermarks,
+    Window, Windows,
 };

@@ -24,7 +24,7 @@ pub use self::import::{
 };
 pub use self::program::{JobRelease, OfferFirstProgram, Program, Release, ReleaseId, Upgrade};
 pub use self::savepoints::{CheckpointWanted, DeleteSavepoint, ListSavepoints, Savepoint, TakeSavepoint};
-pub use self::sinks::{CloseSinks, OpenSinks, SinksToClose};
+pub use self::sinks::{CloseSinks, LastOpened, OpenSinks, SinksToClose};
 use crate::extents::{self, ExtentId, Extents, Span};
 use crate::sessions::{Role, Session, SessionId};
 use crate::{Catalog, Command, Context, Query};

@@ -14,6 +14,8 @@ use crate::{Catalog, Command, Context, Query};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Sinks {
     open: BTreeSet<String>,
+    /// The generation that said so.
+    opened_by: Generation,
     /// Those of the program that waits to take over.
     pub next: BTreeSet<String>,
 }
@@ -38,8 +40,20 @@ impl Command for OpenSinks {
         if generation != job.generation {
             return Err(Refusal::Fenced(generation));
         }
-        job.sinks.open = sinks;
+        (job.sinks.open, job.sinks.opened_by) = (sinks, generation);
         Ok(())
+    }
+}
+
+/// Asks which generation last [opened](OpenSinks) the sinks. What a later one wrote there is not of this history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LastOpened;
+
+impl Query for LastOpened {
+    type Reply = Generation;
+
+    fn answer(&self, catalog: &Catalog) -> Generation {
+        catalog.job.sinks.opened_by
     }
 }
 

@@ -10,9 +10,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use weir_catalog::job::{
-    BeginGeneration, Checkpoint, CloseSinks, CompleteCheckpoint, Epoch, Generation, JobRelease, OpenSinks, SinksToClose,
+    BeginGeneration, Checkpoint, CloseSinks, CompleteCheckpoint, Epoch, Generation, JobRelease, LastOpened, OpenSinks,
+    SinksToClose,
 };
 use weir_catalog::log::NarrowJobHold;
+use weir_catalog::plan::AssignmentOf;
 use weir_runtime::faults;
 use weir_state::DepotWriter;
 use weir_store::AppenderOptions;
@@ -23,7 +25,7 @@ use crate::checkpoint::{Manifest, Offsets};
 use crate::dataflow::Outline;
 use crate::layout::Layout;
 use crate::stored::misfit;
-use crate::{Commit, Environment, Sink, Skip};
+use crate::{Commit, Environment, Recovery, Sink, Skip};
 
 /// For how long an upgrade waits for a sink that it drops, if that is owed no epoch.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(15);
@@ -65,7 +67,8 @@ impl Committer {
 
         for (name, sink) in &self.job.sinks {
             manifest.admit_sink(name, &**sink)?;
-            sink.fence(generation).await.with_context(|| format!("cannot open the sink `{name}`"))?;
+            let fencing = self.fence(name, &**sink, generation, &manifest);
+            fencing.await.with_context(|| format!("cannot open the sink `{name}`"))?;
         }
         faults::crash_point("coordinator-after-fence");
         if manifest.epoch > Epoch(0) && !faults::planted("recovery-aborts-decided-transactions") {
@@ -86,6 +89,24 @@ impl Committer {
         self.open_sinks(generation, &mut manifest).await?;
         self.inputs.resume(&mut manifest, async || self.drops().await).await?;
         Ok(Event::Recovered(generation, Box::new(manifest)))
+    }
+
+    /// Takes `sink` over, unless it shows that `manifest` is not the job's newest checkpoint.
+    async fn fence(
+        &self,
+        name: &str,
+        sink: &dyn Sink,
+        generation: Generation,
+        manifest: &Manifest,
+    ) -> anyhow::Result<()> {
+        let Environment { meta, settings, .. } = &self.environment;
+        let (last_opened, assignment) =
+            futures::join!(meta.query(LastOpened), meta.query(AssignmentOf(meta.session())));
+        let planned: usize = assignment.places.values().copied().map(usize::from).sum();
+        let workers = if planned == 0 { settings.workers } else { planned };
+        let transactions = manifest.transactions.get(name).map_or(&[][..], Vec::as_slice);
+        sink.settle(Recovery { generation, last_opened, epoch: manifest.epoch, transactions, workers }).await?;
+        sink.fence(generation).await
     }
 
     /// Tells the sinks that `manifest` lacks what they have missed, and the catalog which sinks will be written to.
@@ -110,7 +131,7 @@ impl Committer {
         let Environment { host, meta, .. } = &self.environment;
         for (name, sink) in self.job.sinks.iter().filter(|(name, _)| names.contains(*name)) {
             let close = async {
-                sink.fence(generation).await?;
+                self.fence(name, &**sink, generation, manifest).await?;
                 commit_to(name, &**sink, manifest).await?;
                 sink.abort_before(generation).await
             };

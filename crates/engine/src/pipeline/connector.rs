@@ -134,6 +134,14 @@ pub trait Sink: 'static {
         Ok(())
     }
 
+    /// On the coordinator, before any other call of a generation: fails, having destroyed nothing, if the store has been
+    /// written to by a later state of the job than `recovery` describes. The cluster then runs from old disks.
+    ///
+    /// Otherwise it may already commit what is decided and abort what never can be, if that could block the fence.
+    async fn settle(&self, _recovery: Recovery<'_>) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// On the coordinator: refuses every later pre-commit of a generation before `generation`.
     async fn fence(&self, generation: Generation) -> anyhow::Result<()>;
 
@@ -150,6 +158,21 @@ pub trait Sink: 'static {
     async fn skip(&self, _skip: Skip) -> anyhow::Result<()> {
         Ok(())
     }
+}
+
+/// What the job knows of its own history as a generation begins.
+#[derive(Clone, Copy, Debug)]
+pub struct Recovery<'a> {
+    /// The generation that begins.
+    pub generation: Generation,
+    /// The last one whose workers were let to write. Unlike `generation`, it does not grow while recovery fails.
+    pub last_opened: Generation,
+    /// The latest complete checkpoint.
+    pub epoch: Epoch,
+    /// Its transactions in this sink, of which some or all may be committed already.
+    pub transactions: &'a [Transaction],
+    /// How many workers the cluster is meant to have.
+    pub workers: usize,
 }
 
 /// The epochs that the job completed without a [`Sink`].

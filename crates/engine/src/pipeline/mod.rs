@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::connector::held_topics;
-pub use self::connector::{Commit, Destination, Partitions, Reader, Sink, Skip, Source};
+pub use self::connector::{Commit, Destination, Partitions, Reader, Recovery, Sink, Skip, Source};
 pub use self::keyed::{Either, Keyed};
 pub use self::operator::{Current, Interrupt, Operator, Output, Setup};
 pub use self::state::{Archive, Broadcast, Replica, State};

@@ -5,14 +5,17 @@ mod copies;
 mod failures;
 mod hazards;
 mod readiness;
+mod recovery;
+mod roles;
 mod tables;
+mod views;
 
 use std::cell::RefCell;
 use std::rc::Rc;
 
 use anyhow::Result;
 use weir::connections::Postgres;
-use weir::{Commit, Destination, Epoch, Generation, Offsets, Settings, Sink, Transaction};
+use weir::{Commit, Destination, Epoch, Generation, Offsets, Recovery, Settings, Sink, Transaction};
 use weir_ledger::{ColumnType, RowBuffer, TableSchema};
 use weir_postgres::PostgresSink;
 use weir_runtime::Host;
@@ -57,6 +60,17 @@ impl Process {
         self.sink.fence(Generation(generation)).await
     }
 
+    /// Does what a coordinator does whose latest checkpoint is `epoch`, which one worker wrote in generation 1.
+    async fn recover(&self, generation: u64, last_opened: u64, epoch: u64) -> Result<()> {
+        let (last_opened, transactions) = (Generation(last_opened), &[transaction(epoch, 0)]);
+        let recovery =
+            Recovery { generation: Generation(generation), last_opened, epoch: Epoch(epoch), transactions, workers: 1 };
+        self.sink.settle(recovery).await?;
+        self.fence(generation).await?;
+        self.commit(epoch, 1).await?;
+        self.sink.abort_before(Generation(generation)).await
+    }
+
     async fn prepare(&self, epoch: u64, writer: u32, fill: impl FnOnce(&mut RowBuffer)) -> Result<()> {
         fill(&mut self.buffers.borrow_mut()[0]);
         self.sink.pre_commit(transaction(epoch, writer)).await
@@ -87,6 +101,19 @@ impl Destination<i64> for Process {
 
 fn transaction(epoch: u64, writer: u32) -> Transaction {
     Transaction { generation: Generation(1), epoch: Epoch(epoch), writer }
+}
+
+/// A session of somebody other than the job, which is busy with `statements` until it is waited for.
+fn meanwhile(server: &Server, user: &str, name: &str, statements: &str) -> std::process::Child {
+    let mut psql = std::process::Command::new("psql");
+    psql.args(["-Xq", "-h", "127.0.0.1", "-p", &server.port.to_string(), "-U", user, "-d", "weir", "-c", statements]);
+    psql.env("PGAPPNAME", name).stdout(std::process::Stdio::null()).spawn().unwrap()
+}
+
+async fn until(host: &Host, server: &Server, condition: &str) {
+    while server.query(&format!("SELECT EXISTS (SELECT FROM {condition})")) != "t" {
+        host.sleep(std::time::Duration::from_millis(20)).await;
+    }
 }
 
 #[track_caller]

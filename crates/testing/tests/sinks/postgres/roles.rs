@@ -1,0 +1,48 @@
+//! Other users of the server, and a job that acts as a group.
+
+use weir_testing::conformance::sink::on_real_host;
+
+use super::*;
+
+#[test]
+fn a_stranger_who_uses_the_names_of_the_job_does_not_stop_it() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        job.fence(1).await.unwrap();
+        job.write_epoch(1, one_row).await;
+        let owner = server.query("CREATE ROLE nobody LOGIN; SELECT owner FROM public_weir.job");
+        for name in ["0:0:0", "1:1:0", "1:2:1", "9:9:0"] {
+            server.query(&format!("SET ROLE nobody; BEGIN; PREPARE TRANSACTION '{owner}:{name}'"));
+        }
+        let mut stranger = meanwhile(&server, "nobody", &format!("{owner}:0:worker"), "SELECT pg_sleep(600)");
+        until(&host, &server, "pg_stat_activity WHERE usename = 'nobody'").await;
+
+        job.prepare(2, 0, one_row).await.unwrap();
+        job.sink.check_prepared(&[transaction(2, 0)]).await.unwrap();
+        assert_fails(job.sink.check_prepared(&[transaction(2, 1)]).await, "lacks what writers {1} have prepared");
+        job.recover(2, 1, 1).await.unwrap();
+        assert_eq!(server.query("SELECT DISTINCT owner FROM pg_prepared_xacts"), "nobody");
+        stranger.kill().and_then(|()| stranger.wait()).unwrap();
+    });
+}
+
+#[test]
+fn a_job_that_acts_as_a_group_can_end_the_sessions_of_its_old_workers() {
+    let server = Server::start(SETTINGS);
+    server.query(
+        "CREATE ROLE owners; GRANT owners TO weir; ALTER DATABASE weir OWNER TO owners; ALTER ROLE weir SET role = owners",
+    );
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        job.fence(1).await.unwrap();
+        // It must also see that a slow call is being worked on.
+        server.query("ALTER TABLE public_weir.epochs ADD CHECK (pg_sleep(8)::text = '')");
+        let name = server.query("SELECT owner || ':1:worker' FROM public_weir.job");
+        let mut worker = meanwhile(&server, "weir", &name, "SELECT pg_sleep(600)");
+        until(&host, &server, &format!("pg_stat_activity WHERE application_name = '{name}'")).await;
+        job.prepare(1, 0, one_row).await.unwrap();
+        job.recover(2, 1, 1).await.unwrap();
+        assert!(!worker.wait().unwrap().success());
+    });
+}

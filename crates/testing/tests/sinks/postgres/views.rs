@@ -1,0 +1,86 @@
+//! What readers can do with the views, and odd keys in them.
+
+use weir_testing::conformance::sink::on_real_host;
+
+use super::*;
+
+#[test]
+fn nothing_can_be_written_through_a_view() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), TableSchema::new("keyed").key("id", ColumnType::BigInt));
+        job.buffers.borrow_mut().push(RowBuffer::new(numbers()));
+        job.fence(1).await.unwrap();
+    });
+    let views = "SELECT count(*), max(pg_relation_is_updatable(oid, false)) FROM pg_class
+        WHERE relnamespace = 'public'::regnamespace";
+    assert_eq!(server.query(views), "5|0");
+    assert!(server.query("EXPLAIN SELECT * FROM keyed WHERE id = 1").contains("Index"));
+}
+
+#[test]
+fn keys_stay_distinct_though_their_times_are_before_the_calendar() {
+    let server = Server::start(SETTINGS);
+    let table = TableSchema::new("early").key("at", ColumnType::Timestamp).column("count", ColumnType::BigInt);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), table.with_deletes());
+        let set = |rows: &mut RowBuffer, (at, count)| rows.upsert().timestamp(at).integer(count).finish().unwrap();
+        job.fence(1).await.unwrap();
+        let first = [(i64::MIN, 1), (i64::MIN + 1, 2), (i64::MIN + 2, 3), (0, 4)];
+        job.write_epoch(1, |rows| first.into_iter().for_each(|row| set(rows, row))).await;
+        job.write_epoch(2, |rows| {
+            set(rows, (i64::MIN + 1, 5));
+            rows.delete().timestamp(i64::MIN + 2).finish().unwrap();
+        })
+        .await;
+    });
+    assert_eq!(server.query("SELECT count FROM early ORDER BY 1"), "1\n4\n5");
+    assert_eq!(server.query("SELECT * FROM early WHERE count = 1"), "-infinity|1|1");
+}
+
+#[test]
+fn the_longest_key_is_published_in_little_memory_and_found_by_an_index() {
+    let server = Server::start(SETTINGS);
+    let postmaster = server.query("SELECT split_part(pg_read_file('postmaster.pid'), E'\\n', 1)");
+    // Only its own user may limit it.
+    server.query(&format!("COPY (SELECT WHERE false) TO PROGRAM 'prlimit --as=1500000000 --pid {postmaster}'"));
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), TableSchema::new("seen").key("name", ColumnType::Text));
+        job.fence(1).await.unwrap();
+        let names = (0..5000).map(|number| number.to_string()).chain(["\0".repeat(1 << 20), "a".repeat(3000)]);
+        job.write_epoch(1, |rows| names.for_each(|name| rows.upsert().text(&name).finish().unwrap())).await;
+    });
+    assert_eq!(server.query("ANALYZE public_weir.seen_rows; SELECT count(*) FROM seen"), "5002");
+    for name in ["'7'", "repeat('a', 3000)"] {
+        let lookup = format!("SELECT epoch FROM seen WHERE name = {name}");
+        assert_eq!(server.query(&lookup), "1");
+        assert!(!server.query(&format!("EXPLAIN {lookup}")).contains("Seq Scan"));
+    }
+}
+
+#[test]
+fn views_that_were_dropped_come_back_with_the_next_epoch_and_with_their_grants() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &Postgres { schema: "shown".into(), ..connection(&server) }, numbers());
+        let complete = async |epoch| {
+            job.prepare(epoch, 0, one_row).await.unwrap();
+            job.sink.check_prepared(&[transaction(epoch, 0)]).await.unwrap();
+            job.commit(epoch, 1).await.unwrap();
+        };
+        job.fence(1).await.unwrap();
+        server.query(
+            "CREATE ROLE \"Reader\"; CREATE ROLE former; GRANT USAGE ON SCHEMA shown TO PUBLIC;
+             GRANT SELECT ON shown.numbers TO \"Reader\", former",
+        );
+        complete(1).await;
+        server.query("REVOKE SELECT ON shown.numbers FROM former");
+        complete(2).await;
+        for (epoch, harm) in [(3, "DROP VIEW shown.numbers"), (4, "DROP SCHEMA shown CASCADE")] {
+            server.query(harm);
+            complete(epoch).await;
+            assert_eq!(server.query("SET ROLE \"Reader\"; SELECT count(*) FROM shown.numbers"), epoch.to_string());
+            assert_eq!(server.query("SELECT has_table_privilege('former', 'shown.numbers', 'SELECT')"), "f");
+        }
+    });
+}
