@@ -73,6 +73,8 @@ fn put_cell(out: &mut Vec<u8>, kind: ColumnType, column: &Column, row: usize) {
         (Values::Integers(all), _) => put_field(out, &all[row].to_be_bytes()),
         (Values::Numerics(all), ColumnType::Numeric { scale }) => put_numeric(out, all[row], scale),
         (Values::Numerics(_), _) => unreachable!("only a numeric column holds numerics"),
+        // A dump gives every NaN the same bits, and must not change a row's digest.
+        (Values::Doubles(all), _) if all[row].is_nan() => put_field(out, &f64::NAN.to_be_bytes()),
         (Values::Doubles(all), _) => put_field(out, &all[row].to_be_bytes()),
         (Values::Booleans(all), _) => put_field(out, &[all[row].into()]),
         (Values::Strings(all), ColumnType::Text) => put_text(out, all.get(row)),

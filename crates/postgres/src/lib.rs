@@ -83,20 +83,24 @@ impl Sink for PostgresSink {
         Box::pin(async move {
             let Transaction { generation, epoch, writer } = transaction;
             let prepare = async |session: &Session| {
-                let relations = array("text", written.iter().map(|rows| format!("'{}_changes'", rows.schema().name)));
-                let totals = array("bigint", written.iter().map(RowBuffer::rows));
-                let receipt = format!("{}, {}, {writer}, {relations}, {totals}", generation.0, epoch.0);
+                let names = || written.iter().map(|rows| format!("'{}_changes'", rows.schema().name));
+                let receipt = format!(
+                    "INSERT INTO receipts VALUES ({}, {}, {writer}, {}, {}, {})",
+                    generation.0,
+                    epoch.0,
+                    array("text", names()),
+                    array("bigint", written.iter().map(RowBuffer::rows)),
+                    array("numeric", names().map(|name| format!("digest_copied({name}, {})", epoch.0))),
+                );
                 // The prepared transaction must keep no lock on `job`, which every other call needs.
                 let admission = format!("SELECT admit('{owner}', {}, {})", generation.0, epoch.0);
-                let entry = format!("INSERT INTO receipts VALUES ({receipt})");
-                session
-                    .run(&format!("BEGIN; SAVEPOINT look; {admission}; ROLLBACK TO look; RELEASE look; {entry}"))
-                    .await?;
+                session.run(&format!("BEGIN; SAVEPOINT look; {admission}; ROLLBACK TO look; RELEASE look")).await?;
                 // No epoch is decided without this writer. The database may have been replaced since the last.
                 if writer == 0 {
                     readiness::rehearse_epoch(session, transaction, &schemas).await?;
                 }
                 copy::send(&server.host, session, transaction, written).await?;
+                session.run(&receipt).await?;
                 faults::crash_point("postgres-before-prepare");
                 session.run(&format!("PREPARE TRANSACTION '{}'", owner.transaction(transaction))).await?;
                 faults::crash_point("postgres-after-prepare");

@@ -36,7 +36,7 @@ BEGIN
         END IF;
     END LOOP;
 
-    PERFORM add_to_count('', 0), (SELECT count(*) FROM unpublished);
+    PERFORM add_to_count('', 0, digest_of(job)), (SELECT count(*) FROM unpublished) FROM job;
     DELETE FROM receipts WHERE false;
     INSERT INTO epochs SELECT 0, now(), 0 WHERE false;
     INSERT INTO epoch_offsets SELECT 0, '', 0, 0 WHERE false;

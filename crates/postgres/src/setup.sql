@@ -7,9 +7,10 @@ INSERT INTO job VALUES ('{owner}', 0, 0, 0);
 CREATE TABLE tables (name text PRIMARY KEY, definition text NOT NULL, is_keyed boolean NOT NULL);
 
 -- Each transaction adds a row for itself. Once it is no longer prepared, only this tells committed from lost.
--- It says how many rows the transaction has for each table.
+-- It says how many rows the transaction has for each table, and the sum of their digests.
 CREATE TABLE receipts (
-    generation bigint NOT NULL, epoch bigint NOT NULL, writer bigint NOT NULL, relations text[], totals bigint[]
+    generation bigint NOT NULL, epoch bigint NOT NULL, writer bigint NOT NULL,
+    relations text[], totals bigint[], digests numeric[]
 );
 
 CREATE TABLE epochs (epoch bigint PRIMARY KEY, committed_at timestamptz NOT NULL, generation bigint);
@@ -99,7 +100,7 @@ BEGIN
         RAISE 'a prepared transaction that no checkpoint holds was committed by hand. The job waits, rather than '
             'show its rows in epoch %', new_epoch;
     END IF;
-    PERFORM add_to_count(relation, total) FROM unpublished;
+    PERFORM add_to_count(relation, total, digest) FROM unpublished;
     DELETE FROM receipts;
 
     -- A few epochs at a time, so that the first commit after a long stop is as quick as any.
@@ -112,6 +113,7 @@ BEGIN
 
     INSERT INTO epochs VALUES (new_epoch, clock_timestamp(), generations[1]);
     INSERT INTO epoch_offsets SELECT new_epoch, * FROM unnest(topics, partitions, offsets);
-    PERFORM add_to_count('epochs', 1), add_to_count('epoch_offsets', cardinality(topics));
+    PERFORM add_to_count('epochs', 1, digest_of(_row)) FROM epochs AS _row WHERE epoch = new_epoch;
+    PERFORM add_to_count('epoch_offsets', count(*), sum(digest_of(_row))) FROM epoch_offsets AS _row WHERE epoch = new_epoch;
     UPDATE job SET head = new_epoch, trimmed = expired;
 END $$;

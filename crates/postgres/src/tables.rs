@@ -94,18 +94,18 @@ fn current_rows(table: &TableSchema) -> String {
 
 /// Keeps the last change of each key in epoch `$1` and applies it. Drops the changes after `$2`, up to `$3`.
 ///
-/// It keeps both tables' counts. A row that was inserted, and not updated, has an `xmax` of 0.
+/// It keeps both tables' counts and digests. A row that was inserted, and not updated, has an `xmax` of 0.
 fn merge_function(table: &TableSchema) -> String {
     let (own, columns, key) = (&table.name, list(table.columns.iter().map(name)), list(key(table).map(name)));
     let values = table.columns[table.key_columns..].iter().map(name).chain(["epoch".to_owned()]);
     let updates = list(values.map(|column| format!("{column} = excluded.{column}")));
-    let [identity, existing, changed] = ["", "existing.", "changed."].map(|prefix| identity(table, prefix));
+    let [identity, existing, changed] = ["", "_row.", "_change."].map(|prefix| identity(table, prefix));
     let (deletions, upserts) = match table.deletes {
         false => (String::new(), ""),
         true => (
             format!(
-                "DELETE FROM {own}_rows AS existing USING {own}_changes AS changed
-                WHERE changed.epoch = $1 AND changed.deleted AND ({existing}) = ({changed});
+                "DELETE FROM {own}_rows AS _row USING {own}_changes AS _change
+                WHERE _change.epoch = $1 AND _change.deleted AND ({existing}) = ({changed});
                 GET DIAGNOSTICS removed = ROW_COUNT;"
             ),
             "AND NOT deleted",
@@ -115,23 +115,28 @@ fn merge_function(table: &TableSchema) -> String {
         "CREATE FUNCTION {own}_merge(bigint, bigint, bigint) RETURNS void LANGUAGE plpgsql AS $$
         #variable_conflict use_column
         DECLARE
-            replaced bigint; removed bigint := 0; added bigint; trimmed bigint;
+            replaced record; removed bigint := 0; former numeric; added record; trimmed record;
         BEGIN
-            DELETE FROM {own}_changes WHERE ctid = ANY (ARRAY(
-                SELECT ctid FROM (
-                    SELECT ctid, row_number() OVER (PARTITION BY {key} ORDER BY _order DESC) AS rank
-                    FROM {own}_changes WHERE epoch = $1
-                ) AS ranked WHERE rank > 1
-            ));
-            GET DIAGNOSTICS replaced = ROW_COUNT;
+            WITH gone AS (
+                DELETE FROM {own}_changes AS _row WHERE ctid = ANY (ARRAY(
+                    SELECT ctid FROM (
+                        SELECT ctid, row_number() OVER (PARTITION BY {key} ORDER BY _order DESC) AS rank
+                        FROM {own}_changes WHERE epoch = $1
+                    ) AS ranked WHERE rank > 1
+                )) RETURNING digest_of(_row) AS digest
+            ) SELECT count(*), coalesce(sum(digest), 0) AS sum INTO replaced FROM gone;
+            SELECT coalesce(sum((SELECT digest_of(_row) FROM {own}_rows AS _row WHERE ({existing}) = ({changed}))), 0)
+            INTO former FROM {own}_changes AS _change WHERE _change.epoch = $1;
             {deletions}
             WITH written AS (
-                INSERT INTO {own}_rows SELECT {columns}, epoch FROM {own}_changes WHERE epoch = $1 {upserts}
-                ON CONFLICT ({identity}) DO UPDATE SET {updates} RETURNING xmax = 0 AS is_new
-            ) SELECT count(*) INTO added FROM written WHERE is_new;
-            DELETE FROM {own}_changes WHERE epoch > $2 AND epoch <= $3;
-            GET DIAGNOSTICS trimmed = ROW_COUNT;
-            PERFORM add_to_count('{own}_rows', added - removed), add_to_count('{own}_changes', -replaced - trimmed);
+                INSERT INTO {own}_rows AS _row SELECT {columns}, epoch FROM {own}_changes WHERE epoch = $1 {upserts}
+                ON CONFLICT ({identity}) DO UPDATE SET {updates} RETURNING xmax = 0 AS is_new, digest_of(_row) AS digest
+            ) SELECT count(*) FILTER (WHERE is_new), coalesce(sum(digest), 0) AS sum INTO added FROM written;
+            WITH gone AS (
+                DELETE FROM {own}_changes AS _row WHERE epoch > $2 AND epoch <= $3 RETURNING digest_of(_row) AS digest
+            ) SELECT count(*), coalesce(sum(digest), 0) AS sum INTO trimmed FROM gone;
+            PERFORM add_to_count('{own}_rows', added.count - removed, added.sum - former),
+                add_to_count('{own}_changes', -replaced.count - trimmed.count, -replaced.sum - trimmed.sum);
         END $$;"
     )
 }

@@ -48,6 +48,11 @@ fn a_faulty_copy_is_refused_whether_the_job_is_led_to_it_by_a_setting_or_by_its_
         ("DELETE FROM epoch_offsets", "`epoch_offsets` has 0 rows"),
         ("DELETE FROM counts", "an entry in `counts`"),
         ("UPDATE stock_rows SET epoch = 2", "of different times"),
+        ("UPDATE stock_rows SET found = -found WHERE added = 1", "`stock_rows` has other values"),
+        ("UPDATE stock_changes SET found = 9 WHERE added = 0", "`stock_changes` has other values"),
+        ("UPDATE numbers_changes SET number = 2 WHERE epoch = 1", "`numbers_changes` has other values"),
+        ("UPDATE epochs SET committed_at = now()", "`epochs` has other values"),
+        ("UPDATE epoch_offsets SET next_offset = 0", "`epoch_offsets` has other values"),
     ];
     on_real_host(async |host| {
         three_epochs(&process(&host, &server, "weir")).await;
