@@ -6,10 +6,11 @@ use anyhow::Result;
 use bytes::{BufMut, Bytes};
 use futures::SinkExt;
 use weir_engine::Transaction;
-use weir_ledger::{Column, ColumnType, RowBuffer, Values};
+use weir_ledger::{Column, ColumnType, RowBuffer, TableSchema, Values};
 use weir_runtime::Host;
 
 use crate::session::Session;
+use crate::tables::has_times_in_key;
 
 const HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 const TRAILER: &[u8] = b"\xff\xff";
@@ -31,7 +32,7 @@ pub(crate) async fn send(host: &Host, session: &Session, transaction: Transactio
         let mut copy = pin!(session.client.copy_in(&statement).await?);
         copy.feed(Bytes::from_static(HEADER)).await?;
         for batch in buffer.batches() {
-            copy.send(encoder.encode(&kinds, &batch.columns, batch.rows)).await?;
+            copy.send(encoder.encode(table, &kinds, &batch.columns, batch.rows)).await?;
             session.note_progress();
             // This thread also runs the job, and sends the process's heartbeats.
             host.yield_now().await;
@@ -48,17 +49,34 @@ struct Encoder {
 }
 
 impl Encoder {
-    fn encode(&mut self, kinds: &[ColumnType], columns: &[Column], rows: usize) -> Bytes {
+    fn encode(&mut self, table: &TableSchema, kinds: &[ColumnType], columns: &[Column], rows: usize) -> Bytes {
         let mut out = Vec::with_capacity(rows * 12 * (kinds.len() + 3));
+        let has_early = has_times_in_key(table);
         for row in 0..rows {
-            out.put_i16(kinds.len() as i16 + 2);
+            out.put_i16(kinds.len() as i16 + 2 + i16::from(has_early));
             kinds.iter().zip(columns).for_each(|(&kind, column)| put_cell(&mut out, kind, column, row));
             put_field(&mut out, &self.epoch.to_be_bytes());
             put_field(&mut out, &self.order.to_be_bytes());
             self.order += 1;
+            if has_early {
+                put_field(&mut out, &early_times(&kinds[..table.key_columns], columns, row));
+            }
         }
         out.into()
     }
+}
+
+/// The times in a row's key that PostgreSQL cannot hold.
+fn early_times(key: &[ColumnType], columns: &[Column], row: usize) -> Vec<u8> {
+    let times = key.iter().zip(columns).filter_map(|(kind, column)| match (&column.values, kind) {
+        (Values::Integers(all), ColumnType::Timestamp) => Some(all[row]),
+        _ => None,
+    });
+    times.filter(|&time| since_2000(time).is_none()).flat_map(i64::to_be_bytes).collect()
+}
+
+fn since_2000(time: i64) -> Option<i64> {
+    time.checked_sub(YEAR_2000).filter(|&time| time >= EARLIEST_TIME)
 }
 
 fn put_cell(out: &mut Vec<u8>, kind: ColumnType, column: &Column, row: usize) {
@@ -67,8 +85,7 @@ fn put_cell(out: &mut Vec<u8>, kind: ColumnType, column: &Column, row: usize) {
     }
     match (&column.values, kind) {
         (Values::Integers(all), ColumnType::Timestamp) => {
-            let time = all[row].checked_sub(YEAR_2000).filter(|&time| time >= EARLIEST_TIME);
-            put_field(out, &time.unwrap_or(MINUS_INFINITY).to_be_bytes());
+            put_field(out, &since_2000(all[row]).unwrap_or(MINUS_INFINITY).to_be_bytes());
         }
         (Values::Integers(all), _) => put_field(out, &all[row].to_be_bytes()),
         (Values::Numerics(all), ColumnType::Numeric { scale }) => put_numeric(out, all[row], scale),

@@ -135,7 +135,10 @@ impl Sink for PostgresSink {
     }
 
     async fn check_prepared(&self, transactions: &[Transaction]) -> Result<()> {
-        let check = async |session: &Session| readiness::check_prepared(session, &self.owner, transactions).await;
+        let check = async |session: &Session| {
+            readiness::check_prepared(session, &self.owner, transactions).await?;
+            setup::restore_views(session, &self.server.connection.schema, &self.schemas()).await
+        };
         self.server.call(&self.owner.coordinator(), check).await
     }
 

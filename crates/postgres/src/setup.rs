@@ -44,7 +44,7 @@ async fn missing_claim(session: &Session, schema: &str, owner: &Owner) -> Result
     // `IF NOT EXISTS` would need the right to create schemas, even if an administrator has made both.
     let missing = [schema, &private].into_iter().zip(&found[1..]).filter(|(_, found)| found.is_empty());
     let schemas: String = missing.map(|(name, _)| format!("CREATE SCHEMA \"{name}\";")).collect();
-    let setup = concat!(include_str!("setup.sql"), include_str!("counts.sql"));
+    let setup = concat!(include_str!("setup.sql"), include_str!("counts.sql"), include_str!("grants.sql"));
     let setup = setup.replace("{schema}", schema).replace("{owner}", &owner.to_string());
     let views: String = View::of_epochs().iter().map(|view| view.create(schema)).collect();
     Ok(found[0].is_empty().then(|| schemas + &setup + &views))
@@ -74,20 +74,20 @@ pub(crate) async fn is_claimed(session: &Session, schema: &str) -> Result<bool> 
     Ok(!session.run(&format!("SELECT to_regclass('{}.job')", private_schema(schema))).await?[0][0].is_empty())
 }
 
-/// Makes again the views that somebody has dropped, and their schema. The tables behind them have lost nothing.
+/// Makes again the views that somebody has dropped, their schema and their grants. The tables behind them have lost nothing.
 pub(crate) async fn restore_views(session: &Session, schema: &str, tables: &[Arc<TableSchema>]) -> Result<()> {
     let namespace = format!("to_regnamespace('\"{schema}\"')");
     if session.run(&format!("SELECT {namespace}")).await?[0][0].is_empty() {
-        session.run(&format!("CREATE SCHEMA \"{schema}\"")).await?;
+        session.run(&format!("CREATE SCHEMA \"{schema}\"; SELECT grant_again('')")).await?;
     }
     let present = session.run(&format!("SELECT relname FROM pg_class WHERE relnamespace = {namespace}")).await?;
     let known = session.run(KNOWN_TABLES).await?;
     let made = tables.iter().filter(|table| matches!(is_new(table, &known), Ok(false)));
     let views = made.flat_map(|table| View::of(table)).chain(View::of_epochs());
     for view in views.filter(|view| !present.iter().any(|row| row[0] == view.name)) {
-        session.run(&view.create(schema)).await?;
+        session.run(&format!("{} SELECT grant_again('{}')", view.create(schema), view.name)).await?;
     }
-    Ok(())
+    session.run("SELECT note_grants()").await.map(drop)
 }
 
 /// Creates the tables that are new. It touches no other, since that would wait for readers and prepared transactions.

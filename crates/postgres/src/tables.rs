@@ -7,6 +7,9 @@ use weir_ledger::{ColumnSchema, ColumnType, TableSchema};
 
 use crate::names::list;
 
+/// The server passes writes through a view of just one table. This second one prevents that, and costs a query nothing.
+const READ_ONLY: &str = "(SELECT) AS _read_only";
+
 /// Tells whether a table that exists is the one that the job declares.
 pub(crate) fn definition(table: &TableSchema) -> String {
     let columns = list(table.columns.iter().map(|column| declaration(column, column.nullable)));
@@ -23,21 +26,28 @@ pub(crate) struct View {
 impl View {
     /// Those of the sink's own tables.
     pub fn of_epochs() -> [View; 2] {
-        [("epochs", "SELECT epoch, committed_at FROM epochs"), ("epoch_offsets", "SELECT * FROM epoch_offsets")]
-            .map(|(name, query)| View { name: name.to_owned(), query: query.to_owned() })
+        [("epochs", "epoch, committed_at"), ("epoch_offsets", "*")].map(|(name, columns)| View {
+            name: name.to_owned(),
+            query: format!("SELECT {columns} FROM {name}, {READ_ONLY}"),
+        })
     }
 
     pub fn of(table: &TableSchema) -> Vec<View> {
         let (own, columns) = (&table.name, list(table.columns.iter().map(name)));
         let deleted = if table.deletes { ", deleted" } else { "" };
-        let changes =
-            format!("SELECT {columns}, epoch{deleted} FROM {own}_changes WHERE epoch <= (SELECT head FROM job)");
+        let changes = format!(
+            "SELECT {columns}, epoch{deleted} FROM {own}_changes, {READ_ONLY} WHERE epoch <= (SELECT head FROM job)"
+        );
         if !table.is_keyed() {
             return vec![View { name: own.clone(), query: changes }];
         }
+        let mut current = format!("SELECT {columns}, epoch FROM {own}_rows, {READ_ONLY}");
+        if let Some([short, long]) = by_length(table) {
+            current = format!("{current} WHERE {short} UNION ALL {current} WHERE {long}");
+        }
         vec![
             View { name: format!("{own}_changes"), query: format!("{} {changes}", expired_rows(table)) },
-            View { name: own.clone(), query: format!("SELECT * FROM {own}_rows") },
+            View { name: own.clone(), query: current },
         ]
     }
 
@@ -51,8 +61,9 @@ pub(crate) fn create(schema: &str, table: &TableSchema) -> String {
     // A deletion has only its key.
     let stored = list(table.columns.iter().map(|column| declaration(column, column.nullable || table.deletes)));
     let flag = if table.deletes { ", deleted boolean NOT NULL" } else { "" };
+    let early = if has_times_in_key(table) { ", _early bytea NOT NULL" } else { "" };
     let mut statements = format!(
-        "CREATE TABLE {own}_changes ({stored}{flag}, epoch bigint NOT NULL, _order bigint NOT NULL);
+        "CREATE TABLE {own}_changes ({stored}{flag}, epoch bigint NOT NULL, _order bigint NOT NULL{early});
         CREATE INDEX ON {own}_changes (epoch); SELECT start_count('{own}_changes');"
     );
     if table.is_keyed() {
@@ -78,18 +89,34 @@ fn expired_rows(table: &TableSchema) -> String {
 }
 
 fn current_rows(table: &TableSchema) -> String {
-    let (own, first, identity) = (&table.name, &table.columns[0], identity(table, ""));
+    let (own, first, identity) = (&table.name, name(&table.columns[0]), identity(table, ""));
     let columns = list(table.columns.iter().map(|column| declaration(column, column.nullable)));
-    // The unique index holds only digests of text, so it cannot serve a reader. This kind takes text of any length.
-    let lookup = match first.kind {
-        ColumnType::Text => format!("CREATE INDEX ON {own}_rows USING spgist ({});", name(first)),
-        _ => String::new(),
-    };
+    let early = if has_times_in_key(table) { ", _early bytea NOT NULL" } else { "" };
+    // The unique index holds only digests of text, so it cannot serve a reader.
+    let lookup = by_length(table).map_or(String::new(), |[short, long]| {
+        format!(
+            "CREATE INDEX ON {own}_rows ({first}) WHERE {short};
+            CREATE INDEX ON {own}_rows USING hash ({first}) WHERE {long};"
+        )
+    });
     // The room left in each page lets a row be rewritten without touching any index.
     format!(
-        "CREATE TABLE {own}_rows ({columns}, epoch bigint NOT NULL) WITH (fillfactor = 70);
+        "CREATE TABLE {own}_rows ({columns}, epoch bigint NOT NULL{early}) WITH (fillfactor = 70);
         CREATE UNIQUE INDEX ON {own}_rows ({identity}); {lookup} SELECT start_count('{own}_rows');"
     )
+}
+
+/// If the key begins with text: the conditions for the rows where that is short, and long. Each has an index.
+///
+/// A B-tree takes no long entry, a hash index is slow with many equal ones, and SP-GiST needs gigabytes for a megabyte.
+fn by_length(table: &TableSchema) -> Option<[String; 2]> {
+    let first = key(table).next().filter(|column| column.kind == ColumnType::Text)?;
+    Some(["<=", ">"].map(|sign| format!("octet_length({}) {sign} 2000", name(first))))
+}
+
+/// All times before PostgreSQL's calendar are `-infinity`. A hidden column, `_early`, then keeps such keys apart.
+pub(crate) fn has_times_in_key(table: &TableSchema) -> bool {
+    key(table).any(|column| column.kind == ColumnType::Timestamp)
 }
 
 /// Keeps the last change of each key in epoch `$1` and applies it. Drops the changes after `$2`, up to `$3`.
@@ -97,6 +124,7 @@ fn current_rows(table: &TableSchema) -> String {
 /// It keeps both tables' counts and digests. A row that was inserted, and not updated, has an `xmax` of 0.
 fn merge_function(table: &TableSchema) -> String {
     let (own, columns, key) = (&table.name, list(table.columns.iter().map(name)), list(key(table).map(name)));
+    let early = if has_times_in_key(table) { ", _early" } else { "" };
     let values = table.columns[table.key_columns..].iter().map(name).chain(["epoch".to_owned()]);
     let updates = list(values.map(|column| format!("{column} = excluded.{column}")));
     let [identity, existing, changed] = ["", "_row.", "_change."].map(|prefix| identity(table, prefix));
@@ -120,7 +148,7 @@ fn merge_function(table: &TableSchema) -> String {
             WITH gone AS (
                 DELETE FROM {own}_changes AS _row WHERE ctid = ANY (ARRAY(
                     SELECT ctid FROM (
-                        SELECT ctid, row_number() OVER (PARTITION BY {key} ORDER BY _order DESC) AS rank
+                        SELECT ctid, row_number() OVER (PARTITION BY {key}{early} ORDER BY _order DESC) AS rank
                         FROM {own}_changes WHERE epoch = $1
                     ) AS ranked WHERE rank > 1
                 )) RETURNING digest_of(_row) AS digest
@@ -129,7 +157,7 @@ fn merge_function(table: &TableSchema) -> String {
             INTO former FROM {own}_changes AS _change WHERE _change.epoch = $1;
             {deletions}
             WITH written AS (
-                INSERT INTO {own}_rows AS _row SELECT {columns}, epoch FROM {own}_changes WHERE epoch = $1 {upserts}
+                INSERT INTO {own}_rows AS _row SELECT {columns}, epoch{early} FROM {own}_changes WHERE epoch = $1 {upserts}
                 ON CONFLICT ({identity}) DO UPDATE SET {updates} RETURNING xmax = 0 AS is_new, digest_of(_row) AS digest
             ) SELECT count(*) FILTER (WHERE is_new), coalesce(sum(digest), 0) AS sum INTO added FROM written;
             WITH gone AS (
@@ -143,14 +171,15 @@ fn merge_function(table: &TableSchema) -> String {
 
 /// What the unique index holds. An entry takes at most 2.7 KB, and a longer key must not stop a decided epoch.
 fn identity(table: &TableSchema, prefix: &str) -> String {
-    list(key(table).map(|column| match (column.kind, name(column)) {
+    let parts = key(table).map(|column| match (column.kind, name(column)) {
         // `convert_to` may not be used in an index, and this gives the same bytes.
         (ColumnType::Text, name) => {
             format!("sha256(decode(replace({prefix}{name}, chr(92), repeat(chr(92), 2)), 'escape'))")
         }
         (ColumnType::Bytes, name) => format!("sha256({prefix}{name})"),
         (_, name) => format!("{prefix}{name}"),
-    }))
+    });
+    list(parts.chain(has_times_in_key(table).then(|| format!("{prefix}_early"))))
 }
 
 fn key(table: &TableSchema) -> impl Iterator<Item = &ColumnSchema> {
