@@ -30,6 +30,7 @@ pub(crate) async fn send(host: &Host, session: &Session, transaction: Transactio
         let kinds: Vec<_> = kinds.collect();
         let statement = format!("COPY {}_changes FROM STDIN (FORMAT binary)", table.name);
         let mut copy = pin!(session.client.copy_in(&statement).await?);
+        session.note_progress();
         copy.feed(Bytes::from_static(HEADER)).await?;
         for batch in buffer.batches() {
             copy.send(encoder.encode(table, &kinds, &batch.columns, batch.rows)).await?;
@@ -39,6 +40,7 @@ pub(crate) async fn send(host: &Host, session: &Session, transaction: Transactio
         }
         copy.feed(Bytes::from_static(TRAILER)).await?;
         copy.finish().await?;
+        session.note_progress();
     }
     Ok(())
 }

@@ -1,12 +1,12 @@
 //! Connections: logging in, and telling a slow server from a silent one.
 
 use std::cell::Cell;
-use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
+use tokio::sync::oneshot;
 use tokio_postgres::config::SslMode;
 use tokio_postgres::{Client, Config, Error, NoTls, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -17,6 +17,7 @@ use crate::names::private_schema;
 
 /// For logging in, and for a question that takes the server no work.
 const PATIENCE: Duration = Duration::from_secs(10);
+const GOODBYE_TIME: Duration = Duration::from_millis(100);
 const WATCH_PERIOD: Duration = Duration::from_secs(3);
 /// A call ends after so many periods in a row in which neither end of its connection was seen to work.
 const SILENT_PERIODS: u32 = 2;
@@ -28,6 +29,10 @@ const OPTIONS: &str = "-c default_transaction_isolation=read\\ committed -c stat
 /// Anything less than `on` lets a power cut, or a failover to a synchronous standby, lose what was acknowledged.
 const GREETING: &str = "SELECT pg_backend_pid(), set_config('synchronous_commit',
     CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, false)";
+
+type Rows = Vec<Vec<String>>;
+/// A session, the answer to its first question, and where its breaking is told. Dropping the last ends the connection.
+type Opened = (Session, Rows, oneshot::Receiver<Error>);
 
 pub(crate) struct Server {
     pub host: Host,
@@ -42,16 +47,22 @@ pub(crate) struct Session {
 impl Server {
     /// Runs `work` on a new connection called `name`, for as long as the server is seen to work on it.
     pub async fn call<T>(&self, name: &str, work: impl AsyncFnOnce(&Session) -> Result<T>) -> Result<T> {
-        let watched = async |session: &Session| {
-            let greeting = self.host.timeout(PATIENCE, session.run(GREETING)).await.context("it does not answer")??;
-            tokio::select! {
+        let watched = async {
+            let (session, greeting, mut closed) = self.connect(name, GREETING).await?;
+            let outcome = tokio::select! {
                 biased;
-                outcome = work(session) => outcome,
-                () = self.silence(session, &greeting[0][0]) => Err(anyhow!("the connection has gone silent")),
+                outcome = work(&session) => outcome,
+                () = self.silence(&session, &greeting[0][0]) => Err(anyhow!("the connection has gone silent")),
+            };
+            // A statement only learns that the connection is closed, and not why.
+            let is_closed = |error: &anyhow::Error| error.downcast_ref().is_some_and(Error::is_closed);
+            match closed.try_recv() {
+                Ok(cause) if outcome.as_ref().is_err_and(is_closed) => Err(cause).context("the connection broke"),
+                _ => outcome,
             }
         };
         let Postgres { host, port, .. } = &self.connection;
-        self.connect(name, watched).await.with_context(|| format!("PostgreSQL at {host}:{port}"))
+        watched.await.with_context(|| format!("PostgreSQL at {host}:{port}"))
     }
 
     /// No fixed limit would do: an epoch that takes longer to publish would be tried for ever.
@@ -62,10 +73,7 @@ impl Server {
             "SET ROLE NONE; SELECT 1 FROM pg_stat_activity
              WHERE pid = {process} AND state IN ('active', 'disabled') AND wait_event_type IS DISTINCT FROM 'Client'"
         );
-        let is_busy = async || {
-            let asking = self.connect("weir:watch", async |other| other.run(&question).await);
-            matches!(self.host.timeout(PATIENCE, asking).await, Ok(Ok(rows)) if !rows.is_empty())
-        };
+        let is_busy = async || self.connect("weir:watch", &question).await.is_ok_and(|(_, rows, _)| !rows.is_empty());
         let mut silent_periods = 0;
         while silent_periods < SILENT_PERIODS {
             self.host.sleep(WATCH_PERIOD).await;
@@ -74,35 +82,55 @@ impl Server {
         }
     }
 
-    async fn connect<T>(&self, name: &str, work: impl AsyncFnOnce(&Session) -> Result<T>) -> Result<T> {
-        let connection = self.connection.clone();
-        // Files are read each time, so that a password or a certificate can be replaced while the job runs.
-        let (mut config, tls) = tokio::task::spawn_blocking(move || configure(&connection)).await??;
-        let connecting = self.host.timeout(PATIENCE, log_in(config.application_name(name), tls));
-        let (client, mut socket) = connecting.await.context("it does not answer")?.context("cannot log in")?;
-        let session = Session { client, has_progressed: Cell::new(false) };
-        let outcome = {
-            let mut work = pin!(work(&session));
-            tokio::select! {
-                biased;
-                outcome = &mut work => outcome,
-                closed = &mut socket => {
-                    drop(socket);
-                    closed.context("the connection broke")?;
-                    return work.await;
-                }
-            }
+    /// Logs in, and asks a `question` that takes the server no work.
+    ///
+    /// The connection has a thread of its own. This one also runs the job, whose operators may compute for minutes, and
+    /// both ends limit the time for a login.
+    async fn connect(&self, name: &str, question: &str) -> Result<Opened> {
+        let (connection, name, question) = (self.connection.clone(), name.to_owned(), question.to_owned());
+        let (opening, opened) = oneshot::channel();
+        let serve = move || match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+            Ok(runtime) => runtime.block_on(serve(&connection, &name, &question, opening)),
+            Err(error) => _ = opening.send(Err(error.into())),
         };
-        // This says goodbye, or the server would log a complaint about every call.
-        drop(session);
-        let _ = futures::poll!(socket);
-        outcome
+        std::thread::Builder::new().name("postgres".to_owned()).spawn(serve)?;
+        opened.await?
+    }
+}
+
+/// Does the I/O of one connection, until it breaks or its caller lets go.
+#[expect(clippy::disallowed_methods, reason = "this thread has no host, and is never simulated")]
+async fn serve(connection: &Postgres, name: &str, question: &str, opening: oneshot::Sender<Result<Opened>>) {
+    let open = async {
+        // Files are read each time, so that a password or a certificate can be replaced while the job runs.
+        let (mut config, tls) = configure(connection)?;
+        let login = tokio::time::timeout(PATIENCE, log_in(config.application_name(name), tls));
+        let (client, mut socket) = login.await.context("it does not answer")?.context("cannot log in")?;
+        let session = Session { client, has_progressed: Cell::new(false) };
+        let rows = tokio::select! {
+            biased;
+            rows = tokio::time::timeout(PATIENCE, session.run(question)) => rows.context("it does not answer")??,
+            closed = &mut socket => return Err(closed.map_or_else(Into::into, |()| anyhow!("the connection broke"))),
+        };
+        Ok((session, rows, socket))
+    };
+    let (session, rows, mut socket) = match open.await {
+        Ok(open) => open,
+        Err(error) => return drop(opening.send(Err(error))),
+    };
+    let (mut breaking, closed) = oneshot::channel();
+    _ = opening.send(Ok((session, rows, closed)));
+    tokio::select! {
+        biased;
+        ended = &mut socket => drop(ended.map_err(|cause| breaking.send(cause))),
+        // The session is dropped at about the same time. It says goodbye, or the server would log a complaint.
+        () = breaking.closed() => drop(tokio::time::timeout(GOODBYE_TIME, socket).await),
     }
 }
 
 impl Session {
     /// Sends `statements` as one message, so a client that freezes cannot hold their locks. A null comes as "".
-    pub async fn run(&self, statements: &str) -> Result<Vec<Vec<String>>> {
+    pub async fn run(&self, statements: &str) -> Result<Rows> {
         let messages = self.client.simple_query(statements).await?;
         self.note_progress();
         let rows = messages.iter().filter_map(|message| match message {

@@ -151,3 +151,26 @@ fn a_slow_call_is_waited_for_and_a_silent_one_is_given_up() {
         assert_eq!(server.query("SELECT count(*) FROM pg_prepared_xacts"), "0");
     });
 }
+
+#[test]
+fn a_login_does_not_wait_for_the_thread_that_runs_the_job() {
+    let (mut server, folder) =
+        (Server::start(&format!("{SETTINGS}\npre_auth_delay = 1")), tempfile::tempdir().unwrap());
+    let tls = Some(TlsFiles { ca_file: Some(server.demand_tls_and("open sesame")), ..TlsFiles::default() });
+    let password_file = folder.path().join("password");
+    std::fs::write(&password_file, "open sesame").unwrap();
+    let connection =
+        Postgres { host: "localhost".into(), password_file: Some(password_file), tls, ..connection(&server) };
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection, numbers());
+        job.fence(1).await.unwrap();
+        let mut call = job.sink.pre_commit(transaction(1, 0));
+        for _ in 0..5 {
+            assert!(futures::poll!(&mut call).is_pending());
+            host.sleep(Duration::from_millis(20)).await;
+        }
+        // As an operator would, this keeps the thread for longer than a login may take.
+        server.query("SELECT pg_sleep(11)");
+        call.await.unwrap();
+    });
+}
