@@ -211,6 +211,7 @@ queries! {
 
     // Objects.
     extents::DeadObjects,
+    extents::LastObject,
 
     // The plan.
     plan::ReadPlan,

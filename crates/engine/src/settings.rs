@@ -2,12 +2,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::job::{Checkpoint, ReleaseId};
+use weir_catalog::extents::{ExtentId, Span};
+use weir_catalog::job::ReleaseId;
 use weir_catalog::ledger::Retention;
 use weir_catalog::settings;
 use weir_meta::Meta;
 use weir_runtime::{Address, Host};
-use weir_state::{Bucket, Depot, Objects};
+use weir_state::{Bucket, Depot, Files, Objects};
 use weir_store::Store;
 
 use crate::{Connections, QueueBound};
@@ -133,9 +134,19 @@ impl Environment {
     }
 
     /// Fails if the job has a bucket that cannot be used just now, or that has got further than the catalog.
-    pub async fn check_bucket(&self, latest: Option<Checkpoint>) -> anyhow::Result<()> {
+    pub async fn check_bucket(&self) -> anyhow::Result<()> {
         let Some(bucket) = &self.bucket else { return Ok(()) };
-        Ok(bucket.check(latest.map(|latest| latest.manifest.extent)).await?)
+        Ok(bucket.check().await?)
+    }
+
+    /// Fails unless this process can read those of `extents` that lie in a bucket.
+    pub(crate) async fn check_objects(&self, extents: impl IntoIterator<Item = ExtentId>) -> anyhow::Result<()> {
+        let objects = extents.into_iter().filter(|extent| extent.is_object());
+        let beginnings: Vec<_> = objects.map(|extent| Span { extent, offset: 0, length: 1 }).collect();
+        if !beginnings.is_empty() {
+            self.depot().read_many(&beginnings).await?;
+        }
+        Ok(())
     }
 
     pub(crate) fn bucket_problem(&self) -> Option<String> {

@@ -30,6 +30,8 @@ pub struct SimulatedBucket {
     mishaps: Rc<Cell<f64>>,
     is_away: Rc<Cell<bool>>,
     denies_objects: Rc<Cell<bool>>,
+    loses_state: Rc<Cell<bool>>,
+    listing_time: Rc<Cell<Duration>>,
     gets: Rc<Cell<u64>>,
 }
 
@@ -37,7 +39,8 @@ impl SimulatedBucket {
     /// An empty bucket that works.
     pub fn new(simulation: &Simulation) -> SimulatedBucket {
         let (contents, mishaps, is_away, denies_objects, gets) = Default::default();
-        SimulatedBucket { simulation: simulation.clone(), contents, mishaps, is_away, denies_objects, gets }
+        let (simulation, (loses_state, listing_time)) = (simulation.clone(), Default::default());
+        SimulatedBucket { simulation, contents, mishaps, is_away, denies_objects, loses_state, listing_time, gets }
     }
 
     /// Sets the chance that a request is refused, that it is held up, that its reply is lost, and that it is damaged.
@@ -53,6 +56,16 @@ impl SimulatedBucket {
     /// Makes it answer every read as if there were no such object, or stop that.
     pub fn set_denies_objects(&self, denies_objects: bool) {
         self.denies_objects.set(denies_objects);
+    }
+
+    /// Has another server take every object but manifests, as if the workers knew an old address, or stops that.
+    pub fn set_loses_state(&self, loses_state: bool) {
+        self.loses_state.set(loses_state);
+    }
+
+    /// Makes each listing take that much longer.
+    pub fn set_listing_time(&self, time: Duration) {
+        self.listing_time.set(time);
     }
 
     /// Looks at the objects, or tampers with them.
@@ -128,6 +141,9 @@ impl Objects for SimulatedBucket {
 
     async fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), ObjectError> {
         let (name, bytes) = (name.to_owned(), Bytes::from(pieces.concat()));
+        if self.loses_state.get() && !bytes.windows(15).any(|it| it == b"weir checkpoint") {
+            return Ok(());
+        }
         let put = move |contents: &mut Contents| {
             let earlier = contents.insert(name.clone(), bytes.clone());
             assert!(earlier.is_none_or(|earlier| earlier == bytes), "{name} was used twice");
@@ -151,6 +167,9 @@ impl Objects for SimulatedBucket {
 
     async fn list(&self, folder: &str, after: Option<&str>, most: usize) -> Result<Vec<String>, ObjectError> {
         let (folder, after) = (format!("{folder}/"), after.unwrap_or_default().to_owned());
+        if !self.listing_time.get().is_zero() {
+            self.simulation.sleep(self.listing_time.get()).await;
+        }
         let is_wanted = move |name: &&String| name.starts_with(&folder) && **name > after;
         self.serve(move |contents| contents.keys().filter(is_wanted).take(most).cloned().collect()).await
     }

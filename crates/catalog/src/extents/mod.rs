@@ -39,7 +39,7 @@ pub use balance::{Appetite, CanMove, ClaimMoves, Prospect};
 pub use drain::{Load, LoadOf};
 pub use duties::{Duties, DutiesSince, Duty, News, NewsFor};
 pub use fitness::{Fitness, UnfitStores};
-pub use objects::{AllocateObject, DeadObjects};
+pub use objects::{AllocateObject, DeadObjects, LastObject};
 pub use placement::Layout;
 pub use reading::{Census, Health, ListCopies, Locate, Location, Replica};
 pub use repair::{AbandonRepair, CanRepair, ClaimRepairs, FinishRepair, Repair, ReportDamage};
@@ -71,6 +71,7 @@ pub struct Extents {
     /// The extents that are getting another copy only to even out the stores.
     moves: BTreeMap<ExtentId, Move>,
     last_extent: ExtentId,
+    last_object: u64,
     last_copy: CopyId,
 }
 

@@ -4,11 +4,12 @@
 //! are committed afterwards, by whichever coordinator gets that far. Every step can be repeated, and a
 //! coordinator that has been replaced can only commit what was decided or abort what never can be.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Context;
+use weir_catalog::extents::ExtentId;
 use weir_catalog::job::{
     BeginGeneration, Checkpoint, CloseSinks, CompleteCheckpoint, Epoch, Generation, JobRelease, LastOpened, OpenSinks,
     SinksToClose,
@@ -38,13 +39,16 @@ pub(super) struct Committer {
     manifests: DepotWriter,
     /// Where the latest checkpoint takes the watermark.
     target: Cell<i64>,
+    /// Those of the latest checkpoint, which were looked for before it was completed.
+    known_extents: RefCell<BTreeSet<ExtentId>>,
 }
 
 impl Committer {
     pub fn new(environment: &Environment, (layout, job): (Layout, Outline)) -> Committer {
         let manifests = environment.depot().appender(AppenderOptions::default());
         let inputs = Inputs::new(&environment.host, job.sources.clone());
-        Committer { environment: environment.clone(), job, layout, inputs, manifests, target: Cell::default() }
+        let (target, known_extents) = Default::default();
+        Committer { environment: environment.clone(), job, layout, inputs, manifests, target, known_extents }
     }
 
     /// Begins a generation, and leaves the sinks with exactly the output of the checkpoint that it starts from.
@@ -52,11 +56,12 @@ impl Committer {
         // One command fences and reads, so a decision that is still on its way is either seen here or refused.
         let (generation, latest) = self.environment.meta.execute(BeginGeneration).await?;
         faults::crash_point("coordinator-after-new-generation");
-        self.environment.check_bucket(latest).await?;
+        self.environment.check_bucket().await?;
         let mut manifest = match latest {
             Some(checkpoint) => self.read(checkpoint).await?,
             None => Manifest::default(),
         };
+        self.known_extents.replace(manifest.extents());
         let dropped = self.check_fit(&manifest).await?;
         let closing = self.environment.meta.query(SinksToClose).await;
         if !closing.is_empty() {
@@ -173,7 +178,7 @@ impl Committer {
         if faults::planted("coordinator-commits-before-deciding") {
             self.commit(&manifest).await?;
         }
-        self.check_prepared(&manifest).await?;
+        futures::try_join!(self.check_prepared(&manifest), self.check_state(&manifest))?;
         faults::crash_point("coordinator-before-decision");
         meta.execute(CompleteCheckpoint { generation, checkpoint, extents: manifest.extents() }).await?;
         faults::crash_point("coordinator-after-decision");
@@ -182,6 +187,16 @@ impl Committer {
         self.commit(&manifest).await?;
         faults::crash_point("coordinator-after-commit");
         Ok(Event::Committed { decision: decided - began, commit: host.now() - decided })
+    }
+
+    /// The bucket's name may lead a worker to another server, whose objects the next recovery would not find.
+    async fn check_state(&self, manifest: &Manifest) -> anyhow::Result<()> {
+        let new = &manifest.extents() - &*self.known_extents.borrow();
+        self.environment.check_objects(new).await.with_context(|| {
+            format!("{} is given up. Does the bucket's name lead to the same server on every machine?", manifest.epoch)
+        })?;
+        self.known_extents.replace(manifest.extents());
+        Ok(())
     }
 
     async fn check_prepared(&self, Manifest { epoch, transactions, .. }: &Manifest) -> anyhow::Result<()> {

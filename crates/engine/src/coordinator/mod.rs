@@ -27,6 +27,7 @@ use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation, ImportProgress
 use weir_catalog::plan::{AssignmentOf, PlanNews, Revision};
 use weir_meta::Meta;
 use weir_runtime::{Moment, Task, faults, rpc};
+use weir_state::Bucket;
 
 use self::commit::Committer;
 use self::machine::{Coordinator, Effect, Event};
@@ -140,6 +141,26 @@ async fn follow_plan(meta: Meta, mut news: (Revision, bool), events: mpsc::Sende
     }
 }
 
+/// Sweeps at the pace of the checkpoints, which may change.
+async fn sweep(Environment { meta, settings, .. }: Environment, bucket: Bucket) {
+    loop {
+        let mut assignment = meta.query(AssignmentOf(meta.session())).await;
+        let interval = assignment.interval;
+        let changed = async {
+            while assignment.interval == interval {
+                meta.watch(PlanNews(meta.session()), &(assignment.revision, assignment.should_hand_over)).await;
+                assignment = meta.query(AssignmentOf(meta.session())).await;
+            }
+        };
+        let period = interval.unwrap_or(settings.interval) * CHECKPOINTS_BETWEEN_SWEEPS;
+        tokio::select! {
+            biased;
+            () = changed => {}
+            never = bucket.clone().keep_sweeping(period) => match never {},
+        }
+    }
+}
+
 async fn lead(
     environment: &Environment,
     committer: &Rc<Committer>,
@@ -153,8 +174,6 @@ async fn lead(
     let workers = Workers::new(environment, leading.clone(), events);
     let _following = host.spawn(workers.clone().follow());
     let _noting = host.spawn(diary::keep(environment.clone(), committer.clone(), leading.clone()));
-    let sweep_period = environment.settings.interval * CHECKPOINTS_BETWEEN_SWEEPS;
-    let _sweeping = environment.bucket.clone().map(|bucket| host.spawn(bucket.keep_sweeping(sweep_period)));
     let mut shell = Shell {
         environment,
         committer,
@@ -164,6 +183,7 @@ async fn lead(
         releasing: None,
         watching: None,
         enacting: None,
+        sweeping: None,
     };
     loop {
         let deadline = {
@@ -196,6 +216,8 @@ struct Shell<'a> {
     /// Looks for new partitions, from one recovery until the next.
     watching: Option<Task<Event>>,
     enacting: Option<Task>,
+    /// Begins once a recovery has found no sign that the catalog is out of date.
+    sweeping: Option<Task>,
 }
 
 impl Shell<'_> {
@@ -242,6 +264,9 @@ impl Shell<'_> {
             self.release(generation, offsets);
         }
         if let Event::Recovered(_, checkpoint) = &event {
+            if let (None, Some(bucket)) = (&self.sweeping, &self.environment.bucket) {
+                self.sweeping = Some(self.environment.host.spawn(sweep(self.environment.clone(), bucket.clone())));
+            }
             let (committer, known) = (self.committer.clone(), checkpoint.offsets.clone());
             self.watching = Some(self.environment.host.spawn(async move { committer.inputs.watch(&known).await }));
         }

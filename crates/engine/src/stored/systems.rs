@@ -8,9 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use weir_catalog::extents::Span;
 use weir_catalog::job::{Generation, ListSavepoints};
-use weir_state::Files;
 
 use super::{PATIENCE, Program, read, with_latest};
 use crate::checkpoint::Manifest;
@@ -35,7 +33,7 @@ pub struct Systems {
 pub async fn check_systems(environment: &Environment, job: &Job, systems: Systems) -> Result<Option<Generation>> {
     let outline = Program::new(environment, job)?.dataflow.outline;
     if systems.bucket {
-        environment.check_bucket(None).await?;
+        environment.check_bucket().await?;
     }
     let latest = with_latest(environment, async |latest| {
         let Some((checkpoint, generation)) = latest else { return Ok((Manifest::default(), None)) };
@@ -74,9 +72,7 @@ pub async fn check_systems(environment: &Environment, job: &Job, systems: System
 
 /// A copy of the bucket may lack some objects.
 async fn check_objects(environment: &Environment, manifest: &Manifest) -> Result<()> {
-    let objects = manifest.extents().into_iter().filter(|extent| extent.is_object());
-    let beginnings: Vec<_> = objects.map(|extent| Span { extent, offset: 0, length: 1 }).collect();
-    Ok(environment.depot().read_many(&beginnings).await.map(drop)?)
+    environment.check_objects(manifest.extents()).await
 }
 
 /// Fails unless `job` has all that the latest checkpoint has in these `systems`. It would pass over what it lacks.

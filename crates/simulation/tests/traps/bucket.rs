@@ -4,10 +4,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::extents::Span;
+use weir_catalog::extents::{ExtentId, Span};
 use weir_catalog::job::JobState;
 use weir_meta::Meta;
-use weir_simulation::{Shape, Trial, story_with_bucket};
+use weir_simulation::{Administrator, Shape, Trial, story_with_bucket};
 use weir_simulator::{Machine, PlantedBug, Simulation, check_seeds};
 use weir_state::Bucket;
 use weir_store::Store;
@@ -245,5 +245,67 @@ fn objects_that_vanish_under_a_running_job_are_reported_until_they_are_back() {
         objects.with_contents(|contents| contents.insert(name, bytes));
         simulation.sleep(SECOND * 20).await;
         assert_eq!(bucket.problem(), None);
+    });
+}
+
+/// The log of a cluster with old disks goes on making extents, while the job refuses to start.
+#[test]
+fn nothing_is_swept_from_a_bucket_that_knows_more_than_the_voters() {
+    check_seeds(0..2, async |simulation| {
+        let trial = running(&simulation, false).await;
+        let (host, objects) = (simulation.host(), &trial.cluster.bucket);
+        let meta = Meta::join(&host, trial.cluster.tool()).await;
+        let store = Store::new(host.clone(), meta.clone());
+        let bucket = Bucket::new(host.clone(), meta, store.clone(), Rc::new(objects.clone()));
+        // Dead here, but the newer history may have gone on to use it.
+        let last = bucket.write_parts(&[]).await.span.extent;
+        objects.with_contents(|contents| contents.insert(bucket.name_of(ExtentId(last.0 + 1)), Bytes::new()));
+        store.appender(Default::default()).write_parts(&[Bytes::from_static(b"a record")]).await;
+
+        let _sweeping = host.spawn(bucket.clone().keep_sweeping(SECOND));
+        simulation.sleep(SECOND * 30).await;
+        assert_eq!(objects.with_contents(|contents| contents.len()), 2);
+        assert!(bucket.check().await.unwrap_err().0.contains("is newer than the catalog"));
+        assert!(bucket.problem().unwrap().contains("is newer than the catalog"));
+    });
+}
+
+/// The trial's watcher fails if the latest checkpoint ever needs an object that the bucket lacks.
+#[test]
+fn no_checkpoint_completes_while_workers_write_to_another_server() {
+    check_seeds(0..4, async |simulation| {
+        let trial = running(&simulation, true).await;
+        trial.cluster.bucket.set_loses_state(true);
+        simulation.sleep(SECOND * 60).await;
+        trial.cluster.bucket.set_loses_state(false);
+        restart(&trial);
+        trial.expect_progress().await;
+        trial.finish().await;
+    });
+}
+
+#[test]
+fn a_job_recovers_beside_slow_listings() {
+    check_seeds(0..2, async |simulation| {
+        let trial = running(&simulation, true).await;
+        trial.cluster.bucket.set_listing_time(SECOND * 6);
+        restart(&trial);
+        simulation.sleep(SECOND * 30).await;
+        trial.expect_progress().await;
+        trial.finish().await;
+    });
+}
+
+#[test]
+fn sweeps_follow_the_interval() {
+    check_seeds(0..2, async |simulation| {
+        let mut shape = Shape { has_bucket: true, ..Shape::restless() };
+        let interval = std::mem::replace(&mut shape.job.interval, SECOND * 3600);
+        let trial = Trial::start(&simulation, shape).await;
+        simulation.sleep(SECOND * 20).await;
+        Administrator::new(&simulation, &trial.cluster).set(|settings| settings.interval = interval).await.unwrap();
+        trial.expect_progress().await;
+        // This waits for dead objects to be deleted.
+        trial.finish().await;
     });
 }

@@ -8,13 +8,15 @@ mod reading;
 mod retry;
 mod sweep;
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::{Buf, Bytes};
 use tokio::sync::Semaphore;
-use weir_catalog::extents::{DeadObjects, ExtentId, Locate, Span};
+use weir_catalog::extents::{ExtentId, LastObject, Span};
 use weir_meta::Meta;
 use weir_runtime::Host;
 use weir_runtime::faults::crash_point;
@@ -64,6 +66,8 @@ pub struct Bucket {
     folder: Rc<str>,
     reads: Rc<Semaphore>,
     troubles: Rc<Troubles>,
+    /// How long [`Bucket::check`] waits. It doubles each time that it runs out.
+    check_patience: Rc<Cell<Duration>>,
 }
 
 impl Bucket {
@@ -71,7 +75,8 @@ impl Bucket {
     pub fn new(host: Host, meta: Meta, store: Store, objects: Rc<dyn Objects>) -> Bucket {
         let folder = format!("weir-{:016x}", meta.cluster().fingerprint()).into();
         let reads = Rc::new(Semaphore::new(READS_IN_FLIGHT));
-        Bucket { host, meta, store, objects, folder, reads, troubles: Rc::default() }
+        let check_patience = Rc::new(Cell::new(retry::LEAST_PATIENCE));
+        Bucket { host, meta, store, objects, folder, reads, troubles: Rc::default(), check_patience }
     }
 
     /// Makes `parts` durable as one new object, however long that takes.
@@ -93,28 +98,27 @@ impl Bucket {
     }
 
     /// Whether the bucket exists, lets this process look into it, and is no newer than the catalog. This tries only once.
-    ///
-    /// It looks at one page of the objects, those after `manifest`. Voters that have gone back would name them again.
-    pub async fn check(&self, manifest: Option<ExtentId>) -> Result<(), ObjectError> {
-        let after = manifest.map(|manifest| self.name_of(manifest));
-        let listing = self.objects.list(&self.folder, after.as_deref(), PAGE);
-        let names = self.attempt("use", retry::LEAST_PATIENCE, listing).await?;
-        let listed = names.iter().filter_map(|name| self.object_called(name)).filter(|it| it.is_object()).collect();
-        let Some(object) = self.never_allocated(listed).await else { return Ok(()) };
+    pub async fn check(&self) -> Result<(), ObjectError> {
+        let after = self.name_of(self.meta.query(LastObject).await);
+        let (began, patience) = (self.host.now(), self.check_patience.get());
+        let names = self.attempt("use", patience, self.objects.list(&self.folder, Some(&after), PAGE)).await;
+        if self.host.now() - began >= patience {
+            self.check_patience.set((patience * 2).min(retry::MOST_PATIENCE));
+        }
+        self.check_none_newer(&names?).await
+    }
+
+    /// Fails if the catalog has never named one of these objects. It may have named more since they were listed.
+    async fn check_none_newer(&self, names: &[String]) -> Result<(), ObjectError> {
+        let last = self.meta.query(LastObject).await;
+        let mut listed = names.iter().filter_map(|name| self.object_called(name));
+        let Some(object) = listed.find(|object| object.is_object() && *object > last) else { return Ok(()) };
         Err(ObjectError(format!(
             "the object {} in {} is newer than the catalog, so the voters have old disks, or a copy of this cluster \
              uses the folder. Put the right disks back, or a copy of the folder that is as old as they are",
             self.name_of(object),
             self.objects.location()
         )))
-    }
-
-    /// One of `objects` that is neither alive nor dead. They are asked for in that order, since one may die meanwhile.
-    async fn never_allocated(&self, objects: Vec<ExtentId>) -> Option<ExtentId> {
-        let locations = self.meta.query(Locate(objects.clone())).await;
-        let absent: Vec<_> = objects.into_iter().zip(locations).filter(|it| it.1.is_none()).map(|it| it.0).collect();
-        let dead = self.meta.query(DeadObjects(absent.clone())).await;
-        absent.into_iter().find(|object| !dead.contains(object))
     }
 
     /// What is amiss with this process's requests, if anything.

@@ -12,6 +12,7 @@ use super::{Bucket, ObjectError};
 /// How long a small request may take. It doubles with each that runs out, so a slow link is only slow.
 pub const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 const MOST_DOUBLINGS: u32 = 4;
+pub const MOST_PATIENCE: Duration = LEAST_PATIENCE.saturating_mul(1 << MOST_DOUBLINGS);
 const BYTES_PER_SECOND_OF_PATIENCE: u64 = 2 << 20;
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(4));
 /// Buckets refuse a request now and then, which is nobody's business.

@@ -2,7 +2,8 @@
 //!
 //! A sweep lists the bucket, and deletes what the catalog says is dead. That is for ever, so a sweep needs no fence
 //! and no grace period, and a deletion may land at any time. An upload that lands after its object has died is
-//! simply found by a later sweep.
+//! simply found by a later sweep. But a catalog from old disks may take for dead what its lost future went on to use,
+//! so nothing is deleted while the bucket has an object that the catalog never named.
 //!
 //! It also notices objects that somebody else has deleted, which a job may otherwise not read until its next recovery.
 
@@ -10,7 +11,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use weir_catalog::extents::{DeadObjects, ExtentId, Span};
+use weir_catalog::extents::{DeadObjects, ExtentId, LastObject, Span};
 use weir_runtime::faults::crash_point;
 
 use super::{Bucket, PAGE};
@@ -31,6 +32,7 @@ impl Bucket {
     pub async fn keep_sweeping(self, period: Duration) -> Infallible {
         let (mut seen, mut vanished) = (BTreeSet::new(), BTreeSet::new());
         loop {
+            self.until_catalog_is_newest().await;
             let Swept { pages, kept } = self.sweep().await;
             vanished.extend(seen.difference(&kept));
             seen = kept;
@@ -39,6 +41,16 @@ impl Bucket {
                 self.host.sleep(SEARCH_PAUSE).await;
             }
             self.host.sleep_until(next_sweep).await;
+        }
+    }
+
+    async fn until_catalog_is_newest(&self) {
+        loop {
+            let after = self.name_of(self.meta.query(LastObject).await);
+            let names = self.insist("list", 0, || self.objects.list(&self.folder, Some(&after), PAGE)).await;
+            let Err(newer) = self.check_none_newer(&names).await else { return };
+            self.troubles.note_loss(self.host.now(), newer.0);
+            self.host.sleep(SEARCH_PAUSE).await;
         }
     }
 

@@ -91,7 +91,7 @@ pub fn run(
                 image.vouched_by(&program).context("nothing was imported, since the job runs another program")?;
             }
             announce(environment, part).await?;
-            environment.check_bucket(None).await?;
+            environment.check_bucket().await?;
             // Dropping the senders tells the threads to let go of what they wrote, or to stop writing it.
             let (_endings, ended): (Vec<_>, Vec<_>) = (0..shares).map(|_| oneshot::channel()).unzip();
             for (thread, (share, ended)) in shares_of(part, shares).zip(ended).enumerate() {
