@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use weir_catalog::sessions::{ListSessions, Role};
 use weir_engine::{Arrival, Environment, Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
-use weir_kafka::{Batch, BatchReader, Client, Consumer, ConsumerSettings, Progress};
+use weir_kafka::{Batch, Client, Consumer, ConsumerSettings, Progress, Salvager};
 
 pub use self::topic::Topic;
 
@@ -37,6 +37,8 @@ pub struct Record<'a> {
 ///
 /// The topic is in Apache Kafka if the cluster has the setting `kafka`. Otherwise it is in Weir's own log, where it is
 /// created if it does not exist.
+///
+/// A record of Apache Kafka that is malformed, or longer than 64 MiB, comes with neither key nor value.
 ///
 /// A record that cannot be decoded must not stop the job: return a `Result`, and see [`Stream::divert_errors`].
 ///
@@ -130,7 +132,7 @@ impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode>
         };
         TopicReader {
             consumer: Consumer::new(&self.client, settings, self.locate(&offsets)),
-            batches: BatchReader::default(),
+            batches: Salvager::default(),
             stretch: None,
             latest_read: (0, Vec::new()),
             offsets: offsets.into_iter().collect(),
@@ -142,7 +144,7 @@ impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode>
 /// Reads some partitions of a [`Topic`].
 pub struct TopicReader<Decode> {
     consumer: Consumer,
-    batches: BatchReader,
+    batches: Salvager,
     stretch: Option<Stretch>,
     /// The place in `offsets` of the partition that was read last, and the offset of each record that it gave.
     latest_read: (usize, Vec<i64>),
@@ -199,7 +201,7 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
                     value,
                 }));
             });
-            stretch.is_begun = progress.with_context(unreadable)? == Progress::Unfinished;
+            stretch.is_begun = progress == Progress::Unfinished;
             work += self.batches.work() - work_before;
             if stretch.is_begun {
                 *next_offset =

@@ -38,7 +38,7 @@ pub(super) struct Output {
     pub buffer: Vec<u8>,
     pub length: usize,
     pub limit: usize,
-    /// Whether to refuse lz4 that Weir could decompress, but other clients could not.
+    /// Whether to refuse what Weir could decompress, but other clients could not.
     pub is_strict: bool,
 }
 
@@ -188,7 +188,10 @@ fn expand_zstd(input: &mut Bytes, context: &mut DCtx<'_>, output: &mut Output) -
 }
 
 fn expand_java_snappy(input: &mut Bytes, output: &mut Output) -> Result<bool, BatchError> {
-    if !input.is_empty() {
+    // Java reads one stream after another.
+    if !output.is_strict && input.starts_with(&JAVA_SNAPPY_HEADER[..8]) {
+        take(input, JAVA_SNAPPY_HEADER.len())?;
+    } else if !input.is_empty() {
         let length = input.try_get_u32().map_err(|_| DAMAGED)?;
         expand_snappy(&take(input, length as usize)?, output)?;
     }

@@ -7,6 +7,7 @@ mod lz4;
 mod reader;
 mod recompressor;
 mod records;
+mod salvage;
 #[cfg(test)]
 mod tests;
 mod validation;
@@ -18,6 +19,7 @@ pub use builder::BatchBuilder;
 pub use compression::Compression;
 pub use reader::{BatchReader, Progress};
 pub use records::{Record, Records};
+pub use salvage::Salvager;
 pub use validation::{MOST_FOOTPRINT, Validation};
 
 /// The size of a batch's header.

@@ -5,8 +5,8 @@ use super::records::{Cursor, Extras, MALFORMED, is_cut_short};
 use super::{Batch, BatchError, HEADER_BYTES, Record, Records};
 
 /// A step ends after about this much [work](BatchReader::work), or with the block or record that passes it.
-const STEP_WORK: usize = 256 << 10;
-const STEP_RECORDS: u32 = 4096;
+pub(super) const STEP_WORK: usize = 256 << 10;
+pub(super) const STEP_RECORDS: u32 = 4096;
 /// The work of setting up a codec.
 const OPENING_WORK: usize = 2 << 10;
 /// A buffer that an unusual batch has made larger than this is not kept.
@@ -33,15 +33,15 @@ pub struct BatchReader {
     /// The records of the open batch, if it is not compressed.
     plain: Bytes,
     /// Otherwise, what fills `output` with them.
-    expander: Option<Expander>,
+    pub(super) expander: Option<Expander>,
     pub(super) output: Output,
     /// Where the next record starts, in `plain` or in `output`.
-    position: usize,
+    pub(super) position: usize,
     /// How many bytes before that the last step read.
     pub(super) stepped_bytes: usize,
     /// Whether no whole record is left there.
-    is_drained: bool,
-    cursor: Cursor,
+    pub(super) is_drained: bool,
+    pub(super) cursor: Cursor,
     pub(super) expanded_bytes: usize,
     pub(super) work: usize,
     /// The memory that the open batch's validation takes.
@@ -181,16 +181,16 @@ impl BatchReader {
         if self.is_drained { self.unread().len() } else { 0 }
     }
 
-    fn unread(&self) -> &[u8] {
+    pub(super) fn unread(&self) -> &[u8] {
         let bytes = if self.expander.is_some() { &self.output.buffer[..self.output.length] } else { &self.plain[..] };
         &bytes[self.position..]
     }
 
-    fn has_more_to_expand(&self) -> bool {
+    pub(super) fn has_more_to_expand(&self) -> bool {
         self.expander.as_ref().is_some_and(|expander| !expander.is_finished())
     }
 
-    fn discard_what_was_read(&mut self) {
+    pub(super) fn discard_what_was_read(&mut self) {
         let Output { buffer, length, .. } = &mut self.output;
         let start = if self.cursor.remaining == 0 { *length } else { self.position };
         if start > 0 {
@@ -199,7 +199,7 @@ impl BatchReader {
         (*length, self.position) = (*length - start, 0);
     }
 
-    fn expand(&mut self, enough_work: usize) -> Result<(), BatchError> {
+    pub(super) fn expand(&mut self, enough_work: usize) -> Result<(), BatchError> {
         let Some(expander) = &mut self.expander else { return Ok(()) };
         let (work, length) = (self.work, self.output.length);
         while !expander.is_finished() && self.work - work < enough_work {
