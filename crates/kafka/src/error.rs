@@ -32,6 +32,20 @@ pub enum Error {
         /// The next offset that the consumer needed.
         offset: i64,
     },
+    /// The last batch that was read is gone, and Kafka has forgotten that it was read.
+    #[error(
+        "Kafka seems to have been restored from a backup: the group `{group}` has lost its offset in {partition}, and \
+         the last batch that was read is no longer there to compare. Nothing was read from that log. Bring back the \
+         newer disks, or start over in a new cluster. If the group has only expired or been deleted, run \
+         `kafka-consumer-groups.sh --group {group} --topic {} --reset-offsets --to-latest --execute`",
+        .partition.topic
+    )]
+    Restored {
+        /// The partition being read.
+        partition: TopicPartition,
+        /// The group that should have its offset.
+        group: String,
+    },
     /// A broker served bytes that are not a valid batch.
     #[error("cannot read {partition} at offset {offset}: {cause}")]
     Unreadable {

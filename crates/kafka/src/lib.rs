@@ -25,7 +25,7 @@ pub use batch::{
 };
 pub use client::{Client, Metadata, TopicId};
 pub use connection::{Connection, Versioned};
-pub use consumer::{Consumer, ConsumerSettings, Fetched, Fingerprint};
+pub use consumer::{Consumer, ConsumerSettings, Fetched, Fingerprint, Testimony};
 pub use error::Error;
 pub use kafka_protocol::ResponseError as ErrorCode;
 pub use leaders::LeaderEpoch;

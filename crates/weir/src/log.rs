@@ -1,5 +1,6 @@
 //! Topics as sources, read over the Kafka protocol.
 
+mod kept;
 mod topic;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,7 +12,7 @@ use std::time::Duration;
 use anyhow::Context as _;
 use weir_catalog::sessions::{ListSessions, Role};
 use weir_engine::{Arrival, Environment, Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
-use weir_kafka::{Batch, Client, Consumer, ConsumerSettings, Progress, Salvager};
+use weir_kafka::{Batch, Client, Consumer, ConsumerSettings, Progress, Salvager, TopicPartition};
 
 pub use self::topic::Topic;
 
@@ -58,7 +59,12 @@ pub struct Record<'a> {
 pub fn read<T: 'static>(pipeline: &Pipeline, topic: &str, decode: impl Fn(Record<'_>) -> T + 'static) -> Stream<T> {
     let environment = pipeline.environment();
     let source = match &environment.connections.kafka {
-        Some(kafka) => Topic::outside(&environment.host, kafka, topic, decode),
+        Some(kafka) => {
+            let (prefix, cluster) =
+                (kafka.group.as_deref().unwrap_or("weir"), environment.meta.cluster().fingerprint());
+            Topic::outside(&environment.host, kafka, topic, decode)
+                .witnessed_by(format!("{prefix}-witness-{cluster:016x}"))
+        }
         None => Topic::built_in(built_in_client(environment), topic, environment.settings.partitions, decode),
     };
     pipeline.source(topic, source)
@@ -117,19 +123,23 @@ impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode>
     }
 
     fn resume_after(&self, fingerprints: BTreeMap<u32, String>) {
-        let parse = |(number, text): (u32, String)| (number, text.parse().expect("the fingerprint is a topic's"));
-        self.fingerprints.set(self.locate(&fingerprints.into_iter().map(parse).collect()).into_iter().collect());
+        self.fingerprints.set(fingerprints);
     }
 
     fn open(&self, offsets: BTreeMap<u32, i64>) -> TopicReader<Decode> {
-        let settings = ConsumerSettings {
+        let mut settings = ConsumerSettings {
             max_wait: Duration::from_secs(1),
             max_bytes: FETCH_BYTES,
             max_partition_bytes: FETCH_BYTES,
             topic_ids: self.id.get().map(|id| (self.name.clone(), id)).into_iter().collect(),
-            fingerprints: self.fingerprints.take(),
+            witness_group: self.witness_group.clone(),
             ..Default::default()
         };
+        for (number, text) in self.fingerprints.take() {
+            let (partition, (batch, testimony)) = (TopicPartition::new(&self.name, number as i32), kept::read(&text));
+            settings.fingerprints.extend(batch.map(|batch| (partition.clone(), batch)));
+            settings.testimonies.extend(testimony.map(|testimony| (partition, testimony)));
+        }
         TopicReader {
             consumer: Consumer::new(&self.client, settings, self.locate(&offsets)),
             batches: Salvager::default(),
@@ -227,7 +237,8 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
     }
 
     fn fingerprint(&self, partition: u32, offset: i64) -> Option<String> {
-        Some(self.consumer.fingerprint(self.index_of(partition)?, offset)?.to_string())
+        let index = self.index_of(partition)?;
+        kept::write(self.consumer.fingerprint(index, offset), self.consumer.testimony(index, offset))
     }
 
     fn backlog(&self) -> Option<u64> {

@@ -16,6 +16,7 @@ use weir_runtime::{Address, Moment};
 
 use super::ends::{CONFIRMATION_PERIOD, End, Ends};
 use super::fingerprints::{Fingerprint, Fingerprints};
+use super::witness::Witness;
 use super::{ConsumerSettings, Fetched, READ_COMMITTED};
 use crate::client::{RETRY_PAUSE, by_topic};
 use crate::routing::{DueAt, Lanes, route};
@@ -39,7 +40,10 @@ pub(super) struct Fetcher {
     /// The epoch of the leader that was last looked up, for each partition of a topic that is read by its id. Without it
     /// in the fetch, a broker of Apache Kafka that no longer leads goes on answering from its replica.
     epochs: Vec<Cell<Option<LeaderEpoch>>>,
+    /// The epoch of that batch, if this connection's replica has never heard of it. Compaction can take all of an epoch.
+    unknown_epochs: Vec<Cell<Option<LeaderEpoch>>>,
     ends: Rc<Ends>,
+    witness: Rc<Witness>,
     /// Longer limits, for brokers whose last fetch got no answer in time.
     patience: RefCell<BTreeMap<Address, Duration>>,
     output: Output,
@@ -62,11 +66,14 @@ enum Proof {
     Wanted(Fingerprint),
     /// The log did not reach that far. It lags or has lost its end, and the broker says which if asked at the cursor.
     Postponed(Fingerprint),
+    /// There is no batch to compare, so only the [`Witness`] can tell.
+    Gone,
 }
 
 impl Lanes for Fetcher {
     async fn serve(&self, leader: &Address, partitions: Vec<usize>, due_at: &DueAt) -> Result<(), Error> {
         let outcome = self.fetch_from(leader, partitions.clone(), Some(due_at)).await;
+        self.witness.lose_sight(&partitions);
         if matches!(outcome, Err(Error::Unanswered(_))) && !self.settings.topic_ids.is_empty() {
             due_at.set(Some(self.client.host.now()));
             tokio::select! {
@@ -96,6 +103,7 @@ impl Fetcher {
         settings: ConsumerSettings,
         assignment: Vec<(TopicPartition, i64)>,
         ends: Rc<Ends>,
+        witness: Rc<Witness>,
         output: Output,
     ) -> Fetcher {
         Fetcher {
@@ -103,10 +111,12 @@ impl Fetcher {
             cursors: assignment.iter().map(|(_, offset)| Cell::new((*offset, None))).collect(),
             last_read: assignment.iter().map(|(key, _)| settings.fingerprints.get(key).copied().into()).collect(),
             epochs: vec![Cell::new(None); assignment.len()],
+            unknown_epochs: vec![Cell::new(None); assignment.len()],
             partitions: assignment.into_iter().map(|(partition, _)| partition).collect(),
             patience: Default::default(),
             settings,
             ends,
+            witness,
             output,
         }
     }
@@ -117,6 +127,7 @@ impl Fetcher {
             biased;
             error = route(&self.client, &self.partitions, &self) => error,
             error = self.keep_confirming_leaders(), if !self.settings.topic_ids.is_empty() => error,
+            never = self.witness.keep_committing() => match never {},
         };
         let _ = self.output.send(Err(error)).await;
     }
@@ -181,9 +192,12 @@ impl Fetcher {
             order.iter().map(|&i| ((self.partitions[i].topic.as_str(), self.partitions[i].partition), i)).collect();
         let mut connection = self.patiently(broker, self.client.connect(broker)).await?;
         let version = if self.settings.topic_ids.is_empty() { FetchRequest::VERSION } else { FETCH_BY_ID };
-        let wanted = |&index: &usize| Some((index, Proof::Wanted(self.last_read[index].get()?)));
-        let mut unproven: Unproven = order.iter().filter_map(wanted).collect();
+        let wanted = |&index: &usize| (index, self.last_read[index].get().map_or(Proof::Gone, Proof::Wanted));
+        let mut unproven: Unproven = order.iter().map(wanted).collect();
+        order.iter().for_each(|&index| self.unknown_epochs[index].set(None));
         loop {
+            let gone = unproven.extract_if(.., |_, proof| matches!(proof, Proof::Gone));
+            self.witness.check(&Vec::from_iter(gone.map(|(index, _)| index))).await?;
             order.iter().try_for_each(|&index| self.check_leader(index))?;
             let asked = Asked { at: self.client.host.now(), is_of_leader: due_at.is_some() };
             let request = self.request(&order, &unproven);
@@ -216,10 +230,11 @@ impl Fetcher {
                 (cursor, Some(Proof::Wanted(last))) => last.look_back_from(cursor),
                 (cursor, _) => cursor,
             };
+            let read_epoch = self.read_epoch(index).filter(|&epoch| Some(epoch) != self.unknown_epochs[index].get());
             let entry = FetchPartition::default()
                 .with_partition(self.partitions[index].partition)
                 .with_current_leader_epoch(self.epochs[index].get().unwrap_or(ANY_EPOCH))
-                .with_last_fetched_epoch(self.read_epoch(index).unwrap_or(ANY_EPOCH))
+                .with_last_fetched_epoch(read_epoch.unwrap_or(ANY_EPOCH))
                 .with_fetch_offset(offset)
                 .with_partition_max_bytes(narrow(self.settings.max_partition_bytes));
             (&self.partitions[index], entry)
@@ -260,6 +275,9 @@ impl Fetcher {
                 };
                 let was_in_doubt = self.ends.is_in_doubt(index);
                 let read = self.read_partition(index, data, asked);
+                if let (Ok(new), false) = (&read, unproven.contains_key(&index)) {
+                    self.witness.see(index, new.next_offset, asked.at);
+                }
                 let is_back = was_in_doubt && !self.ends.is_in_doubt(index);
                 let has_news = |new: &Fetched| (new.next_offset, Some(new.high_watermark)) != self.cursors[index].get();
                 match read {
@@ -280,17 +298,32 @@ impl Fetcher {
         unproven: &mut Unproven,
     ) -> Result<Option<PartitionData>, Error> {
         let Some(&proof) = unproven.get(&index) else { return Ok(Some(data)) };
-        let (Proof::Wanted(last) | Proof::Postponed(last)) = proof;
+        let (Proof::Wanted(last) | Proof::Postponed(last)) = proof else { return Ok(None) };
+        let is_epoch_unknown = self.unknown_epochs[index].get() == Some(last.epoch);
         let found = data.records.clone().and_then(|records| Fingerprints::of(records).first().copied());
         match (proof, found) {
             // Retention has deleted the batch. If it has deleted more, the fetch at the cursor fails.
             (Proof::Wanted(_), _) if data.error_code == ErrorCode::OffsetOutOfRange.code() => {
-                unproven.remove(&index);
+                unproven.insert(index, Proof::Gone);
                 return Ok(None);
             }
-            (Proof::Wanted(_), Some(found)) if found.contradicts(&last) => return Err(self.diverged(index)),
+            // The log is long enough, and lacks only the epoch. What it has in that place shows whether any was lost.
+            _ if !is_epoch_unknown && data.diverging_epoch.end_offset >= last.next_offset => {
+                self.unknown_epochs[index].set(Some(last.epoch));
+                unproven.insert(index, Proof::Wanted(last));
+                return Ok(None);
+            }
+            (Proof::Wanted(_), Some(found))
+                if found.contradicts(&last) || is_epoch_unknown && !found.succeeds(&last) =>
+            {
+                return Err(self.diverged(index));
+            }
+            (Proof::Wanted(_), Some(found)) if !found.confirms(&last) => {
+                unproven.insert(index, Proof::Gone);
+                return Ok(None);
+            }
             (Proof::Wanted(_), Some(_)) => _ = unproven.remove(&index),
-            (Proof::Postponed(_), Some(_)) => {
+            (_, Some(_)) => {
                 unproven.insert(index, Proof::Wanted(last));
                 return Ok(None);
             }

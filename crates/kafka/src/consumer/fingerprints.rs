@@ -28,6 +28,16 @@ impl Fingerprint {
         offset.min(self.next_offset - 1)
     }
 
+    /// Whether the two are certainly one batch.
+    pub(super) fn confirms(&self, other: &Fingerprint) -> bool {
+        self.checksum.is_some() && self == other
+    }
+
+    /// Whether it lies wholly after `other`, and a later leader wrote it.
+    pub(super) fn succeeds(&self, other: &Fingerprint) -> bool {
+        self.base_offset >= other.next_offset && self.epoch > other.epoch
+    }
+
     /// Whether the two cannot be of one log. Of a batch that compaction has removed, nothing can be said.
     pub(super) fn contradicts(&self, other: &Fingerprint) -> bool {
         let overlap = self.base_offset < other.next_offset && other.base_offset < self.next_offset;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
+use kafka_protocol::messages::fetch_response::{EpochEndOffset, FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
 use kafka_protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
@@ -146,6 +146,43 @@ fn a_reader_goes_on_if_retention_has_deleted_just_what_it_has_read() {
     });
 }
 
+#[test]
+fn a_replica_that_never_heard_of_a_compacted_epoch_is_read_unless_an_older_leader_wrote_on() {
+    for (epoch_after_gap, expected) in [(2, Some(6)), (0, None)] {
+        with_brokers(2, async |host, cluster| {
+            cluster.epoch.set(2);
+            cluster.epoch_after_gap.set(Some(epoch_after_gap));
+            let partition = TopicPartition::new("topic", 0);
+            let fingerprints = [(partition.clone(), "1 2 3 777".parse().unwrap())].into();
+            let settings =
+                ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), fingerprints, ..Default::default() };
+            let client = Client::new(host, vec![cluster.addresses[0].clone()]);
+            let outcome = Consumer::new(&client, settings, vec![(partition.clone(), 3)]).next().await;
+            assert_eq!(outcome.map(|it| it.next_offset), expected.ok_or(Error::Diverged { partition, offset: 3 }));
+        });
+    }
+}
+
+#[test]
+fn a_reader_waits_for_as_long_as_a_quota_says() {
+    with_brokers(2, async |host, cluster| {
+        cluster.throttle.set(Duration::from_secs(3));
+        assert_eq!(cluster.consumer(host, 0).next().await.unwrap().next_offset, 3);
+    });
+}
+
+#[test]
+fn a_client_that_has_found_its_topic_talks_to_no_other_cluster() {
+    with_brokers(2, async |host, cluster| {
+        let settings = ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), ..Default::default() };
+        let client = Client::new(host, vec![cluster.addresses[0].clone()]);
+        Consumer::new(&client, settings, vec![(TopicPartition::new("topic", 0), 0)]).next().await.unwrap();
+        cluster.is_second_foreign.set(true);
+        assert!(client.connect(&cluster.addresses[1]).await.is_err());
+        assert!(client.connect(&cluster.addresses[0]).await.is_ok());
+    });
+}
+
 /// Runs `test` while the first `reachable` brokers listen.
 fn with_brokers(reachable: usize, test: impl AsyncFnOnce(&Host, &Cluster)) {
     weir_runtime::real::run(".".as_ref(), async |host| {
@@ -180,6 +217,12 @@ struct Cluster {
     start: Cell<i64>,
     /// Who wrote the records.
     producer: Cell<i64>,
+    /// The epoch of the records from offset 3 on, if compaction has taken those at 2, which were of epoch 1.
+    epoch_after_gap: Cell<Option<u8>>,
+    /// For how long a broker ignores a connection after its first fetch, to keep to a quota.
+    throttle: Cell<Duration>,
+    /// Whether broker 1 is of another cluster.
+    is_second_foreign: Cell<bool>,
     descriptions: Cell<u32>,
     fetch_time: Cell<Duration>,
     host: Host,
@@ -195,6 +238,9 @@ impl Cluster {
             is_first_cut_off,
             start: Cell::new(0),
             producer: Cell::new(-1),
+            epoch_after_gap: Cell::new(None),
+            throttle: Cell::default(),
+            is_second_foreign: Cell::new(false),
             descriptions,
             fetch_time: Cell::new(FETCH_TIME),
             host: host.clone(),
@@ -217,7 +263,9 @@ impl Cluster {
     }
 
     async fn serve(self: Rc<Self>, broker: usize, mut link: Connection) {
+        let mut throttle = self.throttle.get();
         while let Ok(mut frame) = link.receiver.receive().await {
+            let mut mute = Duration::ZERO;
             let header = decode_request_header_from_buffer(&mut frame).unwrap();
             let (version, mut answer) = (header.request_api_version, BytesMut::new());
             let is_listing = header.request_api_key == ListOffsetsRequest::KEY;
@@ -226,7 +274,10 @@ impl Cluster {
             if header.request_api_key == FetchRequest::KEY {
                 let request = FetchRequest::decode(&mut frame, version).unwrap();
                 self.host.sleep(self.fetch_time.get()).await;
-                self.fetch(broker, &request).encode(&mut answer, version).unwrap();
+                mute = std::mem::take(&mut throttle);
+                let empty = FetchResponse::default().with_throttle_time_ms(mute.as_millis() as i32);
+                let response = if mute.is_zero() { self.fetch(broker, &request) } else { empty };
+                response.encode(&mut answer, version).unwrap();
             } else if is_listing {
                 let end = ListOffsetsPartitionResponse::default().with_offset(ENDS[broker]);
                 let topic = ListOffsetsTopicResponse::default().with_name(topic_name("topic"));
@@ -236,6 +287,7 @@ impl Cluster {
                 self.describe(broker).encode(&mut answer, version).unwrap();
             }
             let _ = link.sender.send(vec![vec![answer.freeze()]]).await;
+            self.host.sleep(mute).await;
         }
     }
 
@@ -243,14 +295,17 @@ impl Cluster {
         self.descriptions.update(|count| count + 1);
         let is_stale = self.stale_answers.replace(self.stale_answers.get().saturating_sub(1)) > 0;
         let epoch = if is_stale { 0 } else { self.epoch_known_to(broker) };
+        let cluster = if broker == 1 && self.is_second_foreign.get() { "foreign" } else { "own" };
         let brokers = (0..).zip(&self.addresses).map(|(id, address)| {
             let broker = MetadataResponseBroker::default().with_node_id(BrokerId(id)).with_port(address.port.into());
             broker.with_host(StrBytes::from_string(address.host.clone()))
         });
-        let partition = MetadataResponsePartition::default().with_leader_id(BrokerId(epoch)).with_leader_epoch(epoch);
+        let partition =
+            MetadataResponsePartition::default().with_leader_id(BrokerId(epoch.min(1))).with_leader_epoch(epoch);
         let partition = partition.with_replica_nodes(vec![BrokerId(0), BrokerId(1)]);
         let topic = MetadataResponseTopic::default().with_name(Some(topic_name("topic"))).with_topic_id(ID);
         MetadataResponse::default()
+            .with_cluster_id(Some(StrBytes::from_static_str(cluster)))
             .with_brokers(brokers.collect())
             .with_topics(vec![topic.with_partitions(vec![partition])])
     }
@@ -261,13 +316,17 @@ impl Cluster {
             PartitionData::default().with_error_code(ErrorCode::FencedLeaderEpoch.code())
         } else if !(self.start.get()..=end).contains(&wanted.fetch_offset) {
             PartitionData::default().with_error_code(ErrorCode::OffsetOutOfRange.code())
+        } else if self.epoch_after_gap.get().is_some() && wanted.last_fetched_epoch == 1 {
+            PartitionData::default().with_diverging_epoch(EpochEndOffset::default().with_epoch(0).with_end_offset(3))
         } else {
             let of_epoch_0 = |offset| {
                 let mut bytes = batch((offset, 1, self.producer.get(), 0));
                 bytes[12..16].fill(0);
+                bytes[15] = self.epoch_after_gap.get().unwrap_or(0);
                 bytes
             };
-            let records = Bytes::from_iter((wanted.fetch_offset..end).flat_map(of_epoch_0));
+            let first = wanted.fetch_offset.max(if self.epoch_after_gap.get().is_some() { 3 } else { 0 });
+            let records = Bytes::from_iter((first..end).flat_map(of_epoch_0));
             PartitionData::default().with_high_watermark(end).with_records(Some(records))
         };
         let topic = FetchableTopicResponse::default().with_topic_id(ID).with_partitions(vec![data]);

@@ -5,6 +5,7 @@ mod fingerprints;
 mod leader_tests;
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -17,6 +18,8 @@ use self::ends::Ends;
 use self::fetcher::Fetcher;
 pub use self::fingerprints::Fingerprint;
 use self::fingerprints::Fingerprints;
+pub use self::witness::Testimony;
+use self::witness::Witness;
 use crate::{Batch, Client, Error, TopicId, TopicPartition};
 
 pub(crate) const READ_COMMITTED: i8 = 1;
@@ -33,6 +36,7 @@ pub struct Consumer {
     /// For each partition, those of the stretch that was handed out last.
     fingerprints: Vec<Fingerprints>,
     ends: Rc<Ends>,
+    witness: Rc<Witness>,
     failure: Option<Error>,
     _fetching: Task<()>,
 }
@@ -56,6 +60,10 @@ pub struct ConsumerSettings {
     /// For partitions of such topics, what [`Consumer::fingerprint`] gave for the offset to start at. The consumer
     /// fails if the log no longer has the records that an earlier one read.
     pub fingerprints: BTreeMap<TopicPartition, Fingerprint>,
+    /// A group of its own, to which the consumer commits so that it can notice a restore from a backup.
+    pub witness_group: Option<String>,
+    /// What [`Consumer::testimony`] gave for the offset to start at.
+    pub testimonies: BTreeMap<TopicPartition, Testimony>,
 }
 
 impl Default for ConsumerSettings {
@@ -68,6 +76,8 @@ impl Default for ConsumerSettings {
             patience: Duration::from_millis(1500),
             topic_ids: BTreeMap::new(),
             fingerprints: BTreeMap::new(),
+            witness_group: None,
+            testimonies: BTreeMap::new(),
         }
     }
 }
@@ -98,8 +108,19 @@ impl Consumer {
         let fingerprints = assignment.iter().map(start).collect();
         // An answer takes one wait, and is not replaced until the next has come.
         let ends = Rc::new(Ends::new(&client.host, assignment.len(), 2 * settings.max_wait + settings.patience));
-        let fetching = client.host.spawn(Fetcher::new(client, settings, assignment, ends.clone(), output).run());
-        Consumer { responses, ready: VecDeque::new(), progress, fingerprints, ends, failure: None, _fetching: fetching }
+        let witness = Rc::new(Witness::new(client, &settings, &assignment));
+        let fetcher = Fetcher::new(client, settings, assignment, ends.clone(), witness.clone(), output);
+        let fetching = client.host.spawn(fetcher.run());
+        Consumer {
+            responses,
+            ready: VecDeque::new(),
+            progress,
+            fingerprints,
+            ends,
+            witness,
+            failure: None,
+            _fetching: fetching,
+        }
     }
 
     /// Waits for the next stretch of any partition. Cancel-safe. After an error, it gives that error for ever.
@@ -142,6 +163,12 @@ impl Consumer {
     /// partition at `index` that was handed out last, or at its end.
     pub fn fingerprint(&self, index: usize, offset: i64) -> Option<Fingerprint> {
         self.fingerprints[index].at(offset)
+    }
+
+    /// What else to keep with `offset`, for [`ConsumerSettings::testimonies`].
+    pub fn testimony(&self, index: usize, offset: i64) -> Option<Testimony> {
+        // Whoever goes on from `offset` may commit that again.
+        self.witness.testimony(index).map(|it| Testimony { offset: it.offset.min(offset), ..it })
     }
 
     fn last_backlog(&self) -> Option<u64> {

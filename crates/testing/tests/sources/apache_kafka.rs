@@ -28,6 +28,7 @@ fn apache_kafka_is_a_source() {
             a_missing_topic_is_not_created(&host, &kafka).await;
             an_open_transaction_holds_back_what_follows_it(&host, &kafka, &java).await;
             compacted_gaps_are_passed(&host, &kafka, &java).await;
+            a_restore_is_noticed_though_all_that_was_read_is_gone(&host, &kafka, &java).await;
             security::check(&host, &broker, &java).await;
             a_log_that_was_cut_back_and_has_grown_again_is_refused(&host, &kafka, &mut broker, &java).await;
 
@@ -121,6 +122,30 @@ async fn a_log_that_was_cut_back_and_has_grown_again_is_refused(
     // Retention may take all that was read, and with it the batch that would be compared.
     java.run("cut unclean 0 2");
     assert_eq!(resume(host, kafka, "unclean", early).await.unwrap().0, [13, 14, 15]);
+}
+
+/// All that is left to show of the restore is a witness group that has gone back.
+async fn a_restore_is_noticed_though_all_that_was_read_is_gone(host: &Host, kafka: &Kafka, java: &JavaClient) {
+    java.run("create restored 1; send - restored 0 1 2 3");
+    let topic = Topic::outside(host, kafka, "restored", decode).witnessed_by("witness".into());
+    topic.insist_on(&topic.identity().await.unwrap().unwrap());
+    let (mut reader, mut records) = (topic.open([(0, 0)].into()), Vec::new());
+    while !reader.fingerprint(0, 3).is_some_and(|it| it.ends_with(";3 witness")) || records.len() < 3 {
+        _ = host.timeout(PAUSE, poll_fn(|task| reader.poll_read(task, &mut records))).await;
+    }
+    let kept = (3, reader.fingerprint(0, 3));
+    drop(reader);
+
+    let (client, partition) = (Client::outside(host, kafka), TopicPartition::new("restored", 0));
+    java.run("send - restored 0 4; cut restored 0 3");
+    client.commit_offsets("witness", &[(partition.clone(), 1)]).await.unwrap();
+    // The second is of a job that began at that offset, and has read no batch.
+    for kept in [kept.clone(), (3, Some(";3 witness".into()))] {
+        let error = resume(host, kafka, "restored", kept).await.unwrap_err().to_string();
+        assert!(error.contains("seems to have been restored"), "{error}");
+    }
+    client.commit_offsets("witness", &[(partition, 3)]).await.unwrap();
+    assert_eq!(resume(host, kafka, "restored", kept).await.unwrap().0, [4]);
 }
 
 /// What a checkpoint keeps of a partition: its offset and its fingerprint.

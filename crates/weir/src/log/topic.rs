@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use async_trait::async_trait;
 use weir_catalog::log::{JOB_HOLD, check_topic_name};
 use weir_engine::Partitions;
-use weir_kafka::{Client, Error, Fingerprint, OutsideKafka, Position, TopicId, TopicPartition};
+use weir_kafka::{Client, Error, OutsideKafka, Position, TopicId, TopicPartition};
 use weir_runtime::Host;
 
 use super::Record;
@@ -25,7 +25,8 @@ pub struct Topic<Decode> {
     /// The one that readers insist on.
     pub(super) id: Cell<Option<TopicId>>,
     /// Those that the next reader goes on from.
-    pub(super) fingerprints: Cell<BTreeMap<TopicPartition, Fingerprint>>,
+    pub(super) fingerprints: Cell<BTreeMap<u32, String>>,
+    pub(super) witness_group: Option<String>,
     pub(super) decode: Rc<Decode>,
 }
 
@@ -49,9 +50,15 @@ impl<T, Decode: Fn(Record<'_>) -> T> Topic<Decode> {
         Topic::new(Client::outside(host, kafka), name, Home::Outside { group: kafka.group.clone() }, decode)
     }
 
+    /// Has readers commit to `group`, which nobody else may use. They then notice a restore of Apache Kafka from a
+    /// backup even if all that they have read has been deleted since.
+    pub fn witnessed_by(self, group: String) -> Self {
+        Topic { witness_group: Some(group), ..self }
+    }
+
     fn new(client: Client, name: &str, home: Home, decode: Decode) -> Self {
         let (id, fingerprints) = Default::default();
-        Topic { client, name: name.to_owned(), home, id, fingerprints, decode: Rc::new(decode) }
+        Topic { client, name: name.to_owned(), home, id, fingerprints, witness_group: None, decode: Rc::new(decode) }
     }
 }
 
