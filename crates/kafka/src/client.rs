@@ -1,4 +1,4 @@
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use futures::{StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
@@ -27,7 +27,7 @@ pub struct Client {
     brokers: Rc<RefCell<Vec<Address>>>,
     directory: Option<Rc<Directory>>,
     /// The id of the only Kafka cluster that it may talk to.
-    cluster_id: Option<Rc<str>>,
+    cluster_id: Rc<OnceCell<String>>,
     /// Whose secret its brokers must know, and signs its commits of offsets.
     pub(crate) realm: Option<Realm>,
     /// How many questions in a row have had no answer, since the directory was last asked.
@@ -44,6 +44,8 @@ type Directory = dyn Fn() -> LocalBoxFuture<'static, Vec<Address>>;
 /// What a broker said about some topics.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Metadata {
+    /// The id of the broker's cluster.
+    pub cluster_id: Option<String>,
     /// The brokers that are up.
     pub brokers: Vec<Address>,
     /// For each of the topics that exists, the leader of each partition, if it has one.
@@ -69,7 +71,7 @@ impl Client {
             host: host.clone(),
             brokers: Rc::new(RefCell::new(bootstrap)),
             directory: None,
-            cluster_id: None,
+            cluster_id: Rc::default(),
             realm: None,
             unanswered: Rc::default(),
             security: Rc::default(),
@@ -91,7 +93,18 @@ impl Client {
 
     /// Has the client take a broker of any cluster but `id` for one that is down. Another may have been given its port.
     pub fn only_of_cluster(self, id: &str) -> Client {
-        Client { cluster_id: Some(id.into()), ..self }
+        Client { cluster_id: Rc::new(id.to_owned().into()), ..self }
+    }
+
+    /// Has the client and its clones [insist on](Client::only_of_cluster) the cluster that gave `metadata`, which is
+    /// known to be the right one, unless they insist on one already.
+    pub fn stay_with(&self, metadata: &Metadata) {
+        metadata.cluster_id.iter().for_each(|id| _ = self.cluster_id.set(id.clone()));
+    }
+
+    /// Forgets every broker but `bootstrap`, and asks any of those next. The last that answered may be a stranger.
+    pub fn start_over(&self, bootstrap: Vec<Address>) {
+        self.brokers.swap(&Client::new(&self.host, bootstrap).brokers);
     }
 
     /// Has the client sign its commits of offsets, without which an open cluster does not let it move the job's hold.
@@ -103,7 +116,7 @@ impl Client {
 
     /// The cluster that it [insists on](Client::only_of_cluster), if any.
     pub fn cluster_id(&self) -> Option<&str> {
-        self.cluster_id.as_deref()
+        self.cluster_id.get().map(String::as_str)
     }
 
     /// Gives up on `question`, a call of this client, after `limit`, and then says why it kept failing.
@@ -234,7 +247,7 @@ impl Client {
 
     pub(crate) async fn connect(&self, broker: &Address) -> Result<Connection, Error> {
         let mut connection = self.security.connect(&self.host, broker, self.realm).await?;
-        if let Some(wanted) = &self.cluster_id
+        if let Some(wanted) = self.cluster_id()
             && connection.call(&describing(&[])).await?.cluster_id.as_deref() != Some(wanted)
         {
             tracing::warn!("the broker at {broker} is of another cluster, so nothing is read from it");
@@ -311,7 +324,8 @@ impl Metadata {
                 leaders.insert(name, addresses.collect());
             }
         }
-        Ok(Metadata { brokers: brokers.into_values().collect(), leaders, ids, epochs, replicas })
+        let cluster_id = response.cluster_id.map(|id| id.to_string());
+        Ok(Metadata { cluster_id, brokers: brokers.into_values().collect(), leaders, ids, epochs, replicas })
     }
 }
 

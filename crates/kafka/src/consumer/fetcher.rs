@@ -26,6 +26,7 @@ use crate::{Batch, BatchError, Client, Error, ErrorCode, LeaderEpoch, Metadata, 
 const FETCH_BY_ID: i16 = 13;
 /// As a leader's epoch, this asks the broker to check nothing.
 const ANY_EPOCH: LeaderEpoch = -1;
+const LONGEST_THROTTLE: Duration = Duration::from_secs(600);
 
 type Output = mpsc::Sender<Result<Vec<Fetched>, Error>>;
 
@@ -89,6 +90,9 @@ impl Lanes for Fetcher {
         let gone = self.settings.topic_ids.iter().find(|(name, id)| metadata.ids.get(*name) != Some(id));
         if let Some((name, _)) = gone {
             return Err(Error::TopicDeleted(name.clone()));
+        }
+        if !self.settings.topic_ids.is_empty() {
+            self.client.stay_with(metadata);
         }
         for (partition, epoch) in self.partitions.iter().zip(&self.epochs) {
             epoch.set(metadata.epoch(partition).filter(|_| self.settings.topic_ids.contains_key(&partition.topic)));
@@ -204,13 +208,21 @@ impl Fetcher {
             expect_answer(Some(asked.at + Duration::from_millis(request.max_wait_ms as u64)));
             let response = self.patiently(broker, connection.call_in(version, &request)).await?;
             expect_answer(None);
-            self.patience.borrow_mut().remove(broker);
+            // Otherwise the time might only ever be enough for the batch that was read before.
+            if unproven.is_empty() {
+                self.patience.borrow_mut().remove(broker);
+            }
+            let throttle = Duration::from_millis(response.throttle_time_ms.max(0) as u64).min(LONGEST_THROTTLE);
             let (stretches, outcome) = self.read(response, &indexes, &mut unproven, asked);
             // Partitions that were served go last, so that a size limit starves none.
             let served: BTreeSet<_> = stretches.iter().filter(|s| !s.batches.is_empty()).map(|s| s.index).collect();
             order.sort_by_key(|index| served.contains(index));
             self.deliver(stretches).await;
             outcome?;
+            // A broker that keeps to a quota ignores the connection for so long.
+            if !throttle.is_zero() {
+                self.client.host.sleep(throttle).await;
+            }
         }
     }
 

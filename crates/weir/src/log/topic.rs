@@ -1,6 +1,6 @@
 //! Where a topic lives, and the coordinator's dealings with it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,8 +9,8 @@ use anyhow::{Context, bail};
 use async_trait::async_trait;
 use weir_catalog::log::{JOB_HOLD, check_topic_name};
 use weir_engine::Partitions;
-use weir_kafka::{Client, Error, OutsideKafka, Position, TopicId, TopicPartition};
-use weir_runtime::Host;
+use weir_kafka::{Client, Error, Metadata, OutsideKafka, Position, TopicId, TopicPartition};
+use weir_runtime::{Address, Host};
 
 use super::Record;
 
@@ -33,8 +33,8 @@ pub struct Topic<Decode> {
 enum Home {
     /// With the number of partitions that the topic gets if it is created.
     BuiltIn { partitions: u32 },
-    /// With the group that shows the job's progress.
-    Outside { group: Option<String> },
+    /// With the group that shows the job's progress, and the answer that gave the topic's identity.
+    Outside { group: Option<String>, bootstrap: Vec<Address>, identified_by: Box<RefCell<Metadata>> },
 }
 
 impl<T, Decode: Fn(Record<'_>) -> T> Topic<Decode> {
@@ -47,7 +47,9 @@ impl<T, Decode: Fn(Record<'_>) -> T> Topic<Decode> {
 
     /// A topic of Apache Kafka. It is never created: how durable it must be is for its owner to say.
     pub fn outside(host: &Host, kafka: &OutsideKafka, name: &str, decode: Decode) -> Self {
-        Topic::new(Client::outside(host, kafka), name, Home::Outside { group: kafka.group.clone() }, decode)
+        let (group, bootstrap) = (kafka.group.clone(), kafka.brokers.clone());
+        let home = Home::Outside { group, bootstrap, identified_by: Box::default() };
+        Topic::new(Client::outside(host, kafka), name, home, decode)
     }
 
     /// Has readers commit to `group`, which nobody else may use. They then notice a restore of Apache Kafka from a
@@ -122,14 +124,24 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
     async fn release(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()> {
         let group = match &self.home {
             Home::BuiltIn { .. } => JOB_HOLD,
-            Home::Outside { group: Some(group) } => group,
-            Home::Outside { group: None } => return Ok(()),
+            Home::Outside { group: Some(group), .. } => group,
+            Home::Outside { group: None, .. } => return Ok(()),
         };
         Ok(self.client.commit_offsets(group, &self.locate(offsets)).await?)
     }
 
     async fn added(&self, known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {
-        self.hold_new(self.ask(self.client.partition_count(&self.name)).await?, known).await
+        let Home::Outside { identified_by, .. } = &self.home else {
+            return self.hold_new(self.client.partition_count(&self.name).await?, known).await;
+        };
+        // The job runs, so that identity was the right one.
+        self.client.stay_with(&identified_by.borrow());
+        let metadata = self.ask(self.client.metadata(&[&self.name])).await?;
+        let leaders = metadata.leaders.get(&self.name).ok_or_else(|| Error::UnknownTopic(self.name.clone()))?;
+        if identified_by.borrow().ids.get(&self.name).is_some_and(|id| metadata.ids.get(&self.name) != Some(id)) {
+            bail!(Error::TopicDeleted(self.name.clone()));
+        }
+        self.hold_new(leaders.len() as i32, known).await
     }
 
     async fn ends(&self, known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {
@@ -142,9 +154,12 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
     }
 
     async fn identity(&self) -> anyhow::Result<Option<String>> {
-        if let Home::BuiltIn { .. } = self.home {
+        let Home::Outside { bootstrap, identified_by, .. } = &self.home else {
             check_topic_name(&self.name)?;
             return Ok(self.built_in_identity());
+        };
+        if self.client.cluster_id().is_none() {
+            self.client.start_over(bootstrap.clone());
         }
         let metadata = self.ask(self.client.metadata(&[&self.name])).await?;
         if !metadata.leaders.contains_key(&self.name) {
@@ -155,6 +170,7 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
         }
         let id =
             metadata.ids.get(&self.name).context("the brokers give topics no ids; Weir needs Kafka 3.1 or later")?;
+        identified_by.replace(metadata.clone());
         Ok(Some(id.to_string()))
     }
 }
