@@ -1,3 +1,4 @@
+use std::cell::OnceCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -110,6 +111,8 @@ pub struct Environment {
     pub settings: Settings,
     /// The outside systems that stand in for built-in ones.
     pub connections: Connections,
+    /// Remembers the brokers of Apache Kafka from one generation to the next. The configured ones may have retired.
+    pub outside_kafka: Rc<OnceCell<weir_kafka::Client>>,
 }
 
 impl Environment {
@@ -124,6 +127,7 @@ impl Environment {
             kafka,
             settings,
             connections: Connections::default(),
+            outside_kafka: Rc::default(),
         }
     }
 

@@ -102,6 +102,11 @@ impl Client {
         metadata.cluster_id.iter().for_each(|id| _ = self.cluster_id.set(id.clone()));
     }
 
+    /// Has the client share what `other` knows and learns of its cluster's id and brokers, but not of their leaders.
+    pub fn sharing_brokers_with(self, other: &Client) -> Client {
+        Client { brokers: other.brokers.clone(), cluster_id: other.cluster_id.clone(), ..self }
+    }
+
     /// Forgets every broker but `bootstrap`, and asks any of those next. The last that answered may be a stranger.
     pub fn start_over(&self, bootstrap: Vec<Address>) {
         self.brokers.swap(&Client::new(&self.host, bootstrap).brokers);

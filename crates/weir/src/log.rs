@@ -63,6 +63,9 @@ pub fn read<T: 'static>(pipeline: &Pipeline, topic: &str, decode: impl Fn(Record
             let (prefix, cluster) =
                 (kafka.group.as_deref().unwrap_or("weir"), environment.meta.cluster().fingerprint());
             Topic::outside(&environment.host, kafka, topic, decode)
+                .sharing_brokers_with(
+                    environment.outside_kafka.get_or_init(|| Client::outside(&environment.host, kafka)),
+                )
                 .witnessed_by(format!("{prefix}-witness-{cluster:016x}"))
         }
         None => Topic::built_in(built_in_client(environment), topic, environment.settings.partitions, decode),

@@ -183,6 +183,15 @@ fn a_client_that_has_found_its_topic_talks_to_no_other_cluster() {
     });
 }
 
+#[test]
+fn a_client_finds_the_cluster_through_brokers_that_an_earlier_one_heard_of() {
+    with_brokers(1, async |host, cluster| {
+        let earlier = Client::new(host, vec![cluster.addresses[0].clone()]);
+        let retired = vec![cluster.addresses[1].clone()];
+        assert_eq!(Client::new(host, retired).sharing_brokers_with(&earlier).partition_count("topic").await, Ok(1));
+    });
+}
+
 /// Runs `test` while the first `reachable` brokers listen.
 fn with_brokers(reachable: usize, test: impl AsyncFnOnce(&Host, &Cluster)) {
     weir_runtime::real::run(".".as_ref(), async |host| {

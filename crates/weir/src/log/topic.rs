@@ -58,6 +58,11 @@ impl<T, Decode: Fn(Record<'_>) -> T> Topic<Decode> {
         Topic { witness_group: Some(group), ..self }
     }
 
+    /// Has it share with `client` what it knows of the brokers.
+    pub(super) fn sharing_brokers_with(self, client: &Client) -> Self {
+        Topic { client: self.client.sharing_brokers_with(client), ..self }
+    }
+
     fn new(client: Client, name: &str, home: Home, decode: Decode) -> Self {
         let (id, fingerprints) = Default::default();
         Topic { client, name: name.to_owned(), home, id, fingerprints, witness_group: None, decode: Rc::new(decode) }
