@@ -1,0 +1,14 @@
+# A24: one odd batch in Apache Kafka hid other producers' records
+
+**How it showed.** After a long plain batch with wrong offset deltas, the job passed over the later batches of that fetch, under "All is well".
+
+**Cause.** Apache Kafka does not check the deltas of a plain batch, and the reader took a record's own word for its offset.
+
+**Fix.** The job reads through `Salvager` (`kafka/src/batch/salvage.rs`), which forces each offset above the one before, and low enough that the rest of the batch still fits.
+That numbers a whole batch by place, and leaves a sound compacted one alone. So an offset in a checkpoint means the same at a replay.
+
+**Test.** `offsets_rise_within_the_batch_whatever_its_records_say`, in that file. It was seen to fail with the former reader in its place. The first reproduction now finds nothing.
+
+**Cost.** Two comparisons for each record.
+
+**Left.** If a checkpoint falls inside such a batch, and Kafka compacts the batch before the replay, its own records have no stable offsets. Other batches are not affected.

@@ -1,0 +1,15 @@
+# A36: a copy of PostgreSQL with edited values was accepted
+
+**How it showed.** The job committed on a copy whose bill was 1654321 in place of 7654321.
+
+**Cause.** Only rows were counted.
+
+**Fix.** `counts` also keeps the sum of the rows' digests: 64 bits of SHA-256 over a row's binary form. A worker's receipt has the sum of what it copied, and publishing subtracts what it replaces or trims.
+A table in a new place must match. NaN is written in the one form that a dump keeps.
+
+**Test.** `crates/testing/tests/sinks/postgres/copies.rs`, five more harms in `a_faulty_copy_is_refused_whether_the_job_is_led_to_it_by_a_setting_or_by_its_name`. Seen to fail first. The first reproduction now finds nothing.
+
+**Cost.** The server hashes each copied row once in the worker's session, and a keyed row up to three times more while publishing, with one more lookup. Checking a copy hashes all of it. This was not measured.
+The private tables changed; a schema belongs to one cluster, and clusters of the older format do not start.
+
+**Left.** What the owner of `SCHEMA_weir` edits in place, or in a copy of the server's files, is found only at the next move by a dump.

@@ -1,0 +1,14 @@
+# D10: `VACUUM FULL` and `REINDEX` deadlocked with the job
+
+**How it showed.** No epoch for 100 s, until the statement was cancelled.
+
+**Cause.** The statement waited for a prepared transaction's lock, and recovery waited behind the statement before it finished any transaction.
+
+**Fix.** A worker reads `job` and `tables` in a savepoint that it rolls back, so its transaction locks only what it wrote. And `settle` commits or rolls back the epoch that was under way before
+it reads any table. The guard of [A25](A25-old-copy-rolls-back-epoch.md) needs only the transactions' names for that.
+
+**Test.** `crates/testing/tests/sinks/postgres/recovery.rs`, `a_statement_that_waits_for_a_prepared_transaction_does_not_block_recovery` and `a_prepared_transaction_locks_only_what_it_has_written`. Seen to fail first. The first reproduction now finds nothing.
+
+**Cost.** None.
+
+**Left.** A statement that wants `receipts` or a table of changes between two workers' writes still costs the lock timeout of 30 s, and one recovery.

@@ -1,0 +1,15 @@
+# D13: another Kafka at a retired address captured the job
+
+**How it showed.** The coordinator stayed with the other cluster and said "Kafka has no topic", or took that cluster's partitions into the checkpoints. And workers forgot the brokers at each recovery.
+
+**Cause.** A client of Apache Kafka believed any address that it had ever heard of, and preferred the last to answer. New partitions were counted by the topic's name.
+
+**Fix.** A client stays with the cluster in which it has found the job's topic by its id, and takes any other broker for one that is down. Until then the coordinator starts from the configured addresses at each try.
+New partitions count only under the topic's id. A process keeps its brokers, and their cluster's id, from one generation to the next.
+
+**Test.** `crates/kafka/src/consumer/leader_tests.rs`, `a_client_that_has_found_its_topic_talks_to_no_other_cluster`. Seen to fail with the fix taken out. The two reproductions with another cluster now find nothing.
+`a_client_finds_the_cluster_through_brokers_that_an_earlier_one_heard_of` tests a new call, so it was not seen to fail.
+
+**Cost.** One more round trip for each connection to Apache Kafka.
+
+**Left.** A process that is started anew knows only the configured brokers, so one of those must be up. The third reproduction kills a worker, and that one still reads nothing until `kafka.brokers` is mended.
