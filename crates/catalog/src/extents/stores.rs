@@ -82,7 +82,10 @@ impl Extents {
 
     /// The machines, apart from `machines`, whose stores the cluster counts on, and in how many zones they lie.
     pub fn stores_other_than(&self, machines: &BTreeSet<String>) -> (Vec<&str>, usize) {
-        let counted = self.each_store().filter(|(_, store)| !store.is_given_up && store.duty != Duty::Removed);
+        // A machine may be switched off as soon as it is drained.
+        let has_left =
+            |store: &Store| store.duty == Duty::Removed || store.duty == Duty::Draining && store.copies.is_empty();
+        let counted = self.each_store().filter(|(_, store)| !store.is_given_up && !has_left(store));
         let others: Vec<_> = counted.filter(|(_, store)| !machines.contains(&store.machine)).collect();
         let zones = self.independent(others.iter(), |(id, _)| *id).len();
         (others.iter().map(|(_, store)| store.machine.as_str()).collect(), zones)

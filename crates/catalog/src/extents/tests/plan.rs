@@ -67,6 +67,14 @@ fn workers(plan: &Plan) -> Vec<u16> {
 }
 
 #[test]
+fn a_store_that_was_drained_is_not_waited_for_after_a_restart() {
+    let mut fixture = Fixture::new(5, 5);
+    fixture.drain(4).unwrap();
+    let vouched = ["0", "1", "2"].map(String::from).into();
+    assert_eq!(fixture.catalog.extents.stores_other_than(&vouched), (vec!["3"], 1));
+}
+
+#[test]
 fn a_drained_store_is_emptied_without_a_copy_ever_missing_and_only_then_removed() {
     let mut fixture = Fixture::new(5, 5);
     let writer = fixture.fill(4);
