@@ -1,6 +1,7 @@
 //! A store's note of how far the catalog has got, by which it can later tell that the voters have gone back.
 //!
-//! The note is the name of an empty file. A rename cannot be torn, and needs no room on the disk.
+//! The note is the name of an empty file. A rename cannot be torn, and needs no room on the disk. It also says
+//! whose the folder is, however that was copied.
 
 use std::io;
 use std::rc::Rc;
@@ -10,30 +11,41 @@ use weir_catalog::sessions::ClusterId;
 use weir_catalog::timelines::Position;
 use weir_runtime::{Disk, Host};
 
-use crate::Vitals;
+use crate::protocol::digest;
+use crate::{CheckedNames, Vitals};
 
-const SUFFIX: &str = ".bookmark";
+const NAMES: CheckedNames = CheckedNames(".bookmark");
 /// How often the bookmark is moved, if the catalog has changed.
 const PERIOD: Duration = Duration::from_secs(1);
 
 /// Whether a file in a store's folder is its bookmark, and not a copy.
 pub fn is_bookmark(file_name: &str) -> bool {
-    file_name.ends_with(SUFFIX)
+    file_name.ends_with(NAMES.0)
+}
+
+/// Whether a file is the bookmark of another store than that of `machine` in `cluster`.
+pub fn is_anothers_bookmark(file_name: &str, cluster: ClusterId, machine: &str) -> bool {
+    NAMES.stem(file_name).is_some_and(|stem| !stem.starts_with(&prefix(cluster, machine)))
+}
+
+fn prefix(cluster: ClusterId, machine: &str) -> String {
+    format!("{:016x}-{:016x}-", cluster.realm().mark(), digest(machine.as_bytes()) as u64)
 }
 
 pub(crate) struct Bookmark {
     host: Host,
     disk: Rc<dyn Disk>,
-    /// Names the cluster, since another's bookmark proves nothing.
+    /// Names the cluster and the machine.
     prefix: String,
     /// `None` while there is no file.
     pub position: Option<Position>,
 }
 
 impl Bookmark {
-    /// Waits for as long as the folder cannot be listed, because a store must not vouch for what it has not checked.
-    pub async fn open(host: &Host, cluster: ClusterId) -> Bookmark {
-        let prefix = format!("{:016x}-", cluster.realm().mark());
+    /// Waits for as long as the folder cannot be listed, because a store must not vouch for what it has not checked. It
+    /// also waits while the folder is another store's, whose copies this one would delete.
+    pub async fn open(host: &Host, cluster: ClusterId, machine: &str) -> Bookmark {
+        let prefix = prefix(cluster, machine);
         let mut bookmark = Bookmark { host: host.clone(), disk: host.disk(), prefix, position: None };
         bookmark.find().await;
         bookmark
@@ -42,21 +54,34 @@ impl Bookmark {
     /// Keeps the bookmark at `latest`. That also shows how quick the disk of an idle store is.
     pub async fn follow(mut self, vitals: &Vitals, latest: impl Fn() -> Position) {
         loop {
-            self.host.sleep(PERIOD).await;
             if self.position != Some(latest()) && vitals.on_disk(0, self.move_to(latest())).await.is_err() {
                 self.find().await;
             }
+            self.host.sleep(PERIOD).await;
         }
     }
 
     async fn find(&mut self) {
         loop {
-            match self.disk.list().await {
-                Ok(files) => return self.position = files.iter().filter_map(|(name, _)| self.parse(name)).max(),
-                Err(error) => tracing::warn!("cannot list the store's folder, and will try again: {error}"),
+            match self.read().await {
+                Ok(position) => return self.position = position,
+                Err(error) => tracing::warn!("cannot use the store's folder, and will try again: {error}"),
             }
             self.host.sleep(PERIOD).await;
         }
+    }
+
+    async fn read(&self) -> io::Result<Option<Position>> {
+        let mut names = Vec::from_iter(NAMES.list(&*self.disk).await?.into_iter().map(|(name, _)| name));
+        names.retain(|name| is_bookmark(name));
+        if let Some(name) = names.iter().find(|name| NAMES.stem(name).is_some() && self.parse(name).is_none()) {
+            return Err(io::Error::other(format!("{name} shows that it is another store's. Nothing was changed")));
+        }
+        for name in names.iter().filter(|name| NAMES.stem(name).is_none()) {
+            tracing::warn!("deleting {name}, which is too damaged to say anything");
+            self.disk.remove(name).await?;
+        }
+        Ok(names.iter().filter_map(|name| self.parse(name)).max())
     }
 
     async fn move_to(&mut self, position: Position) -> io::Result<()> {
@@ -69,11 +94,11 @@ impl Bookmark {
     }
 
     fn name(&self, Position { index, timeline }: Position) -> String {
-        format!("{}{timeline:016x}-{index}{SUFFIX}", self.prefix)
+        NAMES.name(&format!("{}{timeline:016x}-{index}", self.prefix))
     }
 
     fn parse(&self, name: &str) -> Option<Position> {
-        let (timeline, index) = name.strip_prefix(&self.prefix)?.strip_suffix(SUFFIX)?.split_once('-')?;
+        let (timeline, index) = NAMES.stem(name)?.strip_prefix(&self.prefix)?.split_once('-')?;
         Some(Position { index: index.parse().ok()?, timeline: u64::from_str_radix(timeline, 16).ok()? })
     }
 }

@@ -74,7 +74,7 @@ impl Meta {
         }
         let voters = Voters::new(host, identity.cluster, &identity.voters).among(crowd);
         let bookmark = match identity.role {
-            Role::Store => Some(Bookmark::open(host, identity.cluster).await),
+            Role::Store => Some(Bookmark::open(host, identity.cluster, &identity.machine).await),
             _ => None,
         };
         voters.seen.set(bookmark.as_ref().and_then(|bookmark| bookmark.position).unwrap_or_default());

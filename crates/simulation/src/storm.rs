@@ -351,7 +351,17 @@ impl Storm {
         for disk in machine.processes().iter().map(Process::disk) {
             for (name, _) in disk.files().iter().filter(|_| self.simulation.chance(0.5)) {
                 disk.damage(name, |bytes| mangle(&self.simulation, bytes));
+                // A voter whose journal has lost its name is one with an empty disk, which other faults make.
+                if is_sound_name_of_store(name) && self.simulation.chance(0.2) {
+                    reached("name-damaged");
+                    disk.flip_bit_of_name(name);
+                }
             }
         }
     }
+}
+
+/// A name that is damaged twice cannot be given back, and a store leaves such a file alone.
+fn is_sound_name_of_store(name: &str) -> bool {
+    weir_store::copy_of_file(name).is_some() || weir_meta::CheckedNames(".bookmark").stem(name).is_some()
 }

@@ -80,6 +80,13 @@ fn folders_that_were_swapped_are_refused() {
         assert_m1_refuses(&cluster, message);
         swap(&cluster.dir().join(own), &foreign);
     }
+    // A plain copy has no extended attributes.
+    let (own, copy) = (cluster.dir().join("m1/store"), cluster.dir().join("copy"));
+    assert!(Command::new("cp").arg("-r").arg(cluster.dir().join("m2/store")).arg(&copy).status().unwrap().success());
+    swap(&own, &copy);
+    assert_m1_refuses(&cluster, "belongs to another machine");
+    swap(&own, &copy);
+
     swap(&cluster.dir().join("m1"), &cluster.dir().join("m2"));
     fs::remove_file(cluster.dir().join("m1/owner")).unwrap();
     assert_m1_refuses(&cluster, "belongs to machine m2");

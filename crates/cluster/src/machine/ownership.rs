@@ -19,7 +19,7 @@ const FORMAT: Format = Format { name: "the machine's folder", version: 4 };
 const FORMAT_NOTE: &str = "format";
 const OWNER_NOTE: &str = "owner";
 /// The store's folder may be a disk of its own, so it names its owner too. It holds only copies, any of which may be
-/// damaged, so the label is an extended attribute of the folder.
+/// damaged, so the label is an extended attribute of the folder. A copy of the folder may lack that, but has the bookmark.
 const LABEL: &str = "user.weir.owner";
 
 /// One machine of one cluster.
@@ -78,8 +78,14 @@ impl Owner {
 
     fn check_label(&self, store: &Path) -> Result<()> {
         let mut label = [0; 1024];
-        let Ok(length) = rustix::fs::getxattr(store, LABEL, &mut label) else { return Ok(()) };
-        self.check_is(&String::from_utf8_lossy(&label[..length]), store)
+        if let Ok(length) = rustix::fs::getxattr(store, LABEL, &mut label) {
+            self.check_is(&String::from_utf8_lossy(&label[..length]), store)?;
+        }
+        let is_anothers = |name: &String| weir_meta::is_anothers_bookmark(name, self.cluster, &self.machine);
+        match names_in(store)?.iter().any(is_anothers) {
+            true => self.check_is("another machine, by its bookmark", store),
+            false => Ok(()),
+        }
     }
 
     fn check_is(&self, owner: &str, dir: &Path) -> Result<()> {
@@ -98,9 +104,12 @@ impl Owner {
 
 /// Whether `folder` has a voter's journal or a store's copies, of any version.
 pub(super) fn holds_data(folder: &Path) -> Result<bool> {
+    Ok(names_in(folder)?.iter().any(|name| name.contains(".journal") || name.contains(".extent")))
+}
+
+fn names_in(folder: &Path) -> Result<Vec<String>> {
     let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
-    let names = empty_if_missing(folder, fs::read_dir(folder).and_then(|entries| entries.map(name).collect()))?;
-    Ok(names.iter().any(|name| name.contains(".journal") || name.contains(".extent")))
+    empty_if_missing(folder, fs::read_dir(folder).and_then(|entries| entries.map(name).collect()))
 }
 
 /// A file of one line. A power cut before its sync leaves nothing, or zeros, and no process had started by then.

@@ -43,6 +43,8 @@ pub(crate) struct DiskState {
     unsynced_changes: RefCell<Vec<NameChange>>,
     faults: Cell<DiskFaults>,
     most_ever_durable: RefCell<BTreeMap<String, u64>>,
+    /// For each name that was damaged, the one that the process gave.
+    given_names: RefCell<BTreeMap<String, String>>,
 }
 
 type Names = BTreeMap<String, Inode>;
@@ -96,6 +98,31 @@ impl SimulatedDisk {
                 bytes[self.world.up_to(last)] ^= 1 << self.world.up_to(7);
             }
         });
+    }
+
+    /// Flips a random bit of a file's name, which a power cut may undo. The name stays ASCII, and no other file is replaced.
+    pub fn flip_bit_of_name(&self, name: &str) {
+        let mut bytes = name.as_bytes().to_vec();
+        bytes[self.world.up_to(name.len() - 1)] ^= 1 << self.world.up_to(6);
+        let damaged = String::from_utf8(bytes).expect("names are ASCII");
+        tracing::info!("{name} is now called {damaged}");
+        if let (Ok(inode), Err(_)) = (self.state.find(name), self.state.find(&damaged)) {
+            self.state.given_names.borrow_mut().insert(damaged.clone(), name.to_owned());
+            self.state.change_names(NameChange { inode, from: Some(name.to_owned()), to: Some(damaged) });
+        }
+    }
+
+    /// Makes an empty file behind the process's back, durably.
+    pub fn plant(&self, name: &str) {
+        self.state.change_names(NameChange { inode: Inode::default(), from: None, to: Some(name.to_owned()) });
+        self.state.sync_names();
+    }
+
+    /// Removes a file behind the process's back, durably. Panics if there is no such file.
+    pub fn delete(&self, name: &str) {
+        let inode = self.state.find(name).unwrap_or_else(|_| panic!("there is no file called {name}"));
+        self.state.change_names(NameChange { inode, from: Some(name.to_owned()), to: None });
+        self.state.sync_names();
     }
 
     /// Makes it slow, full or failing, or with the default, sound again.
@@ -160,7 +187,8 @@ impl DiskState {
     fn note_durable(&self, is_affected: impl Fn(&Inode) -> bool) {
         let mut records = self.most_ever_durable.borrow_mut();
         for (name, inode) in self.durable_names.borrow().iter().filter(|(_, inode)| is_affected(inode)) {
-            let most = records.entry(name.clone()).or_default();
+            let given = self.given_names.borrow().get(name).unwrap_or(name).clone();
+            let most = records.entry(given).or_default();
             *most = (inode.borrow().synced_by_process as u64).max(*most);
         }
     }

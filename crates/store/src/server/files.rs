@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::{Mutex, Notify};
 use weir_catalog::extents::CopyId;
+use weir_meta::CheckedNames;
 use weir_runtime::faults::{crash_point, planted, reached};
 use weir_runtime::{Disk, Durability, File, Format, Host};
 
@@ -24,16 +25,17 @@ const LONGEST_GAP: Duration = Duration::from_secs(60);
 /// A copy is nothing but blocks, and any other kind of block would look like damage. So its format is in its name: a
 /// later one ends in `.extent2`.
 const FORMAT: Format = Format { name: "a copy in the store's folder", version: 1 };
+/// A damaged number would pass for a copy that the catalog has dropped, or for one that it has lost.
+pub(super) const NAMES: CheckedNames = CheckedNames(".extent");
 
 /// The name of a copy's file in its store's folder.
 pub fn file_name(copy: CopyId) -> String {
-    format!("{:012}.extent", copy.0)
+    NAMES.name(&format!("{:012}", copy.0))
 }
 
 /// The copy that a file holds. A store leaves all other files alone.
 pub fn copy_of_file(name: &str) -> Option<CopyId> {
-    let copy = CopyId(name.strip_suffix(".extent")?.parse().ok()?);
-    (file_name(copy) == name).then_some(copy)
+    NAMES.stem(name)?.parse().ok().map(CopyId)
 }
 
 pub(super) struct Files {
@@ -58,12 +60,17 @@ impl Files {
     /// The copies that are on the disk, and their size in all.
     pub(super) async fn list(host: &Host) -> io::Result<(Files, u64)> {
         let disk = host.disk();
-        let listing = disk.list().await?;
+        let listing = NAMES.list(&*disk).await?;
         let mut versions = listing.iter().filter_map(|(name, _)| name.rsplit_once(".extent")?.1.parse::<u32>().ok());
         versions.try_for_each(|version| FORMAT.check(version)).map_err(io::Error::other)?;
         let entries = listing.iter().filter_map(|(name, _)| Some((copy_of_file(name)?, Rc::default()))).collect();
         let files = Files { host: host.clone(), disk, entries: RefCell::new(entries), idle: RefCell::default() };
         Ok((files, listing.iter().map(|(_, length)| length).sum()))
+    }
+
+    /// Notes a file that was found after the start.
+    pub(super) fn adopt(&self, copy: CopyId) {
+        self.entries.borrow_mut().entry(copy).or_default();
     }
 
     pub(super) fn newest(&self) -> Option<CopyId> {

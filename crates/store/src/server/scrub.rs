@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use weir_catalog::extents::CopyId;
 
+use super::files::NAMES;
 use super::{Server, copy_of_file};
 use crate::blocks;
 
@@ -27,11 +28,17 @@ impl Server {
             let mut due = self.inventory.borrow().copies();
             due.retain(|&copy| self.blocks_due(copy) > 0);
             pause = LEAST_ROLL_CALL_PAUSE.max(ROLL_CALL_PAUSE_PER_COPY * due.len() as u32);
-            let present: BTreeSet<_> = match self.host.disk().list().await {
+            let present: BTreeSet<_> = match NAMES.list(&*self.host.disk()).await {
                 Ok(files) => files.iter().filter_map(|(name, _)| copy_of_file(name)).collect(),
                 Err(error) if error.kind() == io::ErrorKind::NotFound => BTreeSet::new(),
                 Err(_) => continue,
             };
+            // A copy that was dropped while its name was damaged could not be deleted then.
+            for &copy in present.iter().filter(|&&copy| self.inventory.borrow().is_dropped(copy)) {
+                self.files.adopt(copy);
+                self.doomed.borrow_mut().insert(copy);
+                self.wake_remover.notify_one();
+            }
             let absent = due.into_iter().filter(|copy| !present.contains(copy));
             let damage = absent.filter_map(|copy| Some((self.inventory.borrow().sound(copy)?.extent, copy)));
             self.damage.borrow_mut().extend(damage);

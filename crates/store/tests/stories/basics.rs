@@ -187,6 +187,13 @@ fn stores_that_know_more_than_all_the_voters_stop_the_cluster() {
 
         machines.iter().for_each(|machine| machine.cut_power());
         voters.processes().iter().zip(&images).for_each(|(voter, image)| voter.disk().restore(image));
+        // Only the copies are to tell, and a bookmark may just have moved.
+        for disk in machines.iter().map(|machine| machine.process("store").disk()) {
+            disk.files()
+                .iter()
+                .filter(|(name, _)| weir_meta::is_bookmark(name))
+                .for_each(|(name, _)| disk.delete(name));
+        }
         machines.iter().for_each(|machine| machine.start());
         simulation.sleep(5 * SECOND).await;
         let reader = weir_meta::Meta::join(&simulation.host(), voters.tool()).await;

@@ -147,3 +147,36 @@ fn copies_that_are_deleted_under_a_running_store_are_made_again_long_before_a_sc
         assert_copies_alike(&simulation, &cluster, &sealed).await;
     });
 }
+
+#[test]
+fn a_copy_whose_name_is_damaged_gets_it_back() {
+    check_seeds(0..60, async |simulation| {
+        let cluster = SimulatedCluster::start(&simulation, simulation.pick(&[1, 5])).await;
+        let written = write_alone(&cluster.store, pattern(1, 9000)).await;
+        let victim = simulation.pick(&replicas(&cluster, written.span.extent).await);
+        let store = simulation.machine(&victim.machine).process("store");
+        store.crash();
+        store.disk().flip_bit_of_name(&file_name(victim.copy));
+        simulation.within(MINUTE, "the store", cluster.whole()).await;
+        assert_copies_alike(&simulation, &cluster, &written).await;
+        assert_eq!(cluster.orphans().await, [] as [String; 0]);
+    });
+}
+
+#[test]
+fn stores_that_were_given_each_others_folders_delete_nothing() {
+    check_seeds(0..5, async |simulation| {
+        let cluster = SimulatedCluster::start(&simulation, 3).await;
+        let written = write_alone(&cluster.store, pattern(1, 9000)).await;
+        let stores = Vec::from_iter(cluster.machines.iter().map(|machine| machine.process("store")));
+        for step in [1, 2] {
+            stores.iter().for_each(|store| store.crash());
+            let mut images = Vec::from_iter(stores.iter().map(|store| store.disk().image()));
+            images.rotate_left(step);
+            stores.iter().zip(&images).for_each(|(store, image)| store.disk().restore(image));
+            simulation.sleep(MINUTE).await;
+        }
+        assert_eq!(cluster.store.read(written.span).await, Ok(pattern(1, 9000)));
+        assert_copies_alike(&simulation, &cluster, &written).await;
+    });
+}
