@@ -33,10 +33,12 @@ pub enum Change {
     Judge(Vec<(String, Option<Verdict>)>),
     /// Lets time pass.
     Tick,
-    /// Stops the catalog for good, because a client has seen changes that it has lost.
+    /// Stops the catalog, because somebody has seen changes that it has lost.
     Halt(Rewound),
     /// Begins a timeline, because voters have started again.
     BeginTimeline(VoterRuns),
+    /// Ends a halt, because the operator has accepted the loss.
+    Resume,
 }
 
 /// A request for a session.
@@ -157,7 +159,7 @@ impl History {
 impl Catalog {
     /// Applies the change at `index` of the log, which the leader stamped with its clock.
     pub fn apply(&mut self, index: u64, stamp_ms: i64, change: Change) -> Outcome {
-        if let Some(rewound) = self.history.halted {
+        if let Some(rewound) = self.history.halted.filter(|_| !matches!(change, Change::Resume)) {
             return Outcome::Halted(rewound);
         }
         self.history.timelines.advance(index);
@@ -175,6 +177,7 @@ impl Catalog {
             Change::Judge(verdicts) => self.enter_verdicts(verdicts, context),
             Change::Tick => self.announce(Event::Tick, &context),
             Change::BeginTimeline(runs) => self.history.timelines.begin(runs),
+            Change::Resume => (self.history.halted, self.history.doubter) = (None, None),
             Change::Halt(rewound) => {
                 self.history.halted = Some(rewound);
                 return Outcome::Halted(rewound);

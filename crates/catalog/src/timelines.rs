@@ -3,16 +3,12 @@
 //! Voters can forget only by starting again, so a new *timeline* begins whenever one has. If too many came back with
 //! old disks, the changes that follow reuse the indexes of those that were lost, but on another timeline.
 
-use std::collections::VecDeque;
 use std::hash::Hasher;
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
 use crate::changes::Rewound;
-
-/// A position from before the oldest of these is taken on trust.
-const REMEMBERED_TIMELINES: usize = 256;
 
 /// Names one change in one history. Of two in the same history, the later is the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,12 +23,12 @@ pub struct Position {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoterRuns(pub Vec<u64>);
 
-/// The catalog's recent timelines.
+/// The catalog's timelines.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Timelines {
     latest: Position,
-    /// The first position of each, oldest first.
-    starts: VecDeque<Position>,
+    /// The first position of each, oldest first. None is forgotten, since a disk that knows better may return at any time.
+    starts: Vec<Position>,
     runs: VoterRuns,
 }
 
@@ -72,10 +68,7 @@ impl Timelines {
         let mut hasher = SipHasher13::new();
         runs.0.iter().for_each(|run| hasher.write(&run.to_le_bytes()));
         (self.latest.timeline, self.runs) = (hasher.finish(), runs);
-        if self.starts.len() == REMEMBERED_TIMELINES {
-            self.starts.pop_front();
-        }
-        self.starts.push_back(self.latest);
+        self.starts.push(self.latest);
     }
 }
 

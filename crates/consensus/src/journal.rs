@@ -1,7 +1,8 @@
 //! A voter's one file: its format, its owner, a snapshot, and then ballots and entries in the order in which they came.
 //!
-//! Each record follows its length and its checksum. Reading stops at the first bad one. There is no need to
-//! tell a torn tail from damage in the middle: either leaves an older state, which the gate is there for.
+//! Each record follows its length and its checksum, and reading stops at the first bad one. That leaves an older state,
+//! which the gate is there for. But a lone voter has nobody to catch up from, and must tell a torn tail from damage. So
+//! a *seal* is written after all before it has been synced: only what follows the last seal can be torn.
 
 use bytes::{Buf, Bytes};
 use crc_fast::CrcAlgorithm;
@@ -29,7 +30,7 @@ pub struct Owner {
 /// that the catalog names are laid out.
 const FORMAT: Format = Format { name: "the voter's journal", version: 4 };
 
-/// The journal is sound, but not for this voter to read.
+/// The journal is not for this voter to read.
 #[derive(Debug, thiserror::Error)]
 pub enum ForeignJournal {
     /// It is another voter's.
@@ -46,6 +47,23 @@ pub enum ForeignJournal {
     /// Another version of Weir wrote it.
     #[error(transparent)]
     Format(#[from] UnknownFormat),
+    /// It has lost what was synced, and there is no other voter.
+    #[error(
+        "its journal is damaged, and there is no other voter to catch up from. Nothing was changed. Put back a sound \
+         copy of voter.journal, or see \"Accepting a loss\" in docs/guarantees.md"
+    )]
+    Damaged,
+}
+
+/// What has become of a journal's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// All can be read.
+    Sound,
+    /// The last write cannot, and may never have been synced.
+    Torn,
+    /// Something that was synced cannot.
+    Damaged,
 }
 
 /// What a voter has promised.
@@ -64,6 +82,10 @@ pub(crate) enum Record {
     Entry(LogId, Bytes),
     /// Always the first. Its place in this list, and how a record is framed, must never change.
     Format(u32),
+    /// It names the cluster, so that what clients put into entries does not pass for one.
+    Seal(u64),
+    /// See [`Log::reached`].
+    Reached(Vec<u64>),
 }
 
 const HEADER_BYTES: usize = 8;
@@ -82,7 +104,42 @@ pub(crate) fn whole(owner: Owner, ballot: &Ballot, log: &Log) -> Vec<u8> {
     Record::Snapshot(log.snapshot_id, log.snapshot.clone()).add_to(&mut journal);
     Record::Ballot(ballot.clone()).add_to(&mut journal);
     log.after_snapshot().for_each(|entry| Record::entry(entry).add_to(&mut journal));
+    Record::Reached(log.reached.clone()).add_to(&mut journal);
+    // The file gets its name only once it is synced.
+    journal.extend(seal(owner));
     journal
+}
+
+/// What may be added to `owner`'s journal whenever all of it is synced.
+pub fn seal(owner: Owner) -> Bytes {
+    let mut bytes = Vec::new();
+    Record::Seal(owner.cluster).add_to(&mut bytes);
+    bytes.into()
+}
+
+/// How many bytes of `journal` come before its first bad record.
+pub fn sound_length(journal: &[u8]) -> usize {
+    let mut rest = journal;
+    while take_body(&mut rest).is_some() {}
+    journal.len() - rest.len()
+}
+
+impl Condition {
+    /// That of `owner`'s `journal`. An empty one is sound.
+    pub fn of(owner: Owner, journal: &[u8]) -> Condition {
+        let (seal, mut rest, mut format) = (seal(owner), journal, Vec::new());
+        Record::Format(FORMAT.version).add_to(&mut format);
+        let mut has_first_write = false;
+        while let Some(body) = take_body(&mut rest).filter(|_| journal.starts_with(&format)) {
+            has_first_write |= *body == seal[HEADER_BYTES..];
+        }
+        match rest {
+            _ if !has_first_write && !journal.is_empty() => Condition::Damaged,
+            [] => Condition::Sound,
+            _ if rest.windows(seal.len()).any(|bytes| *bytes == seal) => Condition::Damaged,
+            _ => Condition::Torn,
+        }
+    }
 }
 
 /// The state that the sound part of `journal` holds.
@@ -101,7 +158,8 @@ pub(crate) fn read(expected: Owner, mut journal: &[u8]) -> Result<(Ballot, Log),
     while let Some(record) = Record::take_from(&mut journal) {
         match record {
             Record::Owner(found) if found != expected => return Err(ForeignJournal::Owner { found, expected }),
-            Record::Owner(_) | Record::Format(_) => {}
+            Record::Owner(_) | Record::Format(_) | Record::Seal(_) => {}
+            Record::Reached(reached) => log.reached = reached,
             Record::Snapshot(id, snapshot) => log.restore(id, snapshot),
             Record::Ballot(newer) => ballot = newer,
             Record::Entry(LogId { term, index }, data) => log.put(Entry { term, index, data, ..Entry::default() }),
@@ -130,15 +188,19 @@ impl Record {
     }
 
     fn take_from(journal: &mut &[u8]) -> Option<Record> {
-        let mut rest = *journal;
-        let (length, expected) = (rest.try_get_u32_le().ok()?, rest.try_get_u32_le().ok()?);
-        let (body, rest) = rest.split_at_checked(length as usize)?;
-        if body.is_empty() || checksum(body) != expected {
-            return None;
-        }
-        *journal = rest;
-        Some(postcard::from_bytes(body).expect("a sound record of a known format can be read"))
+        Some(postcard::from_bytes(take_body(journal)?).expect("a sound record of a known format can be read"))
     }
+}
+
+fn take_body<'a>(journal: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let mut rest = *journal;
+    let (length, expected) = (rest.try_get_u32_le().ok()?, rest.try_get_u32_le().ok()?);
+    let (body, rest) = rest.split_at_checked(length as usize)?;
+    if body.is_empty() || checksum(body) != expected {
+        return None;
+    }
+    *journal = rest;
+    Some(body)
 }
 
 /// It covers the length too. The plain CRC of four bytes of ones is four bytes of ones, so a run of ones would pass.

@@ -10,12 +10,13 @@ mod journal;
 mod log;
 mod message;
 mod outbox;
+mod reach;
 mod replica;
 mod writes;
 
 use serde::{Deserialize, Serialize};
 
-pub use journal::{ForeignJournal, Owner, founding_journal};
+pub use journal::{Condition, ForeignJournal, Owner, founding_journal, seal, sound_length};
 pub use outbox::Envelope;
 pub use replica::{Event, Replica, TICK};
 pub use writes::Write;

@@ -15,12 +15,21 @@ pub(crate) struct Log {
     /// The entry before the first that is kept. It trails the snapshot, so a voter that lags a little needs none.
     base: LogId,
     entries: VecDeque<Entry>,
+    /// Each voter's [reach](crate::reach), as last given to the journal. The owner's is how much of this log is committed.
+    pub reached: Vec<u64>,
 }
 
 impl Log {
     pub fn new(voters: usize) -> Log {
         let members = ConfState { voters: (0..voters).map(raft_id).collect(), ..ConfState::default() };
-        Log { members, snapshot_id: LogId::START, snapshot: Bytes::new(), base: LogId::START, entries: VecDeque::new() }
+        Log {
+            members,
+            snapshot_id: LogId::START,
+            snapshot: Bytes::new(),
+            base: LogId::START,
+            entries: VecDeque::new(),
+            reached: vec![0; voters],
+        }
     }
 
     /// Adds `entry`, in place of any with its index or a later one.

@@ -12,6 +12,7 @@ use crate::gate::{Incarnation, Report};
 use crate::log::Log;
 use crate::message::RaftMessage;
 use crate::raft_id;
+use crate::reach::Reach;
 
 /// A follower that has said nothing for this many ticks has missed a heartbeat.
 const SILENT_TICKS: u64 = 3;
@@ -21,6 +22,9 @@ const SILENT_TICKS: u64 = 3;
 pub struct Envelope {
     pub(crate) from: usize,
     pub(crate) stamp: Vec<Incarnation>,
+    pub(crate) reaches: Vec<Reach>,
+    /// The index at which the sender's log ends.
+    pub(crate) end: u64,
     pub(crate) letters: Vec<Letter>,
 }
 
@@ -108,12 +112,13 @@ impl Outbox {
         self.mark = raft.raft_log.last_index();
     }
 
-    pub fn take(&mut self, stamp: &[Incarnation]) -> Vec<(usize, Envelope)> {
+    pub fn take(&mut self, stamp: &[Incarnation], reaches: &[Reach], end: u64) -> Vec<(usize, Envelope)> {
         let mut envelopes = Vec::new();
         for (to, peer) in self.peers.iter_mut().enumerate() {
             if std::mem::take(&mut peer.is_due) && !peer.letters.is_empty() {
                 let letters = std::mem::take(&mut peer.letters);
-                envelopes.push((to, Envelope { from: self.slot, stamp: stamp.to_vec(), letters }));
+                let (stamp, reaches) = (stamp.to_vec(), reaches.to_vec());
+                envelopes.push((to, Envelope { from: self.slot, stamp, reaches, end, letters }));
             }
         }
         envelopes

@@ -26,6 +26,8 @@ pub(crate) struct Writes {
     pub ticks: u64,
     /// About how much log has been added since the last snapshot.
     pub appended_bytes: u64,
+    /// Until a write has finished, what was read at the start may not be durable.
+    pub has_finished_any: bool,
 }
 
 /// What waits for a write.
@@ -66,8 +68,12 @@ impl Writes {
         }
     }
 
+    pub fn is_due(&self) -> bool {
+        self.under_way.is_none() && !self.bytes.is_empty()
+    }
+
     pub fn start(&mut self) -> Option<Write> {
-        if self.under_way.is_some() || self.bytes.is_empty() {
+        if !self.is_due() {
             return None;
         }
         self.under_way = Some(std::mem::take(&mut self.next));
@@ -76,7 +82,7 @@ impl Writes {
     }
 
     pub fn finish(&mut self) -> Waiting {
-        self.ticks = 0;
+        (self.ticks, self.has_finished_any) = (0, true);
         self.under_way.take().expect("a write finished that was never started")
     }
 

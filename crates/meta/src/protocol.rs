@@ -23,7 +23,8 @@ impl Service for MetaService {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     /// The payload is an envelope from another voter, for the slot `to` of this roster. There is no reply.
-    Peer { roster: Roster, to: usize },
+    /// `seen` is the latest change in the sender's catalog.
+    Peer { roster: Roster, to: usize, seen: Position },
     /// Any voter answers this at once.
     Status,
     /// Only the leader answers this.
@@ -99,6 +100,8 @@ pub struct VoterStatus {
     pub is_gated: bool,
     /// It may not vote freely yet: it is gated, or its log may lack what it once acknowledged.
     pub is_catching_up: bool,
+    /// It is known to have lost committed entries, and has yet to get them back.
+    pub has_gone_back: bool,
     /// Its Raft term.
     pub term: u64,
     /// The index of the last change that it has applied.

@@ -119,7 +119,9 @@ impl Voters {
         let stretched = |milliseconds| self.crowd.get().stretch(Duration::from_millis(milliseconds));
         let mut pauses = Backoff::new(stretched(2), stretched(200));
         // A leader with a slow disk must be given time, or retries would only add to its work.
-        let mut patience = Backoff::new(stretched(1000), stretched(3000));
+        // A lone voter gets much more, since it stays the leader however slow its disk is.
+        let most_patience = if self.clients.len() == 1 { 20_000 } else { 3000 };
+        let mut patience = Backoff::new(stretched(1000), stretched(most_patience));
         let mut limit = patience.next_pause();
         let held = if matches!(ask, Ask::Watch { .. }) { 2 * LONGEST_WATCH } else { Duration::ZERO };
         let began = self.host.now();
@@ -134,7 +136,10 @@ impl Voters {
             };
             let hint = match reply {
                 Some((Reply::Outcome(position, outcome), _)) => {
-                    self.seen.set(self.seen.get().max(position));
+                    // A store's bookmark must stay in the history that was lost.
+                    if !matches!(outcome, Outcome::Halted(_)) {
+                        self.seen.set(self.seen.get().max(position));
+                    }
                     self.note_leader(slot);
                     return outcome;
                 }

@@ -129,6 +129,118 @@ fn a_cluster_whose_disks_all_went_back_stops_for_good_and_says_why() {
     });
 }
 
+/// The other two never stop, but may lack the last command, since a commit waits only for three.
+#[test]
+fn three_old_disks_give_no_old_answer_and_the_newest_revive_the_cluster() {
+    check_seeds(0..60, async |simulation| {
+        let (mut machines, voters, meta) = start(&simulation, 5).await;
+        let mut victims = vec![machines.remove(voters.whole().await)];
+        simulation.shuffle(&mut machines);
+        victims.extend(machines.drain(..2));
+        let old = Vec::from_iter(victims.iter().map(Machine::image));
+        meta.execute(Increment).await;
+        simulation.sleep(seconds(1)).await;
+        meta.execute(Increment).await;
+        drop(meta);
+        victims.iter().for_each(Machine::cut_power);
+        let newest = Vec::from_iter(victims.iter().map(Machine::image));
+
+        for (images, expected) in [(old, None), (newest, Some(Ok(2)))] {
+            victims.iter().zip(&images).for_each(|(machine, image)| machine.restore(image));
+            victims.iter().for_each(Machine::start);
+            let answer = simulation.host().timeout(seconds(60), voters.observer().query(Count)).await;
+            assert_eq!(answer.ok(), expected);
+        }
+    });
+}
+
+#[test]
+fn a_lone_voter_leaves_a_damaged_journal_as_it_is_and_gives_no_old_answer() {
+    check_seeds(0..200, async |simulation| {
+        let (machines, voters, meta) = start(&simulation, 1).await;
+        for _ in 0..3 {
+            meta.execute(Increment).await;
+        }
+        drop(meta);
+        machines[0].stop();
+        let disk = voters.processes()[0].disk();
+        let sound = disk.image();
+        disk.flip_bit("voter.journal");
+        let damaged = disk.contents("voter.journal");
+        machines[0].start();
+        match simulation.host().timeout(seconds(30), voters.observer().query(Count)).await {
+            Ok(count) => return assert_eq!(count, Ok(3)),
+            Err(_) => assert!(disk.contents("voter.journal") == damaged, "the journal was overwritten"),
+        }
+        machines[0].stop();
+        disk.restore(&sound);
+        machines[0].start();
+        assert_eq!(simulation.within(seconds(30), "an answer", voters.observer().query(Count)).await, Ok(3));
+    });
+}
+
+#[test]
+fn a_lone_voter_goes_on_from_what_comes_before_the_damage_once_the_loss_is_accepted() {
+    check_seeds(0..5, async |simulation| {
+        let (machines, voters, meta) = start(&simulation, 1).await;
+        meta.execute(Increment).await;
+        let disk = voters.processes()[0].disk();
+        let place = disk.contents("voter.journal").unwrap().len();
+        meta.execute(Increment).await;
+        drop(meta);
+        machines[0].stop();
+        disk.damage("voter.journal", |bytes| bytes[place] ^= 1);
+        let damaged = disk.contents("voter.journal");
+        disk.plant("accept-loss");
+        machines[0].start();
+        assert_eq!(simulation.within(seconds(30), "an answer", voters.observer().query(Count)).await, Ok(1));
+        assert!(disk.contents("voter.journal.damaged") == damaged, "the journal was not kept");
+    });
+}
+
+#[test]
+fn a_voter_that_has_others_to_catch_up_from_keeps_its_damaged_journal_aside() {
+    check_seeds(0..5, async |simulation| {
+        let (machines, voters, _meta) = start(&simulation, 3).await;
+        machines[0].stop();
+        let disk = voters.processes()[0].disk();
+        disk.damage("voter.journal", |bytes| bytes[20] ^= 1);
+        let damaged = disk.contents("voter.journal");
+        machines[0].start();
+        simulation.within(seconds(30), "catching up", voters.whole()).await;
+        assert!(disk.contents("voter.journal.damaged") == damaged, "the journal was not kept");
+    });
+}
+
+#[test]
+fn journals_that_rot_under_running_voters_are_written_again() {
+    check_seeds(0..20, async |simulation| {
+        let (machines, voters, meta) = start(&simulation, simulation.pick(&[1, 3])).await;
+        meta.execute(Increment).await;
+        for process in voters.processes() {
+            process.disk().flip_bit("voter.journal");
+            simulation.sleep(seconds(25)).await;
+        }
+        machines.iter().for_each(Machine::cut_power);
+        machines.iter().for_each(Machine::start);
+        assert_eq!(simulation.within(seconds(30), "an answer", meta.query(Count)).await, 1);
+    });
+}
+
+#[test]
+fn a_lone_voter_whose_disk_is_slow_goes_on_leading() {
+    check_seeds(0..5, async |simulation| {
+        let (machines, voters, meta) = start(&simulation, 1).await;
+        let term = async || voters.observer().status(seconds(1)).await[0].map(|status| status.term);
+        let before = term().await;
+        machines[0].set_disk_faults(weir_simulator::DiskFaults { delay: seconds(4), ..Default::default() });
+        for _ in 0..3 {
+            simulation.within(seconds(120), "a command", meta.execute(Increment)).await;
+        }
+        assert_eq!(term().await, before);
+    });
+}
+
 #[test]
 fn a_wiped_majority_forms_no_cluster() {
     check_seeds(0..30, async |simulation| {

@@ -123,6 +123,13 @@ pub(super) fn explain_no_quorum(votes: &[Option<VoterStatus>]) -> String {
              nothing was lost. Start the machines that are down, with empty disks if theirs are gone."
         );
     }
+    if votes.iter().flatten().filter(|vote| vote.has_gone_back && vote.is_gated).count() > 1 {
+        return format!(
+            "{VOTERS_REFUSE}the cluster's metadata has gone backwards on several voters at once. They have returned with \
+             old or empty disks, and wait for enough voters that kept theirs. Start the machines that are down, or put \
+             back the voters' newest folders."
+        );
+    }
     let answering = votes.iter().flatten().count();
     let ready = votes.iter().flatten().filter(|vote| !vote.is_catching_up).count();
     let advice = if answering < votes.len() {

@@ -12,7 +12,8 @@
 //! before it reported, the report shows it. If after, its stamp cancels the old incarnation's part.
 //!
 //! This holds while one voter at a time has really lost something, until its log reaches its floor. Any number
-//! may restart with their disks intact. `journal/boot-gate.md` has the evidence.
+//! may restart with their disks intact. `journal/boot-gate.md` has the evidence. Beyond that, `reach.rs` keeps out the
+//! voters that are known to have lost something.
 
 #[cfg(test)]
 mod model;
@@ -149,6 +150,24 @@ impl Gate {
         let term = self.reports.iter().flatten().map(|report| report.term).max().filter(|_| !self.is_open());
         self.set_floor(self.floor.map_or(reported, |floor| floor.min(reported)));
         term
+    }
+
+    /// Forgets the reports that `is_false` picks, by their sender's slot and incarnation.
+    pub fn discard_reports(&mut self, is_false: impl Fn(usize, Incarnation, Report) -> bool) {
+        for (slot, report) in self.reports.iter_mut().enumerate() {
+            report.take_if(|report| is_false(slot, self.memory.incarnations[slot], *report));
+        }
+    }
+
+    /// Goes back to waiting for reports.
+    pub fn close(&mut self) {
+        self.reports.fill(None);
+        self.floor = None;
+    }
+
+    /// The log that the voter has yet to reach, if it has passed the gate.
+    pub fn floor(&self) -> Option<LogId> {
+        self.floor
     }
 
     /// Notes that the voter's synced log ends at `last`.

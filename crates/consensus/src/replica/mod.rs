@@ -11,10 +11,11 @@ use bytes::Bytes;
 use raft::{Config, RawNode, StateRole};
 use weir_runtime::faults::planted;
 
-use crate::gate::{Gate, reports_needed};
-use crate::journal::{self, Ballot};
+use crate::gate::{Gate, Incarnation, reports_needed};
+use crate::journal::{self, Ballot, Condition, Record};
 use crate::log::Log;
 use crate::outbox::{Letter, Outbox};
+use crate::reach::Reach;
 use crate::writes::Writes;
 use crate::{Envelope, ForeignJournal, LogId, Owner, Write, raft_id, slot_of};
 
@@ -32,6 +33,8 @@ const MOST_APPENDS_IN_FLIGHT: usize = 256;
 pub struct Replica {
     owner: Owner,
     gate: Gate,
+    /// By slot.
+    reaches: Vec<Reach>,
     node: RawNode<Log>,
     /// The last ballot that was given to the journal.
     ballot: Ballot,
@@ -68,6 +71,10 @@ impl Replica {
     /// Starts from the bytes of a journal, which may be empty, old, torn or damaged. `nonce` must be random.
     pub fn boot(owner: Owner, journal: &[u8], nonce: u64) -> Result<Replica, ForeignJournal> {
         let (ballot, log) = journal::read(owner, journal)?;
+        if owner.voters == 1 && Condition::of(owner, journal) == Condition::Damaged {
+            return Err(ForeignJournal::Damaged);
+        }
+        let reaches = Vec::from_iter(log.reached.iter().map(|&index| Reach { index, nonce: 0 }));
         let mut gate = Gate::boot(owner.slot, ballot.gate.clone(), nonce, reports_needed(owner.voters));
         if planted("voter-skips-catch-up") {
             let memory = crate::gate::Memory { owed: Some(LogId::START), ..ballot.gate.clone() };
@@ -82,9 +89,13 @@ impl Replica {
         let silence = slog::Logger::root(slog::Discard, slog::o!());
         let mut node = RawNode::new(&config(owner, delivered), log, &silence).expect("the configuration is valid");
         (node.raft.term, node.raft.vote) = (ballot.term, ballot.vote);
+        // Raft never overwrites what it knows to be committed.
+        let log = &mut node.raft.raft_log;
+        log.commit_to(reaches[owner.slot].index.min(log.last_index()));
         Ok(Replica {
             owner,
             gate,
+            reaches,
             node,
             ballot,
             writes,
@@ -138,12 +149,40 @@ impl Replica {
     pub fn take_envelopes(&mut self) -> Vec<(usize, Envelope)> {
         // Stamping late is safe: letters are discarded when either end's incarnation changes.
         self.outbox.note_overtaking(&self.node.raft);
-        self.outbox.take(&self.gate.memory().incarnations)
+        if self.writes.has_finished_any {
+            let own = Reach { index: self.node.raft.raft_log.applied, nonce: self.incarnation(self.owner.slot).nonce };
+            self.reaches[self.owner.slot].raise_to(own);
+        }
+        self.outbox.take(&self.gate.memory().incarnations, &self.reaches, self.last().index)
     }
 
     /// What to write next. There is none until the one before has been [written](Replica::written).
     pub fn take_write(&mut self) -> Option<Write> {
+        if self.writes.is_due() {
+            self.record_reaches();
+        }
         self.writes.start()
+    }
+
+    /// They are not worth a write of their own. None is kept beyond this log, so that an old disk stays what it was.
+    fn record_reaches(&mut self) {
+        let own = self.node.raft.raft_log.applied;
+        let mut reached = Vec::from_iter(self.reaches.iter().map(|reach| reach.index.min(own)));
+        reached[self.owner.slot] = own;
+        if reached != self.node.store().reached {
+            self.writes.append(Record::Reached(reached.clone()));
+            self.node.mut_store().reached = reached;
+        }
+    }
+
+    /// Forgets how far the voters' disks had got, because the operator accepts that some have gone back.
+    pub fn accept_loss(&mut self) {
+        self.reaches.fill(Reach::default());
+    }
+
+    /// Whether its log is known to lack committed entries that it once had.
+    pub fn has_gone_back(&self) -> bool {
+        self.has_lost(self.owner.slot, self.last())
     }
 
     /// The write is durable.
@@ -180,12 +219,22 @@ impl Replica {
         &self.gate
     }
 
-    fn last(&self) -> LogId {
+    /// The end of its log.
+    pub fn last(&self) -> LogId {
         let log = &self.node.raft.raft_log;
         LogId { term: log.last_term(), index: log.last_index() }
     }
 
-    fn rewrite_journal(&mut self) {
+    fn incarnation(&self, slot: usize) -> Incarnation {
+        self.gate.memory().incarnations[slot]
+    }
+
+    fn has_lost(&self, slot: usize, last: LogId) -> bool {
+        self.reaches[slot].is_lost_by(self.incarnation(slot), last) && !planted("voter-skips-catch-up")
+    }
+
+    /// Has the journal written anew from memory.
+    pub fn rewrite_journal(&mut self) {
         self.writes.replace(journal::whole(self.owner, &self.ballot, self.node.store()));
     }
 

@@ -8,6 +8,7 @@ use super::{MOST_APPENDS_IN_FLIGHT, Replica};
 use crate::gate::Report;
 use crate::message::RaftMessage;
 use crate::outbox::Letter;
+use crate::reach::Reach;
 use crate::{Envelope, LogId, raft_id};
 
 /// No voter starts this often. A higher count, once on the disk, could not be raised at the next start.
@@ -15,9 +16,9 @@ const MOST_STARTS: u64 = 1 << 62;
 
 impl Replica {
     /// Takes in what another voter sent.
-    pub fn receive(&mut self, Envelope { from, stamp, letters }: Envelope) {
+    pub fn receive(&mut self, Envelope { from, stamp, reaches, end, letters }: Envelope) {
         let is_possible = stamp.len() == self.owner.voters && stamp.iter().all(|start| start.count < MOST_STARTS);
-        if !is_possible || from >= self.owner.voters || from == self.owner.slot {
+        if !is_possible || reaches.len() != stamp.len() || from >= self.owner.voters || from == self.owner.slot {
             return;
         }
         let heard = self.gate.hear(from, &stamp);
@@ -28,6 +29,7 @@ impl Replica {
             self.probe();
         }
         heard.restarted.iter().for_each(|&slot| self.forget(slot));
+        self.take_reaches(reaches);
         if heard.is_current {
             self.outbox.heard_from(from);
         } else if letters.iter().any(|letter| !matches!(letter, Letter::Notice)) {
@@ -37,13 +39,36 @@ impl Replica {
             match letter {
                 Letter::Probe if heard.is_from_newest => self.answer_probe(from),
                 Letter::Report(report) if heard.is_current => self.take_report(from, report),
-                Letter::Raft(message) if heard.is_current && self.gate.is_open() => self.step(from, *message),
+                Letter::Raft(message) if heard.is_current && self.gate.is_open() => self.step(from, end, *message),
                 Letter::Resignation { term, patience } if heard.is_current && self.gate.is_open() => {
                     self.take_resignation(from, term, patience)
                 }
                 _ => {}
             }
         }
+    }
+
+    fn take_reaches(&mut self, reaches: Vec<Reach>) {
+        if planted("voter-skips-catch-up") {
+            return;
+        }
+        self.reaches.iter_mut().zip(reaches).for_each(|(known, heard)| known.raise_to(heard));
+        self.gate.discard_reports(|slot, incarnation, report| self.reaches[slot].is_lost_by(incarnation, report.last));
+        self.check_floor();
+    }
+
+    /// A floor that lacks what this voter once had came from the reports of other old disks.
+    fn check_floor(&mut self) {
+        if self.gate.is_open() && self.has_lost(self.owner.slot, self.owed()) {
+            reached("voter-returns-to-gate");
+            self.gate.close();
+            self.step_down();
+        }
+    }
+
+    /// The log that this voter reports. One that has gone back stands for its floor, as an empty disk does.
+    fn owed(&self) -> LogId {
+        self.last().max(self.gate.floor().filter(|_| self.has_gone_back()).unwrap_or_default())
     }
 
     /// Stops counting on anything that the voter `slot` said before it started again.
@@ -70,13 +95,13 @@ impl Replica {
     }
 
     fn answer_probe(&mut self, from: usize) {
-        let report = self.gate.answer(self.term(), self.last());
+        let report = self.gate.answer(self.term(), self.owed());
         self.promises.extend(report.map(|report| (from, Letter::Report(report))));
     }
 
     fn take_report(&mut self, from: usize, report: Report) {
         // A high floor guards against more than the gate promises, so it is given up only when it is in the way.
-        if self.gate.is_open() && !self.is_stuck_below_floor() {
+        if self.gate.is_open() && !self.is_stuck_below_floor() || self.has_lost(from, report.last) {
             return;
         }
         if let Some(reported) = self.gate.take_report(from, report) {
@@ -87,13 +112,20 @@ impl Replica {
             raft.vote = raft.id;
             tracing::info!("passed the boot gate in term {term}");
         }
+        self.check_floor();
     }
 
-    fn step(&mut self, from: usize, message: RaftMessage) {
+    fn step(&mut self, from: usize, end: u64, message: RaftMessage) {
         let Some(message) = message.open(raft_id(from), self.node.raft.id, self.node.store()) else { return };
         let asks_support = matches!(message.msg_type, MessageType::MsgRequestVote | MessageType::MsgRequestPreVote);
         if asks_support && !self.gate.allows(LogId { term: message.log_term, index: message.index }) {
             return reached("voter-refuses-below-floor");
+        }
+        let leads = matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat);
+        let lacks_commits = end < self.node.raft.raft_log.committed && message.term >= self.term();
+        if leads && lacks_commits && !planted("voter-skips-catch-up") {
+            // Unless the message is late, old disks have elected it. The reaches will tell them.
+            return self.outbox.post(from, Letter::Notice);
         }
         // It fails only for kinds of message that no voter sends.
         let _ = self.node.step(message);

@@ -23,7 +23,7 @@ fn open() -> Replica {
 
 fn envelope(from: usize, counts: impl IntoIterator<Item = u64>, letter: Letter) -> Envelope {
     let stamp = counts.into_iter().map(|count| Incarnation { count, nonce: 0 }).collect();
-    Envelope { from, stamp, letters: vec![letter] }
+    Envelope { from, stamp, reaches: vec![Reach::default(); 3], end: 0, letters: vec![letter] }
 }
 
 fn raft_letter(from: usize, msg_type: MessageType, term: u64) -> Letter {

@@ -14,7 +14,7 @@ use crate::raft_id;
 const PATIENCE_TICKS: Range<usize> = LOYAL_TICKS + 1..13;
 /// A voter below its floor that has had no leader for this long asks for a lower one.
 const STUCK_TICKS: usize = 15;
-/// A leader whose disk takes this long over a write makes way for another.
+/// A leader whose disk takes this long over a write makes way for another, if there is one.
 const STALLED_DISK_TICKS: u64 = 30;
 /// A reluctant voter, or a leader that has made way, gives the others this long to elect one of themselves.
 const RETIREMENT_TICKS: usize = 40;
@@ -46,7 +46,7 @@ impl Replica {
     }
 
     fn tick_as_leader(&mut self) {
-        if self.writes.ticks > STALLED_DISK_TICKS {
+        if self.writes.ticks > STALLED_DISK_TICKS && self.owner.voters > 1 {
             reached("leader-disk-stalls");
             self.step_down();
         }

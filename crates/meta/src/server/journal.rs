@@ -1,26 +1,32 @@
+use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use weir_consensus::Write;
+use weir_consensus::{Condition, Owner, Write, seal};
 use weir_runtime::faults::{crash_point, planted};
 use weir_runtime::{Disk, Durability, File};
 
 const NAME: &str = "voter.journal";
 const DRAFT_NAME: &str = "voter.journal.new";
+const DAMAGED_NAME: &str = "voter.journal.damaged";
+/// An operator makes a file of this name in each voter's folder, to go on from disks that have gone back.
+const CONSENT_NAME: &str = "accept-loss";
 
 /// The file that holds all of a voter's state.
 pub(super) struct Journal {
     disk: Rc<dyn Disk>,
-    file: Option<Rc<dyn File>>,
+    owner: Owner,
+    /// `None` before the first write, and while it is being replaced.
+    file: RefCell<Option<Rc<dyn File>>>,
 }
 
 impl Journal {
-    pub fn new(disk: Rc<dyn Disk>) -> Journal {
-        Journal { disk, file: None }
+    pub fn new(disk: Rc<dyn Disk>, owner: Owner) -> Journal {
+        Journal { disk, owner, file: RefCell::default() }
     }
 
-    pub async fn found(&mut self, bytes: Bytes) -> io::Result<()> {
+    pub async fn found(&self, bytes: Bytes) -> io::Result<()> {
         if self.exists(NAME).await? {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, "the folder already holds a voter"));
         }
@@ -40,9 +46,40 @@ impl Journal {
         contents(&*self.disk.open(NAME).await?).await
     }
 
+    /// Keeps a copy of what was read, if that is damaged, since the first write takes its place.
+    pub async fn keep_if_damaged(&self, bytes: Bytes) -> io::Result<()> {
+        if Condition::of(self.owner, &bytes) == Condition::Damaged {
+            tracing::warn!("this voter's journal is damaged, so it is kept as {DAMAGED_NAME}");
+            self.write_whole(DAMAGED_NAME, bytes).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the operator has accepted a loss. That holds for one start.
+    pub async fn take_consent(&self) -> io::Result<bool> {
+        let is_given = self.exists(CONSENT_NAME).await?;
+        if is_given {
+            self.disk.remove(CONSENT_NAME).await?;
+        }
+        Ok(is_given)
+    }
+
+    pub fn length(&self) -> u64 {
+        self.file().map_or(0, |file| file.length())
+    }
+
+    /// Whether a start would now fail to read all that has been written. Writes may go on meanwhile.
+    pub async fn has_rotted(&self) -> bool {
+        let Some(file) = self.file() else { return false };
+        let written = std::iter::once(0..file.length()).collect();
+        let bytes = async { self.disk.open(NAME).await?.read(written).await }.await;
+        let is_sound = bytes.is_ok_and(|bytes| Condition::of(self.owner, &bytes[0]) == Condition::Sound);
+        !is_sound && self.file().is_some_and(|present| Rc::ptr_eq(&present, &file))
+    }
+
     /// A file that was deleted while it was open still takes writes, and is gone at the next start.
-    pub async fn restore_if_deleted(&mut self) -> io::Result<()> {
-        let Some(file) = self.file.clone() else { return Ok(()) };
+    pub async fn restore_if_deleted(&self) -> io::Result<()> {
+        let Some(file) = self.file() else { return Ok(()) };
         if !self.exists(NAME).await? {
             tracing::warn!("this voter's journal was deleted, so it is written again");
             self.replace(contents(&*file).await?).await?;
@@ -50,7 +87,7 @@ impl Journal {
         Ok(())
     }
 
-    pub async fn write(&mut self, write: Write) -> io::Result<()> {
+    pub async fn write(&self, write: Write) -> io::Result<()> {
         match write {
             Write::Append(bytes) => self.append(bytes).await,
             Write::Replace(bytes) => self.replace(bytes).await,
@@ -59,25 +96,42 @@ impl Journal {
 
     async fn append(&self, bytes: Bytes) -> io::Result<()> {
         let durability = if planted("meta-skips-sync") { Durability::Unsynced } else { Durability::Synced };
+        let file = self.file().expect("a voter's first write replaces its journal");
         crash_point("meta-before-append");
-        self.file.as_ref().expect("a voter's first write replaces its journal").append(vec![bytes], durability).await?;
+        // Damage to the last write looks like a tear until a seal follows it. Only a lone voter cannot wait for the next.
+        if self.owner.voters == 1 {
+            file.append(vec![bytes], durability).await?;
+            file.append(vec![seal(self.owner)], Durability::Unsynced).await?;
+        } else {
+            file.append(vec![seal(self.owner), bytes], durability).await?;
+        }
         crash_point("meta-after-append");
         Ok(())
     }
 
-    async fn replace(&mut self, bytes: Bytes) -> io::Result<()> {
+    async fn replace(&self, bytes: Bytes) -> io::Result<()> {
+        self.file.take();
+        let file = self.write_whole(NAME, bytes).await?;
+        self.file.replace(Some(file));
+        Ok(())
+    }
+
+    async fn write_whole(&self, name: &str, bytes: Bytes) -> io::Result<Rc<dyn File>> {
         if self.exists(DRAFT_NAME).await? {
             self.disk.remove(DRAFT_NAME).await?;
         }
         let file = self.disk.create(DRAFT_NAME).await?;
         file.append(vec![bytes], Durability::Synced).await?;
         crash_point("meta-before-replace");
-        self.disk.rename(DRAFT_NAME, NAME).await?;
+        self.disk.rename(DRAFT_NAME, name).await?;
         crash_point("meta-during-replace");
         self.disk.sync_names().await?;
         crash_point("meta-after-replace");
-        self.file = Some(file);
-        Ok(())
+        Ok(file)
+    }
+
+    fn file(&self) -> Option<Rc<dyn File>> {
+        self.file.borrow().clone()
     }
 
     async fn exists(&self, name: &str) -> io::Result<bool> {

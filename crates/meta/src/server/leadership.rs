@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::AnyQuery;
-use weir_catalog::changes::{Change, Outcome};
+use weir_catalog::changes::{Change, Outcome, Rewound};
 use weir_catalog::health::Verdict;
 use weir_catalog::timelines::{Position, VoterRuns};
 use weir_consensus::{LogId, TICK};
@@ -47,6 +47,8 @@ pub(super) struct Leadership {
     vouching: Option<Vouching>,
     /// Those of the timeline that was last begun.
     runs: VoterRuns,
+    /// It has proposed a halt, and answers nobody until that is committed.
+    is_halting: bool,
 }
 
 struct Round {
@@ -88,6 +90,7 @@ impl Leadership {
             self_judged_at_ms: None,
             vouching: Vouching::begin(catalog, &state.runs(), settings.founding_stores),
             runs: catalog.history.timelines.runs().clone(),
+            is_halting: false,
         };
         leadership.keep_timeline(state);
         leadership
@@ -114,6 +117,9 @@ impl Leadership {
         self.now_ms = now_ms;
         if let Some(rewound) = state.catalog.history.halted() {
             return respond(responder, state.position(), Outcome::Halted(rewound));
+        }
+        if self.is_halting {
+            return;
         }
         if state.catalog.history.timelines.check(caller.seen).is_err() {
             return self.next_reads.push(Read::Doubt(caller.seen, responder));
@@ -165,6 +171,15 @@ impl Leadership {
                     respond(oldest.responder, state.position(), Outcome::Done);
                 }
             }
+        }
+    }
+
+    /// Stops the catalog, because somebody knows of a change that it has lost.
+    pub fn halt(&mut self, state: &mut State, rewound: Rewound) {
+        if !self.is_halting && state.catalog.history.halted().is_none() {
+            reached("meta-finds-itself-rewound");
+            tracing::error!("{rewound}");
+            self.is_halting = state.propose(&encode(&Change::Halt(rewound)), self.now_ms).is_some();
         }
     }
 
@@ -265,12 +280,11 @@ impl Leadership {
                 Read::Query(query, responder) => {
                     respond(responder, state.position(), Outcome::Replied(query.answer(&state.catalog).into()));
                 }
-                Read::Doubt(seen, responder) => {
-                    let Err(rewound) = state.catalog.history.timelines.check(seen) else { continue };
-                    reached("meta-finds-itself-rewound");
-                    tracing::error!("{rewound}");
-                    let id = state.propose(&encode(&Change::Halt(rewound)), self.now_ms);
-                    self.proposals.extend(id.map(|id| (id, responder)));
+                // The caller asks again.
+                Read::Doubt(seen, _responder) => {
+                    if let Err(rewound) = state.catalog.history.timelines.check(seen) {
+                        self.halt(state, rewound);
+                    }
                 }
             }
         }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 use weir_catalog::sessions::ClusterId;
-use weir_consensus::{Owner, Replica, TICK, founding_journal};
+use weir_consensus::{Owner, Replica, TICK, founding_journal, sound_length};
 use weir_health::ConnectionId;
 use weir_runtime::{Address, Host, rpc};
 
@@ -29,6 +29,9 @@ const LINK_CHECK: Duration = Duration::from_secs(2);
 const SLOWEST_LINK_BYTES_PER_MS: u64 = 1000;
 /// How often a voter that writes makes sure that its journal is still in its folder.
 const JOURNAL_CHECK: Duration = Duration::from_secs(5);
+/// The rest between two readings of the journal. It grows with the journal, so that they cost next to nothing.
+const LEAST_SCRUB_PAUSE: Duration = Duration::from_secs(20);
+const SCRUB_BYTES_PER_SECOND: u64 = 1 << 20;
 
 /// Which voter of which cluster a process is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,12 +89,12 @@ pub enum ServeError {
 /// A voter that has lost its disk needs none of it: that one is simply served, and catches up from the others.
 /// Fails with [`io::ErrorKind::AlreadyExists`] if the folder holds a voter.
 pub async fn format(host: &Host, settings: &Settings) -> io::Result<()> {
-    Journal::new(host.disk()).found(founding_journal(settings.owner())).await
+    Journal::new(host.disk(), settings.owner()).found(founding_journal(settings.owner())).await
 }
 
 /// Runs a voter, until it fails.
 pub async fn serve(host: &Host, settings: Settings) -> ServeError {
-    let journal = Journal::new(host.disk());
+    let journal = Rc::new(Journal::new(host.disk(), settings.owner()));
     let server = match Server::boot(host, &settings, &journal).await {
         Ok(server) => Rc::new(server),
         Err(error) => return error.into(),
@@ -108,6 +111,7 @@ pub async fn serve(host: &Host, settings: Settings) -> ServeError {
         let _ticks = host.spawn(server.clone().keep_time());
         let _gathering = host.spawn(server.clone().keep_gathering());
         let _settling = host.spawn(server.clone().keep_settling());
+        let _scrubbing = host.spawn(server.clone().keep_scrubbing(journal.clone()));
         host.spawn(server.clone().keep_writing(journal)).await
     };
     let address = &settings.voters[settings.slot];
@@ -152,7 +156,10 @@ impl Server {
     async fn boot(host: &Host, settings: &Settings, journal: &Journal) -> io::Result<Server> {
         let bytes = journal.read().await?;
         let is_held_back = Cell::new(bytes == founding_journal(settings.owner()));
-        let replica = Replica::boot(settings.owner(), &bytes, host.random()).map_err(io::Error::other)?;
+        let is_loss_accepted = journal.take_consent().await?;
+        let used = if is_loss_accepted { &bytes[..sound_length(&bytes)] } else { &bytes };
+        let replica = Replica::boot(settings.owner(), used, host.random()).map_err(io::Error::other)?;
+        journal.keep_if_damaged(bytes).await?;
         let link = |address: &Address| Link {
             client: rpc::Client::new(host, settings.cluster.realm(), address.clone()),
             unchecked_bytes: Cell::new(0),
@@ -160,13 +167,17 @@ impl Server {
         };
         // Taking a snapshot holds a voter up, so they do not all take theirs at the same entry.
         let compact_after_bytes = settings.compact_after_bytes / 8 * (8 + settings.slot as u64);
+        let mut voter = Voter::new(replica, Settings { compact_after_bytes, ..settings.clone() });
+        if is_loss_accepted {
+            voter.accept_loss();
+        }
         Ok(Server {
             host: host.clone(),
             roster: settings.roster,
             slot: settings.slot,
             has_heard_stranger: Cell::new(false),
             is_held_back,
-            voter: RefCell::new(Voter::new(replica, Settings { compact_after_bytes, ..settings.clone() })),
+            voter: RefCell::new(voter),
             links: settings.voters.iter().map(link).collect(),
             has_input: Notify::new(),
             gathering_changed: Notify::new(),
@@ -218,10 +229,11 @@ impl Server {
         loop {
             self.has_input.notified().await;
             let (envelopes, write) = self.voter.borrow_mut().settle(self.host.wall_clock_ms());
+            let seen = self.voter.borrow().position();
             for (to, envelope) in envelopes {
                 let (link, bytes) = (&self.links[to], encode(&envelope));
                 link.unchecked_bytes.update(|unchecked| unchecked + bytes.len() as u64);
-                link.client.tell(&Request::Peer { roster: self.roster, to }, vec![bytes]);
+                link.client.tell(&Request::Peer { roster: self.roster, to, seen }, vec![bytes]);
                 link.is_used.notify_one();
             }
             let is_gathering = self.voter.borrow().is_gathering();
@@ -235,7 +247,7 @@ impl Server {
         }
     }
 
-    async fn keep_writing(self: Rc<Self>, mut journal: Journal) -> io::Error {
+    async fn keep_writing(self: Rc<Self>, journal: Rc<Journal>) -> io::Error {
         let mut checked_at = self.host.now();
         loop {
             self.has_write.notified().await;
@@ -248,6 +260,18 @@ impl Server {
             match journal.write(self.write.take().expect("a write was announced")).await {
                 Ok(()) => self.feed(Voter::written),
                 Err(error) => return error,
+            }
+        }
+    }
+
+    /// Finds damage while all that the journal should hold is still in memory.
+    async fn keep_scrubbing(self: Rc<Self>, journal: Rc<Journal>) {
+        loop {
+            let pause = Duration::from_secs(journal.length() / SCRUB_BYTES_PER_SECOND);
+            self.host.sleep(pause.max(LEAST_SCRUB_PAUSE)).await;
+            if journal.has_rotted().await {
+                tracing::warn!("this voter's journal cannot be read back, so it is written again");
+                self.feed(Voter::rewrite_journal);
             }
         }
     }
@@ -276,8 +300,8 @@ impl Visitor {
         let (responder, reply) = oneshot::channel();
         self.server.feed(|voter| match request {
             Request::Peer { .. } if self.server.is_held_back.get() => {}
-            Request::Peer { roster, to } if (roster, to) == (self.server.roster, self.server.slot) => {
-                voter.receive(&payload)
+            Request::Peer { roster, to, seen } if (roster, to) == (self.server.roster, self.server.slot) => {
+                voter.receive(seen, &payload)
             }
             Request::Peer { .. } => self.server.warn_of_stranger(),
             Request::Status => drop(responder.send(Reply::Status(voter.status()))),

@@ -1,6 +1,7 @@
 use bytes::{Buf, Bytes};
 use tokio::sync::oneshot;
 use weir_catalog::Catalog;
+use weir_catalog::changes::Change;
 use weir_catalog::timelines::{Position, VoterRuns};
 use weir_consensus::{Envelope, Event, LogId, Replica, Write};
 use weir_health::ConnectionId;
@@ -17,6 +18,8 @@ pub(super) struct Voter {
     settings: Settings,
     /// Whether it knew of a verdict on its own machine when it last did not lead.
     was_suspect: bool,
+    /// The operator has accepted the loss behind any halt up to this index.
+    accepted_up_to: u64,
 }
 
 pub(super) struct State {
@@ -45,10 +48,25 @@ impl Voter {
             leadership: None,
             settings,
             was_suspect: false,
+            accepted_up_to: 0,
         }
     }
 
-    pub fn receive(&mut self, envelope: &[u8]) {
+    /// Goes on from the disks as they are, whatever has been found lost so far.
+    pub fn accept_loss(&mut self) {
+        tracing::warn!("the operator has accepted that the voters' disks may have gone back");
+        self.state.replica.accept_loss();
+        self.accepted_up_to = self.state.replica.last().index;
+    }
+
+    /// Takes an envelope from a voter whose catalog is at `seen`.
+    pub fn receive(&mut self, seen: Position, envelope: &[u8]) {
+        // Both have committed a change at that index, and not the same. Raft would overwrite one history with the other.
+        if seen.index <= self.position().index
+            && let Err(rewound) = self.state.catalog.history.timelines.check(seen)
+        {
+            return self.leadership.iter_mut().for_each(|leadership| leadership.halt(&mut self.state, rewound));
+        }
         if let Ok(envelope) = postcard::from_bytes(envelope) {
             self.state.replica.receive(envelope);
             self.notice_deposal();
@@ -101,6 +119,14 @@ impl Voter {
         self.state.replica.written();
     }
 
+    pub fn rewrite_journal(&mut self) {
+        self.state.replica.rewrite_journal();
+    }
+
+    pub fn position(&self) -> Position {
+        self.state.position()
+    }
+
     /// Acts on all inputs so far, and says what to send and what to write.
     pub fn settle(&mut self, now_ms: i64) -> (Vec<(usize, Envelope)>, Option<Write>) {
         self.apply_events();
@@ -111,6 +137,10 @@ impl Voter {
             }
         } else if let Some(term) = self.state.replica.leading() {
             tracing::info!(term, "leading the voters");
+            // A catalog that has halted stays at the index of its halt.
+            if self.state.catalog.history.halted().is_some() && self.position().index <= self.accepted_up_to {
+                self.state.propose(&encode(&Change::Resume), now_ms);
+            }
             self.leadership = Some(Leadership::new(term, &mut self.state, &self.settings, now_ms));
             self.apply_events();
         }
@@ -131,6 +161,7 @@ impl Voter {
             awaits_stores: self.leadership.as_ref().is_some_and(Leadership::awaits_stores),
             is_gated: !replica.gate().is_open(),
             is_catching_up: !replica.gate().is_caught_up(),
+            has_gone_back: replica.has_gone_back(),
             term: replica.term(),
             applied: *applied,
             is_alone: self.settings.voters.len() == 1,

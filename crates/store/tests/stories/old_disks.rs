@@ -162,6 +162,87 @@ fn putting_the_newest_disks_back_revives_a_cluster_that_stopped() {
     });
 }
 
+/// The fifth voter must take nothing from the other four, or its log would win against their newest disks.
+#[test]
+fn putting_the_newest_disks_back_revives_a_cluster_in_which_one_machine_had_kept_its_own() {
+    check_seeds(0..30, async |simulation| {
+        let outage = Outage::after_counting(&simulation, 5).await;
+        let newest = Vec::from_iter(outage.machines.iter().map(Machine::image));
+        outage.roll_back("meta", 0..4);
+        outage.roll_back("store", 0..4);
+        outage.start(0..4);
+        // The four may have gone on without the fifth, and for so long that it would be sent a snapshot.
+        if let Some(count) = simulation.pick(&[None, Some(1), Some(300)]) {
+            let meta = Meta::join(&simulation.host(), outage.identity.clone()).await;
+            for _ in 0..count {
+                meta.execute(Increment).await;
+            }
+            if simulation.chance(0.5) {
+                outage.machines.iter().for_each(Machine::cut_power);
+            }
+        }
+        outage.start(0..5);
+        simulation.sleep(10 * SECOND).await;
+        let meanwhile = outage.count().await;
+
+        outage.machines.iter().for_each(Machine::cut_power);
+        outage.machines[..4].iter().zip(&newest).for_each(|(machine, image)| machine.restore(image));
+        outage.start(0..5);
+        assert_eq!(outage.count().await, Some(Ok(10)));
+        assert!(!matches!(meanwhile, Some(Ok(_))), "the cluster went on with the old disks");
+    });
+}
+
+#[test]
+fn a_cluster_that_stopped_goes_on_from_old_disks_only_once_the_loss_is_accepted() {
+    check_seeds(0..20, async |simulation| {
+        let outage = Outage::after_counting(&simulation, 5).await;
+        let old_voters = simulation.pick(&[3, 5]);
+        outage.roll_back("meta", 0..old_voters);
+        for is_accepted in [None, Some(false), Some(true)] {
+            outage.machines.iter().for_each(Machine::cut_power);
+            for machine in outage.machines.iter().filter(|_| is_accepted.is_some()) {
+                machine.process("store").disk().wipe();
+                if is_accepted == Some(true) {
+                    machine.process("meta").disk().plant("accept-loss");
+                }
+            }
+            outage.start(0..5);
+            let expected = (is_accepted == Some(true)).then_some(if old_voters == 5 { 0 } else { 10 });
+            assert_eq!(outage.count().await.and_then(Result::ok), expected);
+        }
+        assert!(outage.machines.iter().all(|machine| machine.process("meta").disk().contents("accept-loss").is_none()));
+    });
+}
+
+#[test]
+fn a_store_that_comes_late_stops_the_cluster_however_often_the_voters_have_restarted() {
+    check_seeds(0..1, async |simulation| {
+        let outage = Outage::ended_by_five_old_machines(&simulation, 6).await;
+        assert_eq!(outage.count().await, Some(Ok(0)));
+        for _ in 0..400 {
+            outage.machines[4].process("meta").crash();
+            simulation.sleep(2 * SECOND).await;
+        }
+        outage.start(5..6);
+        simulation.sleep(5 * SECOND).await;
+        assert_eq!(outage.count().await, Some(Err(Stopped)));
+    });
+}
+
+#[test]
+fn a_bookmark_whose_name_is_damaged_stops_nothing() {
+    check_seeds(0..60, async |simulation| {
+        let outage = Outage::after_counting(&simulation, 5).await;
+        let disk = outage.machines[2].process("store").disk();
+        disk.flip_bit_of_name(&disk.files()[0].0);
+        outage.start(0..5);
+        simulation.sleep(10 * SECOND).await;
+        assert_eq!(outage.count().await, Some(Ok(10)));
+        assert!(matches!(&disk.files()[..], [(name, _)] if weir_meta::is_bookmark(name)), "{:?}", disk.files());
+    });
+}
+
 #[test]
 fn a_cluster_starts_without_one_zone() {
     check_seeds(0..10, async |simulation| {
