@@ -96,8 +96,10 @@ pub(crate) async fn check_present(cluster: &Cluster) {
             BTreeSet::from_iter(replicas.filter(|it| it.machine == machine.name() && !it.is_doubtful).map(|it| it.copy))
         };
         let mut absent = trusted().await;
-        let files = machine.process("store").disk().files();
-        absent.retain(|copy| files.iter().all(|(name, _)| *name != file_name(*copy)));
+        // Damage to a name, as to the bytes, may not have been found yet.
+        let disk = machine.process("store").disk();
+        let names = BTreeSet::from_iter(disk.files().iter().map(|(name, _)| disk.given_name(name)));
+        absent.retain(|copy| !names.contains(&file_name(*copy)));
         // It may have been dropped and deleted meanwhile.
         let absent = &absent & &trusted().await;
         assert!(absent.is_empty(), "the cluster seems whole, but {} lacks {absent:?}", machine.name());

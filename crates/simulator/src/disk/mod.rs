@@ -112,6 +112,11 @@ impl SimulatedDisk {
         }
     }
 
+    /// What the process called the file that is now called `name`.
+    pub fn given_name(&self, name: &str) -> String {
+        self.state.given_name(name)
+    }
+
     /// Makes an empty file behind the process's back, durably.
     pub fn plant(&self, name: &str) {
         self.state.change_names(NameChange { inode: Inode::default(), from: None, to: Some(name.to_owned()) });
@@ -169,6 +174,10 @@ impl DiskState {
         self.names.borrow().iter().map(|(name, inode)| (name.clone(), inode.borrow().bytes.len() as u64)).collect()
     }
 
+    fn given_name(&self, name: &str) -> String {
+        self.given_names.borrow().get(name).map_or(name, String::as_str).to_owned()
+    }
+
     fn find(&self, name: &str) -> std::io::Result<Inode> {
         Ok(self.names.borrow().get(name).ok_or(std::io::ErrorKind::NotFound)?.clone())
     }
@@ -187,8 +196,7 @@ impl DiskState {
     fn note_durable(&self, is_affected: impl Fn(&Inode) -> bool) {
         let mut records = self.most_ever_durable.borrow_mut();
         for (name, inode) in self.durable_names.borrow().iter().filter(|(_, inode)| is_affected(inode)) {
-            let given = self.given_names.borrow().get(name).unwrap_or(name).clone();
-            let most = records.entry(given).or_default();
+            let most = records.entry(self.given_name(name)).or_default();
             *most = (inode.borrow().synced_by_process as u64).max(*most);
         }
     }
