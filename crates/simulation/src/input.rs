@@ -28,6 +28,7 @@ pub struct Input {
     pub(crate) meters: Vec<i64>,
     is_sending: Rc<Cell<bool>>,
     quickening: Rc<Notify>,
+    growth: Rc<Notify>,
     steady: Rc<Steady>,
     _tasks: Task,
 }
@@ -55,6 +56,9 @@ const STEADY_PRODUCER: usize = 4;
 const STEADY_PERIOD: Duration = Duration::from_millis(50);
 const STEADY_RECORDS_A_PERIOD: usize = 20;
 
+/// The number of the producer that writes to the partitions that [`Input::grow`] adds.
+const GROWTH_PRODUCER: usize = 5;
+
 /// The orders for the steady producer.
 #[derive(Default)]
 struct Steady {
@@ -78,23 +82,29 @@ impl Input {
         let clients = Clients {
             simulation: simulation.clone(),
             client: Client::new(&simulation.host(), cluster.brokers()),
-            partitions,
+            partitions: Cell::new(partitions),
             workload: RefCell::new(Workload::draw(simulation, partitions)),
             history: history.clone(),
             output: output.clone(),
             is_sending: is_sending.clone(),
             quickening: Rc::default(),
+            growth: Rc::default(),
             steady: Rc::default(),
         };
         let (meters, quickening) = (clients.workload.borrow().meters(), clients.quickening.clone());
-        let steady = clients.steady.clone();
+        let (growth, steady) = (clients.growth.clone(), clients.steady.clone());
         let tasks = simulation.host().spawn(async move { clients.run().await });
-        Input { history, meters, is_sending, quickening, steady, _tasks: tasks }
+        Input { history, meters, is_sending, quickening, growth, steady, _tasks: tasks }
     }
 
     /// Adds a producer whose records close intervals on every worker each second, however little the drawn ones do.
     pub fn quicken(&self) {
         self.quickening.notify_one();
+    }
+
+    /// Gives each topic another partition, and sends a few records there.
+    pub(crate) fn grow(&self) {
+        self.growth.notify_one();
     }
 
     /// Replaces the drawn producers by one that sends 400 readings a second, evenly, and without compressing them.
@@ -250,32 +260,41 @@ fn position(partition: &TopicPartition, offset: i64) -> Position {
 struct Clients {
     simulation: Simulation,
     client: Client,
-    partitions: i32,
+    partitions: Cell<i32>,
     workload: RefCell<Workload>,
     output: Rc<Output>,
     history: Rc<RefCell<History>>,
     is_sending: Rc<Cell<bool>>,
     quickening: Rc<Notify>,
+    growth: Rc<Notify>,
     steady: Rc<Steady>,
 }
 
 impl Clients {
     async fn run(&self) {
         for topic in Topic::ALL {
-            let partitions = self.client.create_topic(topic.name(), self.partitions).await;
-            assert_eq!(partitions.expect("cannot create a topic"), self.partitions);
+            let partitions = self.client.create_topic(topic.name(), self.partitions.get()).await;
+            assert_eq!(partitions.expect("cannot create a topic"), self.partitions.get());
         }
         self.hold(&self.all_partitions()).await;
         let count = self.simulation.pick(&[1, 1, 2, 3]);
         let producers = futures::future::join_all((0..count).map(|number| self.produce(number)));
-        futures::join!(producers, self.consume(), self.keep_holding(), self.produce_briskly(), self.produce_steadily());
+        futures::join!(
+            producers,
+            self.consume(),
+            self.keep_holding(),
+            self.produce_briskly(),
+            self.produce_steadily(),
+            self.grow()
+        );
     }
 
     fn all_partitions(&self) -> Vec<(TopicPartition, i64)> {
         let history = self.history.borrow();
         let offset = |topic, number| history.consumed.get(&(topic, number)).copied().unwrap_or(0);
         let of_topic = |topic: Topic| {
-            (0..self.partitions).map(move |number| (TopicPartition::new(topic.name(), number), offset(topic, number)))
+            (0..self.partitions.get())
+                .map(move |number| (TopicPartition::new(topic.name(), number), offset(topic, number)))
         };
         Topic::ALL.into_iter().flat_map(of_topic).collect()
     }
@@ -331,6 +350,24 @@ impl Clients {
             self.simulation.sleep(STEADY_PERIOD).await;
         }
         let _ = producer.flush().await;
+    }
+
+    async fn grow(&self) {
+        loop {
+            self.growth.notified().await;
+            let added = self.partitions.get();
+            for topic in Topic::ALL {
+                self.client.grow_topic(topic.name(), added + 1).await.expect("cannot add a partition");
+            }
+            self.hold(&Topic::ALL.map(|topic| (TopicPartition::new(topic.name(), added), 0))).await;
+            self.partitions.set(added + 1);
+            let producer = self.producer(ProducerSettings::default()).await;
+            for _ in (0..self.simulation.number(1..=5)).take_while(|_| self.is_sending.get()) {
+                let message = Message { partition: added, ..self.workload.borrow_mut().next() };
+                self.send(&producer, GROWTH_PRODUCER, message).await;
+            }
+            let _ = producer.flush().await;
+        }
     }
 
     async fn producer(&self, settings: ProducerSettings) -> Producer {

@@ -38,14 +38,12 @@ impl Output {
     /// Whether a reader has seen an epoch that covers `position`.
     pub(crate) fn covers(&self, position: Position) -> bool {
         let epochs = self.epochs.borrow();
-        let next =
-            epochs.values().rev().flatten().next().map(|entry| entry.offsets[&(position.topic, position.partition)]);
-        next > Some(position.offset)
+        epochs.values().rev().flatten().next().is_some_and(|entry| is_covered(entry, position))
     }
 
     /// The first epoch that covers `position`, of those that readers have seen.
     pub(crate) fn first_to_cover(&self, position: Position) -> Option<u64> {
-        let covers = |entry: &EpochEntry| entry.offsets[&(position.topic, position.partition)] > position.offset;
+        let covers = |entry: &EpochEntry| is_covered(entry, position);
         self.epochs.borrow().iter().find(|(_, entry)| entry.as_ref().is_some_and(covers)).map(|(epoch, _)| *epoch)
     }
 
@@ -191,6 +189,11 @@ impl Output {
         }
         checked
     }
+}
+
+/// An epoch does not list a partition that was added later.
+fn is_covered(entry: &EpochEntry, position: Position) -> bool {
+    entry.offsets.get(&(position.topic, position.partition)).is_some_and(|&next| next > position.offset)
 }
 
 /// The records that `entry` covers and `before` does not.

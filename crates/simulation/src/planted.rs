@@ -21,6 +21,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     PlantedBug::new("log-skips-deduplication", "is in two places"),
     PlantedBug::new("log-allows-sequence-gap", "follows record"),
     PlantedBug::new("log-ignores-holds", "OffsetOutOfRange"),
+    PlantedBug::new("log-leaves-added-partition-unheld", "does not hold offset 0"),
     PlantedBug::new("source-offset-off-by-one", "wrote wrong rows"),
     PlantedBug::new("worker-reads-past-barrier", "wrote wrong rows"),
     PlantedBug::new("combiner-keeps-sums-past-barrier", "wrote wrong rows"),

@@ -1,12 +1,14 @@
+use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
 use weir_catalog::ledger::{Head, ListPrepared};
-use weir_catalog::log::LogPolicy;
+use weir_catalog::log::{LogPolicy, Retention};
 use weir_catalog::references::Miscounted;
 use weir_ledger::{Epoch, Reader};
 use weir_meta::Meta;
 use weir_runtime::Task;
+use weir_runtime::faults::reached;
 use weir_simulator::Simulation;
 use weir_store::Store;
 
@@ -80,6 +82,7 @@ async fn story_of(simulation: Simulation, mut shape: Shape) {
     tokio::select! {
         biased;
         () = storm.rage(duration) => {}
+        never = keep_growing(&trial, duration), if simulation.chance(0.2) => match never {},
         Some(never) = async { Some(operator.as_ref()?.meddle(shape_gap).await) } => match never {},
         never = administrator.meddle(settings_gap), if operator.is_some() || simulation.chance(0.4) => match never {},
     }
@@ -103,8 +106,30 @@ async fn story_of(simulation: Simulation, mut shape: Shape) {
         operator.expect_done().await;
         copies.expect_all_copies();
     }
+    if trial.cluster.shape.log_policy.retention != Retention::default() && simulation.chance(0.2) {
+        grow_unnoticed(&trial).await;
+    }
     trial.finish().await;
     simulation.within(EVENTUALLY, "the settings to be read", administrator.check()).await;
+}
+
+async fn keep_growing(Trial { simulation, input, .. }: &Trial, longest_gap: Duration) -> Infallible {
+    loop {
+        simulation.sleep(simulation.duration(Duration::ZERO..longest_gap)).await;
+        input.grow();
+    }
+}
+
+/// The topics grow while no coordinator runs. The old partitions are quiet, or the job's hold on them would keep all.
+async fn grow_unnoticed(Trial { simulation, cluster, input, .. }: &Trial) {
+    reached("topics-grow-unnoticed");
+    simulation.within(EVENTUALLY, "the producers to rest", input.rest(simulation)).await;
+    simulation.sleep(SECOND * 20).await;
+    let coordinators = Vec::from_iter(cluster.processes().filter(|process| process.name().starts_with("coordinator")));
+    coordinators.iter().for_each(|coordinator| coordinator.pause());
+    input.grow();
+    simulation.sleep(SECOND * 40).await;
+    coordinators.iter().for_each(|coordinator| coordinator.resume());
 }
 
 /// The producers send a little, and are then idle until the log has forgotten them. They wake as the storm begins.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use weir::ledger::Ledger;
 use weir::{Pipeline, Settings};
-use weir_kafka::{Client, Position, TopicPartition, partition_for_key};
+use weir_kafka::{Client, Position, Producer, ProducerSettings, TopicPartition, partition_for_key};
 use weir_log::SimulatedBrokers;
 use weir_simulator::Process;
 use weir_testing::{Retention, TestCluster, run_with_retention};
@@ -125,6 +125,64 @@ fn a_partition_that_is_added_during_an_import_is_held_too() {
         let added = [TopicPartition::new("numbers", 1)];
         assert!(cluster.log().list_offsets(&added, Position::Latest).await.unwrap()[0] > 0);
         assert_eq!(cluster.log().list_offsets(&added, Position::Earliest).await.unwrap(), [0]);
+    });
+}
+
+/// Sends `numbers` to the last of `partitions`.
+async fn send_to_last(cluster: &TestCluster, partitions: i32, numbers: Range<u64>) {
+    let producer = Producer::new(cluster.log(), ProducerSettings::default(), &["numbers"], |_| {}).await.unwrap();
+    for number in numbers {
+        let (topic, value) = (producer.topic("numbers").unwrap(), number.to_string());
+        producer.send_to(topic, partitions - 1, 0, None, Some(value.as_bytes()), 0).await;
+    }
+    producer.flush().await.unwrap();
+}
+
+#[test]
+fn a_partition_is_held_from_when_it_is_added_though_no_coordinator_knows_of_it() {
+    run_with_retention(settings(), RETENTION, copying, async |cluster| {
+        cluster.commit().await;
+        processes(cluster, "coordinator").iter().for_each(Process::stop);
+        cluster.log().grow_topic("numbers", 2).await.unwrap();
+        send_to_last(cluster, 2, 0..10).await;
+        cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+        let added = [TopicPartition::new("numbers", 1)];
+        assert_eq!(cluster.log().list_offsets(&added, Position::Earliest).await.unwrap(), [0]);
+
+        processes(cluster, "coordinator").iter().for_each(Process::start);
+        cluster.simulation().sleep(LONG_PAST_RETENTION).await;
+        expect_each_once(cluster, 0..10).await;
+        assert_eq!(cluster.log().list_offsets(&added, Position::Earliest).await.unwrap(), [10]);
+    });
+}
+
+#[test]
+fn one_worker_reads_the_largest_topic_that_the_log_accepts() {
+    run_with_retention(Settings { workers: 1, ..settings() }, RETENTION, copying, async |cluster| {
+        cluster.commit().await;
+        let mut partitions = 1 << 16;
+        while cluster.log().grow_topic("numbers", partitions).await.is_err() {
+            partitions /= 2;
+        }
+        assert!(partitions >= 4096 && cluster.log().grow_topic("numbers", partitions + 1).await.is_err());
+        assert!(cluster.log().create_topic("others", partitions + 1).await.is_err());
+        send_to_last(cluster, partitions, 0..10).await;
+        cluster.simulation().sleep(10 * SECOND).await;
+        expect_each_once(cluster, 0..10).await;
+    });
+}
+
+#[test]
+fn records_in_a_new_partition_are_committed_within_two_intervals() {
+    run_with_retention(settings(), RETENTION, copying, async |cluster| {
+        cluster.commit().await;
+        for partitions in 2..6 {
+            cluster.log().grow_topic("numbers", partitions).await.unwrap();
+            let mut keys = (0..100).map(|key| key.to_string());
+            let key = keys.find(|key| partition_for_key(key.as_bytes(), partitions) == partitions - 1).unwrap();
+            cluster.send("numbers", &key, "1").await;
+            cluster.simulation().within(2 * SECOND, "the record to be committed", cluster.commit()).await;
+        }
     });
 }
 

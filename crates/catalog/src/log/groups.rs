@@ -61,6 +61,10 @@ impl Groups {
         offsets.any(|(partition, (_, held))| starts.get(partition.0 as usize).is_some_and(|&start| held.offset < start))
     }
 
+    pub fn has_offset(&self, group: &str, partition: PartitionId) -> bool {
+        self.by_id.get(group).is_some_and(|group| group.offsets.contains_key(&partition))
+    }
+
     /// Forgets a group's offsets for all other `partitions`.
     pub fn keep_only(&mut self, group: &str, partitions: &BTreeSet<PartitionId>) {
         if let Some(group) = self.by_id.get_mut(group) {

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use weir_runtime::faults::planted;
 
-use super::{Log, PartitionId};
+use super::{Log, PartitionId, Topic};
 use crate::job::Generation;
 use crate::{Catalog, Command, Context};
 
@@ -17,15 +18,21 @@ impl Log {
         self.promised_topics = topics;
     }
 
-    /// Whether a promised topic would lose a record if `starts` became the partitions' oldest offsets.
-    pub(super) fn would_break_promise(&self, starts: &[i64]) -> bool {
-        let mut places = self.partitions_of(&self.promised_topics).map(|partition| partition.0 as usize);
+    /// Whether the job would lose a record of a partition that it has yet to learn of, if `starts` became the partitions'
+    /// oldest offsets.
+    ///
+    /// The job holds topics and not partitions. So one that is added is held from that very command on.
+    pub(super) fn would_lose_unknown_partition(&self, starts: &[i64]) -> bool {
+        let has_offset = |partition| self.groups.has_offset(JOB_HOLD, partition);
+        let held = self.layout.topics.values().filter(|topic| topic.ids().any(has_offset));
+        let added = held.flat_map(Topic::ids).filter(|&partition| !has_offset(partition));
+        let added = added.filter(|_| !planted("log-leaves-added-partition-unheld"));
+        let mut places = self.partitions_of(&self.promised_topics).chain(added).map(|partition| partition.0 as usize);
         places.any(|place| starts.get(place).is_some_and(|&start| self.partitions[place].bounds.start < start))
     }
 
     fn partitions_of(&self, topics: &BTreeSet<String>) -> impl Iterator<Item = PartitionId> {
-        let topics = topics.iter().filter_map(|name| self.layout.topics.get(name));
-        topics.flat_map(|topic| (0..).map_while(|number| topic.partition(number)))
+        topics.iter().filter_map(|name| self.layout.topics.get(name)).flat_map(Topic::ids)
     }
 }
 

@@ -12,6 +12,9 @@ use crate::sessions::{Session, SessionId, Sessions};
 use crate::{Catalog, Command, Context, Event, Query};
 
 const MOST_PARTITIONS: usize = 100_000;
+/// One worker may have to name all of a topic's partitions in one request, and `weir verify` those of three topics. A
+/// broker reads no request that names over about 15,000.
+pub const MOST_TOPIC_PARTITIONS: u32 = 4096;
 /// One would cost less. But a client whose only connection goes silent may wait long before it asks another broker.
 const FEWEST_HOMES: usize = 2;
 
@@ -68,6 +71,10 @@ impl Topic {
     /// The id of partition `number`, if there is one.
     pub fn partition(&self, number: i32) -> Option<PartitionId> {
         u32::try_from(number).ok().filter(|&number| number < self.partitions).map(|number| self.id(number))
+    }
+
+    pub(super) fn ids(&self) -> impl Iterator<Item = PartitionId> {
+        (0..self.partitions).map(|number| self.id(number))
     }
 
     fn id(&self, number: u32) -> PartitionId {
@@ -184,7 +191,7 @@ pub enum TopicRefusal {
     Exists,
     #[error("a topic's name must be 1 to 249 letters, digits, dots, hyphens and underscores")]
     BadName,
-    #[error("a topic needs at least one partition, and all topics together may have {MOST_PARTITIONS}")]
+    #[error("a topic may have 1 to {MOST_TOPIC_PARTITIONS} partitions, and all topics together {MOST_PARTITIONS}")]
     BadPartitionCount,
     #[error("there is no such topic")]
     Unknown,
@@ -200,7 +207,7 @@ impl Command for CreateTopic {
         let total = log.partitions.len() + self.partitions as usize;
         if log.layout.topics.contains_key(&self.name) {
             return Err(TopicRefusal::Exists);
-        } else if self.partitions == 0 || total > MOST_PARTITIONS {
+        } else if !(1..=MOST_TOPIC_PARTITIONS).contains(&self.partitions) || total > MOST_PARTITIONS {
             return Err(TopicRefusal::BadPartitionCount);
         }
         if !self.is_trial {
@@ -234,7 +241,9 @@ impl Command for AddPartitions {
         let present = log.layout.topics.get(&self.name).ok_or(TopicRefusal::Unknown)?.partitions;
         if self.partitions <= present {
             return Err(TopicRefusal::NoGrowth(present));
-        } else if log.partitions.len() + (self.partitions - present) as usize > MOST_PARTITIONS {
+        } else if self.partitions > MOST_TOPIC_PARTITIONS
+            || log.partitions.len() + (self.partitions - present) as usize > MOST_PARTITIONS
+        {
             return Err(TopicRefusal::BadPartitionCount);
         }
         if !self.is_trial {

@@ -27,8 +27,8 @@ pub use groups::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupT
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use job_hold::{JOB_HOLD, NarrowJobHold};
 pub use layout::{
-    AddPartitions, Broker, BrokerId, CreateTopic, Glance, Layout, LayoutVersion, PartitionId, Survey, Topic,
-    TopicRefusal, check_topic_name,
+    AddPartitions, Broker, BrokerId, CreateTopic, Glance, Layout, LayoutVersion, MOST_TOPIC_PARTITIONS, PartitionId,
+    Survey, Topic, TopicRefusal, check_topic_name,
 };
 pub use producers::{NewProducer, ProducerId, Sequence};
 pub use retention::Retention;

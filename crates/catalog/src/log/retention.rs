@@ -101,7 +101,7 @@ impl Log {
         let (Retention { age_ms, bytes }, history) = (self.policy.retention, &self.history);
         let mark = history.marks.front()?;
         let is_old = self.clock_ms - mark.clock_ms >= age_ms || history.bytes_written - mark.bytes_written >= bytes;
-        let is_held = || self.groups.hold_back(&mark.ends) || self.would_break_promise(&mark.ends);
+        let is_held = || self.groups.hold_back(&mark.ends) || self.would_lose_unknown_partition(&mark.ends);
         let may_go = is_old && (!is_held() || planted("log-ignores-holds"));
         self.history.marks.pop_front_if(|_| may_go)
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use weir_catalog::log::MOST_TOPIC_PARTITIONS;
 
 use super::{Config, Machine, Ports, Role, Settings};
 
@@ -11,7 +12,6 @@ const SHORTEST_INTERVAL: Duration = Duration::from_millis(10);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 const LONGEST_QUEUE_TIME: Duration = Duration::from_secs(60);
 const MOST_QUEUE_BYTES: u64 = 1 << 30;
-const MOST_PARTITIONS: u32 = 4096;
 /// A name is also that of a folder, and no host has a longer one.
 const LONGEST_NAME_BYTES: usize = 255;
 const LEAST_WORKER_MEMORY_MIB: u64 = 16;
@@ -70,7 +70,10 @@ impl Settings {
     fn check(&self) -> Result<()> {
         ensure!(self.interval >= SHORTEST_INTERVAL, "`interval` is too short: make it {SHORTEST_INTERVAL:?} or more");
         ensure!(self.interval <= LONGEST_INTERVAL, "`interval` is too long: make it a day or less");
-        ensure!((1..=MOST_PARTITIONS).contains(&self.partitions), "`partitions` must be from 1 to {MOST_PARTITIONS}");
+        ensure!(
+            (1..=MOST_TOPIC_PARTITIONS).contains(&self.partitions),
+            "`partitions` must be from 1 to {MOST_TOPIC_PARTITIONS}"
+        );
         ensure!(self.retention.as_millis() > 0, "`retention` would keep no record: give a time, like \"7days\"");
         ensure!(self.retention_mib != Some(0), "`retention_mib` would keep no record: give a size, or leave it out");
         ensure!((1..=16_384).contains(&self.max_record_kib), "`max_record_kib` must be from 1 to 16384");

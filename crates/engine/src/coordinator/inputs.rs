@@ -15,7 +15,8 @@ use crate::checkpoint::{Manifest, Offsets, check_none_expired};
 use crate::layout::{expired_part, former_part};
 use crate::pipeline::held_topics;
 
-/// How often the sources are asked for new partitions.
+/// The sources are asked for new partitions twice in an interval, within these limits.
+const SHORTEST_WATCH_PERIOD: Duration = Duration::from_millis(50);
 const WATCH_PERIOD: Duration = Duration::from_secs(5);
 /// For how long a checkpoint that moves the watermark waits to hear of them.
 const GROWTH_PATIENCE: Duration = Duration::from_secs(1);
@@ -78,7 +79,7 @@ impl Inputs {
     }
 
     /// Waits until a source has partitions beside `known`, or fails.
-    pub async fn watch(&self, known: &Offsets) -> Event {
+    pub async fn watch(&self, known: &Offsets, interval: impl Fn() -> Duration) -> Event {
         loop {
             for (name, source) in &self.sources {
                 match source.added(&known[name]).await {
@@ -90,7 +91,7 @@ impl Inputs {
                     Err(error) => return Event::Obstructed(format!("cannot look at the source `{name}`: {error:#}")),
                 }
             }
-            self.host.sleep(WATCH_PERIOD).await;
+            self.host.sleep((interval() / 2).clamp(SHORTEST_WATCH_PERIOD, WATCH_PERIOD)).await;
         }
     }
 

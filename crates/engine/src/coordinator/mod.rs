@@ -177,6 +177,7 @@ async fn lead(
     let mut shell = Shell {
         environment,
         committer,
+        leading,
         workers,
         step: None,
         completing: None,
@@ -208,6 +209,7 @@ async fn lead(
 struct Shell<'a> {
     environment: &'a Environment,
     committer: &'a Rc<Committer>,
+    leading: &'a Leading,
     workers: Rc<Workers>,
     /// The recovery or the completion that is under way.
     step: Option<LocalBoxFuture<'a, anyhow::Result<Event>>>,
@@ -268,7 +270,10 @@ impl Shell<'_> {
                 self.sweeping = Some(self.environment.host.spawn(sweep(self.environment.clone(), bucket.clone())));
             }
             let (committer, known) = (self.committer.clone(), checkpoint.offsets.clone());
-            self.watching = Some(self.environment.host.spawn(async move { committer.inputs.watch(&known).await }));
+            let leading = self.leading.clone();
+            let interval = move || leading.borrow().as_ref().map_or(Duration::MAX, Coordinator::interval);
+            let watching = async move { committer.inputs.watch(&known, interval).await };
+            self.watching = Some(self.environment.host.spawn(watching));
         }
         event
     }

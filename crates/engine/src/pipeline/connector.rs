@@ -37,7 +37,7 @@ pub trait Partitions: 'static {
     /// Says that nothing before `offsets` will be read again, and that all from there on may be.
     async fn release(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()>;
 
-    /// The partitions that have appeared beside `known`. The coordinator asks every few seconds, and an error ends
+    /// The partitions that have appeared beside `known`. The coordinator asks twice in an interval, and an error ends
     /// the generation.
     ///
     /// Each comes with the offset of its very first record, even if that is gone: its reader must then fail.
@@ -45,8 +45,9 @@ pub trait Partitions: 'static {
         Ok(BTreeMap::new())
     }
 
-    /// The offset that the next record of each of the `known` partitions will get, so that lag can include what
-    /// waits unread. The coordinator asks twice in an interval. Without it, lag is only the age of the last commit.
+    /// The offset that the next record of each of the `known` partitions will get, and of any that were
+    /// added, so that lag can include what waits unread. The coordinator asks twice in an interval. Without it,
+    /// lag is only the age of the last commit.
     async fn ends(&self, _known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {
         Ok(BTreeMap::new())
     }

@@ -102,14 +102,15 @@ impl<Decode> Topic<Decode> {
         }
     }
 
-    /// The partitions below `count` that are not `known`, each at its very beginning, and held from there if possible.
-    async fn hold_new(&self, count: i32, known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {
-        let new = (0..count as u32).filter(|number| !known.contains_key(number));
-        let beginnings: BTreeMap<_, _> = new.map(|number| (number, 0)).collect();
-        if matches!(self.home, Home::BuiltIn { .. }) && !beginnings.is_empty() {
-            self.client.commit_offsets(JOB_HOLD, &self.locate(&beginnings)).await?;
-        }
-        Ok(beginnings)
+    /// The very beginning of each partition that the topic has now.
+    async fn beginnings(&self) -> anyhow::Result<BTreeMap<u32, i64>> {
+        let count = self.ask(self.client.partition_count(&self.name)).await?;
+        Ok((0..count as u32).map(|number| (number, 0)).collect())
+    }
+
+    async fn list(&self, numbers: &BTreeMap<u32, i64>, position: Position) -> anyhow::Result<BTreeMap<u32, i64>> {
+        let partitions: Vec<_> = self.locate(numbers).into_iter().map(|(partition, _)| partition).collect();
+        Ok(numbers.keys().copied().zip(self.ask(self.client.list_offsets(&partitions, position)).await?).collect())
     }
 }
 
@@ -120,10 +121,12 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
             Home::BuiltIn { partitions } => self.client.create_topic(&self.name, partitions as i32).await?,
             Home::Outside { .. } => self.ask(self.client.partition_count(&self.name)).await?,
         };
-        // The hold comes first, or the offsets could expire before it.
-        let beginnings = self.hold_new(count, &BTreeMap::new()).await?;
-        let partitions: Vec<_> = self.locate(&beginnings).into_iter().map(|(partition, _)| partition).collect();
-        Ok((0..).zip(self.ask(self.client.list_offsets(&partitions, Position::Earliest)).await?).collect())
+        let beginnings = (0..count as u32).map(|number| (number, 0)).collect();
+        if let Home::BuiltIn { .. } = self.home {
+            // The hold comes first, or the offsets could expire before it. The log extends it to later partitions.
+            self.client.commit_offsets(JOB_HOLD, &self.locate(&beginnings)).await?;
+        }
+        self.list(&beginnings, Position::Earliest).await
     }
 
     async fn release(&self, offsets: &BTreeMap<u32, i64>) -> anyhow::Result<()> {
@@ -136,8 +139,9 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
     }
 
     async fn added(&self, known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {
+        let new_below = |count| (0..count).filter(|number| !known.contains_key(number)).map(|it| (it, 0)).collect();
         let Home::Outside { identified_by, .. } = &self.home else {
-            return self.hold_new(self.client.partition_count(&self.name).await?, known).await;
+            return Ok(new_below(self.client.partition_count(&self.name).await? as u32));
         };
         // The job runs, so that identity was the right one.
         self.client.stay_with(&identified_by.borrow());
@@ -146,12 +150,13 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
         if identified_by.borrow().ids.get(&self.name).is_some_and(|id| metadata.ids.get(&self.name) != Some(id)) {
             bail!(Error::TopicDeleted(self.name.clone()));
         }
-        self.hold_new(leaders.len() as i32, known).await
+        Ok(new_below(leaders.len() as u32))
     }
 
     async fn ends(&self, known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {
-        let partitions: Vec<_> = self.locate(known).into_iter().map(|(partition, _)| partition).collect();
-        Ok(known.keys().copied().zip(self.ask(self.client.list_offsets(&partitions, Position::End)).await?).collect())
+        let mut all = self.beginnings().await?;
+        all.extend(known);
+        self.list(&all, Position::End).await
     }
 
     fn held_topic(&self) -> Option<String> {

@@ -129,9 +129,12 @@ impl Freshness {
         Some(before.at_ms + (share * (after.at_ms - before.at_ms) as f64) as i64)
     }
 
+    /// Each partition with its first offset that is not committed. That is 0 in one that the job has yet to take up.
     fn partitions(&self) -> impl Iterator<Item = (&str, u32, i64)> {
         self.committed.iter().flat_map(|(source, offsets)| {
-            offsets.iter().map(|(&partition, &offset)| (source.as_str(), partition, offset))
+            let marked = self.marks.last().and_then(|newest| newest.ends.get(source)).into_iter().flatten();
+            let unknown = marked.filter(|(partition, _)| !offsets.contains_key(partition)).map(|(it, _)| (it, &0));
+            offsets.iter().chain(unknown).map(|(&partition, &offset)| (source.as_str(), partition, offset))
         })
     }
 }

@@ -70,3 +70,16 @@ fn a_successor_knows_the_age_of_the_backlog_that_it_inherits() {
     commit(&mut freshness, 102_000, [50_000, 50_000]);
     assert_eq!(seconds(freshness.lag(103_000).now), 53);
 }
+
+#[test]
+fn a_partition_that_the_job_does_not_know_counts_as_lag() {
+    let mut freshness = fed_until(5000);
+    for now in (10_000..=60_000).step_by(5000) {
+        let mut ends = at([now, now]);
+        ends.get_mut("in").unwrap().insert(2, 7);
+        freshness.mark(now, ends, PERIOD);
+        commit(&mut freshness, now, [now, now]);
+    }
+    let lag = freshness.lag(60_000);
+    assert_eq!((seconds(lag.now), lag.uncommitted_records), (54, 7));
+}
