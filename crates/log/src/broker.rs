@@ -140,10 +140,12 @@ impl Broker {
         self.host.timeout(self.settings.isolation_limit, call).await
     }
 
-    /// Applies `command` for a client.
-    pub async fn execute_for<C: Command>(&self, guest: &Guest, command: C) -> Result<C::Reply, TimedOut> {
+    /// Applies `command` for a client, unless its user has lost or gained a right while it waited in line.
+    pub async fn execute_for<C: Command>(&self, guest: &Guest, command: C) -> anyhow::Result<C::Reply> {
+        let rights = guest.caller.rights();
         let _call = guest.allowance.catalog_call().await;
-        self.patiently(self.meta.execute(command)).await
+        anyhow::ensure!(rights.is_some() && guest.caller.rights() == rights, "the user's rights have changed");
+        Ok(self.patiently(self.meta.execute(command)).await?)
     }
 
     /// Only a partition's leader appends to it, so ends change behind this broker's back only along with the layout.

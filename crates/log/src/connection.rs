@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use weir_runtime::{Connection, Frame, FrameReceiver, FrameSender};
 
-use crate::api::{self, Answer};
+use crate::api::{self, Answer, Line};
 use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace};
 
 const MOST_UNANSWERED: usize = 1024;
@@ -30,7 +30,7 @@ pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, guest: Guest
     if broker.is_isolated() {
         return;
     }
-    let pace = RefCell::default();
+    let (pace, line) = (RefCell::default(), Line::new(&broker));
     let backlog = Semaphore::new(broker.settings.max_batch_bytes);
     let (queue, answers) = mpsc::channel(MOST_UNANSWERED);
     let mut writing = pin!(write(&mut *link.sender, &guest, answers));
@@ -39,7 +39,7 @@ pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, guest: Guest
         () = broker.dismissal.notified() => None,
         () = guest.memory.eviction() => Some(Err(anyhow!("its user holds too much memory, and it holds the most"))),
         outcome = &mut writing => Some(outcome),
-        outcome = read(&broker, &guest, &mut *link.receiver, &pace, &backlog, queue) => Some(outcome),
+        outcome = read(&broker, &guest, &mut *link.receiver, &pace, line, &backlog, queue) => Some(outcome),
     };
     if outcome.is_none() {
         let _ = broker.host.timeout(FAREWELL, writing).await;
@@ -52,6 +52,7 @@ async fn read<'a>(
     guest: &'a Guest,
     receiver: &mut dyn FrameReceiver,
     pace: &'a RefCell<Pace>,
+    line: Line,
     backlog: &'a Semaphore,
     queue: mpsc::Sender<(Answer<'a>, Room<'a>)>,
 ) -> Result<()> {
@@ -61,8 +62,7 @@ async fn read<'a>(
         let room = (backlog.acquire_many(frame.len() as u32).await?, allowed, held);
         guest.allowance.take_turn().await;
         guest.allowance.charge(REQUEST_OVERHEAD);
-        let rights = guest.caller.rights().context("the user was removed, or has a new password")?;
-        let answer = api::begin(broker, guest, pace, rights, frame).await?;
+        let answer = api::begin(broker, guest, pace, line, frame).await?;
         assert!(size_of_val(&*answer) <= REQUEST_OVERHEAD, "a waiting request takes more than it is charged");
         queue.send((answer, room)).await.ok().context("the connection has closed")?;
     }

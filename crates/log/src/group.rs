@@ -25,6 +25,10 @@ pub(crate) struct Group {
     members: BTreeMap<String, Member>,
     /// Tells members that wait for others to look again.
     pub news: Rc<Notify>,
+    /// How far the catalog had got before any member learned of this generation.
+    pub welcomed_after: u64,
+    /// When the catalog was last told that the group has members.
+    pub renewed_at: Moment,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -106,7 +110,11 @@ impl Group {
         Ok(())
     }
 
-    pub fn take_welcome(&mut self, id: &str) -> Result<Option<Welcome>, ErrorCode> {
+    /// `known_index` says how far the catalog has got.
+    pub fn take_welcome(&mut self, id: &str, known_index: u64) -> Result<Option<Welcome>, ErrorCode> {
+        if self.members.values().all(|member| member.welcome.is_some()) {
+            self.welcomed_after = known_index;
+        }
         Ok(self.members.get_mut(id).ok_or(ErrorCode::UnknownMemberId)?.welcome.take())
     }
 

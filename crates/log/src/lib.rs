@@ -66,6 +66,8 @@ pub struct Settings {
     pub trusted_bytes: usize,
     /// The memory for the members of consumer groups, for each user.
     pub member_bytes: usize,
+    /// How often the catalog is told that a group still has members.
+    pub group_renewal: Duration,
 }
 
 impl Settings {
@@ -82,6 +84,7 @@ impl Settings {
             max_connections: 10_000,
             trusted_bytes: 1 << 30,
             member_bytes: 64 << 20,
+            group_renewal: Duration::from_secs(600),
         }
     }
 }

@@ -8,7 +8,7 @@ mod common;
 use std::time::Duration;
 
 use weir_catalog::counter::Count;
-use weir_catalog::log::{CommitOffsets, Committed, PartitionId, UserId};
+use weir_catalog::log::{CommitOffsets, Committed, Origin, PartitionId};
 use weir_catalog::sessions::Role;
 use weir_meta::Urgency::{AtOnce, CanWait};
 use weir_meta::{Identity, Meta};
@@ -66,7 +66,7 @@ async fn pace(host: &Host, per_second: u32, call: impl AsyncFn()) -> Vec<Duratio
 fn flush_sized_command() -> CommitOffsets {
     let note = |partition| "x".repeat(if partition == 0 { 2000 } else { 0 });
     let offset = |partition| (PartitionId(partition), Committed { offset: 1 << 30, note: note(partition) });
-    CommitOffsets { user: UserId::TRUSTED, group: "cost".into(), offsets: (0..128).map(offset).collect() }
+    CommitOffsets { origin: Origin::default(), group: "cost".into(), offsets: (0..128).map(offset).collect() }
 }
 
 /// The seconds used by every thread but this one, which plays the clients.

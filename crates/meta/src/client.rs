@@ -162,6 +162,11 @@ impl Meta {
         self.shared.last_sign_of_life.get()
     }
 
+    /// The [index](weir_catalog::Context::index) of a change that is known to have been applied. Beats keep it recent.
+    pub fn known_index(&self) -> u64 {
+        self.shared.voters.seen.get().index
+    }
+
     /// Where this process notes what it waits for.
     pub fn vitals(&self) -> &Vitals {
         &self.shared.vitals

@@ -1,4 +1,8 @@
 //! The offsets that groups of consumers have committed.
+//!
+//! A request can be held up anywhere, and arrive after its client has given up on it and sent later ones another way.
+//! Nothing in it says so. But it came by an older connection, so a connection may change only what no other has changed
+//! since it began. See [`Origin`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +14,8 @@ use crate::{Catalog, Command, Context, Query};
 /// A group whose id starts with this never expires, and retention never passes its offsets.
 pub const HOLD_PREFIX: &str = "hold:";
 
-const IDLE_LIFETIME_MS: u64 = 7 * 86_400_000;
+/// For a group without offsets. It only keeps its id for its members, who renew it sooner than this.
+const EMPTY_LIFETIME_MS: u64 = 3 * 3_600_000;
 /// For the groups and offsets of one [`Payer`]. Any reader can commit them, and every voter keeps them in memory.
 const MOST_BYTES: usize = 16 << 20;
 /// About what a group takes in memory, with the longest id and no offsets.
@@ -20,6 +25,8 @@ const GROUP_BYTES: usize = 1024;
 pub(super) struct Groups {
     by_id: BTreeMap<String, Group>,
     used_bytes: BTreeMap<Payer, usize>,
+    /// The latest removal of any offset from each user's groups. It stands for all that are gone, which take no room.
+    removals: BTreeMap<UserId, Write>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,7 +34,47 @@ struct Group {
     founder: Payer,
     last_commit_ms: u64,
     /// Each takes the room of whoever committed it, so nobody can use up another's by adding to their group.
-    offsets: BTreeMap<PartitionId, (Payer, Committed)>,
+    offsets: BTreeMap<PartitionId, Offset>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Offset {
+    committed: Committed,
+    payer: Payer,
+    write: Write,
+}
+
+/// One change to a group.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Write {
+    connection: u64,
+    /// The [`Context::index`] of its command.
+    index: u64,
+}
+
+/// Where a request to change a group comes from.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Origin {
+    /// Who sent it.
+    pub user: UserId,
+    /// Whether that user may change the groups of others.
+    pub is_administrator: bool,
+    /// Tells the client's connection from all others.
+    pub connection: u64,
+    /// The request was sent after the command with this [`Context::index`] had been applied.
+    pub sent_after: u64,
+}
+
+impl Origin {
+    fn check_newer_than(&self, last: Option<&Write>) -> Result<(), GroupRefusal> {
+        let may_be_older = last.is_some_and(|last| last.connection != self.connection && last.index > self.sent_after);
+        if may_be_older { Err(GroupRefusal::Overtaken) } else { Ok(()) }
+    }
+
+    fn check_owns(&self, group: Option<&Group>) -> Result<(), GroupRefusal> {
+        let is_anothers = group.is_some_and(|group| group.founder.user != self.user);
+        if is_anothers && !self.is_administrator { Err(GroupRefusal::NotOwn) } else { Ok(()) }
+    }
 }
 
 /// Holds have room apart from other groups, so that a flood of consumers cannot keep an administrator from making one.
@@ -58,7 +105,8 @@ impl Groups {
     pub fn hold_back(&self, starts: &[i64]) -> bool {
         let holds = self.by_id.range(HOLD_PREFIX.to_owned()..).take_while(|(id, _)| id.starts_with(HOLD_PREFIX));
         let mut offsets = holds.flat_map(|(_, group)| &group.offsets);
-        offsets.any(|(partition, (_, held))| starts.get(partition.0 as usize).is_some_and(|&start| held.offset < start))
+        let is_passed = |partition: &PartitionId, held| starts.get(partition.0 as usize).is_some_and(|&it| held < it);
+        offsets.any(|(partition, held)| is_passed(partition, held.committed.offset))
     }
 
     pub fn has_offset(&self, group: &str, partition: PartitionId) -> bool {
@@ -69,12 +117,15 @@ impl Groups {
     pub fn keep_only(&mut self, group: &str, partitions: &BTreeSet<PartitionId>) {
         if let Some(group) = self.by_id.get_mut(group) {
             let others = group.offsets.extract_if(.., |partition, _| !partitions.contains(partition));
-            others.for_each(|(_, (by, committed))| refund(&mut self.used_bytes, by, committed.bytes()));
+            others.for_each(|(_, offset)| refund(&mut self.used_bytes, offset.payer, offset.committed.bytes()));
         }
     }
 
-    pub fn expire(&mut self, clock_ms: u64) {
-        let is_idle = |group: &Group| !group.founder.for_holds && clock_ms - group.last_commit_ms >= IDLE_LIFETIME_MS;
+    pub fn expire(&mut self, clock_ms: u64, idle_ms: u64) {
+        let is_idle = |group: &Group| match group.offsets.is_empty() {
+            true => clock_ms - group.last_commit_ms >= EMPTY_LIFETIME_MS,
+            false => !group.founder.for_holds && clock_ms - group.last_commit_ms >= idle_ms,
+        };
         let idle = Vec::from_iter(self.by_id.iter().filter(|(_, group)| is_idle(group)).map(|(id, _)| id.clone()));
         idle.iter().for_each(|id| _ = self.remove(id));
     }
@@ -85,15 +136,29 @@ impl Groups {
             return true;
         }
         let known = self.by_id.get(group);
-        let paid = |partition| known?.offsets.get(partition).filter(|(by, _)| *by == payer).map(|(_, it)| it.bytes());
+        let paid =
+            |partition| known?.offsets.get(partition).filter(|it| it.payer == payer).map(|it| it.committed.bytes());
         let kept = offsets.iter().filter(|(_, committed)| committed.offset >= 0);
         let added = kept.map(|(partition, after)| after.bytes().saturating_sub(paid(partition).unwrap_or(0)));
         let growth = added.sum::<usize>() + if known.is_some() { 0 } else { GROUP_BYTES };
         growth == 0 || self.used_bytes.get(&payer).unwrap_or(&0) + growth <= MOST_BYTES
     }
 
-    fn commit(&mut self, payer: Payer, CommitOffsets { group, offsets, .. }: CommitOffsets, clock_ms: u64) {
-        let Groups { by_id, used_bytes } = self;
+    fn check_order(&self, CommitOffsets { origin, group, offsets }: &CommitOffsets) -> Result<(), GroupRefusal> {
+        let group = self.by_id.get(group);
+        let removal = self.removals.get(&group.map_or(origin.user, |group| group.founder.user));
+        let last_write = |partition| group.and_then(|group| Some(&group.offsets.get(partition)?.write)).or(removal);
+        offsets.iter().try_for_each(|(partition, _)| origin.check_newer_than(last_write(partition)))
+    }
+
+    fn commit(
+        &mut self,
+        payer: Payer,
+        write: Write,
+        CommitOffsets { group, offsets, .. }: CommitOffsets,
+        clock_ms: u64,
+    ) {
+        let Groups { by_id, used_bytes, removals } = self;
         let group = by_id.entry(group).or_insert_with(|| {
             *used_bytes.entry(payer).or_default() += GROUP_BYTES;
             Group { founder: payer, last_commit_ms: clock_ms, offsets: BTreeMap::new() }
@@ -101,13 +166,14 @@ impl Groups {
         group.last_commit_ms = clock_ms;
         for (partition, committed) in offsets {
             let replaced = if committed.offset < 0 {
+                removals.insert(group.founder.user, write);
                 group.offsets.remove(&partition)
             } else {
                 *used_bytes.entry(payer).or_default() += committed.bytes();
-                group.offsets.insert(partition, (payer, committed))
+                group.offsets.insert(partition, Offset { committed, payer, write })
             };
-            if let Some((by, committed)) = replaced {
-                refund(used_bytes, by, committed.bytes());
+            if let Some(offset) = replaced {
+                refund(used_bytes, offset.payer, offset.committed.bytes());
             }
         }
     }
@@ -116,7 +182,7 @@ impl Groups {
     fn remove(&mut self, id: &str) -> bool {
         let Some(group) = self.by_id.remove(id) else { return false };
         refund(&mut self.used_bytes, group.founder, GROUP_BYTES);
-        group.offsets.values().for_each(|(by, committed)| refund(&mut self.used_bytes, *by, committed.bytes()));
+        group.offsets.values().for_each(|it| refund(&mut self.used_bytes, it.payer, it.committed.bytes()));
         true
     }
 }
@@ -130,46 +196,70 @@ fn refund(used_bytes: &mut BTreeMap<Payer, usize>, payer: Payer, bytes: usize) {
 }
 
 /// Sets some of a group's offsets. A negative one is removed.
+///
+/// Even without any, it makes a new group its user's own, and keeps an old one from expiring.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitOffsets {
     /// Who commits.
-    pub user: UserId,
+    pub origin: Origin,
     /// The group's id.
     pub group: String,
     /// Its new offsets.
     pub offsets: Vec<(PartitionId, Committed)>,
 }
 
-/// The user has no room for another group, or for more offsets.
+/// Why a group was not changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("this user has committed offsets for too many groups in the last week; delete some, or reuse their ids")]
-pub struct TooManyGroups;
+#[allow(missing_docs)]
+pub enum GroupRefusal {
+    #[error("this user has committed offsets for too many groups in the last week; delete some, or reuse their ids")]
+    TooManyGroups,
+    #[error("the group is another user's; choose another id")]
+    NotOwn,
+    #[error("the request may be older than a change that was made since; send it again on a new connection")]
+    Overtaken,
+}
 
 impl Command for CommitOffsets {
-    type Reply = Result<(), TooManyGroups>;
+    type Reply = Result<(), GroupRefusal>;
 
-    fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> Self::Reply {
-        let payer = Payer { user: self.user, for_holds: self.group.starts_with(HOLD_PREFIX) };
+    fn apply(self, Catalog { log, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+        let payer = Payer { user: self.origin.user, for_holds: self.group.starts_with(HOLD_PREFIX) };
         if !log.groups.has_room_for(payer, &self) {
-            return Err(TooManyGroups);
+            return Err(GroupRefusal::TooManyGroups);
         }
-        log.groups.commit(payer, self, log.clock_ms);
+        self.origin.check_owns(log.groups.by_id.get(&self.group))?;
+        log.groups.check_order(&self)?;
+        let write = Write { connection: self.origin.connection, index: context.index };
+        log.groups.commit(payer, write, self, log.clock_ms);
         Ok(())
     }
 }
 
-/// Forgets the group with this id, and so lifts its hold. Replies whether there was one.
+/// Forgets a group, and so lifts its hold. Replies whether there was one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DeleteGroup(pub String);
+pub struct DeleteGroup {
+    /// Who asks.
+    pub origin: Origin,
+    /// The group's id.
+    pub group: String,
+}
 
 impl Command for DeleteGroup {
-    type Reply = bool;
+    type Reply = Result<bool, GroupRefusal>;
 
-    fn apply(self, catalog: &mut Catalog, _: &Context) -> bool {
-        if self.0 == JOB_HOLD {
-            catalog.log.promised_topics.clear();
+    fn apply(self, Catalog { log, .. }: &mut Catalog, context: &Context) -> Self::Reply {
+        let DeleteGroup { origin, group: id } = self;
+        let group = log.groups.by_id.get(&id);
+        origin.check_owns(group)?;
+        let mut offsets = group.iter().flat_map(|group| group.offsets.values());
+        offsets.try_for_each(|offset| origin.check_newer_than(Some(&offset.write)))?;
+        let founder = group.map_or(origin.user, |group| group.founder.user);
+        log.groups.removals.insert(founder, Write { connection: origin.connection, index: context.index });
+        if id == JOB_HOLD {
+            log.promised_topics.clear();
         }
-        catalog.log.groups.remove(&self.0)
+        Ok(log.groups.remove(&id))
     }
 }
 
@@ -194,10 +284,10 @@ impl Query for CommittedOffsets {
 
     fn answer(&self, catalog: &Catalog) -> Self::Reply {
         let offsets = catalog.log.groups.by_id.get(&self.group).into_iter().flat_map(|group| &group.offsets);
-        let bytes = offsets.clone().map(|(_, (_, committed))| committed.bytes()).sum();
+        let bytes = offsets.clone().map(|(_, offset)| offset.committed.bytes()).sum();
         if bytes > self.most_bytes {
             return Err(GroupTooLarge { bytes });
         }
-        Ok(offsets.map(|(&partition, (_, committed))| (partition, committed.clone())).collect())
+        Ok(offsets.map(|(&partition, offset)| (partition, offset.committed.clone())).collect())
     }
 }

@@ -23,7 +23,9 @@ use serde::{Deserialize, Serialize};
 use crate::sessions::{NodeId, Role};
 use crate::{Catalog, Context, Event};
 pub use append::{Append, Appended, Fate, StagedBatch, StagedPage};
-pub use groups::{CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupTooLarge, HOLD_PREFIX, TooManyGroups};
+pub use groups::{
+    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, HOLD_PREFIX, Origin,
+};
 pub use index::{Bounds, Entry, FindRecords, Page, Want};
 pub use job_hold::{JOB_HOLD, NarrowJobHold};
 pub use layout::{
@@ -64,11 +66,19 @@ pub struct LogPolicy {
     pub calm_ms: u64,
     /// How long an idle producer is remembered. A retry that comes later than this is taken for a new batch.
     pub producer_idle_ms: u64,
+    /// How long a group's offsets are kept once it has neither members nor commits.
+    pub group_idle_ms: u64,
 }
 
 impl Default for LogPolicy {
     fn default() -> LogPolicy {
-        LogPolicy { retention: Retention::default(), page_entries: 128, calm_ms: 6_000, producer_idle_ms: 86_400_000 }
+        LogPolicy {
+            retention: Retention::default(),
+            page_entries: 128,
+            calm_ms: 6_000,
+            producer_idle_ms: 86_400_000,
+            group_idle_ms: 7 * 86_400_000,
+        }
     }
 }
 
@@ -102,7 +112,7 @@ pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Contex
         Event::Tick => {
             log.clock_ms = context.running_ms;
             log.producers.expire(log.clock_ms, log.policy.producer_idle_ms);
-            log.groups.expire(log.clock_ms);
+            log.groups.expire(log.clock_ms, log.policy.group_idle_ms);
             log.gather_leaders_if_calm();
             // Until the job has run, nobody knows which topics it reads.
             log.apply_retention(extents, context.index, plan.wanted.workers() > 0 && !job.has_run());

@@ -100,7 +100,7 @@ impl Fixture {
 
     fn hold(&mut self, offset: i64) {
         let offsets = vec![(PartitionId(0), Committed { offset, note: String::new() })];
-        self.apply(CommitOffsets { user: UserId::TRUSTED, group: "hold:job".into(), offsets }).unwrap();
+        self.apply(CommitOffsets { origin: Origin::default(), group: "hold:job".into(), offsets }).unwrap();
     }
 
     fn bounds(&self) -> Bounds {
@@ -264,7 +264,7 @@ fn consumers_cannot_fill_the_catalog_with_notes() {
     let mut fixture = Fixture::new(16);
     let commit = |group: String, offset| {
         let offsets = (0..16).map(|number| (PartitionId(number), Committed { offset, note: "x".repeat(4096) }));
-        CommitOffsets { user: UserId::TRUSTED, group, offsets: offsets.collect() }
+        CommitOffsets { origin: Origin::default(), group, offsets: offsets.collect() }
     };
     let refused = (0..1000).filter(|number| fixture.apply(commit(number.to_string(), 0)).is_err()).count();
     assert!(refused > 0 && fixture.size() < 17 << 20);

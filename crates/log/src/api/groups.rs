@@ -7,10 +7,11 @@ use kafka_protocol::messages::{
     HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse,
     SyncGroupRequest, SyncGroupResponse, join_group_response::JoinGroupResponseMember,
 };
+use weir_catalog::log::{CommitOffsets, GroupRefusal};
 use weir_kafka::ErrorCode;
 use weir_runtime::Moment;
 
-use super::{code_of, text};
+use super::{Line, code_of, text};
 use crate::group::{Applicant, Group, Welcome, size};
 use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest};
 
@@ -22,11 +23,11 @@ const LONGEST_TIMEOUT_MS: i32 = 1_800_000;
 /// How often a member that waits for others looks whether their time is up.
 const RECHECK: Duration = Duration::from_millis(500);
 
-pub(super) async fn join(broker: &Broker, guest: &Guest, request: JoinGroupRequest) -> JoinGroupResponse {
+pub(super) async fn join(broker: &Broker, guest: &Guest, line: Line, request: JoinGroupRequest) -> JoinGroupResponse {
     let is_new = request.member_id.is_empty();
     let id = if is_new { format!("member-{:016x}", broker.host.random()) } else { request.member_id.to_string() };
     let response = JoinGroupResponse::default();
-    match welcome(broker, guest, &request, &id).await {
+    match welcome(broker, guest, line, &request, &id).await {
         Ok(Welcome { generation, protocol, leader, subscriptions }) => {
             let members = subscriptions.into_iter().map(|(id, subscription)| {
                 JoinGroupResponseMember::default().with_member_id(text(id)).with_metadata(subscription)
@@ -40,7 +41,13 @@ pub(super) async fn join(broker: &Broker, guest: &Guest, request: JoinGroupReque
     }
 }
 
-async fn welcome(broker: &Broker, guest: &Guest, request: &JoinGroupRequest, id: &str) -> Result<Welcome, ErrorCode> {
+async fn welcome(
+    broker: &Broker,
+    guest: &Guest,
+    line: Line,
+    request: &JoinGroupRequest,
+    id: &str,
+) -> Result<Welcome, ErrorCode> {
     if !(1_000..=LONGEST_TIMEOUT_MS).contains(&request.session_timeout_ms) {
         return Err(ErrorCode::InvalidSessionTimeout);
     }
@@ -59,6 +66,9 @@ async fn welcome(broker: &Broker, guest: &Guest, request: &JoinGroupRequest, id:
         ),
     };
     let (group_id, is_new) = (request.group_id.as_str(), request.member_id.is_empty());
+    if is_new {
+        claim(broker, guest, line, group_id).await?;
+    }
     found_unless_it_has_members(broker, group_id);
     let joined = with_group(broker, group_id, |group, now| match is_new || group.has_member(id) {
         true => group.join(id, applicant, now),
@@ -67,9 +77,20 @@ async fn welcome(broker: &Broker, guest: &Guest, request: &JoinGroupRequest, id:
     make_room(broker, guest);
     joined?;
     let mut newcomer = Newcomer { broker, group_id, id: is_new.then_some(id) };
-    let welcome = wait_for(broker, group_id, |group, _| group.take_welcome(id)).await;
+    let welcome = wait_for(broker, group_id, |group, _| group.take_welcome(id, broker.meta.known_index())).await;
     newcomer.id = None;
     welcome
+}
+
+/// Tells the catalog that the group is in use, so that its offsets do not expire and no other user gets it.
+async fn claim(broker: &Broker, guest: &Guest, line: Line, group_id: &str) -> Result<(), ErrorCode> {
+    let command = CommitOffsets { origin: line.origin(guest), group: group_id.to_owned(), offsets: Vec::new() };
+    match broker.execute_for(guest, command).await {
+        Ok(Err(GroupRefusal::NotOwn)) => Err(ErrorCode::GroupAuthorizationFailed),
+        // A user who has no room for a new group can still read.
+        Ok(_) => Ok(()),
+        Err(_) => Err(ErrorCode::CoordinatorNotAvailable),
+    }
 }
 
 /// Takes a member out again if its client hangs up before it has learned its id, since nobody could speak for it.
@@ -97,9 +118,23 @@ pub(super) async fn sync(broker: &Broker, guest: &Guest, request: SyncGroupReque
     SyncGroupResponse::default().with_error_code(code_of(&outcome)).with_assignment(outcome.unwrap_or_default())
 }
 
-pub(super) fn heartbeat(broker: &Broker, request: HeartbeatRequest) -> HeartbeatResponse {
-    let beat = |group: &mut Group, now| group.heartbeat(&request.member_id, request.generation_id, now);
-    HeartbeatResponse::default().with_error_code(code_of(&with_group(broker, &request.group_id, beat)))
+pub(super) async fn heartbeat(
+    broker: &Broker,
+    guest: &Guest,
+    line: Line,
+    request: HeartbeatRequest,
+) -> HeartbeatResponse {
+    let mut is_renewal_due = false;
+    let outcome = with_group(broker, &request.group_id, |group, now| {
+        group.heartbeat(&request.member_id, request.generation_id, now)?;
+        is_renewal_due = now - group.renewed_at >= broker.settings.group_renewal;
+        Ok(())
+    });
+    if is_renewal_due && claim(broker, guest, line, &request.group_id).await != Err(ErrorCode::CoordinatorNotAvailable)
+    {
+        let _ = with_group(broker, &request.group_id, |group, now| Ok(std::mem::replace(&mut group.renewed_at, now)));
+    }
+    HeartbeatResponse::default().with_error_code(code_of(&outcome))
 }
 
 pub(super) fn leave(broker: &Broker, request: LeaveGroupRequest) -> LeaveGroupResponse {

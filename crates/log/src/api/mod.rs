@@ -20,10 +20,9 @@ use kafka_protocol::messages::{
 };
 use kafka_protocol::protocol::{Encodable, HeaderVersion, Request, StrBytes};
 use weir_kafka::ErrorCode;
-use weir_security::Rights;
 
-pub(crate) use self::login::log_in;
-use self::{rationed::Rationed, rights::Guarded};
+pub(crate) use self::{login::log_in, offsets::Line};
+use self::{rationed::Rationed, rights::Guarded, rights::rights_of};
 use crate::{broker::Broker, door::Guest, memory::Held, pace::Pace};
 
 /// Only records need much room.
@@ -61,9 +60,10 @@ pub(crate) async fn begin<'a>(
     broker: &'a Rc<Broker>,
     guest: &'a Guest,
     pace: &'a RefCell<Pace>,
-    rights: Rights,
+    line: Line,
     frame: Bytes,
 ) -> Result<Answer<'a>> {
+    let rights = rights_of(guest)?;
     let (key, call) = Call::read(&frame)?;
     if !call.is_served(key) {
         ensure!(key == ApiKey::ApiVersions, "version {} of {key:?} is not supported", call.version);
@@ -74,10 +74,10 @@ pub(crate) async fn begin<'a>(
     }
     ensure!(frame.len() <= LARGEST_OTHER_REQUEST, "a request of {} bytes is too large", frame.len());
     // The work's state takes kilobytes, which the many requests that wait for their turn should not.
-    Ok(async move { Box::pin(respond(broker, key, Asked { guest, call, frame, rights })).await }.boxed_local())
+    Ok(async move { Box::pin(respond(broker, key, line, Asked { guest, call, frame })).await }.boxed_local())
 }
 
-async fn respond(broker: &Rc<Broker>, key: ApiKey, asked: Asked<'_>) -> Result<Option<Bytes>> {
+async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>) -> Result<Option<Bytes>> {
     let (guest, version) = (asked.guest, asked.call.version);
     match key {
         ApiKey::ApiVersions => asked.serve(async |_: ApiVersionsRequest| Ok(versions(VERSIONS))).await,
@@ -88,33 +88,36 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, asked: Asked<'_>) -> Result<O
         ApiKey::CreatePartitions => asked.serve(async |it| topics::grow(broker, guest, it).await).await,
         ApiKey::InitProducerId => asked.serve(async |it| Ok(produce::new_producer(broker, guest, it).await)).await,
         ApiKey::FindCoordinator => asked.serve(async |it| Ok(offsets::find_coordinator(broker, it))).await,
-        ApiKey::OffsetCommit => asked.serve(async |it| offsets::commit(broker, guest, it).await).await,
+        ApiKey::OffsetCommit => asked.serve(async |it| offsets::commit(broker, guest, line, it).await).await,
         ApiKey::OffsetFetch => asked.serve(async |it| offsets::fetch(broker, guest, it).await).await,
-        ApiKey::DeleteGroups => asked.serve(async |it| offsets::delete_groups(broker, guest, it).await).await,
-        ApiKey::JoinGroup => asked.serve(async |it| Ok(groups::join(broker, guest, it).await)).await,
+        ApiKey::DeleteGroups => asked.serve(async |it| offsets::delete_groups(broker, guest, line, it).await).await,
+        ApiKey::JoinGroup => asked.serve(async |it| Ok(groups::join(broker, guest, line, it).await)).await,
         ApiKey::SyncGroup => asked.serve(async |it| Ok(groups::sync(broker, guest, it).await)).await,
-        ApiKey::Heartbeat => asked.serve(async |it| Ok(groups::heartbeat(broker, it))).await,
+        ApiKey::Heartbeat => asked.serve(async |it| Ok(groups::heartbeat(broker, guest, line, it).await)).await,
         ApiKey::LeaveGroup => asked.serve(async |it| Ok(groups::leave(broker, it))).await,
         _ => bail!("{key:?} is not supported"),
     }
 }
 
-/// A request that waits for its turn, and the rights that its client had when it came.
+/// A request that waits for its turn. Its client decides how long that takes, by not reading earlier answers.
 struct Asked<'a> {
     guest: &'a Guest,
     call: Call,
     frame: Bytes,
-    rights: Rights,
 }
 
 impl Asked<'_> {
     async fn serve<R: Guarded>(self, work: impl AsyncFnOnce(R) -> Result<R::Response>) -> Result<Option<Bytes>> {
         self.guest.allowance.take_turn().await;
         let (request, _held) = self.call.decode_for::<R>(self.guest, self.frame)?;
-        match request.refusal(self.rights) {
-            Some(refusal) => self.call.encode(&refusal),
-            None => self.call.encode(&work(request).await?),
-        }
+        let rights = rights_of(self.guest)?;
+        let response = match request.refusal(rights) {
+            Some(refusal) => refusal,
+            None => work(request).await?,
+        };
+        // A fetch may have waited for records that were written after its user was removed.
+        rights::confirm(self.guest, rights)?;
+        self.call.encode(&response)
     }
 }
 

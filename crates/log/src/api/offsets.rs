@@ -12,11 +12,12 @@ use kafka_protocol::messages::{
     delete_groups_response::DeletableGroupResult, offset_commit_request::OffsetCommitRequestPartition,
 };
 use weir_catalog::log::{
-    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupTooLarge, JOB_HOLD, PartitionId,
+    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, JOB_HOLD, Origin, PartitionId,
 };
 use weir_kafka::{ErrorCode, is_signed};
+use weir_security::Right;
 
-use super::{check_commands, code_of, groups::with_group, text};
+use super::{check_commands, code_of, groups::with_group, rights, text};
 use crate::allowance::Work;
 use crate::{allowance::LOOKUP_WORK, broker::Broker, door::Guest, errand::Errand, memory::Held};
 
@@ -33,11 +34,43 @@ const ORDINARY_COMMIT_BYTES: usize = 8 << 10;
 /// The work for each further byte. Every voter syncs it, and all other commands wait behind it.
 const COMMIT_WORK: usize = 64;
 
+/// Names a connection, and says how far the catalog had got before any request came by it.
+#[derive(Clone, Copy)]
+pub(crate) struct Line {
+    number: u64,
+    opened_after: u64,
+}
+
+impl Line {
+    pub fn new(broker: &Broker) -> Line {
+        Line { number: broker.host.random(), opened_after: broker.meta.known_index() }
+    }
+
+    pub(super) fn origin(self, guest: &Guest) -> Origin {
+        let is_administrator = guest.caller.rights().is_some_and(|rights| rights.allow(Right::Administer));
+        Origin { user: guest.allowance.user, is_administrator, connection: self.number, sent_after: self.opened_after }
+    }
+}
+
+/// What a client is told of a refusal. A request that was overtaken closes its connection, by which more old ones may
+/// come. A client that still waits for it sends it again on a new one.
+fn tell<T>(outcome: Result<T, GroupRefusal>) -> Result<Result<T, ErrorCode>> {
+    match outcome {
+        Ok(reply) => Ok(Ok(reply)),
+        Err(GroupRefusal::TooManyGroups) => Ok(Err(ErrorCode::InvalidCommitOffsetSize)),
+        Err(GroupRefusal::NotOwn) => Ok(Err(ErrorCode::GroupAuthorizationFailed)),
+        Err(refusal @ GroupRefusal::Overtaken) => Err(refusal.into()),
+    }
+}
+
 pub(super) fn find_coordinator(broker: &Broker, request: FindCoordinatorRequest) -> FindCoordinatorResponse {
     let response = FindCoordinatorResponse::default().with_error_message(None).with_node_id(BrokerId(-1));
     if request.key_type != 0 {
         let message = text("Weir does not support Kafka transactions; leave transactional.id unset");
         return response.with_error_code(ErrorCode::UnsupportedVersion.code()).with_error_message(Some(message));
+    } else if request.key.len() > LONGEST_GROUP_ID {
+        // The key is hashed once for each broker.
+        return response.with_error_code(ErrorCode::InvalidGroupId.code());
     }
     match broker.view.borrow().coordinator(&request.key) {
         Some(found) => {
@@ -51,24 +84,30 @@ pub(super) fn find_coordinator(broker: &Broker, request: FindCoordinatorRequest)
 pub(super) async fn commit(
     broker: &Broker,
     guest: &Guest,
+    line: Line,
     request: OffsetCommitRequest,
 ) -> Result<OffsetCommitResponse> {
+    let rights = rights::rights_of(guest)?;
     let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.name, asked)));
     if asked.clone().any(|(topic, asked)| broker.view.borrow().find(topic, asked.partition_index).is_err()) {
         broker.refresh_layout().await?;
     }
     let mut offsets = Vec::new();
     let checks = Vec::from_iter(asked.map(|(topic, asked)| check(broker, topic, asked).map(|it| offsets.push(it))));
-    let command = CommitOffsets { user: guest.allowance.user, group: request.group_id.to_string(), offsets };
+    let mut command = CommitOffsets { origin: line.origin(guest), group: request.group_id.to_string(), offsets };
     let bytes: usize = command.offsets.iter().map(|(_, committed)| OFFSET_BYTES + committed.note.len()).sum();
     let _held = guest.memory.hold(bytes + command.group.len());
     // On an open cluster, the job would wait in one line with everybody else.
     if bytes > ORDINARY_COMMIT_BYTES && command.group != JOB_HOLD {
         guest.allowance.throttle(Work::Offsets, COMMIT_WORK * (bytes - ORDINARY_COMMIT_BYTES)).await;
     }
+    rights::confirm(guest, rights)?;
     let outcome = match check_committer(broker, &request) {
-        Ok(()) => broker.execute_for(guest, command).await?.map_err(|_| ErrorCode::InvalidCommitOffsetSize),
-        refusal => refusal,
+        Ok(sent_after) => {
+            command.origin.sent_after = sent_after.max(command.origin.sent_after);
+            tell(broker.execute_for(guest, command).await?)?
+        }
+        Err(code) => Err(code),
     };
 
     let mut codes = checks.into_iter().map(|check| code_of(&check.and(outcome)));
@@ -91,16 +130,19 @@ fn is_reserved(broker: &Broker, group: &str) -> bool {
 }
 
 /// A consumer that picks its own partitions names no generation, and may always commit.
-fn check_committer(broker: &Broker, request: &OffsetCommitRequest) -> Result<(), ErrorCode> {
+///
+/// Gives an [`Origin::sent_after`]. A member's commit was sent after it learned of its generation, so it can take a
+/// partition over from another on a connection of any age.
+fn check_committer(broker: &Broker, request: &OffsetCommitRequest) -> Result<u64, ErrorCode> {
     check_group_id(&request.group_id)?;
     if is_reserved(broker, &request.group_id) && !is_signed(request, broker.meta.realm()) {
         return Err(ErrorCode::GroupAuthorizationFailed);
     }
     match request.generation_id_or_member_epoch {
-        ..0 => Ok(()),
-        generation => {
-            with_group(broker, &request.group_id, |group, now| group.hear_from(&request.member_id, generation, now))
-        }
+        ..0 => Ok(0),
+        generation => with_group(broker, &request.group_id, |group, now| {
+            group.hear_from(&request.member_id, generation, now).map(|()| group.welcomed_after)
+        }),
     }
 }
 
@@ -187,19 +229,22 @@ async fn committed_offsets<'a>(
 pub(super) async fn delete_groups(
     broker: &Broker,
     guest: &Guest,
+    line: Line,
     request: DeleteGroupsRequest,
 ) -> Result<DeleteGroupsResponse> {
     check_commands(request.groups_names.len())?;
     let mut results = Vec::new();
+    let rights = rights::rights_of(guest)?;
     for group in request.groups_names {
+        rights::confirm(guest, rights)?;
         let code = if is_reserved(broker, &group) {
             ErrorCode::GroupAuthorizationFailed.code()
         } else if let Err(code) = check_group_id(&group) {
             code.code()
-        } else if broker.execute_for(guest, DeleteGroup(group.to_string())).await? {
-            0
         } else {
-            ErrorCode::GroupIdNotFound.code()
+            let command = DeleteGroup { origin: line.origin(guest), group: group.to_string() };
+            let outcome = tell(broker.execute_for(guest, command).await?)?;
+            code_of(&outcome.and_then(|was_there| was_there.then_some(()).ok_or(ErrorCode::GroupIdNotFound)))
         };
         results.push(DeletableGroupResult::default().with_group_id(group).with_error_code(code));
     }

@@ -11,7 +11,7 @@ use weir_kafka::{Batch, BatchError, ErrorCode, Validation};
 use weir_runtime::faults::reached;
 use weir_security::Rights;
 
-use super::{Answer, Call, Failure, rights::check_producer};
+use super::{Answer, Call, Failure, rights, rights::check_producer};
 use crate::{broker::Broker, door::Guest, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
 
 /// After a flush has taken this long, the stores are full or away, and further writes are refused.
@@ -30,6 +30,7 @@ pub(super) async fn begin<'a>(
     let (mut request, held) = call.decode_for::<ProduceRequest>(guest, frame)?;
     let timeout = Duration::from_millis(request.timeout_ms.clamp(1_000, 30_000) as u64);
     let (valid, mut checks) = check_all(broker, guest, rights, &mut request, timeout / 2).await;
+    rights::confirm(guest, rights)?;
     let is_urgent = request.acks != 0 && pace.borrow_mut().on_request(host.now());
     let flushed = stage(broker, guest, valid, frame_bytes, is_urgent).await.unwrap_or_else(|refusal| {
         checks.iter_mut().filter(|check| check.is_ok()).for_each(|check| *check = Err(refusal.clone()));

@@ -3,6 +3,7 @@
 //! A request can be served only if it is [`Guarded`], so none is open by oversight. Produce, which is not served in
 //! turn, checks for itself.
 
+use anyhow::{Context, Result, ensure};
 use kafka_protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
 use kafka_protocol::messages::create_topics_response::CreatableTopicResult;
 use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
@@ -17,11 +18,23 @@ use weir_kafka::ErrorCode;
 use weir_security::{Right, Rights};
 
 use super::{Failure, text};
+use crate::door::Guest;
 
 /// A request that says who may make it.
 pub(super) trait Guarded: Request {
     /// The answer for one who has only `rights`, or `None` if those are enough.
     fn refusal(&self, rights: Rights) -> Option<Self::Response>;
+}
+
+/// The rights that `guest` has at this moment.
+pub(super) fn rights_of(guest: &Guest) -> Result<Rights> {
+    guest.caller.rights().context("the user was removed, or has a new password")
+}
+
+/// For after a wait: fails unless `guest` still has just the `rights` that its request was let in with.
+pub(super) fn confirm(guest: &Guest, rights: Rights) -> Result<()> {
+    ensure!(rights_of(guest)? == rights, "the user's rights have changed");
+    Ok(())
 }
 
 pub(super) fn check_producer(rights: Rights) -> Result<(), Failure> {

@@ -10,7 +10,7 @@ use kafka_protocol::messages::{
     create_partitions_response::CreatePartitionsTopicResult, create_topics_request::CreatableTopic,
     create_topics_response::CreatableTopicResult,
 };
-use weir_catalog::log::{AddPartitions, CreateTopic, TopicRefusal};
+use weir_catalog::log::{AddPartitions, CreateTopic, TopicRefusal, check_topic_name};
 use weir_kafka::ErrorCode;
 
 use super::{Failure, check_commands, text};
@@ -82,6 +82,7 @@ pub(super) async fn create(
 
 /// Gives the number of partitions. The replication factor is ignored: everything has three copies.
 async fn create_topic(broker: &Broker, guest: &Guest, topic: CreatableTopic, is_trial: bool) -> Result<i32, Failure> {
+    check_topic_name(&topic.name).map_err(refuse)?;
     check_options(&topic)?;
     let count = if topic.num_partitions == -1 { 1 } else { topic.num_partitions };
     let command = CreateTopic { name: topic.name.to_string(), partitions: count.max(0) as u32, is_trial };
@@ -115,6 +116,8 @@ async fn grow_topic(
     if topic.assignments.is_some_and(|assignments| !assignments.is_empty()) {
         return Err(Failure::new(ErrorCode::InvalidReplicaAssignment, NO_ASSIGNMENTS));
     }
+    // The voters are not to be sent megabytes of a name.
+    check_topic_name(&topic.name).map_err(|_| refuse(TopicRefusal::Unknown))?;
     let command = AddPartitions { name: topic.name.to_string(), partitions: topic.count.max(0) as u32, is_trial };
     broker.execute_for(guest, command).await.map_err(|_| ErrorCode::RequestTimedOut)?.map_err(refuse)
 }

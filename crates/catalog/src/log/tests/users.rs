@@ -15,9 +15,13 @@ fn start(log: &mut Fixture, user: &str, partitions: u32) -> bool {
     send(log, user, producer, partitions).iter().all(|fate| matches!(fate, Fate::Appended(_)))
 }
 
+fn origin(user: &str) -> Origin {
+    Origin { user: UserId::named(user), ..Origin::default() }
+}
+
 fn commit(user: &str, group: impl ToString, note_bytes: usize) -> CommitOffsets {
     let offsets = (0..16).map(|number| (PartitionId(number), Committed { offset: 1, note: "x".repeat(note_bytes) }));
-    CommitOffsets { user: UserId::named(user), group: group.to_string(), offsets: offsets.collect() }
+    CommitOffsets { origin: origin(user), group: group.to_string(), offsets: offsets.collect() }
 }
 
 /// Makes groups until not even the smallest has room, and says how many.
@@ -78,14 +82,18 @@ fn a_reader_cannot_take_the_room_for_anothers_offsets() {
     log.apply(commit("ada", "ada's", 0)).unwrap();
     flood(&mut log, "mallory", "");
     assert_eq!(log.apply(commit("ada", "another", 4096)), Ok(()));
-    assert_eq!(log.apply(commit("mallory", "ada's", 4096)), Err(TooManyGroups), "nor by adding to her group");
+    assert_eq!(
+        log.apply(commit("mallory", "ada's", 4096)),
+        Err(GroupRefusal::TooManyGroups),
+        "nor by adding to her group"
+    );
 }
 
 #[test]
 fn room_for_offsets_comes_back_when_groups_go() {
     let mut log = Fixture::new(16);
     let groups = flood(&mut log, "ada", "");
-    log.apply(DeleteGroup("4096-0".into()));
+    log.apply(DeleteGroup { origin: origin("ada"), group: "4096-0".into() }).unwrap();
     assert_eq!(log.apply(commit("ada", "next", 4096)), Ok(()));
     log.pass(8 * 24 * HOUR_MS);
     assert_eq!(flood(&mut log, "ada", ""), groups);

@@ -1,11 +1,14 @@
 //! Who gets in at the Kafka port, and what each may do.
 
+use std::time::Duration;
+
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic};
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::StrBytes;
+use tokio::io::AsyncReadExt;
 use weir_clients::{Access, block_on};
 use weir_kafka::{Connection, Error, ErrorCode, Position, TopicPartition};
 use weir_runtime::Host;
@@ -59,6 +62,65 @@ fn each_kafka_request_needs_its_own_right() {
         operator.log(&host).commit_offsets("hold:job", &[(partition.clone(), 0)]).await.unwrap();
         allowed(Wire::user(&cluster, "reader").await).await;
         assert_eq!(operator.log(&host).fetch_offsets("hold:job", &[partition]).await, Ok(vec![Some(0)]));
+    });
+}
+
+fn commit(group: &'static str, offset: i64) -> OffsetCommitRequest {
+    let offset = OffsetCommitRequestPartition::default().with_committed_offset(offset);
+    let topic = OffsetCommitRequestTopic::default().with_name(readings()).with_partitions(vec![offset]);
+    OffsetCommitRequest::default().with_group_id(GroupId(group.into())).with_topics(vec![topic])
+}
+
+#[test]
+fn a_removed_user_gets_nothing_done_by_requests_that_it_had_queued() {
+    let cluster = Secured::start(0);
+    let password = succeed(cluster.0.dir(), "user add leaver --rights read");
+    block_on(async |host| {
+        let [mut leaver, mut probe] = [Wire::stranger(&cluster).await, Wire::stranger(&cluster).await];
+        for wire in [&mut leaver, &mut probe] {
+            wire.log_in("leaver", password.trim()).await.unwrap();
+        }
+        // The fetch waits for a record, and the commit behind it.
+        leaver.send(11, &fetch().with_min_bytes(1).with_max_wait_ms(30_000)).await.unwrap();
+        leaver.send(7, &commit("group", 5)).await.unwrap();
+        succeed(cluster.0.dir(), "user remove leaver");
+        while probe.is_served().await {
+            host.sleep(Duration::from_millis(100)).await;
+        }
+        assert_eq!(Wire::user(&cluster, "producer").await.produce(b"secret").await.unwrap(), 0);
+        assert!(leaver.0.read_u32().await.is_err(), "it was answered");
+        let operator = cluster.target(cluster.as_operator()).log(&host);
+        assert_eq!(operator.fetch_offsets("group", &[TopicPartition::new("readings", 0)]).await, Ok(vec![None]));
+    });
+}
+
+#[test]
+fn only_its_own_user_or_an_administrator_can_change_a_group() {
+    let cluster = Secured::start(0);
+    let password = succeed(cluster.0.dir(), "user add other --rights read");
+    block_on(async |host| {
+        let (mut owner, mut other) = (Wire::user(&cluster, "reader").await, Wire::stranger(&cluster).await);
+        let join = |group: &'static str| {
+            let request = JoinGroupRequest::default().with_group_id(GroupId(group.into()));
+            request.with_session_timeout_ms(60_000).with_protocols(vec![Default::default()])
+        };
+        assert_eq!(owner.call(7, &commit("committed", 5)).await.unwrap().topics[0].partitions[0].error_code, 0);
+        assert_eq!(owner.call(4, &join("joined")).await.unwrap().error_code, 0);
+
+        other.log_in("other", password.trim()).await.unwrap();
+        for group in ["committed", "joined"] {
+            let delete = DeleteGroupsRequest::default().with_groups_names(vec![GroupId(group.into())]);
+            let codes = [
+                other.call(7, &commit(group, 1000)).await.unwrap().topics[0].partitions[0].error_code,
+                other.call(2, &delete).await.unwrap().results[0].error_code,
+                other.call(4, &join(group)).await.unwrap().error_code,
+            ];
+            assert_eq!(codes, [ErrorCode::GroupAuthorizationFailed.code(); 3], "{group}");
+        }
+        let (admin, partition) =
+            (cluster.target(cluster.as_user("admin")).log(&host), TopicPartition::new("readings", 0));
+        assert_eq!(admin.fetch_offsets("committed", std::slice::from_ref(&partition)).await, Ok(vec![Some(5)]));
+        admin.commit_offsets("committed", &[(partition, 6)]).await.unwrap();
     });
 }
 
