@@ -119,9 +119,6 @@ impl Command for Doubt {
     }
 }
 
-/// Changes come every few seconds, so a longer step between two stamps is an outage, or a clock that has jumped.
-pub(crate) const LONGEST_STEP_MS: i64 = 60_000;
-
 /// What the catalog remembers of changes, in order to apply each once.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
@@ -129,7 +126,6 @@ pub struct History {
     pub timelines: Timelines,
     /// The time of day of the first change.
     pub(crate) first_stamp_ms: Option<i64>,
-    last_stamp_ms: i64,
     running_ms: u64,
     halted: Option<Rewound>,
     /// The machine that last sent a [`Doubt`], and when.
@@ -146,7 +142,7 @@ struct Sender {
 
 impl History {
     /// The [`Context::running_ms`] of the latest change.
-    pub(crate) fn running_ms(&self) -> u64 {
+    pub fn running_ms(&self) -> u64 {
         self.running_ms
     }
 
@@ -157,15 +153,18 @@ impl History {
 }
 
 impl Catalog {
-    /// Applies the change at `index` of the log, which the leader stamped with its clock.
+    /// Notes for how long the cluster had run when the next change was proposed. No wall clock has a part in that.
+    pub fn pass_time_to(&mut self, running_ms: u64) {
+        self.history.running_ms = self.history.running_ms.max(running_ms);
+    }
+
+    /// Applies the change at `index` of the log, which the leader stamped with its wall clock.
     pub fn apply(&mut self, index: u64, stamp_ms: i64, change: Change) -> Outcome {
         if let Some(rewound) = self.history.halted.filter(|_| !matches!(change, Change::Resume)) {
             return Outcome::Halted(rewound);
         }
         self.history.timelines.advance(index);
         self.history.first_stamp_ms.get_or_insert(stamp_ms);
-        let step_ms = stamp_ms.saturating_sub(std::mem::replace(&mut self.history.last_stamp_ms, stamp_ms));
-        self.history.running_ms += step_ms.clamp(0, LONGEST_STEP_MS) as u64;
         let context =
             Context { session: SessionId::default(), index, now_ms: stamp_ms, running_ms: self.history.running_ms };
         match change {

@@ -32,7 +32,7 @@ pub struct Context {
     pub index: u64,
     /// Milliseconds since 1970 by the leader's clock, which may jump either way. It is only for people to read.
     pub now_ms: i64,
-    /// For how long the cluster has run. It never falls, and a jump of a clock barely moves it, so ages go by this.
+    /// For how long the cluster has run. It never falls, and no jump of a clock moves it, so ages go by this.
     pub running_ms: u64,
 }
 

@@ -110,12 +110,16 @@ async fn pause_before_batch(simulation: &Simulation, batch: usize) -> Process {
     paused.take().expect("it was paused")
 }
 
-/// Three hours pass on steady clocks, where the longest limit is an extent's hour. Wall clocks pass every expiry.
+/// Three hours pass on steady clocks, where the longest limit is an extent's hour. Every expiry is set to pass too.
 #[test]
 fn a_checkpoint_is_held_open_for_longer_than_every_timeout() {
     check_seeds(0..1, async |simulation| {
         simulation.set_time_limit(240 * MINUTE);
-        let trial = Trial::start(&simulation, Shape::usual(5)).await;
+        let mut shape = Shape::usual(5);
+        let weir_log::LogPolicy { retention, producer_idle_ms, group_idle_ms, .. } = &mut shape.log_policy;
+        (retention.age_ms, *producer_idle_ms, *group_idle_ms) = (3_600_000, 3_600_000, 3_600_000);
+        shape.ledger_retention.duration = shape.ledger_retention.duration.min(60 * MINUTE);
+        let trial = Trial::start(&simulation, shape).await;
         trial.expect_progress().await;
         let prepared = fill_disks_before_manifest(&simulation, &trial.cluster).await;
         assert_eq!(prepared.len(), trial.cluster.shape.job.workers);

@@ -6,12 +6,12 @@ use weir_runtime::Address;
 use super::*;
 use crate::Command;
 use crate::Query;
-use crate::changes::LONGEST_STEP_MS;
 use crate::changes::{Change, Outcome, Registration};
 use crate::extents::{self, AllocateExtent, DropHold, ExtentId, JoinAsStore, Span, StoreReady};
 use crate::sessions::SessionId;
 use crate::settings::{Found, Settings};
 
+const MINUTE_MS: i64 = 60_000;
 const HOUR_MS: i64 = 3_600_000;
 
 /// A catalog with one store, one broker and one topic. No bytes exist: spans are made up.
@@ -61,10 +61,15 @@ impl Fixture {
     }
 
     fn pass(&mut self, duration_ms: i64) {
-        for _ in 0..duration_ms / LONGEST_STEP_MS {
-            self.context.now_ms += LONGEST_STEP_MS;
-            self.change(Change::Tick);
+        for _ in 0..duration_ms / MINUTE_MS {
+            self.tick_after(MINUTE_MS);
         }
+    }
+
+    fn tick_after(&mut self, duration_ms: i64) {
+        self.context.now_ms += duration_ms;
+        self.catalog.pass_time_to(self.catalog.history.running_ms() + duration_ms as u64);
+        self.change(Change::Tick);
     }
 
     fn roll(&mut self) {
@@ -201,8 +206,7 @@ fn two_brokers_lead_while_the_load_is_light() {
         log.apply(SpreadLeaders);
         for _ in 0..=calm_seconds {
             assert_eq!(leaders(&log), [1, 2, 3]);
-            log.context.now_ms += 1000;
-            log.change(Change::Tick);
+            log.tick_after(1000);
         }
         assert_eq!(leaders(&log), [1, 2]);
     }
@@ -215,7 +219,7 @@ fn retention_by_size_keeps_the_newest_bytes() {
     log.apply(Found { machines: Vec::new(), settings: Settings { log: policy, ..Settings::default() } });
     for _ in 0..50 {
         log.append(vec![batch(0)]);
-        log.pass(LONGEST_STEP_MS);
+        log.pass(MINUTE_MS);
     }
     assert_eq!(log.bounds(), Bounds { start: 400, end: 500 });
 }
@@ -228,7 +232,7 @@ fn nothing_expires_while_a_job_has_yet_to_run() {
     log.apply(Found { machines, settings: Settings { log: policy, ..Settings::default() } });
     for _ in 0..50 {
         log.append(vec![batch(0)]);
-        log.pass(LONGEST_STEP_MS);
+        log.pass(MINUTE_MS);
     }
     assert_eq!(log.bounds(), Bounds { start: 0, end: 500 });
 }
@@ -243,7 +247,7 @@ fn the_catalog_levels_off_over_weeks_of_1024_partitions() {
             let sequence =
                 Some(Sequence { user: UserId::TRUSTED, producer, epoch: 0, first: 0 }).filter(|_| flush == 0);
             log.append((0..1024).map(|partition| StagedBatch { sequence, ..batch(partition) }).collect());
-            log.pass(LONGEST_STEP_MS);
+            log.pass(MINUTE_MS);
         }
         log.roll();
         log.hold(log.bounds().end);

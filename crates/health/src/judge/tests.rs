@@ -62,7 +62,9 @@ impl Cluster {
 
     fn apply(&mut self, change: Change) -> Outcome {
         self.changes += 1;
-        self.catalog.apply(self.changes, (TICK * self.ticks as u32).as_millis() as i64, change)
+        let now_ms = (TICK * self.ticks as u32).as_millis();
+        self.catalog.pass_time_to(now_ms as u64);
+        self.catalog.apply(self.changes, now_ms as i64, change)
     }
 
     /// Gives the suspects at the end.

@@ -208,6 +208,8 @@ impl Leadership {
         if let Some(vouching) = &mut self.vouching {
             return vouching.tick(&state.catalog);
         }
+        // Only a serving leader's ticks count, so neither a stop nor a wall clock can make anything expire early.
+        state.running_ms = state.running_ms.max(state.catalog.history.running_ms()) + TICK.as_millis() as u64;
         let time_passes = self.ticks.is_multiple_of(CATALOG_TICKS).then_some(Change::Tick);
         self.judge.note_own_disk(state.replica.disk_wait());
         for change in self.judge.tick(&state.catalog, took).into_iter().chain(time_passes) {

@@ -27,6 +27,8 @@ pub(super) struct State {
     pub catalog: Catalog,
     /// The index of the last entry in the catalog.
     pub applied: u64,
+    /// For how long the cluster has run, by this voter's count while it leads.
+    pub running_ms: u64,
 }
 
 /// A request for the leader.
@@ -44,7 +46,7 @@ pub(super) type Responder = oneshot::Sender<Reply>;
 impl Voter {
     pub fn new(replica: Replica, settings: Settings) -> Voter {
         Voter {
-            state: State { replica, catalog: Catalog::default(), applied: 0 },
+            state: State { replica, catalog: Catalog::default(), applied: 0, running_ms: 0 },
             leadership: None,
             settings,
             was_suspect: false,
@@ -193,7 +195,8 @@ impl Voter {
     fn apply(&mut self, id: LogId, mut entry: &[u8]) {
         assert_eq!(id.index, self.state.applied + 1, "entries are applied in order");
         self.state.applied = id.index;
-        let Ok(stamp_ms) = entry.try_get_i64_le() else { return };
+        let (Ok(stamp_ms), Ok(running_ms)) = (entry.try_get_i64_le(), entry.try_get_u64_le()) else { return };
+        self.state.catalog.pass_time_to(running_ms);
         let outcome = self.state.catalog.apply(id.index, stamp_ms, postcard::from_bytes(entry).expect(FOREIGN));
         if let Some(leadership) = &mut self.leadership {
             leadership.applied(id, self.state.position(), outcome);
@@ -214,8 +217,8 @@ impl State {
         VoterRuns(incarnations.iter().map(|incarnation| incarnation.nonce.wrapping_add(incarnation.count)).collect())
     }
 
-    /// Proposes an encoded change, stamped with the leader's clock.
+    /// Proposes an encoded change, stamped with the leader's wall clock and with the time that the cluster has run.
     pub fn propose(&mut self, change: &[u8], now_ms: i64) -> Option<LogId> {
-        self.replica.propose([&now_ms.to_le_bytes(), change].concat())
+        self.replica.propose([&now_ms.to_le_bytes(), &self.running_ms.to_le_bytes(), change].concat())
     }
 }

@@ -38,6 +38,7 @@ pub fn payload(frame: &[u8]) -> &[u8] {
 /// Gives `bytes` to the catalog as a query and as a command, whichever they are.
 pub fn apply(catalog: &mut Catalog, index: u64, bytes: &[u8]) {
     let now_ms = index as i64 * 10;
+    catalog.pass_time_to(now_ms as u64);
     if let Ok(query) = postcard::from_bytes::<AnyQuery>(bytes) {
         query.answer(catalog);
     }

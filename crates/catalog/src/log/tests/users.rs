@@ -48,7 +48,7 @@ fn a_flood_of_producers_slows_only_its_own_user_and_lets_no_retry_in_twice() {
     assert!(start(&mut log, "ada", 1000));
 
     assert!(!start(&mut log, "mallory", 100));
-    log.pass(LONGEST_STEP_MS);
+    log.pass(MINUTE_MS);
     assert!(start(&mut log, "mallory", 100), "on an open cluster, this is everybody");
     log.pass(2 * HOUR_MS);
     assert_eq!(send(&mut log, "mallory", early, 1), [Fate::Repeated(0)]);
