@@ -25,6 +25,8 @@ pub struct StagedBatch {
     pub bytes: u32,
     /// How many records it has.
     pub records: u32,
+    /// The size of the largest, as [`LogLimits::max_record_bytes`](super::LogLimits::max_record_bytes) counts it.
+    pub largest_record_bytes: u32,
     /// Their highest timestamp.
     pub max_timestamp: i64,
     /// Present if its producer is idempotent.
@@ -72,6 +74,8 @@ pub enum Fate {
     UnknownProducer,
     /// It is its producer's first for the partition, and its user has too many such pairs. That will pass.
     TooManyProducers,
+    /// It is no repeat, and has a record that is over the limit.
+    TooLarge,
     /// Another broker leads the partition. Taking the batch would be safe, but that broker's readers would not hear.
     NotLeader,
 }
@@ -111,6 +115,10 @@ impl Log {
             reached("log-append-by-former-leader");
             return Fate::NotLeader;
         };
+        if batch.largest_record_bytes as usize > self.layout.limits.max_record_bytes {
+            // The limit may have been lowered since the batch was stored.
+            return self.producers.recognise(batch).unwrap_or(Fate::TooLarge);
+        }
         if let Some(sequence) = batch.sequence
             && let Err(fate) = self.producers.admit(batch, sequence, partition.bounds.end, self.clock_ms)
         {

@@ -31,6 +31,8 @@ pub struct Layout {
     pub is_spread: bool,
     /// What the brokers take.
     pub limits: LogLimits,
+    /// The highest [`LogLimits::max_record_bytes`] before the present one. A stored batch may have records that large.
+    pub former_max_record_bytes: usize,
 }
 
 /// One run of a broker.

@@ -100,7 +100,9 @@ impl Default for LogLimits {
 impl Log {
     pub(crate) fn follow_settings(&mut self, policy: LogPolicy, limits: LogLimits) {
         self.policy = LogPolicy { page_entries: policy.page_entries.max(2), ..policy };
-        if std::mem::replace(&mut self.layout.limits, limits) != limits {
+        let former = std::mem::replace(&mut self.layout.limits, limits);
+        if former != limits {
+            self.layout.former_max_record_bytes = self.layout.former_max_record_bytes.max(former.max_record_bytes);
             self.layout_changed();
         }
     }

@@ -100,6 +100,13 @@ impl Producers {
         Ok(())
     }
 
+    /// The fate of `batch`, if it is a repeat.
+    pub fn recognise(&self, batch: &StagedBatch) -> Option<Fate> {
+        let sequence = batch.sequence?;
+        let stream = self.users.get(&sequence.user)?.streams.get(&(sequence.producer, batch.partition))?;
+        stream.recognise(sequence, batch.records)
+    }
+
     /// Forgets the producers that have sent nothing to any partition for `idle_ms`.
     pub fn expire(&mut self, clock_ms: u64, idle_ms: u64) {
         if clock_ms - self.last_sweep_ms < idle_ms / SWEEPS {

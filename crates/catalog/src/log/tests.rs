@@ -118,7 +118,14 @@ impl Fixture {
 }
 
 fn batch(partition: u32) -> StagedBatch {
-    StagedBatch { partition: PartitionId(partition), bytes: 100, records: 10, max_timestamp: 0, sequence: None }
+    StagedBatch {
+        partition: PartitionId(partition),
+        bytes: 100,
+        records: 10,
+        largest_record_bytes: 10,
+        max_timestamp: 0,
+        sequence: None,
+    }
 }
 
 #[test]

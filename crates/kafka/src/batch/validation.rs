@@ -25,6 +25,7 @@ pub struct Validation {
     recompressed_content_bytes: usize,
     footprint: usize,
     max_record_bytes: usize,
+    largest_record_bytes: usize,
     next_offset: i64,
     max_timestamp: i64,
 }
@@ -45,6 +46,7 @@ impl Validation {
             recompressed_content_bytes: 0,
             footprint: 0,
             max_record_bytes,
+            largest_record_bytes: 0,
             next_offset: batch.base_offset(),
             max_timestamp: i64::MIN,
         })
@@ -89,6 +91,11 @@ impl Validation {
         self.max_timestamp
     }
 
+    /// The size of the largest record so far.
+    pub fn largest_record_bytes(&self) -> usize {
+        self.largest_record_bytes
+    }
+
     /// An estimate of the memory that the records so far take in a consumer, once they are decompressed and parsed.
     pub fn footprint(&self) -> u32 {
         self.footprint as u32
@@ -131,10 +138,11 @@ impl Validation {
     }
 
     #[inline(always)]
-    fn check_size(&self, record_bytes: usize) -> Result<(), BatchError> {
+    fn check_size(&mut self, record_bytes: usize) -> Result<(), BatchError> {
         if record_bytes > self.max_record_bytes {
             return Err(BatchError::TooLarge { what: "a record", limit: self.max_record_bytes });
         }
+        self.largest_record_bytes = self.largest_record_bytes.max(record_bytes);
         Ok(())
     }
 }

@@ -155,12 +155,13 @@ async fn validate<'a>(
     }
     guest.allowance.charge(batch.bytes().len());
     let mut expansion = Expansion::new(broker, guest, &batch);
-    let mut validation = Validation::begin(&mut expansion.reader, &batch, broker.limits().max_record_bytes)?;
+    let mut validation = Validation::begin(&mut expansion.reader, &batch, largest_record(broker, &batch))?;
     let is_recompressed = validation.recompresses();
     if is_recompressed {
         expansion.allow_recompression();
     }
     expansion.run(|reader| validation.step(reader)).await?;
+    let largest_record_bytes = validation.largest_record_bytes() as u32;
     let (max_timestamp, footprint, batch) = (validation.max_timestamp(), validation.footprint(), validation.finish());
     let (bytes, limit) = (batch.bytes().len(), broker.settings.max_batch_bytes);
     if bytes > limit {
@@ -179,9 +180,15 @@ async fn validate<'a>(
         first: sent.first as u32,
     });
     let (bytes, records) = (bytes as u32, batch.record_count() as u32);
-    let staged = StagedBatch { partition, bytes, records, max_timestamp, sequence };
+    let staged = StagedBatch { partition, bytes, records, largest_record_bytes, max_timestamp, sequence };
     valid.batches.push(ValidBatch { staged, bytes: batch.bytes().clone(), footprint });
     Ok(())
+}
+
+/// An idempotent batch may be the retry of one that was stored under a higher limit. Only the catalog can tell.
+fn largest_record(broker: &Broker, batch: &Batch) -> usize {
+    let layout = &broker.view.borrow().layout;
+    layout.limits.max_record_bytes.max(batch.sequence().map_or(0, |_| layout.former_max_record_bytes))
 }
 
 /// `fates` has one for each check that passed, or none if the flush is taking too long.
@@ -219,6 +226,10 @@ fn offset_of(fate: Option<Fate>) -> Result<i64, Failure> {
         Some(Fate::StaleEpoch) => ErrorCode::InvalidProducerEpoch,
         Some(Fate::UnknownProducer) => ErrorCode::UnknownProducerId,
         Some(Fate::NotLeader) => ErrorCode::NotLeaderOrFollower,
+        Some(Fate::TooLarge) => {
+            let message = "a record is larger than `max_record_kib` allows; nothing of its batch was stored";
+            return Err(Failure::new(ErrorCode::MessageTooLarge, message));
+        }
         // Kafka has no code for this. All clients take this one to mean that nothing was stored, and retry.
         Some(Fate::TooManyProducers) => {
             let message = "this user has started too many producers in the last day, so new ones must wait; nothing was \
