@@ -6,18 +6,15 @@ use std::{rc::Rc, time::Duration};
 
 use tokio::sync::{Mutex, Notify};
 use weir_catalog::Command;
-use weir_catalog::log::{Glance, LayoutVersion, LogLimits, Survey};
+use weir_catalog::log::{Glance, LayoutVersion, Survey};
 use weir_kafka::BatchReader;
 use weir_meta::Meta;
 use weir_runtime::faults::reached;
-use weir_runtime::{Host, Moment, TimedOut};
+use weir_runtime::{Host, TimedOut};
 use weir_store::Store;
 
 use crate::door::Guest;
 use crate::{Settings, group::Group, load::Load, staging::Staging, surplus::Surplus, tail::Tail, view::View};
-
-/// For how long the layout counts as current. The voters take longer to give a silent broker's partitions to others.
-const LAYOUT_LIFE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Broker {
     pub host: Host,
@@ -38,7 +35,11 @@ pub(crate) struct Broker {
     /// Kept for the sake of its buffer.
     pub spare_reader: Cell<Option<BatchReader>>,
     surveying: Mutex<()>,
-    layout_current_until: Cell<Moment>,
+    confirming: Mutex<()>,
+    /// How many times the catalog has been asked for the layout's version.
+    glances_begun: Cell<u64>,
+    /// The number of the latest of those that the view has caught up with.
+    latest_glance: Cell<u64>,
 }
 
 /// Closes the broker's connections when it is dropped.
@@ -56,18 +57,15 @@ impl Broker {
             groups: RefCell::default(),
             dismissal: Notify::new(),
             surveying: Mutex::new(()),
-            layout_current_until: Cell::default(),
+            confirming: Mutex::new(()),
+            glances_begun: Cell::new(0),
+            latest_glance: Cell::new(0),
             spare_reader: Cell::new(None),
             host,
             meta,
             store,
             settings,
         }
-    }
-
-    /// The cluster's limits, as last heard.
-    pub fn limits(&self) -> LogLimits {
-        self.view.borrow().layout.limits
     }
 
     /// Makes the view at least as new as the catalog was when this was called.
@@ -86,9 +84,16 @@ impl Broker {
         self.news.notify_waiters();
     }
 
-    /// Refreshes the layout unless that was done just now. Only then does the broker know that it still leads.
+    /// Like [`Broker::refresh_layout`], but all who call it meanwhile share the next question.
+    ///
+    /// Only then does the broker know that it still leads. No lease would do: a partition can move at any moment.
     pub async fn confirm_layout(&self) -> Result<(), TimedOut> {
-        if self.host.now() < self.layout_current_until.get() { Ok(()) } else { self.refresh_layout().await }
+        let begun_before = self.glances_begun.get();
+        let confirming = async {
+            let _turn = self.confirming.lock().await;
+            if self.latest_glance.get() > begun_before { Ok(()) } else { self.refresh_layout().await }
+        };
+        self.patiently(confirming).await?
     }
 
     /// Makes the layout at least as new as the catalog's was when this was called, for a client that is waiting.
@@ -105,10 +110,11 @@ impl Broker {
         };
         self.patiently(async {
             loop {
-                let (asked, asked_at) = (known(), self.host.now());
+                let (asked, number) = (known(), self.glances_begun.get() + 1);
+                self.glances_begun.set(number);
                 let (version, bounds) = self.meta.query(Glance(asked.clone())).await;
                 self.catch_up(version).await;
-                self.layout_current_until.update(|until| until.max(asked_at + LAYOUT_LIFE));
+                self.latest_glance.update(|latest| latest.max(number));
                 for (partition, bounds) in bounds {
                     // Any client can cause this, and the users whose fetches are woken pay for that.
                     if self.view.borrow_mut().advance(partition, bounds) {

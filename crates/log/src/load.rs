@@ -43,7 +43,8 @@ pub(crate) async fn watch(broker: Rc<Broker>) {
         let homes = broker.view.borrow().layout.homes();
         // Once all lead, the load must fall well below the limit, or one that hovers there would keep moving them.
         let margin = if broker.view.borrow().layout.is_spread { 1.25 } else { 1.0 };
-        let has_many_bytes = load.bytes.take() as f64 * homes as f64 * margin > broker.limits().busy_bytes as f64;
+        let has_many_bytes =
+            load.bytes.take() as f64 * homes as f64 * margin > broker.view.borrow().layout.limits.busy_bytes as f64;
         // One slow window may be a checkpoint that has the stores busy, which more leaders would not help.
         let is_slow = load.writing.take() > WINDOW / 2;
         let stays_slow = std::mem::replace(&mut was_slow, is_slow) && is_slow;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{rc::Rc, time::Duration};
 
 use anyhow::Result;
+use futures::FutureExt;
 use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, PartitionData};
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use weir_catalog::log::{PartitionId, Want};
@@ -32,10 +33,13 @@ type Cursors = Vec<Result<Cursor, ErrorCode>>;
 pub(super) async fn fetch(broker: &Rc<Broker>, guest: &Guest, request: FetchRequest) -> Result<FetchResponse> {
     let allowance = &guest.allowance;
     let max_wait = Duration::from_millis(request.max_wait_ms.clamp(0, LONGEST_WAIT_MS) as u64);
-    let _ = broker.host.timeout(max_wait, wait_for_records(broker, allowance, &request)).await;
-    if !planted("log-trusts-stale-view") {
-        // A job takes "nothing new" to mean that event time may pass the partition by.
-        broker.confirm_layout().await?;
+    let waiting = broker.host.timeout(max_wait, wait_for_records(broker, allowance, &request));
+    if planted("log-trusts-stale-view") {
+        let _ = waiting.await;
+    } else {
+        // The answer must have all that was acknowledged before the question, by any broker. A job takes "nothing new"
+        // to mean that event time may pass the partition by.
+        futures::try_join!(broker.confirm_layout(), waiting.map(|_| Ok(())))?;
     }
 
     allowance.take_turn().await;

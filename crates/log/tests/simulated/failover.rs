@@ -1,3 +1,4 @@
+use weir_catalog::log::SpreadLeaders;
 use weir_catalog::settings::{ChangeSettings, ReadSettings};
 use weir_kafka::{Client, Consumer, ConsumerSettings, ErrorCode, Position, Producer, ProducerSettings, Sequence};
 use weir_simulator::{PlantedBug, Simulation, check_seeds};
@@ -105,6 +106,29 @@ fn a_former_leader_never_says_that_nothing_is_new_once_its_successor_has_more() 
     });
 }
 
+/// Unlike after a failure, no time passes here between one leader and the next.
+#[test]
+fn nor_does_one_whose_partition_has_moved_only_just_now() {
+    check_seeds(0..20, async |simulation| {
+        let world = World::start(&simulation, 10, |_| {}).await;
+        let (former, mut stale) = (world.leader().await, world.connect().await);
+        let (mut reading, mut writing) = (fetch(0), produce(batch("later", 0, None)));
+        (reading.topics[0].partitions[0].partition, writing.topic_data[0].partition_data[0].index) = (4, 4);
+        assert_eq!(stale.call(&reading).await.unwrap().responses[0].partitions[0].error_code, 0);
+        simulation.partition(&[former]);
+        world.cluster.meta.execute(SpreadLeaders).await;
+        let mut is_acknowledged = false;
+        for machine in &world.cluster.machines[1..] {
+            if let Ok(answer) = world.connect_to(machine).await.call(&writing).await {
+                is_acknowledged |= answer.responses[0].partition_responses[0].error_code == 0;
+            }
+        }
+        if let (true, Ok(response)) = (is_acknowledged, stale.call(&reading).await) {
+            assert_ne!(response.responses[0].partitions[0].high_watermark, 0);
+        }
+    });
+}
+
 /// A former leader that knows nothing of later records is asked for one.
 async fn ask_a_former_leader(simulation: Simulation) {
     let world = World::start(&simulation, 1, |settings| settings.isolation_limit = seconds(20)).await;
@@ -182,7 +206,7 @@ fn a_new_client_loses_no_timeout_to_brokers_that_are_silent() {
 }
 
 #[test]
-fn a_retry_that_a_lowered_limit_refuses_is_not_reported_as_never_stored() {
+fn a_stored_batchs_retry_is_acknowledged_though_the_limit_has_been_lowered() {
     check_seeds(0..2, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
         let producer = Producer::new(&world.client, ProducerSettings::default(), &[TOPIC], |_| {}).await.unwrap();
@@ -198,7 +222,13 @@ fn a_retry_that_a_lowered_limit_refuses_is_not_reported_as_never_stored() {
         world.brokers.processes().iter().for_each(|broker| broker.start());
         let outcome = producer.flush().await;
         assert_eq!(world.values().await.len(), 1);
-        assert!(matches!(outcome, Err(weir_kafka::Error::Unanswered(_))), "{outcome:?}");
+        assert_eq!(outcome, Ok(()));
+
+        for sequence in [Some(world.new_producer().await), None] {
+            let request = produce(batch(&"x".repeat(9000), 0, sequence));
+            assert_eq!(write(&mut world.connect().await, request).await, Err(ErrorCode::MessageTooLarge));
+        }
+        assert_eq!(world.values().await.len(), 1);
     });
 }
 
