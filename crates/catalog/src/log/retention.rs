@@ -3,6 +3,9 @@
 //! An extent mixes all of a broker's partitions, so the log is cut across all of them at once. Now and then the catalog
 //! notes where every partition ends, as a *mark*. Once a mark is old enough and no hold is behind it, the partitions
 //! start there, and the extents that were last written before it are let go. This needs no I/O.
+//!
+//! Marks can be hours apart, so two *spare* ones follow the holds closely. Otherwise shortening the retention, to make
+//! room for a job that is stuck, would free nothing of those hours.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -37,7 +40,7 @@ pub(super) struct History {
     last_writes: BTreeMap<ExtentId, u64>,
     bytes_written: u64,
     marks: VecDeque<Mark>,
-    /// The `clock_ms` and `bytes_written` of the latest mark, even if it is gone.
+    /// The `clock_ms` and `bytes_written` of the latest mark that was no spare, even if it is gone.
     last_marked: (u64, u64),
 }
 
@@ -47,6 +50,7 @@ struct Mark {
     clock_ms: u64,
     bytes_written: u64,
     ends: Vec<i64>,
+    is_spare: bool,
 }
 
 impl History {
@@ -77,11 +81,22 @@ impl Log {
     }
 
     fn mark_if_due(&mut self, command_index: u64) {
-        let (Retention { age_ms, bytes }, history) = (self.policy.retention, &mut self.history);
+        let (Retention { age_ms, bytes }, history) = (self.policy.retention, &self.history);
         let (elapsed_ms, written) =
             (self.clock_ms - history.last_marked.0, history.bytes_written - history.last_marked.1);
-        if written == 0 || (elapsed_ms < age_ms / MARKS && written < bytes / MARKS) {
+        let is_spare = elapsed_ms < age_ms / MARKS && written < bytes / MARKS;
+        let is_outrun = |newest: &Mark| newest.bytes_written < history.bytes_written && !self.is_held(newest);
+        if written == 0 || (is_spare && !history.marks.back().is_none_or(is_outrun)) {
             return;
+        }
+        let history = &mut self.history;
+        if is_spare {
+            // No hold is behind the newest mark, so it frees all that the spares before it would.
+            let newest = history.marks.pop_back();
+            history.marks.retain(|mark| !mark.is_spare);
+            history.marks.extend(newest);
+        } else {
+            history.last_marked = (self.clock_ms, history.bytes_written);
         }
         if history.marks.len() as u64 >= 2 * MARKS {
             // Marks pile up behind a hold. With fewer, records only stay longer.
@@ -93,16 +108,19 @@ impl Log {
             clock_ms: self.clock_ms,
             bytes_written: history.bytes_written,
             ends,
+            is_spare,
         });
-        history.last_marked = (self.clock_ms, history.bytes_written);
+    }
+
+    fn is_held(&self, mark: &Mark) -> bool {
+        self.groups.hold_back(&mark.ends) || self.would_lose_unknown_partition(&mark.ends)
     }
 
     fn take_expired_mark(&mut self) -> Option<Mark> {
         let (Retention { age_ms, bytes }, history) = (self.policy.retention, &self.history);
         let mark = history.marks.front()?;
         let is_old = self.clock_ms - mark.clock_ms >= age_ms || history.bytes_written - mark.bytes_written >= bytes;
-        let is_held = || self.groups.hold_back(&mark.ends) || self.would_lose_unknown_partition(&mark.ends);
-        let may_go = is_old && (!is_held() || planted("log-ignores-holds"));
+        let may_go = is_old && (!self.is_held(mark) || planted("log-ignores-holds"));
         self.history.marks.pop_front_if(|_| may_go)
     }
 }

@@ -282,3 +282,20 @@ fn consumers_cannot_fill_the_catalog_with_notes() {
     assert_eq!(fixture.apply(commit("0".into(), 1)), Ok(()), "a group that has its room carries on");
     assert_eq!(fixture.apply(commit("hold:job".into(), 0)), Ok(()));
 }
+
+#[test]
+fn a_shorter_retention_frees_what_a_stuck_job_has_committed() {
+    let mut log = Fixture::new(1);
+    for _ in 0..20 {
+        log.append(vec![batch(0)]);
+        log.hold(log.bounds().end);
+        log.pass(MINUTE_MS);
+    }
+    for _ in 0..200 {
+        log.append(vec![batch(0)]);
+        log.pass(MINUTE_MS);
+    }
+    log.catalog.log.policy.retention.age_ms = 1000;
+    log.pass(MINUTE_MS);
+    assert_eq!(log.bounds(), Bounds { start: 200, end: 2200 });
+}
