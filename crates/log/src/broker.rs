@@ -13,8 +13,8 @@ use weir_runtime::faults::reached;
 use weir_runtime::{Host, TimedOut};
 use weir_store::Store;
 
-use crate::door::Guest;
 use crate::{Settings, group::Group, load::Load, staging::Staging, surplus::Surplus, tail::Tail, view::View};
+use crate::{door::Guest, memory::CommonPool};
 
 pub(crate) struct Broker {
     pub host: Host,
@@ -26,6 +26,7 @@ pub(crate) struct Broker {
     pub surplus: RefCell<Surplus>,
     pub staging: Staging,
     pub load: Load,
+    pub users_memory: Rc<CommonPool>,
     /// Tells waiting fetches that the view or the tail has changed.
     pub news: Notify,
     /// The consumer groups that this broker coordinates, by id.
@@ -53,6 +54,7 @@ impl Broker {
             surplus: RefCell::default(),
             staging: Staging::new(settings.flush_bytes),
             load: Load::default(),
+            users_memory: CommonPool::new(settings.users_bytes),
             news: Notify::new(),
             groups: RefCell::default(),
             dismissal: Notify::new(),

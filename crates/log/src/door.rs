@@ -93,6 +93,7 @@ impl Reception {
         let fresh =
             || Rc::new(Allowance::for_user(&self.broker.host, login.name(), self.broker.settings.max_batch_bytes));
         let allowance = allowances.entry(login.name().to_owned()).or_insert_with(fresh);
+        self.broker.users_memory.include(&allowance.memory);
         let has_room = Rc::strong_count(allowance) <= self.broker.settings.max_connections / 4;
         has_room.then(|| allowance.clone()).with_context(|| format!("`{}` has too many connections", login.name()))
     }

@@ -64,6 +64,8 @@ pub struct Settings {
     pub max_connections: usize,
     /// The memory for the requests and answers of the cluster's machines, or of everybody if the cluster is open.
     pub trusted_bytes: usize,
+    /// The same for all users of a secured cluster together.
+    pub users_bytes: usize,
     /// The memory for the members of consumer groups, for each user.
     pub member_bytes: usize,
     /// How often the catalog is told that a group still has members.
@@ -83,6 +85,7 @@ impl Settings {
             isolation_limit: Duration::from_secs(2),
             max_connections: 10_000,
             trusted_bytes: 1 << 30,
+            users_bytes: 1 << 30,
             member_bytes: 64 << 20,
             group_renewal: Duration::from_secs(600),
         }

@@ -3,12 +3,18 @@
 //! Waiting for room would not do. A client decides how long it holds memory, by not finishing a request or not reading an
 //! answer, and on an open cluster everybody would wait for it.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use tokio::sync::Notify;
 use weir_runtime::faults::reached;
+
+/// The memory of all users together. The cluster's machines are not among them.
+pub(crate) struct CommonPool {
+    most_bytes: usize,
+    pools: RefCell<Vec<Weak<MemoryPool>>>,
+}
 
 /// The memory of one user.
 pub(crate) struct MemoryPool {
@@ -17,6 +23,7 @@ pub(crate) struct MemoryPool {
     /// Those that have not been evicted, oldest first.
     connections: RefCell<BTreeMap<u64, Rc<Usage>>>,
     next_number: Cell<u64>,
+    common: OnceCell<Rc<CommonPool>>,
 }
 
 #[derive(Default)]
@@ -46,10 +53,38 @@ pub(crate) struct Pinned {
     bytes: usize,
 }
 
+impl CommonPool {
+    pub fn new(most_bytes: usize) -> Rc<CommonPool> {
+        Rc::new(CommonPool { most_bytes, pools: RefCell::default() })
+    }
+
+    /// Counts `pool` from now on, unless it does already.
+    pub fn include(self: &Rc<Self>, pool: &Rc<MemoryPool>) {
+        if pool.common.set(self.clone()).is_ok() {
+            let mut pools = self.pools.borrow_mut();
+            pools.retain(|pool| pool.strong_count() > 0);
+            pools.push(Rc::downgrade(pool));
+        }
+    }
+
+    /// Takes from the user who has most, so that no number of greedy ones disturbs a modest one.
+    fn make_room(&self) {
+        let pools = self.pools.borrow();
+        let pools = || pools.iter().filter_map(Weak::upgrade);
+        while pools().map(|pool| pool.bytes.get()).sum::<usize>() > self.most_bytes {
+            let mut by_greed = Vec::from_iter(pools());
+            by_greed.sort_by_key(|pool| pool.bytes.get());
+            if !by_greed.iter().rev().any(|pool| pool.evict_greediest()) {
+                return;
+            }
+        }
+    }
+}
+
 impl MemoryPool {
     pub fn new(most_bytes: usize) -> Rc<MemoryPool> {
-        let (bytes, connections, next_number) = Default::default();
-        Rc::new(MemoryPool { most_bytes, bytes, connections, next_number })
+        let (bytes, connections, next_number, common) = Default::default();
+        Rc::new(MemoryPool { most_bytes, bytes, connections, next_number, common })
     }
 
     pub fn join(self: &Rc<Self>) -> Memory {
@@ -87,6 +122,9 @@ impl Memory {
     pub fn hold(&self, bytes: usize) -> Held<'_> {
         self.change(|held| held + bytes);
         while self.pool.bytes.get() > self.pool.most_bytes && self.pool.evict_greediest() {}
+        if let Some(common) = self.pool.common.get() {
+            common.make_room();
+        }
         Held { memory: self, bytes }
     }
 

@@ -11,6 +11,7 @@ use weir_clients::block_on;
 
 use super::wire::{Wire, fetch};
 use super::{PATIENCE, Secured};
+use crate::command::succeed;
 
 #[test]
 fn strangers_get_little_room_and_little_time() {
@@ -89,5 +90,32 @@ fn no_user_can_take_all_memory() {
             let request = ProduceRequest::default().with_acks(-1).with_topic_data(vec![topic]);
             assert_eq!(producer.call(9, &request).await.is_ok(), is_answered, "{entries} entries");
         }
+    });
+}
+
+#[test]
+fn nor_can_many_users_together() {
+    let cluster = Secured::start(0);
+    block_on(async |_| {
+        let mut producer = Wire::user(&cluster, "producer").await;
+        for _ in 0..16 {
+            assert_eq!(producer.produce(&vec![7; 1_000_000]).await.unwrap(), 0);
+        }
+        // The 1 GiB of all users hold 67 answers of 16 MB.
+        let mut unread = Vec::new();
+        for (user, answers) in [("modest", 1), ("one", 25), ("two", 25), ("three", 25)] {
+            let password = succeed(cluster.0.dir(), &format!("user add {user} --rights read"));
+            for _ in 0..answers {
+                let mut wire = Wire::stranger(&cluster).await;
+                wire.log_in(user, password.trim()).await.unwrap();
+                wire.send(11, &fetch()).await.unwrap();
+                unread.push((wire.0.read_u32().await.unwrap(), wire));
+            }
+        }
+        let mut are_whole = Vec::new();
+        for (length, wire) in &mut unread {
+            are_whole.push(wire.0.read_exact(&mut vec![0; *length as usize]).await.is_ok());
+        }
+        assert_eq!((are_whole[0], are_whole.iter().filter(|is_whole| **is_whole).count()), (true, 67));
     });
 }
