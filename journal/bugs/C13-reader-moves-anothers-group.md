@@ -1,0 +1,13 @@
+# C13: a reader could move or delete another's group
+
+**How it showed.** One user moved the offset of another's live group from 5 to 1,000,000, and deleted the group.
+
+**Cause.** The catalog knew who had founded a group, and did not check it.
+
+**Fix.** Only that user or an administrator may commit to a group, join it or delete it. Joining founds a group too, so it is safe before its first commit. One without offsets goes three hours after its last member.
+
+**Test.** `only_its_own_user_or_an_administrator_can_change_a_group` in `cli/tests/operate/doors/kafka.rs`. BASELINE SCRIPTS
+
+**Cost.** Two users can no longer share a group, and a group that an administrator founds is closed to readers. To hand one over, read its offsets, delete it, and commit them as the new user.
+
+**Left.** A reader can take an id before its intended user does. That user is then refused, and misses nothing in silence.
