@@ -8,7 +8,8 @@ use weir_catalog::log::MOST_TOPIC_PARTITIONS;
 
 use super::{Config, Machine, Ports, Role, Settings};
 
-const SHORTEST_INTERVAL: Duration = Duration::from_millis(10);
+/// A checkpoint takes several syncs, and output is promised within two intervals.
+const SHORTEST_INTERVAL: Duration = Duration::from_millis(100);
 const LONGEST_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 const LONGEST_QUEUE_TIME: Duration = Duration::from_secs(60);
 const MOST_QUEUE_BYTES: u64 = 1 << 30;

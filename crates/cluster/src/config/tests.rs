@@ -117,6 +117,7 @@ fn a_wrong_description_names_the_field_and_the_fix() {
     for (from, to, message) in [
         ("id = \"", "id = \"x", "is not a cluster id"),
         ("interval = \"10s\"", "interval = \"soon\"", "interval"),
+        ("interval = \"10s\"", "interval = \"99ms\"", "make it 100ms or more"),
         ("interval = \"10s\"", "interval = \"0s\"", "`interval` is too short"),
         ("partitions = 16", "partitions = 0", "`partitions` must be from 1"),
         ("partitions", "partition", "unknown field `partition`, expected one of"),
