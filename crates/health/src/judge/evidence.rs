@@ -10,7 +10,7 @@ use super::{Judge, Machine, quantile};
 use crate::FACTOR;
 use crate::lateness::MachineId;
 use crate::timeouts::{
-    HARMLESS_IN_A_HURRY, HARMLESS_WAIT, MEMORY, SLOW_MACHINE, TRANSFER, beat, leaders_allowance, ticks,
+    HARMLESS_IN_A_HURRY, HARMLESS_WAIT, MEMORY, SLOW_MACHINE, TRANSFER, beat, leaders_allowance, slots, ticks,
 };
 use crate::{Orders, Ping, Report, Resource};
 
@@ -182,6 +182,8 @@ impl Judge {
             let burst = usual.unwrap_or_default() / if is_starved { 1 } else { FACTOR };
             let comparison = self.comparison_mut(resource);
             (comparison.usual_transfer, comparison.burst) = (usual, burst);
+            let is_unanswered = usual.is_none() && now < comparison.curious_until;
+            comparison.unanswered_slots = if is_unanswered { comparison.unanswered_slots + count } else { 0 };
         }
         self.network.lateness.end_slots(count);
         self.disk.lateness.end_slots(count);
@@ -216,7 +218,10 @@ impl Judge {
         let is_ordinary = self.machines[id.0].gauge(resource).late <= self.late_after(resource);
         // A leader that stands still for long would take too long to question the others.
         let is_unexplained = !is_matched || self.machines[id.0].longest_stall.0 <= HARMLESS_WAIT;
-        is_ordinary || self.comparison(resource).usual_transfer.map_or(is_unexplained, is_beyond_them)
+        // One whose links are so slow that its answers come too late can never question them.
+        let is_unheard =
+            self.machines[id.0].name == self.own_machine && self.comparison(resource).unanswered_slots >= slots(MEMORY);
+        is_ordinary || self.comparison(resource).usual_transfer.map_or(is_unexplained && !is_unheard, is_beyond_them)
     }
 
     /// Whether `id` is kept from the processor for long enough to explain a good part of a late ping.

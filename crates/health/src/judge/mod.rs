@@ -55,6 +55,8 @@ struct Comparison {
     culprits: BTreeSet<MachineId>,
     /// Until this tick, sound machines are asked what they can carry.
     curious_until: u64,
+    /// For how many slots in a row they have been, with no answer.
+    unanswered_slots: u32,
     /// The ticks at which the last few were.
     asked: BTreeMap<MachineId, u64>,
 }
