@@ -9,7 +9,7 @@
 between the job's counting the partitions and its first commit. The coordinator no longer commits for new partitions.
 
 **Test.** `a_partition_is_held_from_when_it_is_added_though_no_coordinator_knows_of_it` in `testing/tests/retention.rs`, seen to fail first. The whole-system seeds now grow
-the topics during the storm, and under a short retention while all coordinators are paused. They catch the planted `log-leaves-added-partition-unheld`. SCRIPTS
+the topics during the storm, and under a short retention while all coordinators are paused. They catch the planted `log-leaves-added-partition-unheld`. The first reproductions now say that it is gone.
 
 **Cost.** None.
 

@@ -6,8 +6,8 @@
 
 **Fix.** The voters' leader counts its own ticks while it serves, on from the catalog's count, and stamps each entry with that (`meta/src/server/leadership.rs`). The wall clock is only for people to read.
 
-**Test.** `no_jumps_of_the_clocks_make_the_log_forget_a_producer` and `time_in_which_the_cluster_is_stopped_does_not_count` in `log/tests/simulated/idle_producers.rs`, both seen to fail first. SCRIPTS
-The first script sets an interval of 20 ms, which the fix of E7 has since made too short, so it can no longer set its case up.
+**Test.** `no_jumps_of_the_clocks_make_the_log_forget_a_producer` and `time_in_which_the_cluster_is_stopped_does_not_count` in `log/tests/simulated/idle_producers.rs`, both seen to fail first. The first reproductions now say that it is gone.
+The one with jumps was run before the fix of E7. It sets an interval of 20 ms, which that has since made too short, so it can no longer set its case up.
 
 **Cost.** Late ticks and elections do not count, so records and epochs are kept a little longer than is set, and ages are known to 100 ms. Each entry has 8 bytes more. The voter's journal has format 4.
 

@@ -7,7 +7,7 @@
 **Fix.** The lease is gone. A fetch is answered only once the catalog has confirmed the layout in a question that began after the fetch came (`confirm_layout` in `log/src/broker.rs`).
 All fetches that come meanwhile share the next question, and it runs while they wait for records.
 
-**Test.** `nor_does_one_whose_partition_has_moved_only_just_now` in `log/tests/simulated/failover.rs`, seen to fail first. SCRIPTS
+**Test.** `nor_does_one_whose_partition_has_moved_only_just_now` in `log/tests/simulated/failover.rs`, seen to fail first. The first reproductions now say that it is gone.
 
 **Cost.** A fetch takes at least one round trip to the voters, and waits through their elections. Each broker has one such question under way at most. The effect on throughput was not measured.
 

@@ -10,7 +10,7 @@ changed one of those offsets since, and the broker closes the connection. A clie
 For a member, the beginning of its generation counts if that is later, so a rebalance closes nothing. One mark for each user stands for the offsets that were removed.
 
 **Test.** In `log/tests/simulated/groups.rs`, all seen to fail first: `a_commit_that_is_held_up_between_broker_and_voters_undoes_no_later_one`,
-`a_request_that_is_held_up_between_client_and_broker_undoes_no_later_one` and `a_member_takes_a_partition_over_on_an_old_connection_but_cannot_undo_its_own_later_commits`. SCRIPTS
+`a_request_that_is_held_up_between_client_and_broker_undoes_no_later_one` and `a_member_takes_a_partition_over_on_an_old_connection_but_cannot_undo_its_own_later_commits`. The first reproductions now say that it is gone.
 
 **Cost.** A client may have to connect again: if another commits the same partition of the same group, if it commits a partition for the first time after any group of its user was deleted,
 or if it turns to another broker within a heartbeat of its last commit. Each offset takes up to 20 bytes more. The voter's journal has format 4.

@@ -6,7 +6,7 @@
 
 **Fix.** Only that user or an administrator may commit to a group, join it or delete it. Joining founds a group too, so it is safe before its first commit. One without offsets goes three hours after its last member.
 
-**Test.** `only_its_own_user_or_an_administrator_can_change_a_group` in `cli/tests/operate/doors/kafka.rs`. BASELINE SCRIPTS
+**Test.** `only_its_own_user_or_an_administrator_can_change_a_group` in `cli/tests/operate/doors/kafka.rs`. It was not run without the fix, but the first reproduction, which does the same, failed then. The first reproductions now say that it is gone.
 
 **Cost.** Two users can no longer share a group, and a group that an administrator founds is closed to readers. To hand one over, read its offsets, delete it, and commit them as the new user.
 

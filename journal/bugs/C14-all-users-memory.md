@@ -6,7 +6,7 @@
 
 **Fix.** All users together have 1 GiB. Beyond it, the user who holds most loses its greediest connection (`CommonPool` in `log/src/memory.rs`). The cluster's machines keep their own room.
 
-**Test.** `nor_can_many_users_together` in `cli/tests/operate/doors/kafka_limits.rs`. BASELINE SCRIPTS
+**Test.** `nor_can_many_users_together` in `cli/tests/operate/doors/kafka_limits.rs`. It was not run without the fix, but the first reproduction, which does the same, failed then. The first reproductions now say that it is gone.
 
 **Cost.** With more than two greedy users, each gets less than its 512 MiB.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The broker refuses both at once (`log/src/api/topics.rs`, `log/src/api/offsets.rs`).
 
-**Test.** `long_names_are_refused_before_they_cost_anything` in `log/tests/simulated/groups.rs`, seen to fail first for the names. The key's check comes after that in the test. SCRIPTS
+**Test.** `long_names_are_refused_before_they_cost_anything` in `log/tests/simulated/groups.rs`, seen to fail first for the names. The key's check comes after that in the test.
 
 **Cost.** None. No group could have such an id.

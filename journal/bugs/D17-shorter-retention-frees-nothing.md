@@ -6,7 +6,7 @@
 
 **Fix.** Two spare marks follow the holds (`catalog/src/log/retention.rs`). Whenever no hold is behind the newest mark, another is set, and the older spare is dropped. So a mark lies within about two commits of the job.
 
-**Test.** `a_shorter_retention_frees_what_a_stuck_job_has_committed` in `catalog/src/log/tests.rs`, seen to fail first. SCRIPTS
+**Test.** `a_shorter_retention_frees_what_a_stuck_job_has_committed` in `catalog/src/log/tests.rs`, seen to fail first. The first reproductions now say that it is gone.
 
 **Cost.** The voters compare the holds with one mark every two seconds while records come. The voter's journal has format 4.
 
