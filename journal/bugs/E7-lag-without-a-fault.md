@@ -6,7 +6,7 @@
 
 **Fix.** It looks twice in an interval, and at least every 5 s. An `interval` under 100 ms is refused, by a message that names the limit.
 
-**Test.** `records_in_a_new_partition_are_committed_within_two_intervals` in `testing/tests/retention.rs`, seen to fail first. The refusal is a case in `cluster/src/config/tests.rs`.
+**Test.** `records_in_a_new_partition_are_committed_within_two_intervals` in `testing/tests/retention.rs`, seen to fail first. The first reproduction for new partitions now says that it is gone. The refusal is a case in `cluster/src/config/tests.rs`.
 
 **Cost.** Intervals from 10 to 99 ms are refused. Short ones cost more requests for metadata.
 

@@ -104,7 +104,8 @@ impl Fixture {
     }
 
     fn hold(&mut self, offset: i64) {
-        let offsets = vec![(PartitionId(0), Committed { offset, note: String::new() })];
+        let partitions = (0..self.catalog.log.partitions.len() as u32).map(PartitionId);
+        let offsets = partitions.map(|partition| (partition, Committed { offset, note: String::new() })).collect();
         self.apply(CommitOffsets { origin: Origin::default(), group: "hold:job".into(), offsets }).unwrap();
     }
 
