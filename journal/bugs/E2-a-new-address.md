@@ -5,7 +5,8 @@ After any move, the other machines' consoles said that the machine was down.
 
 **Cause.** A machine reads addresses only when it starts, and one of three voters needs both others to start.
 
-**Tried.** Only the recipe in `docs/deploying.md` is corrected: of three voters both others restart together, and `weir restart` follows every move.
+**Tried.** Only the recipe in `docs/deploying.md` is corrected: of three voters both others restart together, and then all other machines, by hand.
+`weir restart` stalled in one try, probably on a machine that could not find the moved leader.
 Taking up addresses while running was considered and not built. Every process has the voters' addresses from its start, so a moved voter
 that was followed by the voters alone could lead where no client finds it.
 
@@ -13,4 +14,4 @@ that was followed by the voters alone could lead where no client finds it.
 
 **Cost.** None.
 
-**Left.** Moving one of three voters is a short outage, and a moved machine is shown as down until `weir restart`.
+**Left.** Moving one of three voters is a short outage, and a moved machine is shown as down by each other one until that restarts.
