@@ -11,4 +11,7 @@
 
 **Cost.** `ROLLUP (t::date, t)` and the like are refused. The error says to compute the key in a subquery.
 
-**Left.** Keys are still matched as plans. So `a + (1 + 1)` is taken for the key `a + 2`, where PostgreSQL would compute it from a key `a`.
+**Attack.** Broken, and mended. Keys were still matched as plans, so subtotals were wrong with `ROLLUP (month, month / 100)` if the query also had
+`month / '100'` or `(SELECT month / 100)`, with a subquery in a key, and with two keys of one plan, such as `s` and `s::varchar`. Now
+`binder/spelling.rs` notes how each expression is written, and refuses these. Ten more lines of `traps.sql`, of which seven were seen to fail.
+It also refuses some that were right, such as `month + (1 + 1)` beside the key `month + 2`.

@@ -18,3 +18,9 @@ code. The first reproductions now agree or are refused.
 
 **Left.** An `oid` computes as an `integer`, so `oid + 1` is answered where PostgreSQL refuses. Two names with the same hash, one pair in two
 billion, could still change numbers in an upgrade. `datafusion-pg-catalog` is still a dependency, only for the features that it turns on.
+
+**Attack.** About 45 queries aimed at `idioms.rs` changed no meaning. `oid > -1` and `relkind = 'rabbit'` gave wrong answers, since PostgreSQL wraps and cuts such
+constants. They are now refused, and are in `a_query_of_the_catalog_computes_as_postgresql_does`. The fault was seen with the old program, but those lines were not run on it.
+A negative number that meets an `oid` in a `UNION`, or that is not a constant, still stays negative: `a_negative_number_beside_an_oid_wraps` is expected to fail.
+`pg_attribute` lists no system columns, since the ledger has none. Of 63 cases of other people's clients, all 34 that passed before still pass.
+`\di`, `\dx`, `information_schema.views` and `pg_backend_pid()` gave an empty or made-up answer before, and are now errors.

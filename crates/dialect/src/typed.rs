@@ -29,9 +29,11 @@ pub(crate) struct Typed {
     pub inferred: Option<Rc<Cell<Option<Type>>>>,
     /// Only a table's column, a cast or a fact has one. Whatever is computed from them has none.
     pub declared: Option<Declared>,
+    /// How it was written, if it is no bare column, and the query has grouping sets.
+    pub spelling: Option<Rc<str>>,
 }
 
-/// `declared` is only told to clients, and changes no value.
+/// `declared` and `spelling` change no value.
 impl PartialEq for Typed {
     fn eq(&self, other: &Self) -> bool {
         (&self.expr, &self.data_type, &self.inferred) == (&other.expr, &other.data_type, &other.inferred)
@@ -40,7 +42,7 @@ impl PartialEq for Typed {
 
 impl Typed {
     pub fn new(expr: Expr, data_type: DataType) -> Self {
-        Self { expr, data_type, inferred: None, declared: None }
+        Self { expr, data_type, inferred: None, declared: None, spelling: None }
     }
 
     pub fn declared_as(self, declared: Option<Declared>) -> Self {

@@ -197,6 +197,8 @@ fn a_query_of_the_catalog_computes_as_postgresql_does() {
         "'current_catalog'",
         "quote_ident('A')",
         "'pg_class'::regclass",
+        "oid > -1",
+        "(SELECT relkind IN ('rabbit', 'x') FROM pg_class WHERE relname = 'pg_class')",
         "9223372036854775807 + 1",
         "(SELECT x + 1 FROM (SELECT '9223372036854775807'::bigint AS x FROM pg_namespace LIMIT 1) s)",
         "(SELECT nspname FROM pg_namespace) IS NULL",
@@ -314,4 +316,14 @@ fn the_catalog_describes_a_table_as_postgresql_does() {
         let [ours, theirs] = clients.each_mut().map(|client| client.query(sql));
         assert_eq!((ours.error, ours.columns, ours.rows), (None, theirs.columns, theirs.rows), "{sql}");
     }
+}
+
+// Expected to fail: known issue B7. An `oid` is held as an `integer`.
+#[test]
+#[should_panic(expected = "an oid was negative")]
+fn a_negative_number_beside_an_oid_wraps() {
+    let pair = Pair::start();
+    let sql = "SELECT oid FROM pg_namespace WHERE false UNION ALL SELECT -1";
+    let [ours, theirs] = pair.connect("application_name\0test").map(|mut client| client.query(sql));
+    assert!(ours.state() == "0A000" || ours.rows == theirs.rows, "an oid was negative: {ours:?}");
 }

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::condition::{Quantifier, is_distinct};
 use super::constant::{TypeName, number, signed_number};
 use super::names::{identifier, trim_function};
-use super::{Binder, precedence};
+use super::{Binder, precedence, refuse_if};
 use crate::error::{Result, SqlState, unsupported};
 use crate::signatures::Form;
 use crate::typed::Typed;
@@ -17,6 +17,11 @@ use crate::types::{Declared, Type};
 impl Binder<'_> {
     pub(super) fn expression(&mut self, expression: &Expr) -> Result<Typed> {
         precedence::check(expression)?;
+        let value = self.value_of(expression)?;
+        Ok(self.spelled(value, expression))
+    }
+
+    fn value_of(&mut self, expression: &Expr) -> Result<Typed> {
         match expression {
             Expr::Nested(inner) => self.expression(inner),
             Expr::Identifier(name)
@@ -212,5 +217,21 @@ pub(super) fn operator(name: &str, mut operands: Vec<Typed>) -> Result<Typed> {
     {
         operands = operands.into_iter().map(|operand| operand.cast(Type::Text)).collect::<Result<_>>()?;
     }
+    if let ([left, right], true) = (&operands[..], name != "||") {
+        refuse_if(
+            is_misread(left, right) || is_misread(right, left),
+            "a negative oid, or a \"char\" of several bytes,",
+        )?;
+    }
     Typed::call(name, Form::Operator, operands)
+}
+
+/// Whether PostgreSQL would wrap or cut `constant` to compare it with a `column` of the catalog.
+fn is_misread(column: &Typed, constant: &Typed) -> bool {
+    let text = || constant.expr.as_literal().filter(|value| !value.is_null()).map(ToString::to_string);
+    match column.declared {
+        Some(Declared::Oid) => text().is_some_and(|text| text.trim_start().starts_with('-')),
+        Some(Declared::Char) => text().is_some_and(|text| text.len() > 1),
+        _ => false,
+    }
 }

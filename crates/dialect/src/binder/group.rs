@@ -13,9 +13,7 @@ use super::select::{Block, output_reference};
 use super::shared::share;
 use super::{Binder, refuse_if};
 use crate::error::{Result, SqlError, SqlState, unsupported};
-use crate::numeric::fixed;
 use crate::typed::Typed;
-use crate::types::Type;
 
 /// Each grouping set reads the rows again.
 const MAX_SETS: usize = 64;
@@ -24,11 +22,13 @@ pub(super) struct Grouping {
     pub keys: Vec<Typed>,
     /// Positions in `keys`. A plain `GROUP BY` is one set.
     pub sets: Vec<Vec<usize>>,
+    /// Whether one of `keys` stands for two that are written differently.
+    pub has_two_spellings: bool,
 }
 
 impl Grouping {
     pub fn of_everything() -> Self {
-        Self { keys: Vec::new(), sets: vec![Vec::new()] }
+        Self { keys: Vec::new(), sets: vec![Vec::new()], has_two_spellings: false }
     }
 }
 
@@ -73,12 +73,6 @@ impl Binder<'_> {
             grouping.sets.len() > 1 && grouping.keys.iter().any(is_shown_twice),
             "selecting a key of ROLLUP twice",
         )?;
-        if grouping.sets.len() > 1 && grouping.keys.iter().any(|key| may_be_mistaken(key, &grouping.keys)) {
-            return Err(SqlState::NOT_SUPPORTED.error(
-                "a key of ROLLUP, CUBE or GROUPING SETS cannot be a condition, a choice or a cast of another key; \
-                 compute it in a subquery in FROM",
-            ));
-        }
         Ok((!items.is_empty()).then_some(grouping))
     }
 
@@ -187,6 +181,7 @@ impl Binder<'_> {
 
 impl Grouping {
     fn position(&mut self, key: Typed) -> usize {
+        self.has_two_spellings |= self.keys.iter().any(|known| *known == key && known.spelling != key.spelling);
         self.keys.iter().position(|known| *known == key).unwrap_or_else(|| {
             self.keys.push(key);
             self.keys.len() - 1
@@ -199,18 +194,6 @@ impl Grouping {
             None => Err(SqlState::GROUPING.error("arguments to GROUPING must be grouping expressions")),
         })
     }
-}
-
-/// `coalesce`, `concat` and the like are planned as conditions, choices and casts that the query never wrote. If one of
-/// those were taken for `key`, it would be blank in other rows than the key from which PostgreSQL computes it.
-fn may_be_mistaken(key: &Typed, keys: &[Typed]) -> bool {
-    let is_cast = |name| name == fixed::FROM_BIGINT || Type::ALL.iter().any(|kind| kind.short_name() == name);
-    let is_part_of_a_form = match &key.expr {
-        Planned::ScalarFunction(call) if is_cast(call.name()) => true,
-        other => matches!(other, Planned::Case(_)) || key.kind() == Some(Type::Boolean),
-    };
-    let is_other_key = |part: &Planned| Ok(*part != key.expr && keys.iter().any(|other| other.expr == *part));
-    is_part_of_a_form && key.expr.exists(is_other_key).expect("looking does not fail")
 }
 
 fn product(sets: &[Vec<usize>], choices: &[Vec<usize>]) -> Vec<Vec<usize>> {

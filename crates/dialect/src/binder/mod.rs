@@ -20,6 +20,7 @@ mod select;
 mod series;
 mod set;
 mod shared;
+mod spelling;
 mod subquery;
 mod window;
 
@@ -40,6 +41,7 @@ use self::names::Scope;
 pub use self::names::own_name;
 pub(crate) use self::precedence::takes_too_much;
 use self::query::CommonTable;
+use self::spelling::Written;
 use self::window::WindowCall;
 use crate::call::check_constants;
 use crate::error::Result;
@@ -108,6 +110,7 @@ pub fn bind(query: &ast::Query, context: &Context) -> Result<Bound> {
         parameters_in_windows: BTreeMap::new(),
         repeatable: true,
         names_zone: false,
+        written: None,
     };
     let (relation, zone_use) = session_zone::watch(|| binder.query(query).and_then(|it| binder.finish(it)));
     let Relation { plan, names, values } = relation?;
@@ -144,6 +147,8 @@ struct Binder<'a> {
     parameters_in_windows: BTreeMap<usize, Type>,
     repeatable: bool,
     names_zone: bool,
+    /// `None` until a `SELECT` needs it.
+    written: Option<Written>,
 }
 
 /// The calls that the expressions of the innermost `SELECT` have made. Each stands in them as a column.

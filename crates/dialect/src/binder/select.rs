@@ -50,6 +50,7 @@ impl Binder<'_> {
         let (input, scope) = self.sources(&select.from)?;
         self.within(scope, |binder| {
             binder.level.named_windows = select.named_window.clone();
+            binder.watch_spelling(&select.group_by);
             // A parameter gets its type where it is first met, so the clauses are bound in PostgreSQL's order.
             let list = binder.allowing(Allowed::Windows, |binder| binder.select_list(&select.projection))?;
             let (names, mut values): (Vec<_>, Vec<_>) = list.into_iter().unzip();
@@ -67,6 +68,7 @@ impl Binder<'_> {
                 }
                 _ => Vec::new(),
             };
+            grouping.iter().try_for_each(|grouping| binder.check_spelling(grouping))?;
             let is_grouped = having.is_some() || !binder.level.aggregates.is_empty();
             Ok(Block {
                 input,

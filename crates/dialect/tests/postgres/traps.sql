@@ -716,3 +716,15 @@ SELECT 1::int array
 SELECT count(*) FROM elsewhere.public.a
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT m FROM (SELECT 2 * n AS m FROM r WHERE n < 4) q WHERE m > 0 LIMIT 2
 SELECT substr('abc', 2), 1 AS array
+
+-- PostgreSQL knows a key of ROLLUP by how it is written, and not within a subquery.
+SELECT id / '3', count(*) FROM a GROUP BY ROLLUP (id, id / 3) -- refused
+SELECT id / 3, count(*) FROM a GROUP BY GROUPING SETS (id, id / 3::bigint) -- refused
+SELECT (SELECT id / 3), count(*) FROM a GROUP BY ROLLUP (id, id / 3) -- refused
+SELECT id / (SELECT 3), count(*) FROM a GROUP BY ROLLUP (id, id / (SELECT 3)) -- refused
+SELECT (SELECT id / 3), count(*) FROM a GROUP BY ROLLUP (id, (SELECT id / 3)) -- refused
+SELECT id / 3, count(*) FROM a GROUP BY GROUPING SETS (id / 3, id / (1 + 2)) -- refused
+SELECT s, count(*) FROM a GROUP BY GROUPING SETS (s, s::varchar) -- refused
+SELECT coalesce(id) AS x, count(*) FROM a GROUP BY GROUPING SETS (x, id) -- refused
+SELECT (a.id / 3), ABS(id), count(*) FROM a GROUP BY ROLLUP (id / 3, abs("id"), id)
+SELECT id / 3 AS x, s::text, (SELECT s), count(*) FROM a GROUP BY GROUPING SETS ((x), (1, s), (a.id / 3, (s), id))
