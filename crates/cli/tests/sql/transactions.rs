@@ -118,3 +118,15 @@ fn preparing_a_statement_picks_no_epoch() {
     fixture.commit();
     assert_eq!(client.row(NEWEST), "3");
 }
+
+#[test]
+fn show_gives_the_value_that_holds_when_its_portal_runs() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    client.rows("BEGIN");
+    client.send('P', b"\0SHOW weir.epoch\0\0\0");
+    client.send('B', b"portal\0\0\0\0\0\0\0\0");
+    client.rows("SET weir.epoch = 1");
+    client.send('E', b"portal\0\0\0\0\0");
+    assert_eq!(client.pipeline(&[]).rows, ["1"]);
+}

@@ -23,7 +23,7 @@ use crate::node::Node;
 use crate::quota::Quota;
 use crate::session::Session;
 use crate::statement::Statement;
-use crate::values::{Column, RowEncoder};
+use crate::values::{Column, Format, RowEncoder};
 use crate::variables::Variables;
 
 pub(super) struct Connection {
@@ -145,7 +145,7 @@ impl Connection {
                 let request = Request { text: text.clone(), zone, ..request };
                 Ok(Some(self.link.wait(self.node.open(request, view, self.quota.clone())).await?))
             }
-            Statement::Show(name) => Ok(Some(self.show(name, &request)?)),
+            Statement::Show(name) => Ok(Some(self.show(name, &request.formats)?)),
             _ => Ok(None),
         }
     }
@@ -163,11 +163,11 @@ impl Connection {
         self.link.deadline = self.session.variables().statement_timeout().map(|timeout| Instant::now() + timeout);
     }
 
-    fn show(&self, name: &str, request: &Request) -> Result<Cursor> {
+    pub fn show(&self, name: &str, formats: &[Format]) -> Result<Cursor> {
         let value = StringArray::from(vec![self.session.variables().get(name)?]);
         let mut message = Vec::new();
         let batch = RecordBatch::try_from_iter([(name, Arc::new(value) as _)])?;
-        RowEncoder::new(&batch, &request.formats)?.put(&mut message, 0);
+        RowEncoder::new(&batch, formats)?.put(&mut message, 0);
         let rows = Rows { messages: message.into(), count: 1 };
         Ok(Cursor::over(Answer { columns: [Column::new(name, &DataType::Utf8)].into(), rows }))
     }

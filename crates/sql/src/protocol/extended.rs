@@ -48,6 +48,7 @@ struct Portal {
     formats: Vec<Format>,
     cursor: Option<Cursor>,
     opened: Mark,
+    has_run: bool,
     _size: Reservation,
 }
 
@@ -142,7 +143,10 @@ impl Connection {
         };
         let columns = cursor.as_ref().map_or(0, |cursor| cursor.columns.len());
         let size = self.quota.reserve(PORTAL_OVERHEAD_BYTES + name.len() + formats.len() + columns * COLUMN_BYTES)?;
-        self.named.portals.insert(name, Portal { prepared, formats, cursor, opened: self.session.mark(), _size: size });
+        self.named.portals.insert(
+            name,
+            Portal { prepared, formats, cursor, opened: self.session.mark(), has_run: false, _size: size },
+        );
         self.link.wire.send(BindComplete::new());
         Ok(())
     }
@@ -156,6 +160,11 @@ impl Connection {
             return Ok(());
         };
         self.session.admit(statement)?;
+        // As in PostgreSQL, `SHOW` gives the value that holds when it runs, and not when it was bound.
+        if let (Statement::Show(setting), false) = (statement, portal.has_run) {
+            portal.cursor = Some(self.show(setting, &portal.formats)?);
+        }
+        portal.has_run = true;
         let Some(cursor) = &mut portal.cursor else {
             return Ok(self.control(statement)?);
         };
