@@ -11,3 +11,7 @@ Given only addresses it cannot know of an import, and says so beside any differe
 `load_and_verify` in `cli/tests/import.rs` expects the refusal after an import. Both first reproductions no longer show it.
 
 **Cost.** None.
+
+**Attack.** After an import and `weir set awaits_import false`, `weir verify --dir` called a right ledger wrong again. Nothing records that there was an import, so
+every difference now comes with the condition that there was none. The exit code is still that of a failure. The check is in
+`files_with_a_malformed_row_start_nothing_and_mended_ones_are_billed_from`. The fault was seen with the old program, but that check was not run on it.

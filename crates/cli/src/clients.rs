@@ -163,9 +163,10 @@ impl Verify {
         let verdict = weir_clients::verify::verify_part(&target, self.part, oracle, progress);
         show_progress("");
         let verdict = verdict?;
+        // `awaits_import` may have been turned off since the import.
         ensure!(
-            verdict.differences.is_empty() || !lacks_history || config.is_some(),
-            "{verdict}\nThat holds only if the job started from no import, which --dir or --config would tell"
+            verdict.differences.is_empty() || !lacks_history,
+            "{verdict}\nThat holds only if the job started from no import. If it did, this says nothing against the ledger"
         );
         say!("{}", verdict.passed()?)?;
         Ok(())

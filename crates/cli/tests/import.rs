@@ -40,6 +40,8 @@ fn files_with_a_malformed_row_start_nothing_and_mended_ones_are_billed_from() {
     succeed(".", &format!("up --dir {dir} --import {dir}/older.csv {dir}/newer.csv --import-threads 3"));
     fail(cluster.dir(), "import --dir . older.csv", "the job already has state");
     load_and_verify(&cluster);
+    succeed(cluster.dir(), "set --dir . awaits_import false");
+    fail(cluster.dir(), "verify --dir .", "only if the job started from no import");
 }
 
 #[test]
