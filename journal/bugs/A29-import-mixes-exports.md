@@ -11,3 +11,6 @@ checked before anything is published.
 without the fix. Both first reproductions are now refused.
 
 **Cost.** The export's format is 5, and older exports are refused untouched. `savepoint.json` can no longer be edited.
+
+**Attack.** A file was emptied, removed, zeroed, and swapped with another state's. Each import was refused, and the sound export could then be imported.
+After the swap the error blames the job's build, since entries are decoded before the digest is checked.

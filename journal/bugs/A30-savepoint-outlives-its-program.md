@@ -13,3 +13,5 @@ The first reproduction now exports.
 **Cost.** One copy on each machine for each program with a savepoint: about 30 MB for a job's own, and 240 MB for `weir`.
 
 **Left.** A machine that loses its disk gets a program again only from its path, and not from another machine. That is D9.
+
+**Attack.** Read, and seen to copy `weir` when a savepoint is taken. Nothing was found.

@@ -12,3 +12,5 @@ savepoint that equals its own log's, also those of dropped sources (`engine/src/
 `testing/tests/upgrades/export.rs` failed without the fix. The first reproduction now bills all 400 readings.
 
 **Cost.** Such an import needs `--new-input`, as one into any other cluster does.
+
+**Attack.** Only read, with the sources that were dropped and a second import of the same state in mind. Nothing was found.

@@ -13,3 +13,5 @@ compares the piece there, whole. The code that left rows out is gone.
 The first reproduction's wrong ledger now fails.
 
 **Cost.** The tables stay in memory for the whole check, and not only at its end. A piece must be read within the hour that a transaction may last.
+
+**Attack.** Read, and run on a right ledger. Each piece is compared at its own epoch, and one that is never reached is an error. Nothing was found.

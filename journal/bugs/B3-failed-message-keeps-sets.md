@@ -11,3 +11,5 @@
 now read the newest epoch, and give `72000`.
 
 **Cost.** As in PostgreSQL, `DISCARD ALL` is refused after `BEGIN`, and beside other statements in one message.
+
+**Attack.** The 500 sequences of B2 found no `SET` that was wrongly kept or undone.

@@ -13,3 +13,5 @@ The same describes `varchar(n)` and `name`.
 **Cost.** None.
 
 **Left.** Where PostgreSQL keeps a modifier through a choice, a `ROLLUP` or a subquery of one value, the ledger gives -1. Nothing rounds by that.
+
+**Attack.** Unions, `VALUES`, outer joins with `USING`, choices and `lag` of mixed scales. None was described with a scale that would round it.

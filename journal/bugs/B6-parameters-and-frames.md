@@ -13,3 +13,5 @@ an aggregate joins texts, or takes values that can be equal and look different. 
 `two_readers_of_a_with_query_share_what_depends_on_order` was not run on the old code. The first reproductions now agree or are refused.
 
 **Cost.** `(SELECT DISTINCT ON …) ORDER BY` is refused, and so is a parameter of type `bpchar`, `name` or `"char"` that PostgreSQL would cut.
+
+**Attack.** A few `RANGE` frames at both ends of `bigint`, and `WITH` queries that are read twice, agreed with PostgreSQL 15. The types of parameters were only read.

@@ -30,3 +30,8 @@ query is planned, so one that reads no table has the 5 s of planning.
 **Left.** Two first reproductions still differ, in spelling only: a `timestamptz` is written with `+00` in any zone, and a subquery needs no alias, as
 the documents promise. An error among the rows of an `IN`, `EXISTS` or correlated subquery is raised even if a `CASE` does not choose it.
 An endless recursion under a join or a group runs until it is cancelled.
+
+**Attack.** About 35 queries with failing, empty and nested subqueries in conditions and choices lost no error and gave no wrong value.
+But docs/sql.md had weakened its promise about `CASE` to fit what is left. It now calls that a known issue, and
+`a_case_skips_the_rows_of_a_subquery_that_it_does_not_choose` in `crates/dialect/tests/postgres/queries.rs` is expected to fail. No fix was tried: it would have to
+join the choice's condition to the subquery's. No driver at its defaults is refused when it connects. A client that names `lc_time`, `role` or `temp_buffers` now is.

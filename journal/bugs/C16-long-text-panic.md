@@ -12,3 +12,6 @@ reproduction now gives `54000` and no panic.
 **Cost.** None.
 
 **Left.** A join can still repeat a long text beyond 2 GiB inside Arrow. If that panics, it ends only that query's process, and the client gets `54000`.
+
+**Attack.** An aggregate of a long constant, and a subquery that gives one, still gave the `54000` of a caught panic, as a join does. Nothing else is harmed.
+`a_long_text_that_a_join_repeats_is_refused_without_a_panic` in `bad_input.rs` is expected to fail.

@@ -10,3 +10,5 @@
 The first reproduction now ends its connection.
 
 **Cost.** None.
+
+**Attack.** Only read. Every statement that gives rows starts in `Connection::open`, and each Execute is a message of its own, so both are checked.

@@ -187,3 +187,18 @@ fn a_long_text_in_many_rows_is_refused_without_a_panic() {
     let found = std::process::Command::new("grep").args(["-rlI", "panicked"]).arg(fixture.cluster.dir()).output();
     assert_eq!(String::from_utf8_lossy(&found.unwrap().stdout), "");
 }
+
+// Expected to fail: known issue C16. The client gets the right error, but only because the panic is caught.
+#[test]
+#[should_panic(expected = "the query panicked")]
+fn a_long_text_that_a_join_repeats_is_refused_without_a_panic() {
+    let fixture = Fixture::small();
+    let rows = "(SELECT repeat('x', 30000000) AS x) AS long, generate_series(1, 200)";
+    fixture.client().fails(&format!("SELECT length(max(x)) FROM {rows}"), "54000");
+    // The log is written by another process, and may lag.
+    for _ in 0..100 {
+        let found = std::process::Command::new("grep").args(["-rqI", "panicked"]).arg(fixture.cluster.dir()).status();
+        assert!(!found.unwrap().success(), "the query panicked");
+        std::thread::sleep(std::time::Duration::from_millis(200));
+    }
+}

@@ -89,3 +89,18 @@ fn two_readers_of_a_with_query_share_what_depends_on_order() {
         assert_eq!(pair.compare(&sql), Verdict::Same, "{sql}");
     }
 }
+
+// Expected to fail: known issue B8. These subqueries are computed for all rows before the `CASE` chooses.
+#[test]
+#[should_panic(expected = "an unchosen subquery failed its query")]
+fn a_case_skips_the_rows_of_a_subquery_that_it_does_not_choose() {
+    let pair = pair_with_tables();
+    for value in [
+        "CASE WHEN k <> 0 THEN (SELECT sum(c.id / a.k) FROM c) END",
+        "CASE WHEN id < 0 THEN EXISTS (SELECT 1 FROM c WHERE 1 / (c.id - 1) > 5) END",
+        "CASE WHEN id < 0 THEN id IN (SELECT 1 / c.k FROM c) END",
+    ] {
+        let sql = format!("SELECT {value} FROM a");
+        assert_eq!(pair.compare(&sql), Verdict::Same, "an unchosen subquery failed its query: {sql}");
+    }
+}
