@@ -21,7 +21,7 @@ use std::fmt;
 
 pub use batch::{
     Batch, BatchBuilder, BatchError, BatchReader, Compression, HEADER_BYTES, MOST_FOOTPRINT, Progress, Record, Records,
-    Salvager, Sequence, Validation,
+    Salvager, Sequence, UNREADABLE, Validation,
 };
 pub use client::{Client, Metadata, TopicId};
 pub use connection::{Connection, Versioned};

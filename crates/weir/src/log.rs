@@ -14,6 +14,8 @@ use weir_catalog::sessions::{ListSessions, Role};
 use weir_engine::{Arrival, Environment, Pipeline, Reader, Rejected, Source, Stream, Timed, Watermarks};
 use weir_kafka::{Batch, Client, Consumer, ConsumerSettings, Progress, Salvager, TopicPartition};
 
+pub use weir_kafka::UNREADABLE;
+
 pub use self::topic::Topic;
 
 /// One partition may fill a fetch: each one of old records costs the broker a query of the catalog.
@@ -39,7 +41,7 @@ pub struct Record<'a> {
 /// The topic is in Apache Kafka if the cluster has the setting `kafka`. Otherwise it is in Weir's own log, where it is
 /// created if it does not exist.
 ///
-/// A record of Apache Kafka that is malformed, or longer than 64 MiB, comes with neither key nor value.
+/// A record of Apache Kafka that is malformed, or longer than 64 MiB, comes with no key and the value [`UNREADABLE`].
 ///
 /// A record that cannot be decoded must not stop the job: return a `Result`, and see [`Stream::divert_errors`].
 ///

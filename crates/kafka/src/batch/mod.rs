@@ -19,7 +19,7 @@ pub use builder::BatchBuilder;
 pub use compression::Compression;
 pub use reader::{BatchReader, Progress};
 pub use records::{Record, Records};
-pub use salvage::Salvager;
+pub use salvage::{Salvager, UNREADABLE};
 pub use validation::{MOST_FOOTPRINT, Validation};
 
 /// The size of a batch's header.

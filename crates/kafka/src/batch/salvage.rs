@@ -11,9 +11,13 @@ use super::{Batch, BatchError, BatchReader, Progress, Record, varint};
 /// A few kilobytes can expand to a record that no worker has room for. Weir's log takes a quarter of this at most.
 const LONGEST_RECORD: usize = 64 << 20;
 
+/// The value of a record that cannot be read. Null would pass for a deletion, which a job may well ignore, and no
+/// bytes for a message of defaults. These are neither UTF-8, JSON nor Protocol Buffers.
+pub const UNREADABLE: &[u8] = b"\xff\xff this record is too long or malformed";
+
 /// Reads batches in steps, like a [`BatchReader`], and gives exactly as many records as each batch claims.
 ///
-/// Their offsets rise, and lie within the batch's. A record that cannot be read has neither key nor value.
+/// Their offsets rise, and lie within the batch's. A record that cannot be read has no key, and the value [`UNREADABLE`].
 #[derive(Default)]
 pub struct Salvager {
     reader: BatchReader,
@@ -74,9 +78,9 @@ impl Salvager {
                     (input, cursor.remaining) = (input.get(size..).unwrap_or_default(), cursor.remaining - 1);
                     if !std::mem::replace(&mut self.has_warned, true) {
                         let offset = self.free_offsets.start;
-                        tracing::warn!("a record at offset {offset} is too long or malformed, and counts as empty");
+                        tracing::warn!("a record at offset {offset} is too long or malformed, and cannot be read");
                     }
-                    Record { offset: i64::MIN, timestamp: self.max_timestamp, key: None, value: None }
+                    Record { offset: i64::MIN, timestamp: self.max_timestamp, key: None, value: Some(UNREADABLE) }
                 }
             };
             // Only a compacted batch has offsets to spare. In any other, this numbers the records by their place.
@@ -196,14 +200,15 @@ mod tests {
     }
 
     #[test]
-    fn a_record_that_is_too_long_or_unreadable_comes_empty_and_hides_no_other() {
+    fn a_record_that_is_too_long_or_unreadable_is_marked_and_hides_no_other() {
+        let marked = Some(UNREADABLE.len());
         let long = gzip(&records(&[(0, 1), (1, LONGEST_RECORD), (2, 3)]));
         let malformed = [records(&[(0, 1)]), vec![2, 0], records(&[(2, 3)])].concat();
         for (compression, body) in [(Compression::Gzip, long), (Compression::None, malformed)] {
-            assert_eq!(read(&batch(compression, (3, 3), &body), 0), [(100, Some(1)), (101, None), (102, Some(3))]);
+            assert_eq!(read(&batch(compression, (3, 3), &body), 0), [(100, Some(1)), (101, marked), (102, Some(3))]);
         }
         for compression in Compression::ALL {
-            assert_eq!(read(&batch(compression, (2, 2), &[0xff; 40]), 0), [(100, None), (101, None)]);
+            assert_eq!(read(&batch(compression, (2, 2), &[0xff; 40]), 0), [(100, marked), (101, marked)]);
         }
     }
 }
