@@ -13,3 +13,11 @@ When there is no batch to compare, a reader goes on only if the group has at lea
 that the message names. A fingerprint's text has an optional second part; the old form is read as before.
 
 **Left.** Records that were read in the last seconds before a stop are not witnessed yet. A loss that spares `__consumer_offsets` and whose last batch is then deleted leaves no trace anywhere. Nor is the witness asked if the last batch matches.
+
+**Attack.** Two faults were mended, and their tests in `kafka/src/consumer/leader_tests/witness.rs` were seen to fail first.
+
+- A user who may not use the group had no witness, and only a warning in a log. Now a reader asks as it starts, and a refusal stops the job with the right to grant. That is a new cost.
+- A reader that needed the group, and got no answer from its coordinator, read nothing from that broker and said nothing. Now it says so after 15 s.
+
+The three cases under "Left" were reproduced, and their tests in that file are expected to fail. No fix was tried: the first needs a commit before each fetch is handed over,
+and the last would make every connection depend on the group. On a real broker, a restart with the last batch gone does not stop the job, a deleted group does, and committing the latest offset ends that stop.

@@ -10,3 +10,10 @@
 **Test.** `crates/kafka/src/consumer/leader_tests.rs`, `a_replica_that_never_heard_of_a_compacted_epoch_is_read_unless_an_older_leader_wrote_on`. Seen to fail with the fix taken out. The first reproduction now finds nothing.
 
 **Cost.** An unclean election passes if compaction then takes every record of the older leader from the last batch's place on. It stopped the job before.
+
+**Attack.** That cost was a silent skip, and is gone. The fix had looked only at the place of the last batch, so the older leader's records just before it were passed over.
+A fingerprint now also says which epoch came before its own, and where that ended (an optional last part of its text). The reader goes on only if the replica's last epoch is that one, and it has nothing from there up to the last batch's end.
+`an_unclean_election_is_noticed_though_compaction_has_taken_the_place_of_the_last_batch` was seen to fail first. A real broker that was given such a log stops the job, and the first reproduction still finds nothing.
+
+**Left.** The job still stops, though nothing is lost, if compaction has taken the last two epochs whole, or retention has passed the end of the earlier one.
+`a_replica_that_never_heard_of_two_compacted_epochs_is_read` is expected to fail.

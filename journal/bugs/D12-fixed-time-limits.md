@@ -12,3 +12,5 @@
 **Cost.** A thread for each call to PostgreSQL.
 
 **Left.** A fetch from Kafka that takes over 13 s, and a listing that takes over 80 s, still never succeed.
+
+**Attack.** The limit for a fetch was reproduced: `a_fetch_may_take_a_quarter_of_a_minute` in `leader_tests.rs` is expected to fail. A longer one would also delay leaving a connection that has gone dead. The rest was only read.

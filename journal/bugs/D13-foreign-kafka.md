@@ -13,3 +13,6 @@ New partitions count only under the topic's id. A process keeps its brokers, and
 **Cost.** One more round trip for each connection to Apache Kafka.
 
 **Left.** A process that is started anew knows only the configured brokers, so one of those must be up. The third reproduction kills a worker, and that one still reads nothing until `kafka.brokers` is mended.
+
+**Attack.** The third reproduction still showed a worker that read nothing and said nothing. A reader of Apache Kafka now fails if no broker says for 15 s who leads, so the status names the cause.
+Time in which its thread computes does not count. `a_reader_says_so_if_no_broker_answers` was seen to fail first, and that reproduction now finds nothing. The rest was only read.

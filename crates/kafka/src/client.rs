@@ -18,6 +18,9 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A question that any broker can answer is also put to the next one after this long, and to a third at most.
 const HEDGE: Duration = Duration::from_millis(200);
 const MOST_ASKED: usize = 3;
+/// A silence of 15 s is counted in ticks, so that time in which the thread was busy can be left out.
+const SILENT_TICKS: u32 = 150;
+const TICK: Duration = Duration::from_millis(100);
 
 /// A handle on one Kafka cluster, for all that is not reading or writing records. Clones are cheap.
 #[derive(Clone)]
@@ -131,7 +134,24 @@ impl Client {
         question: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let outcome = self.host.timeout(limit, question).await;
-        outcome.unwrap_or_else(|_| Err(self.setback.take().unwrap_or_else(|| Error::unanswered("it is silent"))))
+        outcome.unwrap_or_else(|_| Err(self.latest_setback()))
+    }
+
+    /// Like [`Client::at_most`] with 15 s, for a thread that also runs operators. It hears no answer while they compute.
+    pub(crate) async fn unless_silent<T>(&self, question: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let (mut question, mut ticks) = (std::pin::pin!(question), 0);
+        while ticks < SILENT_TICKS {
+            let began = self.host.now();
+            if let Ok(outcome) = self.host.timeout(TICK, &mut question).await {
+                return outcome;
+            }
+            ticks += u32::from(self.host.now() - began < 2 * TICK);
+        }
+        Err(self.latest_setback())
+    }
+
+    fn latest_setback(&self) -> Error {
+        self.setback.take().unwrap_or_else(|| Error::unanswered("it is silent"))
     }
 
     /// Asks who leads the partitions of `topics`.

@@ -46,6 +46,14 @@ pub enum Error {
         /// The group that should have its offset.
         group: String,
     },
+    /// The last batch that was read is gone, and the group that could vouch for the log does not answer.
+    #[error("cannot ask the group `{group}` whether Kafka was restored from a backup, so nothing is read: {cause}")]
+    Unwitnessed {
+        /// The group.
+        group: String,
+        /// Why it did not answer.
+        cause: Box<Error>,
+    },
     /// A broker served bytes that are not a valid batch.
     #[error("cannot read {partition} at offset {offset}: {cause}")]
     Unreadable {

@@ -24,6 +24,11 @@ pub(crate) trait Lanes {
     fn observe(&self, _metadata: &Metadata) -> Result<(), Error> {
         Ok(())
     }
+
+    /// Whether to give up if no broker says for a long time who leads.
+    fn reports_silence(&self) -> bool {
+        false
+    }
 }
 
 /// When the answer that a lane waits for should be there, if it waits for one.
@@ -36,12 +41,17 @@ struct Lane {
 }
 
 /// Runs a lane for each leader of `partitions`, and finds the leaders again whenever a lane ends. A partition is never
-/// in two lanes. Returns only with an error that retrying cannot mend.
+/// in two lanes. Returns only with an error that retrying cannot mend, or to [report silence](Lanes::reports_silence).
 pub(crate) async fn route(client: &Client, partitions: &[TopicPartition], lanes: &impl Lanes) -> Error {
     let topics = Vec::from_iter(partitions.iter().map(|key| key.topic.as_str()).collect::<BTreeSet<_>>());
     let look_up = |pause| {
         let topics = &topics;
-        async move { client.host.sleep(pause).then(|()| client.metadata(topics)).await }.boxed_local()
+        let asking = async move {
+            client.host.sleep(pause).await;
+            let question = client.metadata(topics);
+            if lanes.reports_silence() { client.unless_silent(question).await } else { question.await }
+        };
+        asking.boxed_local()
     };
     let mut lookup = Some(look_up(Default::default()));
     let mut running: BTreeMap<Address, Rc<Lane>> = BTreeMap::new();

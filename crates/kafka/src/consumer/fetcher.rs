@@ -99,6 +99,11 @@ impl Lanes for Fetcher {
         }
         Ok(())
     }
+
+    /// Weir's own log is waited for in silence, since `weir status` knows how it is.
+    fn reports_silence(&self) -> bool {
+        !self.settings.topic_ids.is_empty()
+    }
 }
 
 impl Fetcher {
@@ -131,7 +136,7 @@ impl Fetcher {
             biased;
             error = route(&self.client, &self.partitions, &self) => error,
             error = self.keep_confirming_leaders(), if !self.settings.topic_ids.is_empty() => error,
-            never = self.witness.keep_committing() => match never {},
+            error = self.witness.keep_committing() => error,
         };
         let _ = self.output.send(Err(error)).await;
     }
@@ -170,6 +175,10 @@ impl Fetcher {
 
     fn read_epoch(&self, index: usize) -> Option<LeaderEpoch> {
         Some(self.last_read[index].get()?.epoch)
+    }
+
+    fn is_epoch_unknown(&self, index: usize) -> bool {
+        self.unknown_epochs[index].get().is_some_and(|epoch| Some(epoch) == self.read_epoch(index))
     }
 
     fn diverged(&self, index: usize) -> Error {
@@ -238,11 +247,13 @@ impl Fetcher {
     fn request(&self, order: &[usize], unproven: &Unproven) -> FetchRequest {
         let narrow = |bytes: usize| i32::try_from(bytes).unwrap_or(i32::MAX);
         let entries = order.iter().map(|&index| {
+            let is_epoch_unknown = self.is_epoch_unknown(index);
             let offset = match (self.cursors[index].get().0, unproven.get(&index)) {
+                (_, Some(Proof::Wanted(Fingerprint { earlier: Some((_, end)), .. }))) if is_epoch_unknown => *end,
                 (cursor, Some(Proof::Wanted(last))) => last.look_back_from(cursor),
                 (cursor, _) => cursor,
             };
-            let read_epoch = self.read_epoch(index).filter(|&epoch| Some(epoch) != self.unknown_epochs[index].get());
+            let read_epoch = self.read_epoch(index).filter(|_| !is_epoch_unknown);
             let entry = FetchPartition::default()
                 .with_partition(self.partitions[index].partition)
                 .with_current_leader_epoch(self.epochs[index].get().unwrap_or(ANY_EPOCH))
@@ -311,16 +322,24 @@ impl Fetcher {
     ) -> Result<Option<PartitionData>, Error> {
         let Some(&proof) = unproven.get(&index) else { return Ok(Some(data)) };
         let (Proof::Wanted(last) | Proof::Postponed(last)) = proof else { return Ok(None) };
-        let is_epoch_unknown = self.unknown_epochs[index].get() == Some(last.epoch);
+        let (is_epoch_unknown, diverging) = (self.is_epoch_unknown(index), &data.diverging_epoch);
         let found = data.records.clone().and_then(|records| Fingerprints::of(records).first().copied());
         match (proof, found) {
+            // What the log had in the place of that epoch can no longer be seen.
+            _ if is_epoch_unknown && data.error_code == ErrorCode::OffsetOutOfRange.code() => {
+                return Err(self.diverged(index));
+            }
             // Retention has deleted the batch. If it has deleted more, the fetch at the cursor fails.
             (Proof::Wanted(_), _) if data.error_code == ErrorCode::OffsetOutOfRange.code() => {
                 unproven.insert(index, Proof::Gone);
                 return Ok(None);
             }
-            // The log is long enough, and lacks only the epoch. What it has in that place shows whether any was lost.
-            _ if !is_epoch_unknown && data.diverging_epoch.end_offset >= last.next_offset => {
+            // The log is long enough, and lacks only the epoch. Compaction leaves nothing from where that began, and an
+            // unclean election leaves the older leader's records. So the next fetch goes back to there.
+            _ if !is_epoch_unknown
+                && diverging.end_offset >= last.next_offset
+                && last.earlier.is_some_and(|(epoch, _)| epoch == diverging.epoch) =>
+            {
                 self.unknown_epochs[index].set(Some(last.epoch));
                 unproven.insert(index, Proof::Wanted(last));
                 return Ok(None);
@@ -363,6 +382,7 @@ impl Fetcher {
             self.ends.hear(index, End { offset: data.high_watermark, epoch }, asked.at);
         }
         let fingerprints = data.records.clone().filter(|_| epoch.is_some()).map(Fingerprints::of).unwrap_or_default();
+        let fingerprints = fingerprints.following(self.last_read[index].get());
         let (batches, next_offset) = committed_batches(data, offset).map_err(|cause| Error::Unreadable {
             partition: partition.clone(),
             offset,

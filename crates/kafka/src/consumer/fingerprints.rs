@@ -20,6 +20,8 @@ pub struct Fingerprint {
     pub(super) next_offset: i64,
     /// Unless compaction has rewritten the batch.
     pub(super) checksum: Option<u32>,
+    /// The epoch that the reader saw before this one, and the offset after its last batch.
+    pub(super) earlier: Option<(LeaderEpoch, i64)>,
 }
 
 impl Fingerprint {
@@ -30,7 +32,7 @@ impl Fingerprint {
 
     /// Whether the two are certainly one batch.
     pub(super) fn confirms(&self, other: &Fingerprint) -> bool {
-        self.checksum.is_some() && self == other
+        self.checksum.is_some() && *self == Fingerprint { earlier: self.earlier, ..*other }
     }
 
     /// Whether it lies wholly after `other`, and a later leader wrote it.
@@ -49,7 +51,8 @@ impl Fingerprint {
 impl fmt::Display for Fingerprint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} {} {}", self.epoch, self.base_offset, self.next_offset)?;
-        self.checksum.map_or(Ok(()), |checksum| write!(formatter, " {checksum}"))
+        self.checksum.map_or(Ok(()), |checksum| write!(formatter, " {checksum}"))?;
+        self.earlier.map_or(Ok(()), |(epoch, end)| write!(formatter, "/{epoch} {end}"))
     }
 }
 
@@ -57,12 +60,17 @@ impl FromStr for Fingerprint {
     type Err = ParseIntError;
 
     fn from_str(text: &str) -> Result<Fingerprint, ParseIntError> {
-        let mut words = text.split(' ');
+        let (own, earlier) = text.split_once('/').unwrap_or((text, ""));
+        let mut words = own.split(' ');
         Ok(Fingerprint {
             epoch: words.next().unwrap_or_default().parse()?,
             base_offset: words.next().unwrap_or_default().parse()?,
             next_offset: words.next().unwrap_or_default().parse()?,
             checksum: words.next().map(str::parse).transpose()?,
+            earlier: match earlier.split_once(' ') {
+                Some((epoch, end)) => Some((epoch.parse()?, end.parse()?)),
+                None => None,
+            },
         })
     }
 }
@@ -87,9 +95,20 @@ impl Fingerprints {
                 base_offset,
                 next_offset,
                 checksum: batch.original_checksum(),
+                earlier: None,
             })
         };
         Fingerprints(batches.filter_map(fingerprint).collect())
+    }
+
+    /// Notes in each where the epoch before its own ended, given the batch that was read before them all.
+    pub fn following(mut self, mut last: Option<Fingerprint>) -> Fingerprints {
+        for next in &mut self.0 {
+            next.earlier =
+                last.and_then(|it| if it.epoch == next.epoch { it.earlier } else { Some((it.epoch, it.next_offset)) });
+            last = Some(*next);
+        }
+        self
     }
 
     pub fn first(&self) -> Option<&Fingerprint> {

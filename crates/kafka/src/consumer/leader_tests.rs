@@ -1,5 +1,7 @@
 //! Two stand-ins for Apache Kafka's brokers. As there, a replica serves any fetch that names no other leader epoch.
 
+mod witness;
+
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,7 +13,8 @@ use kafka_protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
 use kafka_protocol::messages::{
-    BrokerId, FetchRequest, FetchResponse, ListOffsetsRequest, ListOffsetsResponse, MetadataResponse, ResponseHeader,
+    ApiKey, BrokerId, FetchRequest, FetchResponse, ListOffsetsRequest, ListOffsetsResponse, MetadataResponse,
+    ResponseHeader,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, Request, StrBytes, decode_request_header_from_buffer};
 use weir_runtime::{Address, Connection, Host};
@@ -153,7 +156,7 @@ fn a_replica_that_never_heard_of_a_compacted_epoch_is_read_unless_an_older_leade
             cluster.epoch.set(2);
             cluster.epoch_after_gap.set(Some(epoch_after_gap));
             let partition = TopicPartition::new("topic", 0);
-            let fingerprints = [(partition.clone(), "1 2 3 777".parse().unwrap())].into();
+            let fingerprints = [(partition.clone(), "1 2 3 777/0 2".parse().unwrap())].into();
             let settings =
                 ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), fingerprints, ..Default::default() };
             let client = Client::new(host, vec![cluster.addresses[0].clone()]);
@@ -161,6 +164,77 @@ fn a_replica_that_never_heard_of_a_compacted_epoch_is_read_unless_an_older_leade
             assert_eq!(outcome.map(|it| it.next_offset), expected.ok_or(Error::Diverged { partition, offset: 3 }));
         });
     }
+}
+
+/// The leader of epoch 1 wrote offsets 1 and 2. The winner of an unclean election has others, of which 1 is left.
+#[test]
+fn an_unclean_election_is_noticed_though_compaction_has_taken_the_place_of_the_last_batch() {
+    // The first is of a reader that does not know where the epoch began.
+    for fingerprint in ["1 2 3 777", "1 2 3 777/0 1"] {
+        with_brokers(2, async |host, cluster| {
+            cluster.epoch.set(2);
+            cluster.epoch_after_gap.set(Some(2));
+            let partition = TopicPartition::new("topic", 0);
+            let fingerprints = [(partition.clone(), fingerprint.parse().unwrap())].into();
+            let settings =
+                ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), fingerprints, ..Default::default() };
+            let client = Client::new(host, vec![cluster.addresses[0].clone()]);
+            let outcome = Consumer::new(&client, settings, vec![(partition.clone(), 3)]).next().await;
+            assert_eq!(outcome.map(|it| it.next_offset), Err(Error::Diverged { partition, offset: 3 }));
+        });
+    }
+}
+
+// Expected to fail: known issue D11. The reader has forgotten where the first of the two began.
+#[test]
+#[should_panic(expected = "Diverged")]
+fn a_replica_that_never_heard_of_two_compacted_epochs_is_read() {
+    simulated(async |host, cluster| {
+        cluster.epoch.set(3);
+        cluster.epoch_after_gap.set(Some(3));
+        let partition = TopicPartition::new("topic", 0);
+        let fingerprints = [(partition.clone(), "2 2 3 777/1 2".parse().unwrap())].into();
+        let settings =
+            ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), fingerprints, ..Default::default() };
+        let client = Client::new(host, vec![cluster.addresses[0].clone()]);
+        Consumer::new(&client, settings, vec![(partition, 3)]).next().await.unwrap();
+    });
+}
+
+// Expected to fail: known issue D12.
+#[test]
+#[should_panic(expected = "the reader is stuck")]
+fn a_fetch_may_take_a_quarter_of_a_minute() {
+    simulated(async |host, cluster| {
+        cluster.fetch_time.set(Duration::from_secs(15));
+        cluster.consumer(host, 0).next().await.unwrap();
+    });
+}
+
+#[test]
+fn a_fingerprint_says_where_the_epoch_before_its_own_ended() {
+    with_brokers(2, async |host, cluster| {
+        cluster.epoch_after_gap.set(Some(2));
+        let mut consumer = cluster.consumer(host, 0);
+        assert_eq!(consumer.next().await.unwrap().next_offset, 2);
+        cluster.epoch.set(2);
+        while consumer.next().await.unwrap().next_offset < 6 {}
+        let fingerprint = consumer.fingerprint(0, 6).unwrap().to_string();
+        assert!(fingerprint.starts_with("2 5 6 ") && fingerprint.ends_with("/0 2"), "{fingerprint}");
+    });
+}
+
+#[test]
+fn a_reader_says_so_if_no_broker_answers() {
+    weir_simulator::simulate(0, async |simulation| {
+        let (host, topic_ids) = (simulation.host(), [("topic".into(), ID)].into());
+        let client = Client::new(&host, vec![Address::new("retired", 9092)]);
+        let settings = ConsumerSettings { topic_ids, ..Default::default() };
+        let mut consumer = Consumer::new(&client, settings, vec![(TopicPartition::new("topic", 0), 0)]);
+        assert!(host.timeout(Duration::from_secs(14), consumer.next()).await.is_err());
+        let outcome = host.timeout(Duration::from_secs(2), consumer.next()).await.expect("it waits in silence");
+        assert!(matches!(outcome, Err(Error::Unanswered(_))));
+    });
 }
 
 #[test]
@@ -197,20 +271,39 @@ fn with_brokers(reachable: usize, test: impl AsyncFnOnce(&Host, &Cluster)) {
     weir_runtime::real::run(".".as_ref(), async |host| {
         let sockets = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
         let addresses = sockets.map(|socket| Address::new("127.0.0.1", socket.local_addr().unwrap().port()));
-        let cluster = Rc::new(Cluster::at(&host, addresses));
-        let mut serving = Vec::new();
-        for broker in 0..reachable {
-            let mut listener = host.listen(&cluster.addresses[broker], 1 << 20).await.unwrap();
-            let (spawner, cluster) = (host.clone(), cluster.clone());
-            serving.push(host.spawn(async move {
-                let mut connections = Vec::new();
-                loop {
-                    connections.push(spawner.spawn(cluster.clone().serve(broker, listener.accept().await)));
-                }
-            }));
-        }
-        host.timeout(Duration::from_secs(20), test(&host, &cluster)).await.expect("the reader is stuck");
+        let test = with_brokers_at(&host, addresses, reachable, test);
+        host.timeout(Duration::from_secs(20), test).await.expect("the reader is stuck");
     });
+}
+
+/// Runs `test` in simulated time, while both brokers listen.
+fn simulated(test: impl AsyncFn(&Host, &Cluster) + 'static) {
+    weir_simulator::simulate(0, async move |simulation| {
+        let host = simulation.host();
+        let test = with_brokers_at(&host, [9092, 9093].map(|port| Address::new("story", port)), 2, &test);
+        host.timeout(Duration::from_secs(120), test).await.expect("the reader is stuck");
+    });
+}
+
+async fn with_brokers_at(
+    host: &Host,
+    addresses: [Address; 2],
+    reachable: usize,
+    test: impl AsyncFnOnce(&Host, &Cluster),
+) {
+    let cluster = Rc::new(Cluster::at(host, addresses));
+    let mut serving = Vec::new();
+    for broker in 0..reachable {
+        let mut listener = host.listen(&cluster.addresses[broker], 1 << 20).await.unwrap();
+        let (spawner, cluster) = (host.clone(), cluster.clone());
+        serving.push(host.spawn(async move {
+            let mut connections = Vec::new();
+            loop {
+                connections.push(spawner.spawn(cluster.clone().serve(broker, listener.accept().await)));
+            }
+        }));
+    }
+    test(host, &cluster).await;
 }
 
 /// One partition, of which broker 0 has three records and broker 1 has six.
@@ -227,11 +320,13 @@ struct Cluster {
     /// Who wrote the records.
     producer: Cell<i64>,
     /// The epoch of the records from offset 3 on, if compaction has taken those at 2, which were of epoch 1.
+    /// If it is 3, compaction has taken two epochs, at 1 and at 2.
     epoch_after_gap: Cell<Option<u8>>,
     /// For how long a broker ignores a connection after its first fetch, to keep to a quota.
     throttle: Cell<Duration>,
     /// Whether broker 1 is of another cluster.
     is_second_foreign: Cell<bool>,
+    group: witness::Group,
     descriptions: Cell<u32>,
     fetch_time: Cell<Duration>,
     host: Host,
@@ -250,6 +345,7 @@ impl Cluster {
             epoch_after_gap: Cell::new(None),
             throttle: Cell::default(),
             is_second_foreign: Cell::new(false),
+            group: Default::default(),
             descriptions,
             fetch_time: Cell::new(FETCH_TIME),
             host: host.clone(),
@@ -279,7 +375,8 @@ impl Cluster {
             let (version, mut answer) = (header.request_api_version, BytesMut::new());
             let is_listing = header.request_api_key == ListOffsetsRequest::KEY;
             let response = ResponseHeader::default().with_correlation_id(header.correlation_id);
-            response.encode(&mut answer, if is_listing { 0 } else { 1 }).unwrap();
+            let key = ApiKey::try_from(header.request_api_key).unwrap();
+            response.encode(&mut answer, key.response_header_version(version)).unwrap();
             if header.request_api_key == FetchRequest::KEY {
                 let request = FetchRequest::decode(&mut frame, version).unwrap();
                 self.host.sleep(self.fetch_time.get()).await;
@@ -292,8 +389,10 @@ impl Cluster {
                 let topic = ListOffsetsTopicResponse::default().with_name(topic_name("topic"));
                 let response = ListOffsetsResponse::default().with_topics(vec![topic.with_partitions(vec![end])]);
                 response.encode(&mut answer, version).unwrap();
-            } else {
+            } else if key == ApiKey::Metadata {
                 self.describe(broker).encode(&mut answer, version).unwrap();
+            } else {
+                self.group.answer(&self.addresses[broker], (key, version), frame, &mut answer);
             }
             let _ = link.sender.send(vec![vec![answer.freeze()]]).await;
             self.host.sleep(mute).await;
@@ -321,21 +420,22 @@ impl Cluster {
 
     fn fetch(&self, broker: usize, request: &FetchRequest) -> FetchResponse {
         let (wanted, end) = (&request.topics[0].partitions[0], ENDS[broker]);
+        let gap = self.epoch_after_gap.get().map_or(0, |epoch| i32::from(epoch.max(2)) - 1);
         let data = if (0..self.epoch_known_to(broker)).contains(&wanted.current_leader_epoch) {
             PartitionData::default().with_error_code(ErrorCode::FencedLeaderEpoch.code())
         } else if !(self.start.get()..=end).contains(&wanted.fetch_offset) {
             PartitionData::default().with_error_code(ErrorCode::OffsetOutOfRange.code())
-        } else if self.epoch_after_gap.get().is_some() && wanted.last_fetched_epoch == 1 {
+        } else if (1..=gap).contains(&wanted.last_fetched_epoch) {
             PartitionData::default().with_diverging_epoch(EpochEndOffset::default().with_epoch(0).with_end_offset(3))
         } else {
             let of_epoch_0 = |offset| {
                 let mut bytes = batch((offset, 1, self.producer.get(), 0));
                 bytes[12..16].fill(0);
-                bytes[15] = self.epoch_after_gap.get().unwrap_or(0);
+                bytes[15] = self.epoch_after_gap.get().filter(|_| offset > 2).unwrap_or(0);
                 bytes
             };
-            let first = wanted.fetch_offset.max(if self.epoch_after_gap.get().is_some() { 3 } else { 0 });
-            let records = Bytes::from_iter((first..end).flat_map(of_epoch_0));
+            let is_left = |offset: &i64| !(3 - i64::from(gap)..3).contains(offset);
+            let records = Bytes::from_iter((wanted.fetch_offset..end).filter(is_left).flat_map(of_epoch_0));
             PartitionData::default().with_high_watermark(end).with_records(Some(records))
         };
         let topic = FetchableTopicResponse::default().with_topic_id(ID).with_partitions(vec![data]);

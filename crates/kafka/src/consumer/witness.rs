@@ -5,13 +5,12 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::time::Duration;
 
 use weir_runtime::{Backoff, Moment};
 
 use super::ConsumerSettings;
-use crate::{Client, Error, TopicPartition};
+use crate::{Client, Error, ErrorCode, TopicPartition};
 
 const PERIOD: Duration = Duration::from_secs(3);
 /// An offset is committed soon after it was seen or not at all, lest it reach a Kafka that was restored meanwhile.
@@ -19,7 +18,6 @@ const FRESHNESS: Duration = Duration::from_secs(5);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(3);
 /// Kafka forgets offsets that are not committed again.
 const RENEWAL: Duration = Duration::from_secs(60);
-const ASKING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Says that Kafka has acknowledged `offset` of some partition, or a later one, for `group`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,7 +74,8 @@ impl Witness {
             by_group.entry(group).or_default().extend([(self.partitions[index].name.clone(), offset)]);
         }
         for (group, (partitions, offsets)) in by_group {
-            let found = self.client.at_most(ASKING_PATIENCE, self.client.fetch_offsets(&group, &partitions)).await?;
+            let found = self.client.unless_silent(self.client.fetch_offsets(&group, &partitions)).await;
+            let found = found.map_err(|cause| Error::Unwitnessed { group: group.clone(), cause: cause.into() })?;
             if let Some(place) = found.iter().zip(offsets).position(|(&found, offset)| found < Some(offset)) {
                 return Err(Error::Restored { partition: partitions[place].clone(), group });
             }
@@ -84,8 +83,16 @@ impl Witness {
         Ok(())
     }
 
-    pub async fn keep_committing(&self) -> Infallible {
+    /// Ends only if the group is forbidden. That would last, and leave every restore without a witness.
+    pub async fn keep_committing(&self) -> Error {
         let Some(group) = &self.group else { return std::future::pending().await };
+        // The first commit may be far off, and the refusal should come before any checkpoint.
+        let names = Vec::from_iter(self.partitions.iter().map(|it| it.name.clone()));
+        if let Err(error) = self.client.at_most(COMMIT_PATIENCE, self.client.fetch_offsets(group, &names)).await
+            && is_forbidden(&error)
+        {
+            return error;
+        }
         let (host, mut pauses) = (&self.client.host, Backoff::new(PERIOD, RENEWAL));
         loop {
             host.sleep(pauses.next_pause()).await;
@@ -96,6 +103,9 @@ impl Witness {
                 && let Err(error) =
                     self.client.at_most(COMMIT_PATIENCE, self.client.commit_offsets(group, &offsets)).await
             {
+                if is_forbidden(&error) {
+                    return error;
+                }
                 tracing::warn!("without the group `{group}`, a restore of Kafka may go unnoticed: {error}");
                 continue;
             }
@@ -106,6 +116,10 @@ impl Witness {
             pauses.reset();
         }
     }
+}
+
+fn is_forbidden(error: &Error) -> bool {
+    matches!(error, Error::Refused { code: ErrorCode::GroupAuthorizationFailed, .. })
 }
 
 impl Watched {

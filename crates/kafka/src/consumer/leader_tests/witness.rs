@@ -1,0 +1,152 @@
+//! Restores of the stand-ins from a backup, and the group that is to witness them.
+
+use kafka_protocol::messages::offset_commit_response::{OffsetCommitResponsePartition, OffsetCommitResponseTopic};
+use kafka_protocol::messages::offset_fetch_response::{OffsetFetchResponsePartition, OffsetFetchResponseTopic};
+use kafka_protocol::messages::{
+    FindCoordinatorResponse, OffsetCommitRequest, OffsetCommitResponse, OffsetFetchResponse,
+};
+
+use super::*;
+
+#[test]
+fn a_restore_is_noticed_by_the_group_alone() {
+    simulated(async |host, cluster| {
+        let kept = read_three(host, cluster, true).await;
+        restore(cluster);
+        assert!(matches!(resume(host, cluster, kept).await, Err(Error::Restored { .. })));
+    });
+}
+
+#[test]
+fn a_reader_that_may_not_use_its_group_stops_at_once() {
+    simulated(async |host, cluster| {
+        cluster.group.error.set(Some(ErrorCode::GroupAuthorizationFailed));
+        let (mut consumer, began) = (open(host, cluster, settings(), 0), host.now());
+        let error = loop {
+            if let Err(error) = consumer.next().await {
+                break error.to_string();
+            }
+        };
+        assert!(error.contains("`witness`") && error.contains("Read on the group"), "{error}");
+        assert!(host.now() - began < Duration::from_secs(1));
+    });
+}
+
+#[test]
+fn a_reader_says_so_if_it_needs_its_group_and_gets_no_answer() {
+    simulated(async |host, cluster| {
+        let kept = read_three(host, cluster, true).await;
+        cluster.start.set(3);
+        cluster.group.error.set(Some(ErrorCode::CoordinatorNotAvailable));
+        let error = resume(host, cluster, kept).await.unwrap_err().to_string();
+        assert!(error.contains("the group `witness`"), "{error}");
+    });
+}
+
+// Expected to fail: known issue A35.
+#[test]
+#[should_panic(expected = "records were skipped")]
+fn a_restore_is_noticed_though_the_reader_stopped_before_it_had_committed() {
+    simulated(async |host, cluster| {
+        let kept = read_three(host, cluster, false).await;
+        restore(cluster);
+        assert!(resume(host, cluster, kept).await.is_err(), "records were skipped");
+    });
+}
+
+// Expected to fail: known issue A35.
+#[test]
+#[should_panic(expected = "records were skipped")]
+fn a_restore_is_noticed_though_it_spares_the_group() {
+    simulated(async |host, cluster| {
+        let kept = read_three(host, cluster, true).await;
+        restore(cluster);
+        cluster.group.offset.set(Some(3));
+        assert!(resume(host, cluster, kept).await.is_err(), "records were skipped");
+    });
+}
+
+// Expected to fail: known issue A35.
+#[test]
+#[should_panic(expected = "records were skipped")]
+fn a_restore_is_noticed_though_the_last_batch_was_written_again_in_its_place() {
+    simulated(async |host, cluster| {
+        let kept = read_three(host, cluster, true).await;
+        restore(cluster);
+        // Only the batch at offset 2 is left, and it is as it was.
+        cluster.start.set(2);
+        cluster.producer.set(-1);
+        assert!(resume(host, cluster, kept).await.is_err(), "records were skipped");
+    });
+}
+
+/// Gives what a checkpoint would keep.
+async fn read_three(host: &Host, cluster: &Cluster, waits_for_commit: bool) -> ConsumerSettings {
+    let (mut consumer, partition) = (open(host, cluster, settings(), 0), TopicPartition::new("topic", 0));
+    assert_eq!(consumer.next().await.unwrap().next_offset, 3);
+    while waits_for_commit && consumer.testimony(0, 3).is_none() {
+        host.sleep(FETCH_TIME).await;
+    }
+    ConsumerSettings {
+        fingerprints: [(partition.clone(), consumer.fingerprint(0, 3).unwrap())].into(),
+        testimonies: consumer.testimony(0, 3).map(|it| (partition, it)).into_iter().collect(),
+        ..settings()
+    }
+}
+
+/// The backup is empty. Others take the three offsets that were read, and retention deletes those.
+fn restore(cluster: &Cluster) {
+    cluster.group.offset.set(None);
+    cluster.producer.set(7);
+    cluster.start.set(3);
+    cluster.epoch.set(1);
+}
+
+async fn resume(host: &Host, cluster: &Cluster, kept: ConsumerSettings) -> Result<i64, Error> {
+    Ok(open(host, cluster, kept, 3).next().await?.next_offset)
+}
+
+fn settings() -> ConsumerSettings {
+    let (topic_ids, witness_group) = ([("topic".into(), ID)].into(), Some("witness".into()));
+    ConsumerSettings { topic_ids, witness_group, ..Default::default() }
+}
+
+fn open(host: &Host, cluster: &Cluster, settings: ConsumerSettings, offset: i64) -> Consumer {
+    let client = Client::new(host, vec![cluster.addresses[0].clone()]);
+    Consumer::new(&client, settings, vec![(TopicPartition::new("topic", 0), offset)])
+}
+
+/// The one group that the stand-ins have.
+#[derive(Default)]
+pub(super) struct Group {
+    offset: Cell<Option<i64>>,
+    /// What they say when they are asked for its coordinator.
+    error: Cell<Option<ErrorCode>>,
+}
+
+impl Group {
+    pub fn answer(&self, broker: &Address, (key, version): (ApiKey, i16), mut request: Bytes, answer: &mut BytesMut) {
+        let name = topic_name("topic");
+        match key {
+            ApiKey::FindCoordinator => FindCoordinatorResponse::default()
+                .with_error_code(self.error.get().map_or(0, |error| error.code()))
+                .with_host(StrBytes::from_string(broker.host.clone()))
+                .with_port(broker.port.into())
+                .encode(answer, version),
+            ApiKey::OffsetCommit => {
+                let request = OffsetCommitRequest::decode(&mut request, version).unwrap();
+                self.offset.set(Some(request.topics[0].partitions[0].committed_offset));
+                let done = vec![OffsetCommitResponsePartition::default()];
+                let topic = OffsetCommitResponseTopic::default().with_name(name).with_partitions(done);
+                OffsetCommitResponse::default().with_topics(vec![topic]).encode(answer, version)
+            }
+            _ => {
+                let found =
+                    OffsetFetchResponsePartition::default().with_committed_offset(self.offset.get().unwrap_or(-1));
+                let topic = OffsetFetchResponseTopic::default().with_name(name).with_partitions(vec![found]);
+                OffsetFetchResponse::default().with_topics(vec![topic]).encode(answer, version)
+            }
+        }
+        .unwrap();
+    }
+}
