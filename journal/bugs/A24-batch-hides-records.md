@@ -12,3 +12,5 @@ That numbers a whole batch by place, and leaves a sound compacted one alone. So 
 **Cost.** Two comparisons for each record.
 
 **Left.** If a checkpoint falls inside such a batch, and Kafka compacts the batch before the replay, its own records have no stable offsets. Other batches are not affected.
+
+**Attack.** Only read, for a wrong count, a record that spans steps, and a checkpoint inside a batch. Nothing was found.

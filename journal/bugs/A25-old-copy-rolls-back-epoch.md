@@ -12,3 +12,6 @@ or of a generation that this catalog never let write. The catalog now keeps that
 **Cost.** One more connection and two queries of the catalog for each recovery. The voter's journal has format 4.
 
 **Left.** A snapshot of running voters, taken during the very epoch that is prepared, cannot be told from a crash before that decision: both see the same catalog and the same transactions.
+
+**Attack.** `settle` was only read, for a sound cluster that it would refuse and for a replaced coordinator that would roll back a decided epoch. Nothing was found.
+What is left was reproduced: `a_snapshot_of_running_voters_leaves_the_epoch_alone_during_which_it_was_taken` in `recovery.rs` is expected to fail. The right disks then stop, and say why.

@@ -12,3 +12,5 @@ first repeats the check: it deletes nothing, and reports, while the bucket has a
 **Cost.** One more LIST for each sweep. The voter's journal has format 4.
 
 **Left.** Two copies of a cluster that start from the same state and run at once still name the same objects.
+
+**Attack.** Only read. Nothing was found.

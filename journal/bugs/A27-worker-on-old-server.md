@@ -12,3 +12,6 @@ The parts of an import are checked likewise when they are joined.
 **Cost.** One GET of 4 KiB for each new object, and one more round trip to the bucket before each decision.
 
 **Left.** If only the coordinator is led to the old server, and no worker has written an object in that epoch, the manifest goes there unnoticed.
+
+**Attack.** What is left was reproduced: `no_checkpoint_of_an_idle_job_completes_while_the_coordinator_writes_to_another_server` in `bucket.rs` is expected to fail.
+The next recovery stops until that manifest is copied over. No fix was tried; every epoch would need an object from a worker.

@@ -13,3 +13,6 @@ A table in a new place must match. NaN is written in the one form that a dump ke
 The private tables changed; a schema belongs to one cluster, and clusters of the older format do not start.
 
 **Left.** What the owner of `SCHEMA_weir` edits in place, or in a copy of the server's files, is found only at the next move by a dump.
+
+**Attack.** Odd text, times, floats and numerics went through a dump between servers that print them differently, and kept their digests: `odd_values_keep_their_digests_in_a_dump` in `copies.rs`.
+What is left was reproduced: `values_that_were_edited_in_place_are_noticed` is expected to fail. No fix was tried; it would mean reading all tables again and again.

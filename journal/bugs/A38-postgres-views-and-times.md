@@ -11,3 +11,5 @@
 **Cost.** One byte for each row of such a table.
 
 **Left.** Readers still see `-infinity`: PostgreSQL has no such time.
+
+**Attack.** Keys with the earliest and the latest time were written, deleted and dumped in the test under [A36](A36-edited-copy.md). The views were only read. Nothing was found.

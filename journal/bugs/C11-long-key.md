@@ -9,3 +9,5 @@
 **Test.** `crates/testing/tests/sinks/postgres/views.rs`, `the_longest_key_is_published_in_little_memory_and_found_by_an_index`. Seen to fail first. The first reproduction now finds nothing.
 
 **Cost.** For a table whose key begins with text, a query that is no lookup may scan the table twice.
+
+**Attack.** A key of 3,000 bytes is in the test under [A36](A36-edited-copy.md). The rest was only read. Nothing was found.

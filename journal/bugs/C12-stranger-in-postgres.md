@@ -11,3 +11,5 @@
 **Cost.** One more query for each commit.
 
 **Left.** Such a user can still use up `max_prepared_transactions`, or the server's connections, and can cost a recovery by taking a name that is about to be used.
+
+**Attack.** What is left was reproduced: `a_stranger_who_prepares_many_transactions_does_not_stop_the_job` in `roles.rs` is expected to fail. PostgreSQL has no right or quota for preparing. The rest was only read.

@@ -12,3 +12,5 @@ it reads any table. The guard of [A25](A25-old-copy-rolls-back-epoch.md) needs o
 **Cost.** None.
 
 **Left.** A statement that wants `receipts` or a table of changes between two workers' writes still costs the lock timeout of 30 s, and one recovery.
+
+**Attack.** Only read, for a step between preparing and committing that would wait behind such a statement. Nothing was found.

@@ -10,3 +10,5 @@
 Seen to fail first. Both first reproductions now find nothing.
 
 **Cost.** None.
+
+**Attack.** Only read. Nothing was found.

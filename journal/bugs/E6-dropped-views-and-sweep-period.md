@@ -12,3 +12,6 @@ Seen to fail first. Both first reproductions now find nothing.
 **Cost.** Four small queries before each decision.
 
 **Left.** Grants on single columns, the right to grant, and a grant that was made since the last epoch do not come back. The first reproduction makes such a late one.
+
+**Attack.** The late grant was reproduced: `a_view_comes_back_with_a_grant_that_was_made_just_before_it_was_dropped` in `views.rs` is expected to fail. Likewise, a right that was revoked since the last epoch
+would come back with the view. That and the rest were only read.

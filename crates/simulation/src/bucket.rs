@@ -31,6 +31,7 @@ pub struct SimulatedBucket {
     is_away: Rc<Cell<bool>>,
     denies_objects: Rc<Cell<bool>>,
     loses_state: Rc<Cell<bool>>,
+    loses_all: Rc<Cell<bool>>,
     listing_time: Rc<Cell<Duration>>,
     gets: Rc<Cell<u64>>,
 }
@@ -39,8 +40,18 @@ impl SimulatedBucket {
     /// An empty bucket that works.
     pub fn new(simulation: &Simulation) -> SimulatedBucket {
         let (contents, mishaps, is_away, denies_objects, gets) = Default::default();
-        let (simulation, (loses_state, listing_time)) = (simulation.clone(), Default::default());
-        SimulatedBucket { simulation, contents, mishaps, is_away, denies_objects, loses_state, listing_time, gets }
+        let (simulation, (loses_state, loses_all, listing_time)) = (simulation.clone(), Default::default());
+        SimulatedBucket {
+            simulation,
+            contents,
+            mishaps,
+            is_away,
+            denies_objects,
+            loses_state,
+            loses_all,
+            listing_time,
+            gets,
+        }
     }
 
     /// Sets the chance that a request is refused, that it is held up, that its reply is lost, and that it is damaged.
@@ -61,6 +72,11 @@ impl SimulatedBucket {
     /// Has another server take every object but manifests, as if the workers knew an old address, or stops that.
     pub fn set_loses_state(&self, loses_state: bool) {
         self.loses_state.set(loses_state);
+    }
+
+    /// Keeps no new object where both can find it, as if the coordinator knew an old address and the workers did not.
+    pub fn lose_all(&self) {
+        self.loses_all.set(true);
     }
 
     /// Makes each listing take that much longer.
@@ -141,7 +157,7 @@ impl Objects for SimulatedBucket {
 
     async fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), ObjectError> {
         let (name, bytes) = (name.to_owned(), Bytes::from(pieces.concat()));
-        if self.loses_state.get() && !bytes.windows(15).any(|it| it == b"weir checkpoint") {
+        if self.loses_all.get() || self.loses_state.get() && !bytes.windows(15).any(|it| it == b"weir checkpoint") {
             return Ok(());
         }
         let put = move |contents: &mut Contents| {

@@ -284,6 +284,19 @@ fn no_checkpoint_completes_while_workers_write_to_another_server() {
     });
 }
 
+// Expected to fail: known issue A27. The workers of an idle job write no object that the coordinator could miss.
+#[test]
+#[should_panic(expected = "the latest checkpoint needs an object that the bucket lacks")]
+fn no_checkpoint_of_an_idle_job_completes_while_the_coordinator_writes_to_another_server() {
+    weir_simulator::simulate(0, async |simulation| {
+        let trial = running(&simulation, true).await;
+        trial.input.stop();
+        simulation.sleep(SECOND * 120).await;
+        trial.cluster.bucket.lose_all();
+        simulation.sleep(SECOND * 60).await;
+    });
+}
+
 #[test]
 fn a_job_recovers_beside_slow_listings() {
     check_seeds(0..2, async |simulation| {

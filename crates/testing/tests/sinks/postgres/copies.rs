@@ -70,6 +70,55 @@ fn a_faulty_copy_is_refused_whether_the_job_is_led_to_it_by_a_setting_or_by_its_
     });
 }
 
+// Expected to fail: known issue A36. A copy of the server's files looks just the same.
+#[test]
+#[should_panic(expected = "the edit went unnoticed")]
+fn values_that_were_edited_in_place_are_noticed() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = process(&host, &server, "weir");
+        three_epochs(&job).await;
+        server.query("UPDATE public_weir.stock_rows SET found = -found");
+        job.prepare(4, 0, |_| ()).await.unwrap();
+        assert!(job.sink.check_prepared(&[transaction(4, 0)]).await.is_err(), "the edit went unnoticed");
+    });
+}
+
+/// A sound copy must not be refused, whatever a dump makes of its values and however either server prints them.
+#[test]
+fn odd_values_keep_their_digests_in_a_dump() {
+    let printing =
+        "timezone = 'Asia/Kathmandu'\ndatestyle = 'SQL, DMY'\nextra_float_digits = -5\nbytea_output = escape";
+    let [old, new] = [&format!("{SETTINGS}\n{printing}"), SETTINGS].map(Server::start);
+    let table = TableSchema::new("odd").key("name", ColumnType::Text).key("at", ColumnType::Timestamp);
+    let table = table.column("float", ColumnType::Double).column("amount", ColumnType::Numeric { scale: 5 });
+    let table = table.column("raw", ColumnType::Bytes).with_deletes();
+    let long = "é".repeat(1500);
+    let odd = [
+        ("", i64::MIN, -0.0, 0),
+        ("\0\\.\r\n", -211_813_488_000_000_000 + 946_684_800_000_000, -f64::NAN, -1),
+        ("\u{ffff}\\N", i64::MAX, f64::from_bits(1), 10i128.pow(38) - 1),
+        (&long, -62_135_596_800_000_001, 0.1 + 0.2, 1_000_000_000),
+    ];
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&old), table.clone());
+        job.fence(1).await.unwrap();
+        for epoch in 1..=2 {
+            job.write_epoch(epoch, |rows| {
+                for (name, at, float, amount) in odd.into_iter().chain(odd) {
+                    let mut row = rows.upsert();
+                    row.text(name).timestamp(at).double(float).numeric(amount).bytes(name.as_bytes()).finish().unwrap();
+                }
+                rows.delete().text("").timestamp(i64::MIN + 2 - epoch as i64).finish().unwrap();
+            })
+            .await;
+        }
+        old.copy_to(&new);
+        Process::new(&host, &connection(&new), table.clone()).sink.check_holds(Epoch(2), &[]).await.unwrap();
+        assert_eq!(new.query("SELECT count(*) FROM odd"), "3");
+    });
+}
+
 #[test]
 fn a_whole_copy_is_counted_once_and_rows_deleted_on_purpose_can_be_owned_up_to() {
     let [old, new] = [(); 2].map(|()| Server::start(SETTINGS));

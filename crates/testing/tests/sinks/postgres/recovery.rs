@@ -31,6 +31,22 @@ fn a_cluster_with_old_disks_changes_nothing_however_high_its_generation_climbs()
     });
 }
 
+// Expected to fail: known issue A25. To the copy, this looks like a crash before the decision.
+#[test]
+#[should_panic(expected = "were lost: rolled back")]
+fn a_snapshot_of_running_voters_leaves_the_epoch_alone_during_which_it_was_taken() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        job.fence(1).await.unwrap();
+        job.write_epoch(1, one_row).await;
+        // The snapshot is taken, and then epoch 2 is decided. The snapshot is started first, and then the right disks.
+        job.prepare(2, 0, one_row).await.unwrap();
+        _ = job.recover(2, 1, 1).await;
+        job.recover(3, 1, 2).await.unwrap();
+    });
+}
+
 #[test]
 fn a_statement_that_waits_for_a_prepared_transaction_does_not_block_recovery() {
     let server = Server::start(SETTINGS);

@@ -27,6 +27,20 @@ fn a_stranger_who_uses_the_names_of_the_job_does_not_stop_it() {
     });
 }
 
+// Expected to fail: known issue C12. PostgreSQL lets every user prepare, and keeps no room for any.
+#[test]
+#[should_panic(expected = "maximum number of prepared transactions reached")]
+fn a_stranger_who_prepares_many_transactions_does_not_stop_the_job() {
+    let server = Server::start("max_prepared_transactions = 16");
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        job.fence(1).await.unwrap();
+        server.query("CREATE ROLE nobody");
+        (0..16).for_each(|name| _ = server.query(&format!("SET ROLE nobody; BEGIN; PREPARE TRANSACTION '{name}'")));
+        job.write_epoch(1, one_row).await;
+    });
+}
+
 #[test]
 fn a_job_that_acts_as_a_group_can_end_the_sessions_of_its_old_workers() {
     let server = Server::start(SETTINGS);

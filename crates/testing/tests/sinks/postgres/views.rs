@@ -84,3 +84,17 @@ fn views_that_were_dropped_come_back_with_the_next_epoch_and_with_their_grants()
         }
     });
 }
+
+// Expected to fail: known issue E6. Grants are noted only before each epoch.
+#[test]
+#[should_panic(expected = "the grant is gone")]
+fn a_view_comes_back_with_a_grant_that_was_made_just_before_it_was_dropped() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        job.fence(1).await.unwrap();
+        server.query("CREATE ROLE reader; GRANT SELECT ON numbers TO reader; DROP VIEW numbers");
+        job.fence(2).await.unwrap();
+        assert_eq!(server.query("SELECT has_table_privilege('reader', 'numbers', 'SELECT')"), "t", "the grant is gone");
+    });
+}
