@@ -168,7 +168,7 @@ impl Committer {
         let began = host.now();
         // The watermark must not move past the first records of a partition that had no say in it.
         if self.target.replace(manifest.clock.target()) < manifest.clock.target()
-            && let Some(source) = self.inputs.grown(self.layout.timed_sources(), &manifest.offsets).await
+            && let Some(source) = self.inputs.grown(self.layout.timed_sources(), &manifest.offsets).await?
         {
             return Ok(Event::InputGrew(source));
         }

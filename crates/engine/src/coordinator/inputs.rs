@@ -18,8 +18,8 @@ use crate::pipeline::held_topics;
 /// The sources are asked for new partitions twice in an interval, within these limits.
 const SHORTEST_WATCH_PERIOD: Duration = Duration::from_millis(50);
 const WATCH_PERIOD: Duration = Duration::from_secs(5);
-/// For how long a checkpoint that moves the watermark waits to hear of them.
-const GROWTH_PATIENCE: Duration = Duration::from_secs(1);
+/// A checkpoint that moves the watermark is given up if it has not heard of them after so long.
+const GROWTH_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Inputs {
     host: Host,
@@ -95,16 +95,25 @@ impl Inputs {
         }
     }
 
-    /// The first of the sources called `names` that has partitions beside `known`. One that does not say in time has none.
-    pub async fn grown<'a>(&self, names: impl Iterator<Item = &'a String>, known: &Offsets) -> Option<String> {
+    /// The first of the sources called `names` that has partitions beside `known`. Fails unless each of them says.
+    pub async fn grown<'a>(
+        &self,
+        names: impl Iterator<Item = &'a String>,
+        known: &Offsets,
+    ) -> anyhow::Result<Option<String>> {
         let ask = async |name: &String| {
-            let asking = self.sources.get(name)?.added(known.get(name)?);
-            let added =
-                self.host.timeout(GROWTH_PATIENCE, asking).await.ok()?.ok().filter(|added| !added.is_empty())?;
+            let Some((source, known)) = self.sources.get(name).zip(known.get(name)) else { return Ok(None) };
+            let answer = self.host.timeout(GROWTH_PATIENCE, source.added(known)).await;
+            let added = answer.unwrap_or_else(|_| Err(anyhow::anyhow!("it does not answer"))).with_context(|| {
+                format!("the watermark waits until the source `{name}` says whether it has new partitions")
+            })?;
+            if added.is_empty() {
+                return Ok(None);
+            }
             self.added.borrow_mut().entry(name.clone()).or_default().extend(added);
-            Some(name.clone())
+            anyhow::Ok(Some(name.clone()))
         };
-        futures::future::join_all(names.map(ask)).await.into_iter().flatten().next()
+        Ok(futures::future::try_join_all(names.map(ask)).await?.into_iter().flatten().next())
     }
 
     /// Where the `known` partitions end, for the sources that can tell.

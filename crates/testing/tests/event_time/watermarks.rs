@@ -12,9 +12,12 @@ const NOTHING: [&str; 0] = [];
 
 /// Counts events by the second, with no lateness.
 pub fn counting(idle_after: Duration) -> impl Fn(&Pipeline) {
+    counting_by(Watermarks::with_lateness(Duration::ZERO).idle_after(idle_after))
+}
+
+pub fn counting_by(watermarks: Watermarks) -> impl Fn(&Pipeline) {
     move |pipeline| {
-        let (events, rejected) =
-            read(pipeline, "events", Watermarks::with_lateness(Duration::ZERO).idle_after(idle_after));
+        let (events, rejected) = read(pipeline, "events", watermarks);
         let events = events.filter(|event| event.key >= 0);
         let counts = events.window("counts", Windows::tumbling(SECOND), |it| (it.key, 1), |sum, more| *sum += more);
         let counts = counts.into_stream().map(|(_, (_, window, count))| format!("{count} from {}", window.start));
@@ -150,6 +153,28 @@ fn the_watermark_waits_for_a_new_partition_from_the_moment_that_it_exists() {
         let is_new = |key: &String| weir_kafka::partition_for_key(key.as_bytes(), 5) == 4;
         cluster.send_all("events", keys().filter(is_new).take(1).map(|key| (key, "1500 1500 0"))).await;
         cluster.send_all("events", keys().map(|key| (key, "-1 9000 -1"))).await;
+        assert_eq!(cluster.rows("lines").await, ["1 from 1000"]);
+    });
+}
+
+#[test]
+fn it_waits_too_if_the_coordinator_cannot_ask_for_new_partitions() {
+    run_with(settings(), counting(Duration::MAX), async |cluster| {
+        // The only worker and the only broker are on one machine, and no coordinator is.
+        let (simulation, machines) = (cluster.simulation(), cluster.machines());
+        rescale(cluster, 1);
+        machines[0].process("coordinator-0").stop();
+        machines[1..].iter().for_each(|machine| machine.process("log").stop());
+        advance(cluster, "events", 1000).await;
+        cluster.commit().await;
+        machines[1..].iter().for_each(|from| simulation.block_port(from, &machines[0], 9092));
+        cluster.log().grow_topic("events", 5).await.unwrap();
+        let keys = || (0..100).map(|number| number.to_string());
+        let is_new = |key: &String| weir_kafka::partition_for_key(key.as_bytes(), 5) == 4;
+        cluster.send_all("events", keys().filter(is_new).take(1).map(|key| (key, "1500 1500 0"))).await;
+        cluster.send_all("events", keys().map(|key| (key, "-1 9000 -1"))).await;
+        simulation.sleep(40 * SECOND).await;
+        simulation.heal();
         assert_eq!(cluster.rows("lines").await, ["1 from 1000"]);
     });
 }
