@@ -7,7 +7,7 @@ record; two leaps a day apart bore each other out; and two of a job's first reco
 
 **Fix.** The time of day is now a witness that can only hold the watermark back. A record more than `most_ahead` past it is a leap, and is not followed
 until that time has come. Nothing is rejected by it. A timestamp that leaps vouches for nothing, also in the past. A worker whose clock is set back
-goes by when the cluster was founded. If the job has believed no record yet, or is ahead of the clock already, the clock may be what is wrong, and
+goes by when the cluster was founded. If the job is ahead of the clock already, the clock may be what is wrong, and
 ten leaps that span `idle_after` outweigh it.
 
 **Test.** In `testing/tests/event_time/clocks.rs`: `a_wrong_timestamp_vouches_for_nothing`, `leaps_that_bear_each_other_out_are_not_followed_past_the_time_of_day`
@@ -17,5 +17,17 @@ had its morning twelve hours in the future; it now has its evening twelve hours 
 **Cost.** A worker whose clock is more than `most_ahead` slow can delay results, by as much. A job's own test cannot run its records' times from
 before the simulated time of day to hours past it without sleeping. The catalog keeps its first stamp (journal 4, `WME5`).
 
-**Left.** What no input and no clock can tell from the truth: a wrong clock that writes a new job's first ten records in a partition, over `idle_after` (the same as
-slow machines); and wrong times that have passed by when they are read (the same as a silence). A record less than `most_ahead` ahead is believed, as that setting says.
+**Left.** Wrong times that have passed by when they are read, or that the worker's clock agrees with: they are the same as a silence. A record less than `most_ahead`
+ahead is believed, as that setting says.
+
+**Attack.** Three more ways were found on the simulator, and mended. Their tests are in `clocks.rs`, and each failed before.
+
+- The fix had made results depend on a clock. On a worker whose clock was slow, a busy partition fell idle, and the others made its records late. Leaps that the
+  records bear out now keep a partition active (`one_slow_clock_does_not_make_a_busy_partition_idle`).
+- A producer just over `most_ahead` ahead took the watermark that far past the time of day. Such leaps are now followed only to the time of day itself
+  (`a_clock_that_is_just_over_the_limit_ahead_does_not_take_the_watermark_to_that_limit`).
+- A new job's first ten records no longer outweigh the time of day (`so_may_any_number_of_them`).
+
+That costs availability. Machines that have all been far behind since the founding give no results until they are set, and lose none: the test that expected results
+at once now expects that. A wrong clock that has a partition to itself, for as long as a leap takes, holds the watermark until it stops.
+What is left is shown by `a_clock_that_was_far_ahead_makes_no_record_late_though_its_times_have_passed_when_they_are_read`, which is expected to fail.

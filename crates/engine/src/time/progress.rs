@@ -9,7 +9,7 @@ use super::FURTHEST;
 const LEAP_PER_SPAN: i64 = 1000;
 
 /// So many leaps in a row outweigh a first record, however long they are. It may come from a clock that was never set.
-/// They also outweigh a time of day that no record has agreed with.
+/// They also outweigh a time of day that the job is far ahead of already.
 const OUTWEIGHING_LEAPS: u8 = 10;
 
 /// One partition's progress.
@@ -89,9 +89,8 @@ impl Progress {
         if let Some(leaps) = self.leaps
             && self.is_leap(time, limits)
             && time - leaps.lowest >= self.span(leaps, limits)
-            && let Some(highest) = self.end_of(leaps, limits)
         {
-            *self = Progress { highest, timestamp: self.timestamp, is_active: true, ..Progress::default() };
+            self.follow(leaps, time, limits);
         }
         let known = self.known(limits);
         if self.is_leap(time, limits) {
@@ -130,14 +129,22 @@ impl Progress {
         limits.confirmation.max(length / LEAP_PER_SPAN)
     }
 
-    /// How far the time of day lets the partition follow `leaps`, if at all.
-    fn end_of(&self, leaps: Leaps, limits: Limits) -> Option<i64> {
-        let known = self.known(limits);
-        if leaps.lowest <= limits.horizon {
-            return Some(leaps.reach.min(limits.horizon));
-        }
-        let is_clock_in_doubt = known == -FURTHEST || known > limits.horizon;
-        (is_clock_in_doubt && leaps.count >= OUTWEIGHING_LEAPS).then_some(leaps.reach)
+    /// Follows `leaps`, which the next one at `time` has borne out, as far as the time of day allows.
+    fn follow(&mut self, leaps: Leaps, time: i64, limits: Limits) {
+        // This machine's clock may be what is wrong, so it must not make the partition idle, and its records late.
+        self.is_active = true;
+        let now = limits.horizon - limits.most_ahead;
+        let (highest, leaps) = if time <= limits.horizon {
+            (leaps.reach.min(limits.horizon), None)
+        } else if leaps.lowest <= now {
+            // Their clock is still too far ahead. Following it to the horizon would make punctual records late.
+            (leaps.reach.min(now), (leaps.reach > now).then_some(Leaps { lowest: now, ..leaps }))
+        } else if self.known(limits) > limits.horizon && leaps.count >= OUTWEIGHING_LEAPS {
+            (leaps.reach, None)
+        } else {
+            return;
+        };
+        *self = Progress { highest, leaps, is_alone: false, ..*self };
     }
 
     #[inline]

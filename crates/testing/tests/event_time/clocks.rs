@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use weir::Watermarks;
 use weir_testing::{TestCluster, run_with};
 
-use crate::watermarks::{counting, send_times};
+use crate::watermarks::{counting, counting_by, send_times};
 use crate::{SECOND, advance, settings};
 
 const HOUR_MS: i64 = 3_600_000;
@@ -191,8 +192,77 @@ fn two_of_the_jobs_first_records_may_be_from_the_future() {
 }
 
 #[test]
-fn a_job_gets_its_watermark_though_all_machines_are_a_year_behind_all_records() {
+fn so_may_any_number_of_them() {
+    expect_strays_to_move_nothing(0, (0..100).map(|second| YEAR_MS + 1000 * second).map(|it| (0, it, it)).collect());
+}
+
+#[test]
+fn machines_that_are_a_year_behind_all_records_only_delay_results_until_they_are_set() {
     run_with(settings(), counting(10 * SECOND), async |cluster| {
-        expect_punctual_records_to_count(cluster, start_of(cluster) + YEAR_MS, 20, &[]).await;
+        let start = start_of(cluster) + YEAR_MS;
+        let times = |seconds: std::ops::Range<i64>| seconds.map(|second| start + 1000 * second);
+        for time in times(0..20) {
+            send_at(cluster, time).await;
+            cluster.simulation().sleep(SECOND).await;
+        }
+        cluster.commit().await;
+        cluster.machines().iter().for_each(|machine| machine.jump_clock(YEAR_MS));
+        let before: Vec<_> = times(0..20).map(|time| format!("1 from {time}")).collect();
+        expect_punctual_records_to_count(cluster, start + 20_000, 2, &before).await;
+    });
+}
+
+#[test]
+fn a_clock_that_is_just_over_the_limit_ahead_does_not_take_the_watermark_to_that_limit() {
+    run_with(settings(), counting(10 * SECOND), async |cluster| {
+        for ahead in [0, HOUR_MS + 20_000] {
+            for _ in 0..60 {
+                send_at(cluster, start_of(cluster) + ahead).await;
+                cluster.simulation().sleep(SECOND).await;
+            }
+        }
+        send_at(cluster, start_of(cluster)).await;
+        expect_none_late(cluster).await;
+    });
+}
+
+async fn expect_none_late(cluster: &TestCluster) {
+    let late = cluster.rows("lines").await.iter().filter(|line| line.starts_with("late")).count();
+    assert!(late == 0, "{late} punctual records were late");
+}
+
+#[test]
+fn one_slow_clock_does_not_make_a_busy_partition_idle() {
+    let watermarks = Watermarks::with_lateness(Duration::ZERO).idle_after(5 * SECOND).most_ahead(10 * SECOND);
+    for slow in 0..5 {
+        run_with(settings(), counting_by(watermarks), async move |cluster| {
+            cluster.machines()[slow].jump_clock(-HOUR_MS);
+            let start = start_of(cluster);
+            for second in 0..60 {
+                if second == 50 {
+                    cluster.machines()[slow].jump_clock(HOUR_MS);
+                }
+                let time = start + 1000 * second;
+                send_times(cluster, &[(0, time), (1, time - 3000), (2, time), (3, time)]).await;
+                cluster.simulation().sleep(SECOND).await;
+            }
+            expect_none_late(cluster).await;
+            assert_eq!(cluster.report().await.unwrap().watermark_ms, Some(start + 56_000));
+        });
+    }
+}
+
+// Expected to fail: known issue A17.
+#[test]
+#[should_panic(expected = "punctual records were late")]
+fn a_clock_that_was_far_ahead_makes_no_record_late_though_its_times_have_passed_when_they_are_read() {
+    run_with(settings(), counting(10 * SECOND), async |cluster| {
+        let then = start_of(cluster) - 24 * HOUR_MS;
+        for time in [0, 1000, 3 * HOUR_MS, 3 * HOUR_MS + 60_000] {
+            send_at(cluster, then + time).await;
+        }
+        cluster.simulation().sleep(30 * SECOND).await;
+        send_at(cluster, then + 62_000).await;
+        expect_none_late(cluster).await;
     });
 }
