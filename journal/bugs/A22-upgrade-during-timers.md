@@ -13,3 +13,7 @@ reproduction passes. The clock's unit test of restaging asks the same by name, a
 **Cost.** The checkpoint has format 7.
 
 **Left.** If an upgrade leads timers that have not fired into a window that has, their results are late, as they must be.
+
+**Attack.** That holds for an operator's timers (`a_window_that_has_fired_does_not_again_though_an_upgrade_leads_timers_into_it_while_they_fire`). But a window's results
+cannot be late. Led into a window that had fired, they opened it again, and it committed several results. Now the job fails before that, and says to go back to the
+old program until the timers have fired. `nor_does_it_though_an_upgrade_leads_another_window_into_it` saw the several results before.

@@ -122,6 +122,11 @@ impl Clock {
         if *behind_at > Some(stage) || !fired_before.is_disjoint(successors) { *target } else { *watermark }
     }
 
+    /// One of `operators` that may have fired up to the target before an upgrade, while the job is still behind.
+    pub fn fired_under_earlier_program(&self, operators: &BTreeSet<String>) -> Option<String> {
+        self.position.borrow().fired_before.intersection(operators).next().cloned()
+    }
+
     /// The watermark, once it has moved.
     pub fn known_watermark(&self) -> Option<i64> {
         Some(self.watermark()).filter(|&watermark| watermark > -FURTHEST)

@@ -64,6 +64,7 @@ impl<K: Key, A: Data, B: Data, O: 'static, Pair: Fn(&A, &B) -> O + 'static> Rule
     type Input = Either<(i64, A), (i64, B)>;
     type Held = (Side<A>, Side<B>);
     type Output = (K, O);
+    const EMITS_WHEN_DUE: bool = false;
 
     fn add(&self, key: &K, (lefts, rights): &mut Self::Held, input: Self::Input, output: &Pipe<(i64, (K, O))>) -> i64 {
         let pair =

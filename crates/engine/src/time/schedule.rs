@@ -3,7 +3,7 @@
 //! Each value says when it is next due, so a snapshot holds no timers, and a restore works them out again.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use weir_catalog::Key;
 use weir_state::{Hash32, Turn};
 
 use super::Timed;
-use crate::dataflow::{Hot, Indexed, Node, Pipe, Saved};
+use crate::dataflow::{Context, Hot, Indexed, Node, Pipe, Saved};
 use crate::{Data, Keyed, Pipeline};
 
 const RECORDS_PER_PREFETCH: usize = 4;
@@ -109,6 +109,8 @@ pub(super) trait Rule<K>: 'static {
     type Input: 'static;
     type Held: Data + Default;
     type Output: 'static;
+    /// Whether what is due makes results, and does not only forget.
+    const EMITS_WHEN_DUE: bool = true;
 
     /// Takes a record in, and says by when the key must be visited for its sake.
     fn add(&self, key: &K, held: &mut Self::Held, input: Self::Input, output: &Pipe<(i64, Self::Output)>) -> i64;
@@ -121,6 +123,9 @@ struct Ruled<K, R: Rule<K>> {
     rule: R,
     schedule: Rc<Schedule<K, R::Held>>,
     output: Rc<Pipe<(i64, R::Output)>>,
+    context: Rc<Context>,
+    /// The names of the parts that `output` leads to.
+    successors: Rc<RefCell<BTreeSet<String>>>,
 }
 
 /// Runs `rule` as the operator `name`. Its state is named for its `shape`, so that it is never restored into another.
@@ -135,7 +140,9 @@ pub(super) fn apply<Placed: Key, V: 'static, K: Key, R: Rule<K>>(
     let pipeline = input.pipeline.clone();
     let next = crate::Stream { origin: name.clone(), ..input.follower(input.stage) };
     let schedule = Schedule::new(&pipeline, &format!("{name}/{shape}"));
-    let node = Rc::new(Ruled { rule, schedule, output: next.pipe.clone() });
+    let (context, successors) = (pipeline.context().clone(), Rc::default());
+    let node = Rc::new(Ruled { rule, schedule, output: next.pipe.clone(), context, successors });
+    next.pipe.trace.list_successors(node.successors.clone());
     pipeline.add_node(name.clone(), next.stage, node.clone());
     let (tokenizer, mut hashes) = (pipeline.context().tokenizer, Vec::new());
     input.attach(name, move |batch| {
@@ -161,6 +168,16 @@ impl<K: Key, R: Rule<K>> Node for Ruled<K, R> {
     }
 
     fn fire(&self, watermark: i64, helping: usize) -> anyhow::Result<usize> {
+        // These results have no way to be late, and would open windows again that are committed.
+        if R::EMITS_WHEN_DUE
+            && self.is_due(watermark)
+            && let Some(successor) = self.context.clock.fired_under_earlier_program(&self.successors.borrow())
+        {
+            anyhow::bail!(
+                "an upgrade has led its results into `{successor}`, which has already fired for their times. Nothing \
+                 is lost: upgrade to the old program, and to this one again once the watermark has moved"
+            );
+        }
         Ok(self.schedule.fire(watermark, helping, |key, held| self.rule.fire(key, held, watermark, &self.output)))
     }
 }

@@ -76,6 +76,37 @@ fn a_source_that_is_added_has_its_past_rejected_and_holds_the_watermark_from_the
     });
 }
 
+// Expected to fail: known issue A38.
+#[test]
+#[should_panic(expected = "the past of an added source was late")]
+fn the_records_that_an_added_source_already_has_are_counted() {
+    run_with(settings(), counting(&["old"]), async |cluster| {
+        close_the_first_window(cluster).await;
+        send_times(cluster, "new", &[1300]).await;
+        upgrade(cluster, counting(&["old", "new"]), &[]).await;
+        advance(cluster, "new", 50_000).await;
+        assert!(cluster.rows("lines").await == ["1 from 1000", "2 from 0"], "the past of an added source was late");
+    });
+}
+
+// Expected to fail: known issue A38.
+#[test]
+#[should_panic(expected = "an added window was short")]
+fn a_window_that_is_added_gives_no_short_result() {
+    let without_window = |pipeline: &Pipeline| {
+        let watermarks = Watermarks::with_lateness(Duration::ZERO).idle_after(Duration::MAX);
+        write(pipeline, [read(pipeline, "old", watermarks).1]);
+    };
+    run_with(settings(), without_window, async |cluster| {
+        send_times(cluster, "old", &[100]).await;
+        cluster.commit().await;
+        upgrade(cluster, counting(&["old"]), &[]).await;
+        send_times(cluster, "old", &[200]).await;
+        advance(cluster, "old", 50_000).await;
+        assert!(cluster.rows("lines").await != ["1 from 0"], "an added window was short");
+    });
+}
+
 const REMINDERS: i64 = 100_000;
 
 /// Emits its time a second after each record.
@@ -142,5 +173,78 @@ fn what_timers_emit_is_not_late_though_an_upgrade_moves_another_branch_while_the
         lines.retain(|line| line != "a reminder");
         lines.dedup();
         assert_eq!(lines, ["events seen", "reminders"].map(|name| format!("{REMINDERS} {name}")));
+    });
+}
+
+/// Counts the events by the window. If `is_merged`, that same window also counts a reminder for each.
+fn rewired(is_merged: bool) -> impl Fn(&Pipeline) {
+    move |pipeline| {
+        let (events, rejected) = read(pipeline, "events", Watermarks::with_lateness(Duration::ZERO));
+        let (events, copies) = events.filter(|event| event.key >= 0).tee();
+        let moved = events.key_by(|event| (event.key + 1, ())).into_stream().key_by(|(key, time)| (key - 1, time));
+        let (reminders, listed) = moved.process("remind", |setup| Remind(setup.timers())).into_stream().tee();
+        let mut lines = vec![rejected, listed.map(|_| "a reminder".into())];
+        let mut counted = copies.map(drop);
+        if is_merged {
+            let (reminders, late) = reminders.timed(|(_, time)| *time);
+            lines.push(late.map(|_| "late".into()));
+            counted = counted.merge(reminders.map(drop));
+        }
+        let totals = counted.window("all", Windows::tumbling(10 * SECOND), |()| (0, 1), |sum, more| *sum += more);
+        lines.push(totals.into_stream().map(|(_, (_, _, total))| format!("{total} in all")));
+        write(pipeline, lines);
+    }
+}
+
+#[test]
+fn a_window_that_has_fired_does_not_again_though_an_upgrade_leads_timers_into_it_while_they_fire() {
+    run_with(Settings { workers: 2, memory_budget: 4 << 10, ..settings() }, rewired(false), async |cluster| {
+        let simulation = cluster.simulation();
+        let times_left = || simulation.times_reached("timers-wait-for-the-next-epoch");
+        send(cluster, "events", (0..REMINDERS).map(|key| (0, Event { id: key, time: 0, key }))).await;
+        advance(cluster, "events", 60_000).await;
+        simulation.until(60 * SECOND, "timers are left behind", || times_left() > 0).await;
+        cluster.upgrade(rewired(true), &[]).await.unwrap();
+        simulation.sleep(60 * SECOND).await;
+
+        let mut lines = cluster.rows("lines").await;
+        lines.dedup_by(|line, before| line == before && !line.ends_with("in all"));
+        assert_eq!(lines, [format!("{REMINDERS} in all"), "a reminder".into(), "late".into()]);
+    });
+}
+
+/// Like [`rewired`], with a window for each key in place of its reminder. Nothing parts what is late between two windows.
+fn rewired_windows(is_merged: bool) -> impl Fn(&Pipeline) {
+    move |pipeline| {
+        let (events, rejected) = read(pipeline, "events", Watermarks::with_lateness(Duration::ZERO));
+        let (events, copies) = events.filter(|event| event.key >= 0).tee();
+        let (moved, late) = events.key_by(|event| (event.key + 1, ())).into_stream().timed(|(_, (time, ()))| *time);
+        let (each, listed) = moved.window("each", Windows::tumbling(SECOND), |(key, _)| (key, ()), |_, ()| ()).tee();
+        let counted = if is_merged { copies.map(drop).merge(each.map(drop)) } else { copies.map(drop) };
+        let totals = counted.window("all", Windows::tumbling(10 * SECOND), |()| (0, 1), |sum, more| *sum += more);
+        let totals = totals.into_stream().map(|(_, (_, _, total))| format!("{total} in all"));
+        write(pipeline, [rejected, late.map(|_| "late".into()), listed.into_stream().map(|_| "one".into()), totals]);
+    }
+}
+
+#[test]
+fn nor_does_it_though_an_upgrade_leads_another_window_into_it() {
+    run_with(Settings { workers: 2, memory_budget: 4 << 10, ..settings() }, rewired_windows(false), async |cluster| {
+        let simulation = cluster.simulation();
+        let times_left = || simulation.times_reached("timers-wait-for-the-next-epoch");
+        send(cluster, "events", (0..REMINDERS).map(|key| (0, Event { id: key, time: 0, key }))).await;
+        advance(cluster, "events", 60_000).await;
+        simulation.until(60 * SECOND, "timers are left behind", || times_left() > 0).await;
+        cluster.expect_failures();
+        upgrade(cluster, rewired_windows(true), &[]).await;
+        let problem = cluster.report().await.unwrap().problem.unwrap_or_default();
+        upgrade(cluster, rewired_windows(false), &[]).await;
+        simulation.sleep(60 * SECOND).await;
+        upgrade(cluster, rewired_windows(true), &[]).await;
+
+        let mut totals = cluster.rows("lines").await;
+        totals.retain(|line| line.ends_with("in all"));
+        assert_eq!(totals, [format!("{REMINDERS} in all")]);
+        assert!(problem.contains("into `all`, which has already fired"), "{problem}");
     });
 }
