@@ -16,5 +16,9 @@ Both failed before. The first reproduction passes, since its job is refused.
 
 **Cost.** Such jobs are refused. Values that are read back take about three times as long to encode.
 
-**Left.** A field with `skip` comes back as its default, as it asks to. An import's bulk writer has only the made-up values' word. An unnamed field with a
-`skip_serializing_if` that no empty, 0 or 1 meets is not noticed unless its type is read back.
+**Left.** A field with `skip` comes back as its default, as it asks to.
+
+**Attack.** Two ways past the check were reproduced and mended. An unnamed field with a `skip_serializing_if` that no made-up value meets went into checkpoints.
+Now a type with a tuple struct or a tuple variant has each value read back, also as it is sent, which makes those slower to encode (`Price` in
+`a_flaw_that_only_real_values_show_keeps_them_out_of_every_checkpoint`). And an import's bulk writer read nothing back (`a_bulk_writer_takes_no_value_that_could_not_be_read`
+in `state/tests/model/archive.rs`). Both tests failed before.

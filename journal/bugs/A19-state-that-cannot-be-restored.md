@@ -9,3 +9,5 @@
 **Test.** `testing/tests/upgrades/types.rs`: `as_a_first_program_it_commits_nothing`, and those of A18. It failed before. The first reproduction passes, since its job is refused.
 
 **Cost.** Such jobs are refused. The error says what to do without.
+
+**Attack.** See [A18](A18-skipped-variant.md).

@@ -1,17 +1,17 @@
 //! Builds an archive straight from sorted input.
 
-use std::marker::PhantomData;
 use std::ops::Range;
 use std::rc::Rc;
 
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use weir_catalog::{Key, Token, TokenRange};
 
 use super::position::Position;
 use super::writer::RunWriter;
 use super::{ArchiveOptions, ArchiveSnapshot};
 use crate::Storage;
-use crate::encoding::encode;
+use crate::encoding::encoder_for_saving;
 
 const ENTRIES_BETWEEN_YIELDS: usize = 32_768;
 
@@ -27,7 +27,8 @@ pub struct BulkWriter<K, V> {
     entries: Vec<Entry>,
     bytes: Vec<u8>,
     entries_since_yield: usize,
-    types: PhantomData<fn(K, V)>,
+    encode_key: fn(&K, &mut Vec<u8>),
+    encode_value: fn(&V, &mut Vec<u8>),
 }
 
 struct Entry {
@@ -36,7 +37,7 @@ struct Entry {
     value: Range<usize>,
 }
 
-impl<K: Key, V: Serialize> BulkWriter<K, V> {
+impl<K: Key, V: Serialize + DeserializeOwned + 'static> BulkWriter<K, V> {
     /// A writer for the keys in `range`.
     pub fn new(storage: &Storage, range: TokenRange, options: ArchiveOptions) -> BulkWriter<K, V> {
         BulkWriter {
@@ -47,7 +48,8 @@ impl<K: Key, V: Serialize> BulkWriter<K, V> {
             entries: Vec::new(),
             bytes: Vec::new(),
             entries_since_yield: 0,
-            types: PhantomData,
+            encode_key: encoder_for_saving(),
+            encode_value: encoder_for_saving(),
         }
     }
 
@@ -62,9 +64,9 @@ impl<K: Key, V: Serialize> BulkWriter<K, V> {
             self.write_token().await;
             self.token = token;
         }
-        let key = self.append(key);
+        let key = self.append(key, self.encode_key);
         for (slot, value) in slots {
-            let value = self.append(&value);
+            let value = self.append(&value, self.encode_value);
             self.entries.push(Entry { key: key.clone(), slot, value });
         }
     }
@@ -76,7 +78,7 @@ impl<K: Key, V: Serialize> BulkWriter<K, V> {
     }
 
     #[inline]
-    fn append(&mut self, value: &impl Serialize) -> Range<usize> {
+    fn append<T>(&mut self, value: &T, encode: fn(&T, &mut Vec<u8>)) -> Range<usize> {
         let start = self.bytes.len();
         encode(value, &mut self.bytes);
         start..self.bytes.len()

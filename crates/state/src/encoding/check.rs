@@ -17,7 +17,7 @@ use crate::shape::try_out;
 /// How much made-up values have shown of a type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Assurance {
-    /// Its own code refused some, so there may be parts that were not tried.
+    /// Its own code refused some, so there may be parts that were not tried. Or it has unnamed fields to skip.
     Partial,
     /// Nothing is misread. But it has an enum, whose last variants may be ones that can only be written.
     NeverMisread,

@@ -46,7 +46,7 @@ pub(super) fn samples<T: DeserializeOwned>() -> impl Iterator<Item = T> {
 pub(crate) struct Trial {
     /// The type, or the test of a value, said [`EncodingError::Unsupported`].
     pub is_unsupported: bool,
-    /// Some part of the type may have been in no value that passed.
+    /// Some part of the type may have been in no value that passed, or may be left out of other values in silence.
     pub has_gaps: bool,
     pub has_enum: bool,
 }
@@ -74,7 +74,7 @@ pub(crate) fn try_out<T: DeserializeOwned>(test: impl Fn(T) -> Made<()>) -> Tria
             break;
         }
     }
-    Trial { has_gaps: has_gaps || !root.is_seen(), has_enum: root.has_enum(), ..trial }
+    Trial { has_gaps: has_gaps || !root.is_seen() || root.has_unnamed_fields(), has_enum: root.has_enum(), ..trial }
 }
 
 /// `None` if it panics, as hand-written code may on values that its own `Serialize` would never write.
@@ -88,6 +88,8 @@ struct Node {
     kind: String,
     parts: Vec<(String, Node)>,
     visits: usize,
+    /// Whether it is a tuple struct or variant. Serde does not tell an encoder when it skips one of their fields.
+    is_unnamed: bool,
     /// The Rust type that was asked for here, unless it is one of the standard library's.
     wanted: Option<&'static str>,
     /// The Rust type that says it consists of the parts, as a struct, an enum or a collection does.
@@ -101,6 +103,10 @@ impl Node {
 
     fn has_enum(&self) -> bool {
         self.kind.starts_with(ENUM) || self.parts.iter().any(|(_, part)| part.has_enum())
+    }
+
+    fn has_unnamed_fields(&self) -> bool {
+        self.is_unnamed || self.parts.iter().any(|(_, part)| part.has_unnamed_fields())
     }
 
     fn into_shape(self) -> Shape {
@@ -330,6 +336,7 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
     ) -> Made<V::Value> {
         self.named(name, |mut tracer| {
             tracer.note(&format!("struct {name}"), 0..length);
+            tracer.node.is_unnamed = true;
             visitor.visit_seq(tracer.elements(length))
         })
     }
@@ -413,6 +420,7 @@ impl<'de> de::VariantAccess<'de> for Variant<'_> {
     }
 
     fn tuple_variant<V: Visitor<'de>>(self, length: usize, visitor: V) -> Made<V::Value> {
+        self.tracer.node.is_unnamed = true;
         de::Deserializer::deserialize_tuple(self.tracer, length, visitor)
     }
 

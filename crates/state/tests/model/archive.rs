@@ -241,3 +241,19 @@ fn check(answer: Lookup<Vec<u8>>, model: &Model, retention: Option<u64>, name: &
         assert_eq!(answer, expected, "at slot {slot} of {name:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "does not come back")]
+fn a_bulk_writer_takes_no_value_that_could_not_be_read() {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    enum WriteOnly {
+        Readable,
+        #[serde(skip_deserializing)]
+        Unreadable,
+    }
+    simulate(0, async |simulation| {
+        let world = World::new(&simulation, 1 << 20);
+        let mut writer = BulkWriter::new(&world.storage, TokenRange::ALL, ArchiveOptions::default());
+        writer.add(&7u64, [(0, WriteOnly::Readable), (1, WriteOnly::Unreadable)]).await;
+    });
+}

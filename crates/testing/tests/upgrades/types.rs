@@ -51,6 +51,20 @@ struct Unread {
     cents: u64,
 }
 
+/// It leaves out a value that is never made up.
+#[derive(Serialize, Deserialize)]
+struct Price(u64, #[serde(skip_serializing_if = "is_euro")] String);
+
+fn is_euro(currency: &str) -> bool {
+    currency == "EUR"
+}
+
+impl Default for Price {
+    fn default() -> Price {
+        Price(5, "EUR".into())
+    }
+}
+
 /// No made-up value shows that it has a second variant.
 #[derive(Default, Serialize, Deserialize)]
 enum WriteOnly {
@@ -186,6 +200,9 @@ fn a_flaw_that_only_real_values_show_keeps_them_out_of_every_checkpoint() {
             expect_rounds(cluster, 1).await;
         });
     }
+    check(in_state::<Price>(), "Price", &["keep/notes"]);
+    check(in_archive::<Price>(), "Price", &["keep/all"]);
+    check(in_exchange::<Price>(), "Price", &[]);
     check(in_state::<WriteOnly>(), "WriteOnly", &["keep/notes"]);
     check(in_archive::<WriteOnly>(), "WriteOnly", &["keep/all"]);
     check(in_state::<(Blank, Tagged)>(), "Tagged", &["keep/notes"]);
@@ -251,5 +268,39 @@ fn records_and_entries_of_no_bytes_count_like_any_other() {
         cluster.crash_a_machine();
         send_round(cluster).await;
         expect_rounds(cluster, 2).await;
+    });
+}
+
+/// A count that is saved times `FACTOR`, which Weir cannot see.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "i64", into = "i64")]
+struct Scaled<const FACTOR: i64>(i64);
+
+impl<const FACTOR: i64> From<i64> for Scaled<FACTOR> {
+    fn from(saved: i64) -> Self {
+        Scaled(saved / FACTOR)
+    }
+}
+
+impl<const FACTOR: i64> From<Scaled<FACTOR>> for i64 {
+    fn from(count: Scaled<FACTOR>) -> i64 {
+        count.0 * FACTOR
+    }
+}
+
+// Expected to fail: known issue A38.
+#[test]
+#[should_panic(expected = "a change inside a vouched type was accepted")]
+fn a_change_inside_a_type_that_the_job_vouches_for_is_refused() {
+    fn vouching<const FACTOR: i64>() -> impl Fn(&Pipeline) {
+        with(|pipeline, counts| {
+            pipeline.declare_version("keep/notes", 0);
+            note::<Scaled<FACTOR>, _>(counts, "keep")
+        })
+    }
+    run(vouching::<1>(), async |cluster| {
+        send_round(cluster).await;
+        cluster.commit().await;
+        assert!(cluster.upgrade(vouching::<100>(), &[]).await.is_err(), "a change inside a vouched type was accepted");
     });
 }
