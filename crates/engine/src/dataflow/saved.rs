@@ -195,6 +195,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Saved for Cold<K, V> {
 
     async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> anyhow::Result<()> {
         let manifests: Vec<ArchiveManifest> = decode_all(&descriptions)?;
+        manifests.iter().try_for_each(|manifest| manifest.check_tokens::<K>(&self.context.tokenizer))?;
         self.reopen(ArchiveOptions { memory_bytes: memory, ..self.options }, &manifests);
         Ok(())
     }

@@ -3,13 +3,14 @@
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::TokenRange;
 use weir_catalog::extents::Span;
+use weir_catalog::{Key, TokenRange, Tokenizer};
 use weir_runtime::faults::planted;
 
 use super::run::{Run, SavedRun};
-use crate::Holds;
+use crate::encoding::decode;
 use crate::storage::cover_by_extent;
+use crate::{Holds, StateError};
 
 /// A durable snapshot of an archive.
 #[derive(Clone, Default)]
@@ -49,6 +50,16 @@ impl ArchiveManifest {
     /// The worker's share of its runs' bytes.
     pub fn bytes(&self) -> u64 {
         self.runs.iter().map(|run| run.bytes).sum()
+    }
+
+    /// Fails if a key no longer has the token that it was saved under. It tries one of each run, and reads nothing.
+    pub fn check_tokens<K: Key>(&self, tokenizer: &Tokenizer) -> Result<(), StateError> {
+        for mut last in self.runs.iter().map(|run| run.last.get()) {
+            if decode::<K>(&mut last.key)?.token(tokenizer) != last.token {
+                return Err(StateError::KeysMoved(std::any::type_name::<K>()));
+            }
+        }
+        Ok(())
     }
 
     /// The number of runs.

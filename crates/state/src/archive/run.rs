@@ -26,6 +26,8 @@ pub struct SavedRun {
     /// Never lower than that of an older run with the same key.
     pub sequence: u64,
     pub slots: RangeInclusive<u64>,
+    /// Its last entry, which shows without a read whether a program places that key as the run's writer did.
+    pub last: OwnedPosition,
     pub directory: Directory,
     /// All of its bytes, as one span for each extent.
     pub spans: Vec<Span>,

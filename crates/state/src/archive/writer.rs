@@ -92,7 +92,7 @@ impl RunWriter {
 
     /// The durable run, unless it is empty.
     pub async fn finish(mut self, range: TokenRange, sequence: u64) -> Option<Run> {
-        self.last.as_ref()?;
+        let last = self.last.take()?;
         self.write_parts().await;
         let directory = if let [only] = self.written.as_slice() {
             Directory::Inline(only.clone())
@@ -102,8 +102,10 @@ impl RunWriter {
         };
         let spans = cover_by_extent(self.written.iter().map(|part| part.span).chain([directory.span()]));
         let slots = self.slots.0..=self.slots.1;
-        let run =
-            Run::new(SavedRun { range, bytes: self.written_bytes, sequence, slots, directory, spans }, self.holds);
+        let run = Run::new(
+            SavedRun { range, bytes: self.written_bytes, sequence, slots, last, directory, spans },
+            self.holds,
+        );
         run.set_parts(self.written);
         for (number, index) in self.indexes.into_iter().enumerate() {
             run.part(number).index.replace(index);

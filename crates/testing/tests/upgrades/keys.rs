@@ -3,9 +3,9 @@
 use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize};
-use weir::{Current, Interrupt, Key, Operator, Output, Pipeline, State};
+use weir::{Archive, Current, Interrupt, Key, Operator, Output, Pipeline, State};
 use weir_catalog::{Token, Tokenizer};
-use weir_testing::run;
+use weir_testing::{TestCluster, run};
 
 use crate::job::{expect_rounds, send_round, settle, with};
 use crate::refusals::refuse;
@@ -23,12 +23,14 @@ const BY_TEN_ACCOUNTS: u8 = 2;
 const BY_HUNDRED_ACCOUNTS: u8 = 3;
 const BY_MAKER: u8 = 4;
 const BY_ACCOUNT_BUT_FOR_ACME: u8 = 5;
+const BY_ACCOUNT_BUT_FOR_ONE: u8 = 6;
 
 impl<const PLACEMENT: u8> Key for Meter<PLACEMENT> {
     fn token(&self, tokenizer: &Tokenizer) -> Token {
         match PLACEMENT {
             BY_ACCOUNT_BUT_FOR_ACME if self.serial.starts_with("acme") => tokenizer.integer(self.number),
-            BY_ACCOUNT | BY_ACCOUNT_BUT_FOR_ACME => tokenizer.integer(self.account),
+            BY_ACCOUNT_BUT_FOR_ONE if self.serial == "acme/7/500" => tokenizer.integer(self.number),
+            BY_ACCOUNT | BY_ACCOUNT_BUT_FOR_ACME | BY_ACCOUNT_BUT_FOR_ONE => tokenizer.integer(self.account),
             BY_NUMBER => tokenizer.integer(self.number),
             BY_TEN_ACCOUNTS => tokenizer.integer(self.account / 10),
             BY_HUNDRED_ACCOUNTS => tokenizer.integer(self.account / 100),
@@ -103,4 +105,53 @@ fn a_change_of_place_that_only_real_keys_show_stops_the_job_until_the_old_progra
         send_round(cluster).await;
         expect_rounds(cluster, 2).await;
     });
+}
+
+/// Keeps its keys in an archive alone.
+struct Archived<K>(Archive<K, u64>);
+
+impl<K: Key> Operator for Archived<K> {
+    type Key = K;
+    type Input = ();
+    type Output = ();
+
+    fn process(&mut self, key: Current<K>, (): &(), _: &mut Output<Self>) -> Result<(), Interrupt> {
+        self.0.put(key, 0, &1);
+        Ok(())
+    }
+}
+
+fn archiving<const PLACEMENT: u8>() -> impl Fn(&Pipeline) {
+    with(|_, counts| {
+        let (counts, copies) = counts.into_stream().tee();
+        let meter = |number, part| Meter::<PLACEMENT> { account: 70, number, serial: format!("acme/{number}/{part}") };
+        let meters = copies.flat_map(move |(number, _)| (0..1000).map(move |part| meter(number, part)));
+        drop(meters.key_by(|meter| (meter, ())).process("meters", |setup| Archived(setup.archive("seen", None))));
+        counts.key_by(|counted| counted)
+    })
+}
+
+async fn expect_archived_keys_to_stop<const PLACEMENT: u8>(cluster: &TestCluster) {
+    cluster.expect_failures();
+    send_round(cluster).await;
+    cluster.commit().await;
+    cluster.upgrade(archiving::<PLACEMENT>(), &[]).await.unwrap();
+    settle(cluster).await;
+    let problem = cluster.report().await.unwrap().problem.unwrap_or_default();
+    assert!(problem.contains("`Key::token` has changed"), "archived keys moved unnoticed: {problem}");
+    cluster.upgrade(archiving::<BY_ACCOUNT>(), &[]).await.unwrap();
+    send_round(cluster).await;
+    expect_rounds(cluster, 2).await;
+}
+
+#[test]
+fn so_does_one_that_only_archived_keys_show() {
+    run(archiving::<BY_ACCOUNT>(), expect_archived_keys_to_stop::<BY_ACCOUNT_BUT_FOR_ACME>);
+}
+
+// Expected to fail: known issue A38.
+#[test]
+#[should_panic(expected = "archived keys moved unnoticed")]
+fn so_does_one_that_only_one_archived_key_of_many_shows() {
+    run(archiving::<BY_ACCOUNT>(), expect_archived_keys_to_stop::<BY_ACCOUNT_BUT_FOR_ONE>);
 }
