@@ -9,3 +9,5 @@
 **Test.** `records_and_entries_of_no_bytes_count_like_any_other` in `testing/tests/upgrades/types.rs`. It failed before. The first reproduction passes.
 
 **Cost.** A byte for each such value. Saved state has format 2, an exported savepoint 5, and the workers' messages `WEN5`.
+
+**Attack.** Only read. Tables, archives, exports and exchanges each decode in the same units as they encode, so each filler is met where it was put.

@@ -13,3 +13,6 @@ ends a file with each pass, and takes about 4 GiB of overlapping text at a time,
 **Cost.** Such a scan reads its files once for each pass. A file's entry is about 12 bytes longer: the voter's journal has format 4, and an index of files 2.
 
 **Left.** All versions of one key fall in one pass. If thousands of files each have a megabyte under the same key, that pass holds them all.
+
+**Attack.** `passes_keep_deletes_nulls_and_epochs_apart` scans and merges in several passes with deletes, nulls, a key of text, a projection and a range of epochs.
+It found nothing. Only read: the 256 MiB are for each piece of a scan, so a query that reads several pieces side by side may still reach its own limit on memory, and fail.

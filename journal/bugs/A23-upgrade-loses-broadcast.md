@@ -9,3 +9,5 @@
 **Test.** `a_source_does_not_stand_in_for_a_state_of_its_name_nor_a_state_for_a_source` in `testing/tests/upgrades/refusals.rs`. It failed before. The first reproduction passes.
 
 **Cost.** None.
+
+**Attack.** Only read. Whatever `let_go` leaves out, `admit` has just compared by the same kinds.

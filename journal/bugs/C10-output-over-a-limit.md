@@ -14,3 +14,6 @@ in `ledger/tests/rows.rs`. Both failed before. Both first reproductions pass.
 **Cost.** With a budget over 1 GiB, epochs of a backlog are shorter.
 
 **Left.** A single record of 224 MiB cannot change workers, and one barrier cannot emit a gigabyte of keys for one table on one worker. Both fail as the job's fault, and say so.
+
+**Attack.** Read: full parcels go out before their channel's open one and its barrier, and cells place their text with more than 32 bits.
+`a_record_of_any_size_can_change_workers` in `testing/tests/engine.rs` shows the limit on one record, and is expected to fail.

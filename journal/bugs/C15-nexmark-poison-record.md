@@ -9,3 +9,5 @@
 **Test.** `a_rejected_record_of_any_size_fits_its_row` and `the_highest_prices_have_an_average` in `jobs/nexmark/tests/queries.rs`. Both failed before. Both first reproductions pass.
 
 **Cost.** The state of q4 has another type.
+
+**Attack.** Only read, for other sums and cells that one record could overflow. None was found.

@@ -9,3 +9,5 @@
 **Test.** `equal_parts_of_a_key_do_not_cancel_in_its_hash` in `catalog/src/token.rs`. It failed before. The first reproduction passes.
 
 **Cost.** One multiplication.
+
+**Attack.** Only read. The hash has three users, and none saves or sends it.

@@ -9,3 +9,5 @@
 **Test.** `a_long_failure_message_is_cut_short` in `testing/tests/engine.rs`. It failed before. The first reproduction, which builds a job, was not run again.
 
 **Cost.** The status shows the first and last 2,000 bytes.
+
+**Attack.** Only read. Every failure reaches the report and the catalog through `retreat`, which cuts it.

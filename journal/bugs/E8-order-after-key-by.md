@@ -11,3 +11,6 @@ its source through any operator, which may merge or hold records, and every late
 The first reproduction still fails, and says to delete it if the sentence is narrowed.
 
 **Cost.** A narrower promise.
+
+**Attack.** A narrower promise is no fix, so this is open. `records_of_one_key_keep_their_partitions_order_through_a_second_exchange` in `testing/tests/engine.rs`
+shows it, and is expected to fail.

@@ -277,3 +277,47 @@ fn records_of_one_key_keep_their_partitions_order_through_the_first_exchange() {
         assert_eq!(cluster.rows("counts").await, ["1 4999"]);
     });
 }
+
+// Expected to fail: known issue E8.
+#[test]
+#[should_panic(expected = "came out of order")]
+fn records_of_one_key_keep_their_partitions_order_through_a_second_exchange() {
+    let job = |pipeline: &Pipeline| {
+        let mut places = 0..;
+        weir::log::read(pipeline, "numbers", |record| record.offset)
+            .key_by(|offset| (offset, ()))
+            .into_stream()
+            .key_by(|(offset, ())| (1u64, offset))
+            .into_stream()
+            .map(move |(_, offset)| Counted(places.next().unwrap(), offset))
+            .write_to(Ledger::new(pipeline).table());
+    };
+    run(job, async |cluster| {
+        cluster.send_all("numbers", (0..100).map(|_| ("a key", ""))).await;
+        let rows = cluster.rows("counts").await;
+        let misplaced = (0..100).filter(|place| !rows.contains(&format!("{place} {place}"))).count();
+        assert!(misplaced == 0, "{misplaced} of 100 records came out of order");
+    });
+}
+
+// Expected to fail: known issue C10.
+#[test]
+#[should_panic(expected = "a record of 224 MiB cannot go to another worker")]
+fn a_record_of_any_size_can_change_workers() {
+    let job = |pipeline: &Pipeline| {
+        weir::log::read(pipeline, "numbers", |_| ())
+            .key_by(|()| (1u64, "x".repeat(224 << 20)))
+            .into_stream()
+            .map(|(key, text)| Counted(key, text.len() as i64))
+            .write_to(Ledger::new(pipeline).table());
+    };
+    run(job, async |cluster| {
+        cluster.commit().await;
+        cluster.send("numbers", "a key", "").await;
+        cluster.simulation().sleep(Duration::from_secs(2)).await;
+        let recoveries = cluster.report().await.unwrap().recoveries;
+        let causes = Vec::from_iter(recoveries.iter().filter(|it| it.is_failure).map(|it| &it.cause));
+        assert!(causes.is_empty(), "{causes:?}");
+        assert_eq!(cluster.rows("counts").await, [format!("1 {}", 224 << 20)]);
+    });
+}

@@ -1,7 +1,7 @@
 //! Many writers whose files all overlap, in a table with much text.
 
 use weir_catalog::ledger::CountRuns;
-use weir_ledger::{ColumnType, RowBuffer, Scan, Snapshot, TableSchema, Value};
+use weir_ledger::{ColumnType, Epoch, EpochFilter, RowBuffer, Scan, Snapshot, TableSchema, Value};
 
 use crate::cluster::{Cluster, SECOND, describe, id};
 
@@ -59,5 +59,56 @@ fn over_a_gigabyte_of_overlapping_files_is_scanned_and_merged() {
         assert!(scan(&merged).await == expected);
         let lookup = Scan { key: Some(Value::Integer(7)), projection: Some(vec![1]), ..Scan::of("documents") };
         assert_eq!(merged.rows(&lookup).await.unwrap().len(), expected.len());
+    });
+}
+
+#[test]
+fn passes_keep_deletes_nulls_and_epochs_apart() {
+    weir_simulator::simulate(0, async |simulation| {
+        let cluster = Cluster::start(&simulation, 3, None).await;
+        let client = cluster.client(&simulation).await;
+        let table = TableSchema::new("documents").key("name", ColumnType::Text).key("number", ColumnType::BigInt);
+        let table = table.nullable("body", ColumnType::Bytes).nullable("odd", ColumnType::BigInt).with_deletes();
+        client.ledger.declare(&table).await.unwrap();
+        let mut expected = std::collections::BTreeMap::new();
+        for epoch in 1..=4 {
+            let ids = Vec::from_iter((0..WRITERS).map(|it| id(1, epoch, it)));
+            for id in &ids {
+                let mut buffer = RowBuffer::new(table.clone());
+                for number in (0..24).map(|_| simulation.number(0..=39) as i64 * 1000 + i64::from(id.writer)) {
+                    let name = (number % 7).to_string();
+                    if simulation.chance(0.2) {
+                        buffer.delete().text(&name).integer(number).finish().unwrap();
+                        expected.remove(&number);
+                    } else {
+                        let mut row = buffer.upsert();
+                        row.text(&name).integer(number).bytes(&[epoch as u8; 65_000]);
+                        if number % 2 == 1 { row.integer(number) } else { row.null() }.finish().unwrap();
+                        expected.insert(number, epoch);
+                    }
+                }
+                client.ledger.prepare(*id, &[buffer]).await.unwrap();
+            }
+            client.commit(&describe(epoch, epoch - 1, &ids)).await;
+        }
+        for _before_and_after_merging in 0..2 {
+            let snapshot = client.reader.snapshot().await;
+            for (from, through) in [(1, 4), (2, 3)] {
+                let epochs = EpochFilter { from: Some(Epoch(from)), through: Some(Epoch(through)) };
+                let scan = Scan { epochs, projection: Some(vec![1, 3, 2]), ..Scan::of("documents") };
+                let check = |row: Vec<Value>| match &row[..] {
+                    [Value::Integer(number), odd, Value::String(body)] => {
+                        assert_eq!(*odd, if number % 2 == 1 { Value::Integer(*number) } else { Value::Null });
+                        (*number, u64::from(body[0]))
+                    }
+                    _ => panic!("a row has lost its text"),
+                };
+                let mut rows = Vec::from_iter(snapshot.rows(&scan).await.unwrap().into_iter().map(check));
+                rows.sort();
+                let wanted = expected.clone().into_iter().filter(|(_, epoch)| (from..=through).contains(epoch));
+                assert!(rows == Vec::from_iter(wanted), "epochs {from} to {through}");
+            }
+            simulation.sleep(30 * SECOND).await;
+        }
     });
 }
