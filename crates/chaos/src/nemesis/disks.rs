@@ -48,7 +48,11 @@ impl Nemesis<'_> {
         let mut files = files_in(&self.home(machine).join(Role::Store.name()))?;
         if !is_running {
             self.kill_machine(machine)?;
-            files.extend(files_in(&self.home(machine).join(Role::Meta.name()))?);
+            // Only five machines have a voter.
+            let journals = self.home(machine).join(Role::Meta.name());
+            if journals.exists() {
+                files.extend(files_in(&journals)?);
+            }
         }
         files.retain(|_| dice.random_bool(0.6));
         // A file may be deleted under our hands.
