@@ -98,7 +98,9 @@ fn main() -> ExitCode {
     };
     weir::logs::start(machine.as_deref());
 
-    let Err(error) = run(command) else { return ExitCode::SUCCESS };
+    let outcome = run(command);
+    weir::logs::flush();
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
     weir::logs::tell_of_failure(&error);
     ExitCode::FAILURE
 }

@@ -153,7 +153,9 @@ pub fn main_with_import(
     let Arguments { options, files, .. } = arguments;
     let fill = async |import: &Import| fill(import, &files).await;
     let run = |launch| import::run(&launch, options.unwrap_or_default(), lay_out, fill);
-    let Err(error) = Launch::from_environment().and_then(run) else {
+    let outcome = Launch::from_environment().and_then(run);
+    crate::logs::flush();
+    let Err(error) = outcome else {
         return ExitCode::SUCCESS;
     };
     eprintln!("error: {error:#}");
@@ -171,6 +173,7 @@ fn serve(
 ) -> ExitCode {
     if let Some(question) = question {
         question.answer_aloud(lay_out);
+        crate::logs::flush();
         return ExitCode::SUCCESS;
     }
     let Err(error) = Launch::from_environment().and_then(|launch| launch.serve(Job::new(lay_out)));

@@ -2,22 +2,29 @@
 //!
 //! [`main`](crate::main) sets this up. `WEIR_LOG` chooses the messages, as in `debug` or `info,weir_store=debug`.
 //! With `WEIR_LOG_FORMAT=json` each is one line of JSON, which also says what machine and process it is from.
+//! The processes of a cluster never wait long for standard error, which may lead to a disk that is stuck.
+
+mod queue;
 
 use std::fmt;
-use std::io::{IsTerminal, stderr};
+use std::io::{IsTerminal, Write, stderr};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
-use tracing::{Event, Subscriber};
+use tracing::{Event, Level, Metadata, Subscriber};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::{self, Writer};
-use tracing_subscriber::fmt::{FmtContext, FormatEvent, FormatFields};
+use tracing_subscriber::fmt::{FmtContext, FormatEvent, FormatFields, MakeWriter};
 use tracing_subscriber::registry::LookupSpan;
+
+use self::queue::Queue;
 
 /// The variable in which a machine tells a process its name, like `worker-3`.
 pub const NODE_VARIABLE: &str = "WEIR_NODE";
 const FORMAT_VARIABLE: &str = "WEIR_LOG_FORMAT";
 
 static IS_JSON: AtomicBool = AtomicBool::new(false);
+static QUEUE: OnceLock<Arc<Queue>> = OnceLock::new();
 
 /// Sends this process's messages to standard error. One that is no part of a `machine` tells only of errors.
 ///
@@ -27,8 +34,16 @@ static IS_JSON: AtomicBool = AtomicBool::new(false);
 pub fn start(machine: Option<&str>) {
     let level = if machine.is_some() { "info" } else { "error" };
     let filter = EnvFilter::try_from_env("WEIR_LOG").unwrap_or_else(|_| level.into());
+    if let Some(queue) = machine.and_then(|_| Queue::start(stderr()).ok()) {
+        _ = QUEUE.set(queue);
+        let tell_of_panic = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            flush();
+            tell_of_panic(panic);
+        }));
+    }
     // A full disk must not stop a process merely because it cannot complain.
-    let messages = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr).log_internal_errors(false);
+    let messages = tracing_subscriber::fmt().with_env_filter(filter).with_writer(Messages).log_internal_errors(false);
     match (machine, std::env::var(FORMAT_VARIABLE).as_deref()) {
         (Some(machine), Ok("json")) => {
             messages.with_ansi(false).event_format(JsonLines::of(machine)).init();
@@ -46,9 +61,52 @@ pub fn start(machine: Option<&str>) {
 
 /// Says why this process is about to end.
 pub fn tell_of_failure(error: &anyhow::Error) {
+    flush();
     match IS_JSON.load(Ordering::Relaxed) {
         true => tracing::error!("{error:#}"),
         false => eprintln!("error: {error:#}"),
+    }
+}
+
+/// Waits until all messages so far are written, unless standard error is stuck. Call it before the process ends.
+pub fn flush() {
+    QUEUE.get().inspect(|queue| queue.flush());
+}
+
+struct Messages;
+
+/// Takes one whole message in each write.
+struct Message {
+    /// An error may be the last words of its process.
+    is_error: bool,
+}
+
+impl MakeWriter<'_> for Messages {
+    type Writer = Message;
+
+    fn make_writer(&self) -> Message {
+        Message { is_error: false }
+    }
+
+    fn make_writer_for(&self, metadata: &Metadata<'_>) -> Message {
+        Message { is_error: *metadata.level() == Level::ERROR }
+    }
+}
+
+impl Write for Message {
+    fn write(&mut self, line: &[u8]) -> std::io::Result<usize> {
+        match QUEUE.get() {
+            Some(queue) => queue.push(line),
+            None => stderr().write_all(line)?,
+        }
+        if self.is_error {
+            flush();
+        }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
     }
 }
 
