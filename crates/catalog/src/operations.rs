@@ -159,6 +159,11 @@ commands! {
     settings::Found,
     settings::ChangeSettings,
 
+    // Progress.
+    health::LeaveOut,
+    health::TakeAllBack,
+    job::GiveWay,
+
     // Tests.
     counter::Increment,
 }

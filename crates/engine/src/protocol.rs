@@ -152,6 +152,20 @@ pub(crate) struct Activity {
     pub awaited: Option<WorkerIndex>,
     /// The channel with the most records in front of its barrier, if the worker is busy rather than held up.
     pub queue: Option<Queue>,
+    pub headway: Headway,
+}
+
+/// Whether a worker gets on with its restore, its checkpoint and its partitions, and else what it waits for.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Headway {
+    /// Changes with each step of a restore or a checkpoint.
+    pub steps: u64,
+    /// Whether it waits for the stores, the bucket or a sink.
+    pub waits_for_storage: bool,
+    /// The peers that it has called or pinged, and that have not answered.
+    pub silent_peers: BTreeSet<WorkerIndex>,
+    /// Some of the partitions whose servers do not answer it, each with its source and its next offset.
+    pub unanswered: Vec<(String, u32, i64)>,
 }
 
 /// What a worker has done since its generation began.

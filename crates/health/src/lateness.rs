@@ -66,37 +66,35 @@ impl Lateness {
         !prompt.is_empty() && !late.is_empty() && late.iter().all(|it| it.len() > 1 && !it.contains(&false))
     }
 
-    /// Of two that would do equally, `spared` stays. Gives nobody if it would take more than `most`.
-    pub fn culprits(&self, most: usize, spared: Option<MachineId>) -> Culprits {
+    /// Of two that would do equally, the one with more `suspicion` goes. Gives nobody if it would take more than `most`.
+    pub fn culprits<T: Ord>(&self, most: usize, suspicion: impl Fn(MachineId) -> T) -> Culprits {
         let mut culprits = Culprits::default();
         loop {
-            let accounts = self.accounts(&culprits.machines).into_iter().filter(|(_, it)| it.debt >= SLOW / 2);
-            match accounts.max_by_key(|(machine, account)| (account.links, Some(*machine) != spared)) {
+            let accounts = self.accounts(&culprits.machines).into_iter().filter(|(_, it)| it.debt.is_suspicious());
+            match accounts.max_by_key(|(machine, account)| (account.links, suspicion(*machine))) {
                 None if self.stand_out(&culprits.machines) => return culprits,
                 None => return Culprits::default(),
                 Some(_) if culprits.machines.len() == most => return Culprits::default(),
                 Some((machine, account)) => {
                     culprits.machines.insert(machine);
-                    culprits.is_proven |= account.debt >= SLOW;
+                    culprits.is_proven |= account.debt.is_proof();
                 }
             }
         }
     }
 
-    /// Whether the waits of `machines` were late far more often than all others. If every link is late now and then,
-    /// some machine is always the unluckiest, so the others count as late as they might have been with worse luck.
     fn stand_out(&self, machines: &BTreeSet<MachineId>) -> bool {
-        let late_share = |is_theirs| {
-            let waits = self
-                .past
-                .iter()
-                .flatten()
-                .filter(|(link, _)| link.iter().any(|end| machines.contains(end)) == is_theirs);
-            let (all, late) = waits.fold((0, 0), |(all, late), (_, is_late)| (all + 1, late + u32::from(*is_late)));
-            let luck = if is_theirs { 0.0 } else { DEVIATIONS * f64::from(late).sqrt() };
-            (f64::from(late) + luck) / f64::from(all.max(1))
-        };
-        !machines.is_empty() && late_share(true) > f64::from(FACTOR) * late_share(false)
+        !machines.is_empty() && self.count(machines, true).stands_out_from(self.count(machines, false))
+    }
+
+    /// Counts the waits of `machines`, or else those of all others.
+    pub fn count(&self, machines: &BTreeSet<MachineId>, is_theirs: bool) -> Count {
+        let waits = self.past.iter().flatten();
+        let waits = waits.filter(|(link, _)| link.iter().any(|end| machines.contains(end)) == is_theirs);
+        waits.fold(Count::default(), |Count { all, late }, (_, is_late)| Count {
+            all: all + 1,
+            late: late + u32::from(*is_late),
+        })
     }
 
     /// As they would be `without` some machines.
@@ -110,8 +108,7 @@ impl Lateness {
                 late.insert(end);
             }
             for (machine, Account { debt, .. }) in &mut accounts {
-                // The ceiling lets lateness that has ended be forgotten soon, however long it lasted.
-                *debt = if late.contains(machine) { SLOW.min(*debt + WEIGHT) } else { debt.saturating_sub(1) };
+                debt.end_slot(late.contains(machine));
             }
         }
         accounts
@@ -124,8 +121,42 @@ fn late_links(links: &BTreeMap<Link, bool>) -> impl Iterator<Item = &Link> {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Account {
-    /// Grows with each late slot, and shrinks with each prompt one.
-    debt: u32,
+    debt: Debt,
     /// How many late links it was an end of, over all slots.
     links: u32,
+}
+
+/// Grows with each late slot, and shrinks with each prompt one. Verdicts and trials both go by it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Debt(u32);
+
+impl Debt {
+    pub fn end_slot(&mut self, was_late: bool) {
+        // The ceiling lets lateness that has ended be forgotten soon, however long it lasted.
+        self.0 = if was_late { SLOW.min(self.0 + WEIGHT) } else { self.0.saturating_sub(1) };
+    }
+
+    pub fn is_suspicious(self) -> bool {
+        self.0 >= SLOW / 2
+    }
+
+    pub fn is_proof(self) -> bool {
+        self.0 >= SLOW
+    }
+}
+
+/// How many waits there were, and how many of them were late.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Count {
+    all: u32,
+    late: u32,
+}
+
+impl Count {
+    /// Whether these were late far more often than the `others`. If every link is late now and then, some machine is
+    /// always the unluckiest, so the others count as late as they might have been with worse luck.
+    pub fn stands_out_from(self, others: Count) -> bool {
+        let share = |count: Count, luck: f64| (f64::from(count.late) + luck) / f64::from(count.all.max(1));
+        share(self, 0.0) > f64::from(FACTOR) * share(others, DEVIATIONS * f64::from(others.late).sqrt())
+    }
 }

@@ -35,8 +35,8 @@ pub struct Report {
     pub pings: Vec<Ping>,
     /// How long a piece of trial traffic took, or would have taken in full.
     pub transfer: Option<(Resource, Duration)>,
-    /// Two machines between which real traffic keeps failing, whatever pings say.
-    pub broken_link: Option<[String; 2]>,
+    /// The probers that have told this one that they reach most voters, but not the leader.
+    pub leaderless: Vec<SessionId>,
 }
 
 /// One ping.

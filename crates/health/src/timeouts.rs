@@ -26,7 +26,9 @@ pub const SLOT: Duration = milliseconds(300);
 pub const CYCLE: Duration = seconds(8);
 /// A ping that takes longer is given up, along with its connection.
 pub const PING: Duration = seconds(1);
-/// The same for one piece of trial traffic.
+/// A ping to each machine is this often too large for one packet.
+pub const LARGE_PING: Duration = seconds(4);
+/// One piece of trial traffic is given up after this.
 pub const TRANSFER: Duration = seconds(2);
 
 /// How often a process of `role` gives a sign of life. For a worker, that is until it has said how many there are.
@@ -99,8 +101,8 @@ pub const TRIALS_AFTER_SILENCE: [Duration; 3] = [seconds(1), seconds(16), second
 pub const TRIALS_AFTER_SLOWNESS: [Duration; 2] = [seconds(16), seconds(40)];
 /// The same for one that did not reach some others, which every ping shows.
 pub const TRIALS_AFTER_CUT: [Duration; 2] = [seconds(10), seconds(40)];
-/// The same for one whose fault a trial cannot see. Only the job can try it, and each try holds up commits.
-pub const BLIND_TRIALS: [Duration; 3] = [seconds(10), seconds(64), seconds(256)];
+/// A machine that was only silent also passes by prompt pings alone, however narrow its link, but that takes longer.
+pub const TRIALS_BY_PINGS: [Duration; 3] = [seconds(16), seconds(40), seconds(240)];
 
 // Choosing the job's workers.
 
@@ -114,6 +116,14 @@ pub const FIRST_SETTLING: Duration = milliseconds(1500);
 pub const RETURNING: Duration = seconds(4);
 /// The same while others are there, but still on trial.
 pub const RETURNING_SUSPECTS: Duration = seconds(20);
+
+// No progress, whatever the judge thinks.
+
+/// The job goes on without a machine that alone has held up a checkpoint, a restore or a partition for this long.
+/// It doubles while that does not help, so that work which just takes long gets done in the end.
+pub const STALL: Duration = seconds(10);
+/// The same for a worker whose thread is in the job's own code, and uses no processor time.
+pub const BLOCKED_OPERATOR: Duration = seconds(30);
 
 // Backstops, for what the judge cannot see.
 
@@ -160,6 +170,10 @@ const _: () = {
     assert!(is_shorter(CYCLE, TRIALS_AFTER_CUT[0]), "a trial tries every link");
     assert!(is_shorter(TRIALS_AFTER_SLOWNESS[1], seconds(60)), "a machine that is mended is back within a minute");
     assert!(is_shorter(SLOW_MACHINE.saturating_add(ELECTION), UNANSWERED), "the verdict comes before any backstop");
+    assert!(
+        is_shorter(UNANSWERED.saturating_mul(2), STALL),
+        "a write gets past two silent stores before it has stalled"
+    );
     assert!(is_shorter(LONGEST_UNANSWERED, FAILED_STORE), "a limit that has grown outlasts the calls to other copies");
     assert!(is_shorter(TURN, LOOK.saturating_mul(MISSED_LOOKS)), "a worker that is free is not called busy");
     assert!(is_shorter(LOOK.saturating_mul(MISSED_LOOKS + 1), worker_beat(1).saturating_mul(2)), "a busy one stays up");

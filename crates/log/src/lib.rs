@@ -25,6 +25,7 @@ mod pace;
 #[cfg(feature = "simulator")]
 mod simulated;
 mod staging;
+mod stall;
 mod stretch;
 mod surplus;
 mod tail;
@@ -103,6 +104,7 @@ pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> 
     let _following = host.spawn(broker.clone().follow_layout());
     let _guarding = host.spawn(broker.clone().guard_against_isolation());
     let _flushing = host.spawn(flusher::run(broker.clone()));
+    let _minding = host.spawn(stall::watch(broker.clone()));
     let _measuring = host.spawn(load::watch(broker.clone()));
     let _dismissal = broker::Dismissal(broker.clone());
     Ok(door::keep(broker.clone(), listener).await)

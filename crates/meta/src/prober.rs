@@ -8,22 +8,24 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::ready;
 use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::health::ListProbers;
 use weir_catalog::sessions::SessionId;
-use weir_health::timeouts::{HARMLESS_WAIT, PING, ROUND, TRANSFER};
+use weir_health::timeouts::{HARMLESS_WAIT, LARGE_PING, PING, ROUND, SILENT_MACHINE, TRANSFER};
 use weir_health::{Orders, Ping, Resource, Rounds};
 use weir_runtime::rpc::{self, CallError, Client, Service};
-use weir_runtime::{Durability, Host, Moment};
+use weir_runtime::{Address, Durability, Host, Moment};
 
-use crate::{Identity, Meta};
+use crate::{Identity, Meta, Voters};
 
 const TRIAL_FILE: &str = "trial";
 static TRIAL_BYTES: [u8; Orders::TRANSFER_BYTES] = [0; Orders::TRANSFER_BYTES];
+/// More than Ethernet takes in one packet, so that a link that loses only full packets is found out.
+const LARGE_PING_BYTES: usize = 1600;
 /// The computing that goes with a piece of trial traffic.
 const TRIAL_WORK: Duration = Duration::from_millis(16);
 /// Between a session that has ended and the next.
@@ -35,26 +37,39 @@ struct Echo;
 #[derive(Serialize, Deserialize)]
 struct Nothing;
 
+/// Names the sender, if it reaches most voters but not their leader. Only others can tell the leader that.
+#[derive(Serialize, Deserialize)]
+struct Leaderless(Option<SessionId>);
+
 impl Service for Echo {
-    const TAG: [u8; 4] = *b"WPR1";
+    const TAG: [u8; 4] = *b"WPR2";
     const LARGEST_MESSAGE: usize = Orders::TRANSFER_BYTES + 1024;
-    type Request = Nothing;
+    type Request = Leaderless;
     type Reply = Nothing;
 }
 
 /// Runs the prober of the machine of `identity`. Returns only if it cannot listen.
 pub async fn probe(host: &Host, identity: Identity) -> io::Error {
     let address = identity.address.clone().expect("a prober has an address");
-    let echo = || |_, payload| ready((Nothing, vec![payload]));
+    let current = Rc::new(RefCell::new(Weak::<Prober>::new()));
+    let echo = || {
+        let current = current.clone();
+        move |Leaderless(sender), payload| {
+            sender.zip(current.borrow().upgrade()).inspect(|(sender, prober)| prober.pass_on(*sender));
+            ready((Nothing, vec![payload]))
+        }
+    };
     let keep_probing = async {
         loop {
             let prober = Rc::new(Prober::new(host, Meta::join(host, identity.clone()).await));
+            current.replace(Rc::downgrade(&prober));
             tokio::select! {
                 biased;
                 _ = prober.meta.ended() => host.sleep(REJOINING_PAUSE).await,
                 never = prober.keep_pinging() => match never {},
                 never = prober.keep_following() => match never {},
                 never = prober.keep_transferring() => match never {},
+                never = prober.keep_minding_the_leader() => match never {},
             }
         }
     };
@@ -71,6 +86,8 @@ struct Prober {
     rounds: RefCell<Rounds>,
     peers: RefCell<BTreeMap<SessionId, Rc<Peer>>>,
     is_suspect: Cell<bool>,
+    /// Every prober that was ever a peer. A leader that hears little lists few of them.
+    acquaintances: RefCell<BTreeMap<Address, Client<Echo>>>,
 }
 
 struct Peer {
@@ -81,12 +98,14 @@ struct Peer {
     pinged_at: Cell<Option<Moment>>,
     /// Whether its last ping was answered, so that the next need not connect first.
     is_connected: Cell<bool>,
+    /// From then on pings are large, until one is answered.
+    large_from: Cell<Moment>,
 }
 
 impl Prober {
     fn new(host: &Host, meta: Meta) -> Prober {
-        let (rounds, peers, is_suspect) = Default::default();
-        Prober { host: host.clone(), meta, rounds, peers, is_suspect }
+        let (rounds, peers, is_suspect, acquaintances) = Default::default();
+        Prober { host: host.clone(), meta, rounds, peers, is_suspect, acquaintances }
     }
 
     /// Keeps the list of peers up to date.
@@ -98,12 +117,37 @@ impl Prober {
             let mut before = self.peers.take();
             let peers = probers.into_iter().map(|(session, address)| {
                 let client = || Client::new(&self.host, self.meta.realm(), address.clone());
-                let (pinged_at, is_connected) = Default::default();
-                let new = || Rc::new(Peer { pings: client(), transfers: client(), pinged_at, is_connected });
+                self.acquaintances.borrow_mut().entry(address.clone()).or_insert_with(client);
+                let (pinged_at, is_connected, large_from) = Default::default();
+                let new =
+                    || Rc::new(Peer { pings: client(), transfers: client(), pinged_at, is_connected, large_from });
                 (session, before.remove(&session).unwrap_or_else(new))
             });
             self.peers.replace(peers.collect());
             _ = self.meta.orders().wait_for(|orders| orders.revision > revision).await;
+        }
+    }
+
+    async fn keep_minding_the_leader(&self) -> Infallible {
+        // A call that times out closes its connection, which the session's own calls may have just needed more time on.
+        let voters = Voters::new(&self.host, self.meta.cluster(), &self.meta.identity().voters);
+        loop {
+            self.host.sleep(SILENT_MACHINE / 2).await;
+            let is_unheard = || self.host.now() - self.meta.last_contact() > SILENT_MACHINE;
+            let statuses = if is_unheard() { voters.status(PING).await } else { Vec::new() };
+            let followers = statuses.iter().flatten().filter(|status| !status.is_leader).count();
+            let has_leader = statuses.iter().flatten().any(|status| status.is_leader);
+            if is_unheard() && !has_leader && 2 * followers > statuses.len() {
+                let news = Leaderless(Some(self.meta.session()));
+                self.acquaintances.borrow().values().for_each(|prober| prober.tell(&news, Vec::new()));
+            }
+        }
+    }
+
+    fn pass_on(&self, leaderless: SessionId) {
+        let known = &mut self.meta.vitals().report.borrow_mut().leaderless;
+        if !known.contains(&leaderless) {
+            known.push(leaderless);
         }
     }
 
@@ -130,7 +174,12 @@ impl Prober {
     }
 
     async fn ping(self: Rc<Self>, session: SessionId, peer: Rc<Peer>) {
-        let outcome = peer.pings.call(&Nothing, Vec::new(), PING).await;
+        let is_large = self.host.now() >= peer.large_from.get();
+        let payload = Vec::from_iter(is_large.then(|| Bytes::from_static(&TRIAL_BYTES[..LARGE_PING_BYTES])));
+        let outcome = peer.pings.call(&Leaderless(None), payload, PING).await;
+        if is_large && outcome.is_ok() {
+            peer.large_from.set(self.host.now() + LARGE_PING);
+        }
         // A prober that refuses is restarting, which says nothing of its machine's speed.
         if let (Some(pinged_at), Ok(_) | Err(CallError::TimedOut(_))) = (peer.pinged_at.take(), &outcome) {
             self.note(session, &peer, self.host.now() - pinged_at);
@@ -163,13 +212,13 @@ impl Prober {
     async fn transfer(&self, resource: Resource) -> Option<Duration> {
         let peer = self.rounds.borrow().prompt_peer(self.host.random()).map(|it| self.peers.borrow()[&it].clone());
         if resource == Resource::Network {
-            peer.as_ref()?.transfers.call(&Nothing, Vec::new(), PING).await.ok()?;
+            peer.as_ref()?.transfers.call(&Leaderless(None), Vec::new(), PING).await.ok()?;
         }
         for parts in [16, 4, 1] {
             let (began, bytes) = (self.host.now(), Bytes::from_static(&TRIAL_BYTES[..Orders::TRANSFER_BYTES / parts]));
             match resource {
                 Resource::Network => {
-                    let outcome = peer.as_ref()?.transfers.call(&Nothing, vec![bytes], TRANSFER).await;
+                    let outcome = peer.as_ref()?.transfers.call(&Leaderless(None), vec![bytes], TRANSFER).await;
                     (!matches!(outcome, Err(CallError::Disconnected(_)))).then_some(())?
                 }
                 Resource::Disk => self.write(bytes).await.ok()?,

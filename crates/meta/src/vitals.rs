@@ -40,11 +40,6 @@ impl Vitals {
         self.report.borrow_mut().is_hurried = true;
     }
 
-    /// Notes that real traffic between two machines keeps failing. The judge leaves one of them out.
-    pub fn note_broken_link(&self, machines: [String; 2]) {
-        self.report.borrow_mut().broken_link = Some(machines);
-    }
-
     /// When the last report was made, if there is anything for the next.
     pub(crate) fn news_since(&self) -> Option<Moment> {
         let has_news = *self.report.borrow() != Report::default() || !self.disk_waits.borrow().is_empty();

@@ -61,6 +61,11 @@ impl Host {
         (self.now() - began).saturating_sub(work)
     }
 
+    /// The processor time that the process has used, apart from this thread. Only its growth means anything.
+    pub fn work_of_other_threads(&self) -> Duration {
+        self.0.work_of_other_threads()
+    }
+
     /// Runs `future` for at most `limit`, and then cancels it.
     pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Result<T, TimedOut> {
         match select(pin!(future), self.sleep(limit)).await {
@@ -190,6 +195,8 @@ pub trait Platform {
         while self.now() < deadline {}
         self.yield_now()
     }
+    /// See [`Host::work_of_other_threads`].
+    fn work_of_other_threads(&self) -> Duration;
     /// Runs `future` until it ends or the process does.
     fn spawn(&self, future: LocalBoxFuture<'static, ()>);
     /// See [`Host::spawn_thread`].

@@ -53,6 +53,11 @@ impl CopyCheck {
         self.third_from.set(Some(self.simulation.elapsed() + WARINESS));
     }
 
+    /// Says that some writer may reach no third store from now on.
+    pub(crate) fn expect_two_copies(&self) {
+        self.third_from.take();
+    }
+
     fn check(&self, Confirmed { span, copies }: &Confirmed) {
         let mut checked_bytes = self.checked_bytes.borrow_mut();
         let checked = checked_bytes.entry(span.extent).or_default();

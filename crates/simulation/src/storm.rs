@@ -14,7 +14,7 @@ use weir_runtime::faults::reached;
 use weir_simulator::{DiskFaults, Limp, Machine, MachineImage, NetworkFaults, Process, Simulation};
 
 use crate::ailment::Baseline;
-use crate::{Ailment, Cluster, mangle};
+use crate::{Ailment, Cluster, Hindrance, mangle};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -33,6 +33,7 @@ const FAULTS: &[Fault] = &[
     Storm::partition,
     Storm::cut_one_way,
     Storm::slow_link,
+    Storm::hinder,
     Storm::sicken_disks,
     Storm::jump_clock,
     Storm::lose_disks,
@@ -153,6 +154,24 @@ impl Storm {
     /// Makes one zone slow until [`Storm::calm`].
     pub(crate) fn slow_zone_down(&self) {
         self.slow_down(self.dispensable_zone(), SECOND * 3600);
+    }
+
+    /// Makes some machines ill in turn, each for a moment, and then leaves one ill until [`Storm::calm`].
+    pub(crate) async fn sicken_in_turn(&self) {
+        let simulation = &self.simulation;
+        reached("machines-fall-ill-in-turn");
+        for _ in 0..simulation.pick(&[0, 0, 1, 3]) {
+            let machine = self.any_machine();
+            machine.set_link_delay(Duration::from_millis(400));
+            simulation.sleep(SECOND * 3).await;
+            machine.set_link_delay(Duration::ZERO);
+        }
+        let machine = simulation.pick(&self.dispensable_zone());
+        if simulation.chance(0.25) {
+            self.slow_down(vec![machine], SECOND * 3600);
+        } else {
+            Hindrance::draw(simulation).impose(simulation, &self.cluster, &machine);
+        }
     }
 
     /// Takes one zone away, in one of several ways, until [`Storm::calm`].
@@ -292,6 +311,12 @@ impl Storm {
             simulation.cut_one_way(from, to);
         }
         self.reconnect_later(&machine);
+    }
+
+    fn hinder(&self, victim: &Process) {
+        let simulation = self.simulation.clone();
+        Hindrance::draw(&simulation).impose(&simulation, &self.cluster, &victim.machine());
+        self.cure_later(&victim.machine(), move |machine| Hindrance::lift(&simulation, machine));
     }
 
     fn slow_link(&self, victim: &Process) {

@@ -102,6 +102,17 @@ async fn story_of(simulation: Simulation, mut shape: Shape) {
         trial.expect_progress().await;
         storm.calm();
     }
+    if trial.cluster.shape.zones >= 5 && simulation.chance(0.2) {
+        // The one machine must be all that is wrong.
+        trial.eventually("every copy and voter to be whole", async || trial.cluster.is_whole().await).await;
+        copies.expect_two_copies();
+        storm.sicken_in_turn().await;
+        trial.expect_progress().await;
+        storm.calm();
+        if operator.is_none() {
+            copies.expect_all_copies();
+        }
+    }
     if let Some(operator) = &operator {
         operator.expect_done().await;
         copies.expect_all_copies();

@@ -143,7 +143,9 @@ impl Executor {
         let mut tasks = self.tasks.borrow_mut();
         let task = tasks.get_mut(ticket.slot).filter(|task| Arc::ptr_eq(&task.ticket, ticket))?;
         let (mut paused, mut busy) = (task.life.paused.borrow_mut(), task.life.busy.borrow_mut());
-        if let Some(sleepers) = paused.as_mut().or(busy.as_mut().filter(|_| task.thread == Thread::Main)) {
+        let mut hung = task.life.hung.borrow_mut();
+        let of_main_thread = busy.as_mut().or(hung.as_mut()).filter(|_| task.thread == Thread::Main);
+        if let Some(sleepers) = paused.as_mut().or(of_main_thread) {
             sleepers.push(ticket.clone().into());
             return None;
         }

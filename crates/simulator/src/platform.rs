@@ -46,6 +46,10 @@ impl Platform for SimulatedPlatform {
         Box::pin(self.0.world.sleep(deadline - self.now()))
     }
 
+    fn work_of_other_threads(&self) -> Duration {
+        self.0.idle_since.get().unwrap_or_else(|| self.0.world.now())
+    }
+
     fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
         self.0.world.executor.spawn(&self.0, self.1, future);
     }

@@ -47,6 +47,10 @@ pub(crate) struct Life {
     pub(crate) paused: RefCell<Option<Vec<Waker>>>,
     /// The same for its main thread, while that is busy.
     pub(crate) busy: RefCell<Option<Vec<Waker>>>,
+    /// The same while that hangs.
+    pub(crate) hung: RefCell<Option<Vec<Waker>>>,
+    /// Since when its main thread has used no processor time, if it hangs or blocks.
+    pub(crate) idle_since: Cell<Option<Duration>>,
     is_alive: Cell<bool>,
 }
 
@@ -147,6 +151,8 @@ impl Process {
             sockets: Sockets::default(),
             paused: RefCell::default(),
             busy: RefCell::default(),
+            hung: RefCell::default(),
+            idle_since: Cell::default(),
             is_alive: Cell::new(true),
         });
         self.state.life.replace(Some(life.clone()));
@@ -167,8 +173,21 @@ impl Process {
         }
     }
 
-    /// Wakes it from a pause.
+    /// Freezes its main thread alone, as a write to a stuck disk does.
+    pub fn hang(&self) {
+        if let Some(life) = self.life() {
+            tracing::info!("{self} hangs");
+            life.hung.borrow_mut().get_or_insert_default();
+            life.idle_since.set(Some(self.world.now()));
+        }
+    }
+
+    /// Wakes it from a pause or a hang.
     pub fn resume(&self) {
+        if let Some((sleepers, life)) = self.life().and_then(|life| Some((life.hung.take()?, life))) {
+            life.idle_since.take();
+            sleepers.into_iter().for_each(Waker::wake);
+        }
         if let Some(sleepers) = self.life().and_then(|life| life.paused.take()) {
             tracing::info!("{self} resumes");
             sleepers.into_iter().for_each(Waker::wake);

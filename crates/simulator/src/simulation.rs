@@ -65,6 +65,14 @@ impl Simulation {
         self.world.executor.keep_busy(&self.world, duration);
     }
 
+    /// Like [`Simulation::keep_busy`], but it uses no processor time, as in a call that blocks.
+    pub fn block(&self, duration: Duration) {
+        let life = self.world.executor.current().expect("only processes run code");
+        life.idle_since.set(Some(self.elapsed()));
+        self.keep_busy(duration);
+        life.idle_since.take();
+    }
+
     /// The process whose code calls this.
     pub fn current_process(&self) -> Process {
         self.world.executor.current().expect("only processes run code").handle()
@@ -154,6 +162,11 @@ impl Simulation {
         self.world.network.blocked_ports.borrow_mut().insert((from.state.number, to.state.number, port));
     }
 
+    /// The same for each connection from its first frame of over 1,200 bytes on, as a wrong MTU would.
+    pub fn lose_large_packets(&self, from: &Machine, to: &Machine) {
+        self.world.network.narrow_paths.borrow_mut().insert((from.state.number, to.state.number));
+    }
+
     /// Cuts `side` off from every other machine but the story's, both ways, on top of earlier cuts.
     pub fn partition(&self, side: &[Machine]) {
         tracing::info!("{:?} are cut off", side.iter().map(Machine::name).collect::<Vec<_>>());
@@ -180,7 +193,10 @@ impl Simulation {
     pub fn reconnect(&self, machine: &Machine) {
         tracing::info!("{} is connected again", machine.name());
         let number = machine.state.number;
-        self.world.network.cuts.borrow_mut().retain(|&(from, to)| from != number && to != number);
+        let network = &self.world.network;
+        network.cuts.borrow_mut().retain(|&(from, to)| from != number && to != number);
+        network.narrow_paths.borrow_mut().retain(|&(from, to)| from != number && to != number);
+        network.blocked_ports.borrow_mut().retain(|&(from, to, _)| from != number && to != number);
         self.world.network.retransmit(&self.world);
     }
 
@@ -189,6 +205,7 @@ impl Simulation {
         tracing::info!("the network heals");
         self.world.network.cuts.take();
         self.world.network.blocked_ports.take();
+        self.world.network.narrow_paths.take();
         self.world.network.retransmit(&self.world);
     }
 }

@@ -29,6 +29,8 @@ struct Work {
     simulation: Simulation,
     next: Cell<Option<(Place, Duration)>>,
     worker: RefCell<Option<Process>>,
+    /// Whether it waits for something, and does not compute.
+    is_blocking: Cell<bool>,
 }
 
 struct Count {
@@ -104,8 +106,24 @@ fn an_operator_that_never_returns_is_named() {
     });
 }
 
+#[test]
+fn an_operator_that_blocks_on_one_worker_is_waited_for_only_for_a_while() {
+    check_seeds(0..2, async |simulation| {
+        let (cluster, work) = start(&simulation).await;
+        work.is_blocking.set(true);
+        let generation = cluster.report().await.unwrap().generation;
+        work.begin(&cluster, Place::Record, Duration::from_secs(25)).await;
+        expect_rounds(&cluster, 1).await;
+        assert_eq!(cluster.report().await.unwrap().generation, generation);
+
+        work.begin(&cluster, Place::Record, 100 * LONG).await;
+        simulation.within(Duration::from_secs(45), "a commit without it", expect_rounds(&cluster, 2)).await;
+    });
+}
+
 async fn start(simulation: &Simulation) -> (TestCluster, Rc<Work>) {
-    let work = Rc::new(Work { simulation: simulation.clone(), next: Cell::new(None), worker: RefCell::new(None) });
+    let (next, worker, is_blocking) = Default::default();
+    let work = Rc::new(Work { simulation: simulation.clone(), next, worker, is_blocking });
     let shared = work.clone();
     let cluster = TestCluster::on(simulation.clone(), move |pipeline| counting(pipeline, &shared)).await;
     cluster.commit().await;
@@ -148,7 +166,7 @@ impl Work {
         if let Some((_, duration)) = self.next.get().filter(|(next, _)| *next == place) {
             self.next.set(None);
             self.worker.replace(Some(self.simulation.current_process()));
-            self.simulation.keep_busy(duration);
+            if self.is_blocking.get() { self.simulation.block(duration) } else { self.simulation.keep_busy(duration) }
         }
     }
 }

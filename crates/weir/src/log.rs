@@ -251,6 +251,11 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
         Some(self.consumer.backlog()? + in_hand.max(0) as u64)
     }
 
+    fn unanswered(&self) -> Vec<(u32, i64)> {
+        let partitions = self.offsets.iter().enumerate();
+        partitions.filter(|(index, _)| self.consumer.is_unanswered(*index)).map(|(_, it)| *it).collect()
+    }
+
     fn is_at_end(&self, partition: u32, offset: i64) -> bool {
         self.index_of(partition).is_some_and(|index| self.consumer.is_at_end(index, offset))
     }

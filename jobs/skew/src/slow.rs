@@ -114,6 +114,10 @@ impl Platform for SlowLink {
         self.host.random()
     }
 
+    fn work_of_other_threads(&self) -> Duration {
+        self.host.work_of_other_threads()
+    }
+
     fn sleep_until(&self, deadline: Moment) -> LocalBoxFuture<'static, ()> {
         self.host.sleep_until(deadline)
     }

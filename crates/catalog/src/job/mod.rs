@@ -203,6 +203,20 @@ impl Catalog {
     }
 }
 
+/// The coordinator resigns, if a fit one could take over. Whoever claims the job next fences it, as after a crash.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GiveWay;
+
+impl Command for GiveWay {
+    type Reply = ();
+
+    fn apply(self, catalog: &mut Catalog, context: &Context) {
+        if catalog.sessions.up(Role::Coordinator).any(|other| other.is_fit() && other.id != context.session) {
+            catalog.job.coordinator.take_if(|session| *session == context.session);
+        }
+    }
+}
+
 /// Fences the running generation, and says which checkpoint the next starts from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BeginGeneration;

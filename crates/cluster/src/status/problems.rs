@@ -78,6 +78,7 @@ impl Status {
 fn consequence(verdict: Verdict) -> &'static str {
     match verdict.ailment {
         Ailment::Disk => "It gets no new copies until it has kept up with trial writes.",
+        Ailment::Stalls => "Others do its work. It is tried again, less and less often.",
         _ => "Others do its work until it has kept up with trial traffic.",
     }
 }

@@ -3,10 +3,13 @@
 //! [`machine`] decides, [`commit`] takes the durable steps, and this file joins them to the world. Several
 //! processes stand ready to coordinate. They hold nothing of the job, and the catalog says which one leads.
 
+mod blame;
+mod brokers;
 mod busy;
 mod commit;
 mod diary;
 mod freshness;
+mod giving_way;
 mod inputs;
 mod loads;
 mod machine;
@@ -18,11 +21,14 @@ mod workers;
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::future::{pending, ready};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use tokio::sync::mpsc;
+use weir_catalog::Command;
+use weir_catalog::health::TakeAllBack;
 use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation, ImportProgress, ImportState, Refusal};
 use weir_catalog::plan::{AssignmentOf, PlanNews, Revision};
 use weir_meta::Meta;
@@ -30,6 +36,7 @@ use weir_runtime::{Moment, Task, faults, rpc};
 use weir_state::Bucket;
 
 use self::commit::Committer;
+use self::giving_way::GivingWay;
 use self::machine::{Coordinator, Effect, Event};
 use self::workers::Workers;
 use crate::checkpoint::Offsets;
@@ -59,8 +66,8 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
         move |inquiry, _| {
             let report = leading.borrow_mut().as_mut().and_then(|machine| match inquiry {
                 Inquiry::Report => Some(report(&environment, machine, &committer)),
-                Inquiry::Busy(session, worker) => {
-                    machine.busy.note(environment.host.now(), session, worker);
+                Inquiry::Busy(session, worker, idle) => {
+                    machine.busy.note(environment.host.now(), session, worker, idle);
                     None
                 }
             });
@@ -92,10 +99,14 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
             () = crate::import::await_import(environment) => {}
         }
     }
+    let giving_way = GivingWay::default();
     loop {
         let mut current = meta.query(CurrentCoordinator).await;
         while current.as_ref().is_some_and(|session| session.id != meta.session()) {
             current = meta.watch(CurrentCoordinator, &current).await;
+        }
+        if !giving_way.reluctance().is_zero() {
+            host.sleep(giving_way.reluctance()).await;
         }
         let generation = match meta.execute(ClaimJob(settings.program.release)).await {
             Ok(generation) => generation,
@@ -112,7 +123,7 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
         let news = (assignment.revision, assignment.should_hand_over);
         let (settings, parts) = (settings.clone(), committer.job.parts());
         let machine = Coordinator::new(host.now(), host.wall_clock_ms(), settings, parts, generation, assignment);
-        leading.replace(Some(machine));
+        leading.replace(Some(machine.on(&meta.identity().machine)));
         // Being taken for dead counts too: a successor may have come and gone since.
         let replaced = async {
             let mut current = meta.query(CurrentCoordinator).await;
@@ -123,7 +134,7 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
         tokio::select! {
             biased;
             () = replaced => tracing::warn!("the catalog no longer takes this process for the coordinator"),
-            never = lead(environment, committer, leading, news) => return never,
+            never = lead(environment, committer, leading, news, &giving_way) => return never,
         }
         leading.take();
     }
@@ -166,19 +177,24 @@ async fn lead(
     committer: &Rc<Committer>,
     leading: &Leading,
     news: (Revision, bool),
+    giving_way: &GivingWay,
 ) -> Infallible {
     let host = &environment.host;
     let (events, mut inbox) = mpsc::channel(EVENT_QUEUE);
     let _wishes = host.spawn(wishes::follow(environment.clone(), events.clone()));
     let _planning = host.spawn(follow_plan(environment.meta.clone(), news, events.clone()));
+    let has_own_log = environment.connections.kafka.is_none();
+    let _locating = has_own_log.then(|| host.spawn(brokers::follow(environment.meta.clone(), events.clone())));
     let workers = Workers::new(environment, leading.clone(), events);
+    let mut minding = pin!(giving_way.watch(environment, &workers));
     let _following = host.spawn(workers.clone().follow());
     let _noting = host.spawn(diary::keep(environment.clone(), committer.clone(), leading.clone()));
     let mut shell = Shell {
         environment,
         committer,
         leading,
-        workers,
+        workers: workers.clone(),
+        giving_way,
         step: None,
         completing: None,
         releasing: None,
@@ -191,12 +207,16 @@ async fn lead(
             let mut leading = leading.borrow_mut();
             let machine = leading.as_mut().expect("this process leads");
             std::iter::from_fn(|| machine.poll_effect()).for_each(|effect| shell.perform(effect));
+            if !giving_way::has_catalog(environment) {
+                machine.excuse_everyone();
+            }
             shell.workers.patience.set(machine.patience());
             shell.workers.expected.set(machine.expected_workers());
             machine.deadline()
         };
         let event = tokio::select! {
             biased;
+            never = &mut minding => return never,
             event = shell.finish_step() => event,
             Some(event) = inbox.recv() => event,
             () = deadline.map_or_else(|| Box::pin(pending()) as _, |at| host.sleep_until(at)) => Event::Timer,
@@ -211,6 +231,7 @@ struct Shell<'a> {
     committer: &'a Rc<Committer>,
     leading: &'a Leading,
     workers: Rc<Workers>,
+    giving_way: &'a GivingWay,
     /// The recovery or the completion that is under way.
     step: Option<LocalBoxFuture<'a, anyhow::Result<Event>>>,
     completing: Option<(Generation, Offsets)>,
@@ -227,7 +248,9 @@ impl Shell<'_> {
         let (host, committer) = (&self.environment.host, self.committer);
         let previous = match effect {
             Effect::Send(worker, order) => return self.workers.send(worker, &order),
-            Effect::ReportLink(machines) => return self.environment.meta.vitals().note_broken_link(machines),
+            Effect::LeaveOut(command) => return self.execute(command),
+            Effect::GiveWay => return self.execute(self.giving_way.once_more()),
+            Effect::TakeAllBack => return self.execute(TakeAllBack),
             Effect::Enact(enact) => {
                 let meta = self.environment.meta.clone();
                 self.enacting = Some(host.spawn(async move {
@@ -250,6 +273,12 @@ impl Shell<'_> {
             }
         };
         assert!(previous.is_none(), "two durable steps are under way");
+    }
+
+    /// The command outlives this coordinator's lead, which it may well end.
+    fn execute(&self, command: impl Command + 'static) {
+        let meta = self.environment.meta.clone();
+        self.environment.host.spawn(async move { _ = meta.execute(command).await }).detach();
     }
 
     /// Between steps, it waits for news of the sources. Cancelling loses nothing.

@@ -50,6 +50,11 @@ impl Roster {
         self.expected
     }
 
+    /// How many there are, fit or not.
+    pub fn count(&self) -> usize {
+        self.workers.len()
+    }
+
     pub fn join(&mut self, now: Moment, member: Member) {
         self.note_change(now, member.session);
         self.workers.insert(member.session, member);
@@ -120,6 +125,11 @@ impl Roster {
     /// The workers to run on. Those of one machine are neighbours, so that first hops tend to stay on it.
     pub fn choose(&mut self) -> Vec<Member> {
         self.are_starting = false;
+        self.choice()
+    }
+
+    /// Those that [`Roster::choose`] would give.
+    pub fn choice(&self) -> Vec<Member> {
         let mut members: Vec<_> = self.best().cloned().collect();
         members.sort_by(|one, other| one.node.cmp(&other.node));
         members

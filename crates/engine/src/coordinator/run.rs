@@ -5,8 +5,9 @@ use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
 
+use super::blame::Parties;
 use super::loads::History;
-use super::machine::Setback;
+use super::machine::{Setback, Standstill};
 use super::roster::Member;
 use crate::checkpoint::{Fingerprints, FormerSources, Identities, Manifest, Offsets, WorkerSnapshot};
 use crate::exchange::Routes;
@@ -27,6 +28,7 @@ pub(super) struct Run {
     pub catching_up: BTreeSet<WorkerIndex>,
     pub activities: Vec<Activity>,
     pub histories: Vec<History>,
+    pub standstill: Standstill,
     /// Of all epochs that have been collected, and of the last alone.
     pub counts: Counts,
     pub latest_counts: Counts,
@@ -73,6 +75,7 @@ impl Run {
             places: members.iter().map(|member| member.session).zip(everyone.iter().copied()).collect(),
             activities: vec![Activity::default(); members.len()],
             histories: vec![History::default(); members.len()],
+            standstill: Standstill::default(),
             counts: restored.counts.clone(),
             latest_counts: Counts::default(),
             members,
@@ -91,6 +94,22 @@ impl Run {
 
     pub fn name(&self, worker: WorkerIndex) -> String {
         self.members.get(worker.0).map_or_else(|| worker.to_string(), |member| member.node.to_string())
+    }
+
+    /// The machines of some workers.
+    pub fn parties(&self, workers: impl IntoIterator<Item = WorkerIndex>) -> Parties {
+        workers.into_iter().filter_map(|worker| Some(self.members.get(worker.0)?.node.machine.clone())).collect()
+    }
+
+    /// The workers that have yet to restore, or to finish their part of the checkpoint.
+    pub fn awaited(&self) -> Vec<WorkerIndex> {
+        match &self.step {
+            Step::Restoring { waiting } => waiting.iter().copied().collect(),
+            Step::Collecting(Collection { snapshots, .. }) => {
+                (0..self.members.len()).map(WorkerIndex).filter(|it| !snapshots.contains_key(it)).collect()
+            }
+            Step::Open { .. } | Step::Completing { .. } => Vec::new(),
+        }
     }
 
     /// Each worker's share: a run of key groups, and a run of each source's partitions.
@@ -144,6 +163,7 @@ impl Run {
     pub fn begin_checkpoint(&mut self, now: Moment) {
         let report = CheckpointReport { epoch: self.epoch, ..CheckpointReport::default() };
         let snapshots = BTreeMap::new();
+        self.standstill.begin_checkpoint();
         self.step = Step::Collecting(Collection {
             injected_at: now,
             is_hurried: false,
@@ -220,8 +240,7 @@ impl Run {
     pub fn straggler(&self, now: Moment) -> Option<Straggler> {
         let Step::Collecting(collection) = &self.step else { return None };
         let waited = Some(now - collection.injected_at).filter(|waited| *waited >= SLOW)?;
-        let unfinished = (0..self.members.len()).map(WorkerIndex).filter(|it| !collection.snapshots.contains_key(it));
-        let worker = unfinished.max_by_key(|worker| {
+        let worker = self.awaited().into_iter().max_by_key(|worker| {
             let activity = &self.activities[worker.0];
             let queue = activity.queue.as_ref().map(|queue| queue.busy);
             (queue, std::cmp::Reverse((activity.is_uploading, activity.aligning)))

@@ -33,6 +33,8 @@ pub(super) struct Workers {
     pub patience: Cell<u32>,
     /// How many workers the cluster is meant to have.
     pub expected: Cell<usize>,
+    /// Whether any has a session that is up.
+    is_any_up: Cell<bool>,
 }
 
 struct Link {
@@ -51,6 +53,7 @@ impl Workers {
             links: RefCell::default(),
             patience,
             expected,
+            is_any_up: Cell::new(false),
         })
     }
 
@@ -63,6 +66,11 @@ impl Workers {
             }
             link.sender.send(order);
         }
+    }
+
+    /// Whether there are workers, and none of them answers.
+    pub fn reaches_none(&self) -> bool {
+        self.is_any_up.get() && self.links.borrow().is_empty()
     }
 
     /// Keeps in touch with every worker whose session is up, and tells of the suspects among them.
@@ -86,6 +94,7 @@ impl Workers {
                 };
                 attending.insert(session, before.remove(&session).unwrap_or_else(attend));
             }
+            self.is_any_up.set(!attending.is_empty());
             for (session, task) in before {
                 drop(task);
                 self.part_with(session, "its process has ended, or is silent".to_owned()).await;

@@ -22,6 +22,8 @@ pub(crate) trait Input {
 
     fn backlog(&self) -> Option<u64>;
 
+    fn unanswered(&self) -> Vec<(u32, i64)>;
+
     fn is_at_end(&self, partition: u32, offset: i64) -> bool;
 }
 
@@ -74,6 +76,10 @@ impl<S: Source> Input for SourceInput<S> {
 
     fn backlog(&self) -> Option<u64> {
         Some(self.reader.as_ref().map_or(Some(0), Reader::backlog)? + self.unfed.len() as u64)
+    }
+
+    fn unanswered(&self) -> Vec<(u32, i64)> {
+        self.reader.as_ref().map(Reader::unanswered).unwrap_or_default()
     }
 
     fn is_at_end(&self, partition: u32, offset: i64) -> bool {

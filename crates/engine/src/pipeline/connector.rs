@@ -88,6 +88,12 @@ pub trait Reader<T>: 'static {
     /// How many records are known to be waiting. `None` while it cannot tell.
     fn backlog(&self) -> Option<u64>;
 
+    /// The partitions whose servers do not answer this reader, each with its next offset. If that lasts while the
+    /// input answers others, the job goes on without this machine.
+    fn unanswered(&self) -> Vec<(u32, i64)> {
+        Vec::new()
+    }
+
     /// Whether `partition` is known to have no record at `offset` or later. Only then can it count as idle.
     ///
     /// A reader should answer for each partition if it can, or a busy one keeps a quiet one from ever being idle.

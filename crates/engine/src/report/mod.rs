@@ -70,7 +70,7 @@ pub struct WorkerReport {
     pub load: Load,
 }
 
-/// A worker whose thread has been in one step for long. It is waited for, however long that takes.
+/// A worker whose thread has been in one step for long. It is waited for as long as it computes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BusyWorker {
     /// Its process, such as `worker 3 of m2`.
@@ -193,12 +193,13 @@ pub(crate) struct Inspection;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Inquiry {
     Report,
-    /// From the watchdog of the worker with this session, several times a second. It wants no answer.
-    Busy(SessionId, BusyWorker),
+    /// From the watchdog of the worker with this session, several times a second. It wants no answer. It also says
+    /// for how long the worker has used no processor time.
+    Busy(SessionId, BusyWorker, Duration),
 }
 
 impl rpc::Service for Inspection {
-    const TAG: [u8; 4] = *b"WJR4";
+    const TAG: [u8; 4] = *b"WJR5";
     const LARGEST_MESSAGE: usize = 16 << 20;
     type Request = Inquiry;
     type Reply = Option<JobReport>;

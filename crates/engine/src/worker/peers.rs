@@ -79,13 +79,16 @@ impl Peers {
         switchboard: &Switchboard,
         exchange: &Rc<RefCell<Exchange>>,
         reporter: &Reporter,
+        dialling: &RefCell<BTreeSet<WorkerIndex>>,
     ) -> Result<Peers, Failure> {
         let connect = async |(&index, address): (&WorkerIndex, &Address)| {
             // The one who dials keeps the time, so the one who waits need not.
             let (sender, receiver) = if deployment.index < index {
+                dialling.borrow_mut().insert(index);
                 let dialled =
                     dial(&context.environment, deployment, address, || reporter.report(Progress::PeerSilent(index)))
                         .await;
+                dialling.borrow_mut().remove(&index);
                 dialled.map_err(|error| Failure::PeerLost(index, error.to_string()))?
             } else {
                 let line = switchboard.take(deployment.generation, index).await;
@@ -104,6 +107,11 @@ impl Peers {
         let payload: Vec<Bytes> = shipment.payloads().map(std::mem::take).collect();
         let message = PeerMessage::Shipment(shipment, payload.iter().map(Bytes::len).collect());
         self.peers[&peer].0.sender.send_with(&message, payload);
+    }
+
+    /// Those that have left a ping unanswered for a whole period.
+    pub fn silent(&self) -> impl Iterator<Item = WorkerIndex> {
+        self.peers.iter().filter(|(_, (peer, _))| peer.silent_periods.get() > 2).map(|(index, _)| *index)
     }
 
     /// The backstop for a connection that is dead though both machines are fit: reports each peer that is waited for

@@ -3,6 +3,7 @@
 //! A worker decides on one thread, so an operator that computes for a minute silences its session. A second
 //! thread sees that the first has stopped coming round, and speaks for it: it keeps the session, and tells the
 //! coordinator what the worker is busy with. Whatever kills, pauses or cuts off the process silences both threads.
+//! It also says whether the first computes, or only hangs.
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -17,6 +18,9 @@ use weir_meta::{Identity, Meta, Voters};
 use weir_runtime::{Address, Host, faults, rpc};
 
 use crate::report::{BusyWorker, Inquiry, Inspection};
+
+/// A process that uses less processor time than this between two looks does not compute. The clocks are no more exact.
+const LEAST_WORK: Duration = Duration::from_micros(500);
 
 /// What a worker's main thread shows its watchdog.
 #[derive(Default)]
@@ -69,9 +73,12 @@ impl Watchdog {
 /// Time is counted in looks, so that a process which was paused does not claim to have been busy.
 async fn keep_looking(host: &Host, identity: &Identity, session: SessionId, watched: Weak<Watchdog>, is_busy: &Notify) {
     let (mut turns, mut missed, mut coordinator) = (0, 0, None);
+    let (mut work, mut idle) = (Duration::ZERO, 0);
     while let Some(watchdog) = host.sleep(LOOK).map(|()| watched.upgrade()).await {
         let before = std::mem::replace(&mut turns, watchdog.turns.load(Ordering::Relaxed));
         missed = if turns == before { missed + 1 } else { 0 };
+        let worked = std::mem::replace(&mut work, host.work_of_other_threads()).abs_diff(work);
+        idle = if missed > 0 && worked < LEAST_WORK { idle + 1 } else { 0 };
         if missed < MISSED_LOOKS {
             continue;
         }
@@ -86,7 +93,9 @@ async fn keep_looking(host: &Host, identity: &Identity, session: SessionId, watc
         if missed.is_multiple_of((lock(&watchdog.beat).div_duration_f64(LOOK) as u32).max(1)) {
             is_busy.notify_one();
         }
-        coordinator.as_ref().inspect(|coordinator| coordinator.tell(&Inquiry::Busy(session, busy), Vec::new()));
+        coordinator
+            .as_ref()
+            .inspect(|coordinator| coordinator.tell(&Inquiry::Busy(session, busy, LOOK * idle), Vec::new()));
     }
 }
 

@@ -10,7 +10,8 @@ use super::{Judge, Machine, quantile};
 use crate::FACTOR;
 use crate::lateness::MachineId;
 use crate::timeouts::{
-    HARMLESS_IN_A_HURRY, HARMLESS_WAIT, MEMORY, SLOW_MACHINE, TRANSFER, beat, leaders_allowance, slots, ticks,
+    HARMLESS_IN_A_HURRY, HARMLESS_WAIT, MEMORY, SLOW_MACHINE, TRANSFER, UNANSWERED, beat, leaders_allowance, slots,
+    ticks,
 };
 use crate::{Orders, Ping, Report, Resource};
 
@@ -31,6 +32,10 @@ impl Peak {
     pub fn note(&mut self, waited: Duration) {
         // One long pause of the whole cluster must not blind the judge for long.
         self.0 = self.0.max(waited.min(TRANSFER));
+    }
+
+    pub fn is_over(self, limit: Duration) -> bool {
+        self.0 > limit
     }
 
     fn fade(&mut self) {
@@ -97,10 +102,9 @@ impl Judge {
         if let Some((resource, took)) = report.transfer {
             self.weigh_transfer(id, resource, Transfer { took, stall: report.stall, tick: now });
         }
-        if let Some([Some(&one), Some(&other)]) =
-            report.broken_link.as_ref().map(|ends| ends.each_ref().map(|it| self.ids.get(it)))
-        {
-            self.machines[one.0].broken_link = Some((other, now + 2 * ticks(SLOW_MACHINE)));
+        for other in Vec::from_iter(report.leaderless.iter().filter_map(|&other| self.machine_of(catalog, other))) {
+            let known = &mut self.machines[other.0].leaderless;
+            *known = if known.contains(&now) { known.start } else { now }..now + ticks(UNANSWERED);
         }
     }
 
@@ -109,14 +113,19 @@ impl Judge {
             return;
         }
         let is_of_leader = [id, peer].iter().any(|end| self.machines[end.0].name == self.own_machine);
-        let allowance = if is_of_leader { leaders_allowance(self.workers) } else { 1 };
+        // Where others are short of processor time too, whoever leads has the least to spare.
+        let leaders = leaders_allowance(self.workers).max(if self.network.is_starved { 2 } else { 1 });
+        let allowance = if is_of_leader { leaders } else { 1 };
         let is_late = waited > self.late_after(Resource::Network) * allowance;
+        let ordinary = self.ordinary_wait(Resource::Network) * allowance;
         let machine = &mut self.machines[id.0];
-        if machine.trial.as_mut().is_some_and(|trial| trial.note_ping(waited, self.network.usual)) {
-            machine.network.late = waited;
+        machine.pings.insert(peer, waited);
+        // A wait for a machine that is about to be convicted says nothing against a suspect.
+        if let Some(trial) = machine.trial.as_mut().filter(|_| !self.network.culprits.contains(&peer)) {
+            trial.note_ping([id, peer], waited, is_late, ordinary);
+            machine.network.late = if is_late { waited } else { machine.network.late };
         }
         if machine.is_peer(Resource::Network) {
-            machine.pings.insert(peer, waited);
             self.network.lateness.note([id, peer], is_late);
             if is_late {
                 [id, peer].into_iter().for_each(|end| self.machines[end.0].network.late = waited);
@@ -145,7 +154,8 @@ impl Judge {
         if machine.is_peer(resource) {
             machine.gauge_mut(resource).transfer = Some(transfer);
         } else if let (Some(trial), Some(usual)) = (&mut machine.trial, usual) {
-            trial.note_transfer(resource, transfer.took, usual);
+            // As for a ping, a stall at each end could befall any machine.
+            trial.note_transfer(resource, transfer.took.saturating_sub(self.usual_stall * 2), usual);
         }
     }
 
@@ -160,18 +170,18 @@ impl Judge {
             if now < machine.disk.late_until && machine.is_peer(Resource::Disk) {
                 self.disk.lateness.note([id, id], true);
             }
-            machine.broken_link.take_if(|(_, until)| *until < now);
-            if let Some((other, _)) = machine.broken_link.filter(|(other, _)| *other != id) {
-                self.weigh_ping([id, other], SLOW_MACHINE);
-            }
         }
         // Of three machines' links, one slow machine has two.
         let peers = |resource| self.machines.iter().filter(move |machine| machine.is_peer(resource));
         let pings = peers(Resource::Network).flat_map(|machine| machine.pings.values().copied());
         let disks = peers(Resource::Disk).filter_map(|machine| machine.disk.latest);
         let disks = disks.filter(|(_, at)| now - at < ticks(MEMORY)).map(|(waited, _)| waited);
-        (self.network.usual, self.disk.usual) =
-            (quantile(pings, 4).unwrap_or_default(), quantile(disks, 2).unwrap_or_default());
+        // Where few are sound, all links among them may be one slow machine's, and only the suspects' pings show that.
+        let with_suspects = self.machines.iter().flat_map(|machine| machine.pings.values().copied());
+        (self.network.usual, self.disk.usual) = (
+            quantile(pings, 4).min(quantile(with_suspects, 4)).unwrap_or_default(),
+            quantile(disks, 2).unwrap_or_default(),
+        );
         let median = |peak: fn(&Machine) -> Peak| quantile(peers(Resource::Network).map(|it| peak(it).0), 2);
         self.usual_stall = median(|machine| machine.longest_stall).unwrap_or_default();
         self.usual_gap = median(|machine| machine.longest_gap).unwrap_or_default();
@@ -181,7 +191,7 @@ impl Judge {
             let is_starved = self.transfers(resource, MEMORY).any(|(_, it)| it.stall > HARMLESS_WAIT / 2);
             let burst = usual.unwrap_or_default() / if is_starved { 1 } else { FACTOR };
             let comparison = self.comparison_mut(resource);
-            (comparison.usual_transfer, comparison.burst) = (usual, burst);
+            (comparison.usual_transfer, comparison.burst, comparison.is_starved) = (usual, burst, is_starved);
             let is_unanswered = usual.is_none() && now < comparison.curious_until;
             comparison.unanswered_slots = if is_unanswered { comparison.unanswered_slots + count } else { 0 };
         }
@@ -197,7 +207,11 @@ impl Judge {
 
     /// A wait is late if it does harm, is far longer than most machines', and could not befall any of them.
     pub(super) fn late_after(&self, resource: Resource) -> Duration {
-        self.harmless(resource).max(self.comparison(resource).usual * FACTOR).max(self.chance_wait(resource))
+        self.harmless(resource).max(self.ordinary_wait(resource))
+    }
+
+    fn ordinary_wait(&self, resource: Resource) -> Duration {
+        (self.comparison(resource).usual * FACTOR).max(self.chance_wait(resource))
     }
 
     /// What could befall any machine: a stall at each end, or a burst of traffic.

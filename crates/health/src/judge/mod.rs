@@ -7,6 +7,7 @@ mod trial;
 mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use weir_catalog::Catalog;
@@ -51,6 +52,8 @@ struct Comparison {
     usual_transfer: Option<Duration>,
     /// For how long a burst of ordinary work may keep any of them waiting.
     burst: Duration,
+    /// Whether any of them was kept from the processor meanwhile.
+    is_starved: bool,
     /// The machines that would explain what is late. They are no measure for anybody.
     culprits: BTreeSet<MachineId>,
     /// Until this tick, sound machines are asked what they can carry.
@@ -69,7 +72,7 @@ struct Machine {
     silence: Option<u64>,
     network: Gauge,
     disk: Gauge,
-    /// The latest wait of its pings to each other machine.
+    /// The latest wait of its pings to each machine that is no suspect.
     pings: BTreeMap<MachineId, Duration>,
     /// For how long it has been kept from the processor.
     longest_stall: Peak,
@@ -77,8 +80,8 @@ struct Machine {
     reported_at: Option<u64>,
     /// By how much those reports have been overdue.
     longest_gap: Peak,
-    /// Until this tick, its link to the other machine counts as late.
-    broken_link: Option<(MachineId, u64)>,
+    /// The ticks for which it counts as reaching most voters, but not this one.
+    leaderless: Range<u64>,
     trial: Option<Trial>,
     /// A verdict on it is on its way to the catalog until this tick.
     pending_until: u64,
@@ -144,7 +147,8 @@ impl Judge {
     /// Takes in for how long the leader's own write has been under way. Its machine may have no store to tell.
     pub fn note_own_disk(&mut self, waited: Duration) {
         if let Some(&machine) = self.ids.get(&self.own_machine).filter(|_| !waited.is_zero()) {
-            self.weigh_disk(machine, waited);
+            // Where all machines are short of processor time, it hears of its write only after much other work.
+            self.weigh_disk(machine, waited.saturating_sub(self.usual_stall * 2 * FACTOR));
         }
     }
 
@@ -168,6 +172,7 @@ impl Judge {
             verdicts.extend(self.judge_lateness(Resource::Network));
             verdicts.extend(self.judge_lateness(Resource::Disk));
             verdicts.extend(self.judge_trials());
+            verdicts.extend(self.judge_own_hearing());
         }
         changes.extend((!verdicts.is_empty()).then_some(Change::Judge(verdicts)));
         changes

@@ -278,3 +278,41 @@ fn mended_suspects_do_not_shield_a_slow_machine() {
     assert!(cluster.run(3.0, SECOND_IS_SLOW).contains(&(2, Ailment::Network)));
     assert_eq!(cluster.run(30.0, SECOND_IS_SLOW), [(2, Ailment::Network)]);
 }
+
+#[test]
+fn three_mended_suspects_do_not_shield_a_fourth_and_one_does_not_shield_a_zone() {
+    for (machines, mended, zone) in [(5, &[1, 2, 3][..], &[4][..]), (5, &[1, 2, 3], &[0]), (6, &[3], &[0, 5])] {
+        let mut cluster = Cluster::new(machines);
+        for &ill in mended {
+            let suspects = cluster.run(3.0, World { ping: &|from, to| slow_if(from == ill || to == ill), ..SOUND });
+            assert!(suspects.iter().any(|it| it.0 == ill));
+        }
+        let slow = World { ping: &|from, to| slow_if(zone.contains(&from) != zone.contains(&to)), ..SOUND };
+        let suspects = cluster.run(8.0, slow);
+        assert!(zone.iter().all(|ill| suspects.iter().any(|it| it.0 == *ill)), "{suspects:?}");
+        assert_eq!(Vec::from_iter(cluster.run(20.0, slow).iter().map(|it| it.0)), zone);
+    }
+}
+
+#[test]
+fn a_suspect_returns_if_it_is_late_no_more_often_than_the_sound() {
+    let draws = std::cell::Cell::new(1_u64);
+    let by_chance = |one_in| {
+        draws.update(|draw| draw.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407));
+        slow_if((draws.get() >> 33).is_multiple_of(one_in))
+    };
+    let noisy = World { ping: &|_, _| by_chance(12), transfer: &|_| TRANSFER.max(by_chance(8)), ..SOUND };
+    let mut cluster = Cluster::new(5);
+    assert_eq!(cluster.run(3.0, SECOND_IS_SLOW).len(), 1);
+    assert_eq!(cluster.run(40.0, noisy), []);
+}
+
+#[test]
+fn a_narrow_machine_that_was_only_silent_returns() {
+    let narrow = World { transfer: &|machine| if machine == 2 { SLOW } else { TRANSFER }, ..SOUND };
+    let mut cluster = Cluster::new(5);
+    for trial in [20.0, 45.0] {
+        assert_eq!(cluster.run(3.0, World { is_heard: &|machine| machine != 2, ..narrow }), [(2, Ailment::Silent)]);
+        assert_eq!(cluster.run(trial, narrow), []);
+    }
+}

@@ -1,51 +1,74 @@
 //! How a suspect earns its way back.
+//!
+//! It starts anew only for pings that would convict a sound machine at that time, or for trial traffic that is mostly slow.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_catalog::health::{Ailment, Suspect};
 
-use crate::FACTOR;
-use crate::Resource;
+use crate::lateness::{Count, Debt, Lateness, Link, MachineId};
 use crate::timeouts::{
-    BLIND_TRIALS, HARMLESS_IN_A_HURRY, SLOW_MACHINE, TRIALS_AFTER_CUT, TRIALS_AFTER_SILENCE, TRIALS_AFTER_SLOWNESS,
+    HARMLESS_IN_A_HURRY, SLOW_MACHINE, TRIALS_AFTER_CUT, TRIALS_AFTER_SILENCE, TRIALS_AFTER_SLOWNESS, TRIALS_BY_PINGS,
     slots,
 };
+use crate::{FACTOR, Resource};
 
-/// A late slot undoes this many good ones, and each further one in a row twice as many.
-/// That is stricter than a verdict is, so nobody returns just to be dropped.
-const PENALTY: u32 = 8;
+/// One that has failed is sent no trial traffic for so many slots, since it would only fail again.
+const REST: u32 = 8;
 /// A transfer takes a report to be ordered and another to be told of, so not every slot has one.
 const SLOTS_PER_TRANSFER: u32 = 2;
+/// It fails once its slow pieces are this many more than its quick ones. On a busy computer a few in a row are often
+/// slow. What is narrow is slow every time.
+const MOST_SLOW_PIECES: u32 = 5;
 
 pub(super) struct Trial {
     pub suspect: Suspect,
     /// Whether nothing is known against it but that it was silent.
     was_only_silent: bool,
-    /// How many slots it has to its credit.
+    /// Whether its trial has shown a cut, which a verdict that comes early may take for slowness.
+    was_cut: bool,
+    /// For how many slots it has carried trial traffic since it last failed.
     credit: u32,
-    /// How many slots have been late since the last good one.
-    failures: u32,
+    /// How many slots have had pings since those last failed it.
+    prompt_slots: u32,
+    pings: Lateness,
+    debt: Debt,
+    /// For how many slots in a row its pings have been enough to convict it, or nearly so.
+    late_slots: u32,
+    slot: Slot,
     /// For how many more slots its last transfer speaks for it.
     covered_slots: u32,
-    was_transfer_slow: bool,
-    slot: Slot,
-    /// How many slots have had late pings since it last had any credit.
-    late_slots: u32,
-    /// It is sent no trial traffic for so many more slots, since it would only fail again.
+    slow_pieces: u32,
     rest: u32,
 }
 
 #[derive(Default)]
 struct Slot {
-    was_late: bool,
     had_late_ping: bool,
+    /// Whether its quickest ping was late by the limit of its verdict, if it had any.
+    was_far: Option<bool>,
 }
 
 impl Trial {
     pub fn new(suspect: Suspect) -> Trial {
         let was_only_silent = suspect.verdict.ailment == Ailment::Silent;
-        let (credit, failures, covered_slots, was_transfer_slow, slot, late_slots, rest) = Default::default();
-        Trial { suspect, was_only_silent, credit, failures, covered_slots, was_transfer_slow, slot, late_slots, rest }
+        let (credit, prompt_slots, pings, debt, late_slots, slot, covered_slots, slow_pieces, rest) =
+            Default::default();
+        Trial {
+            suspect,
+            was_only_silent,
+            was_cut: false,
+            credit,
+            prompt_slots,
+            pings,
+            debt,
+            late_slots,
+            slot,
+            covered_slots,
+            slow_pieces,
+            rest,
+        }
     }
 
     pub fn resource(&self) -> Resource {
@@ -62,67 +85,72 @@ impl Trial {
 
     /// Whether it was found silent, but is heard and slow. Its verdict should then say that.
     pub fn is_more_than_silent(&self) -> bool {
-        self.is_after_silence() && self.late_slots >= 2 * slots(SLOW_MACHINE)
+        self.is_after_silence() && self.late_slots >= 3 * slots(SLOW_MACHINE) / 2
     }
 
-    /// Says whether the ping was late.
-    pub fn note_ping(&mut self, waited: Duration, usual: Duration) -> bool {
-        let is_late =
-            self.resource() == Resource::Network && waited > self.suspect.verdict.harmless.max(usual * FACTOR);
-        if is_late {
-            self.slot.had_late_ping = true;
-            // The first pings after a silence meet connections that it has left hanging.
-            self.fail(if self.was_only_silent { 2 } else { PENALTY });
+    /// Whether it has kept up for as long as it takes to find a machine slow. It then counts against no quota.
+    pub fn seems_mended(&self) -> bool {
+        self.credit >= slots(SLOW_MACHINE)
+    }
+
+    /// `is_late` is what a sound machine's ping would be. No wait up to `ordinary` says anything against any machine.
+    pub fn note_ping(&mut self, link: Link, waited: Duration, is_late: bool, ordinary: Duration) {
+        if self.resource() == Resource::Network {
+            // One that was too far away for a job in a hurry still is, though the job has caught up without it.
+            let is_far = waited > self.suspect.verdict.harmless.max(ordinary);
+            self.slot.was_far = Some(is_far && self.slot.was_far.unwrap_or(true));
+            self.slot.had_late_ping |= is_late;
+            self.pings.note(link, is_late || is_far);
         }
-        is_late
     }
 
     pub fn note_transfer(&mut self, resource: Resource, took: Duration, usual: Duration) {
         if resource != self.resource() {
             return;
         }
-        let is_slow = took > HARMLESS_IN_A_HURRY.max(usual * FACTOR);
-        self.covered_slots = if is_slow { 0 } else { SLOTS_PER_TRANSFER };
-        // On a busy computer a single piece is often slow. What is narrow is slow every time.
-        if std::mem::replace(&mut self.was_transfer_slow, is_slow) && is_slow {
-            self.was_only_silent = false;
-            self.fail(PENALTY);
+        if took <= HARMLESS_IN_A_HURRY.max(usual * FACTOR) {
+            (self.covered_slots, self.slow_pieces) = (SLOTS_PER_TRANSFER, self.slow_pieces.saturating_sub(1));
+            return;
+        }
+        (self.covered_slots, self.slow_pieces) = (0, MOST_SLOW_PIECES.min(self.slow_pieces + 1));
+        self.was_only_silent &= self.slow_pieces < 2;
+        if self.slow_pieces == MOST_SLOW_PIECES {
+            (self.credit, self.rest) = (0, REST);
         }
     }
 
-    fn fail(&mut self, rest: u32) {
-        self.slot.was_late = true;
-        // With credit to lose, this may have been chance.
-        if self.credit == 0 {
-            self.rest = rest;
-        }
-    }
-
-    /// Ends a slot, and says whether the suspect has passed.
-    pub fn end_slot(&mut self, is_present: bool) -> bool {
-        let Slot { was_late, had_late_ping } = std::mem::take(&mut self.slot);
+    /// Ends a slot, and says whether the suspect has passed. `sound` counts the pings among the sound machines. While
+    /// those are `few`, they cannot judge each other, so no trial is long.
+    pub fn end_slot(&mut self, id: MachineId, is_present: bool, sound: Count, are_few: bool) -> bool {
+        let Slot { had_late_ping, was_far } = std::mem::take(&mut self.slot);
         let has_carried = self.covered_slots > 0;
         self.covered_slots = self.covered_slots.saturating_sub(1);
         self.rest = self.rest.saturating_sub(1);
-        self.failures = if was_late {
-            self.failures + 1
-        } else if has_carried {
-            0
-        } else {
-            self.failures
-        };
-        self.credit = match is_present {
-            false => 0,
-            true if was_late => self.credit.saturating_sub(PENALTY << (self.failures - 1).min(8)),
-            true => self.credit + u32::from(has_carried),
-        };
-        self.late_slots = if self.credit > 0 { 0 } else { self.late_slots + u32::from(had_late_ping) };
+        self.pings.end_slots(1);
+        let stands_out = self.pings.count(&BTreeSet::new(), false).stands_out_from(sound);
+        let was_late = stands_out && (had_late_ping || was_far == Some(true));
+        self.debt.end_slot(was_late);
+        self.late_slots = if self.debt.is_suspicious() { self.late_slots + u32::from(was_late) } else { 0 };
+        self.was_cut |= self.debt.is_proof() && self.pings.is_cut(id);
+        if !is_present {
+            (self.credit, self.prompt_slots, self.debt, self.late_slots) = Default::default();
+        } else if self.debt.is_proof() {
+            // The first pings after a silence meet connections that it has left hanging.
+            (self.credit, self.prompt_slots, self.rest) = (0, 0, if self.was_only_silent { 2 } else { REST });
+        } else if !was_late {
+            self.credit += u32::from(has_carried);
+            self.prompt_slots += u32::from(was_far.is_some());
+        }
         let lengths: &[_] = match self.suspect.verdict.ailment {
             _ if self.was_only_silent => &TRIALS_AFTER_SILENCE,
+            _ if are_few => &TRIALS_AFTER_CUT[..1],
             Ailment::Cut => &TRIALS_AFTER_CUT,
-            Ailment::Workers => &BLIND_TRIALS,
+            Ailment::Network if self.was_cut => &TRIALS_AFTER_CUT,
             _ => &TRIALS_AFTER_SLOWNESS,
         };
-        self.credit >= slots(lengths[usize::from(self.suspect.relapses).min(lengths.len() - 1)])
+        let length = |lengths: &[_]| slots(lengths[usize::from(self.suspect.relapses).min(lengths.len() - 1)]);
+        let has_kept_up =
+            self.credit >= length(lengths) || self.is_after_silence() && self.prompt_slots >= length(&TRIALS_BY_PINGS);
+        has_kept_up && !self.debt.is_suspicious()
     }
 }

@@ -6,11 +6,11 @@ use weir_catalog::Catalog;
 use weir_catalog::health::{Ailment, Verdict};
 
 use super::trial::Trial;
-use super::{Judge, Standing};
+use super::{Judge, Machine, Standing};
 use crate::Resource;
 use crate::lateness::MachineId;
 use crate::presence::REPEAT_TICKS;
-use crate::timeouts::{HARMLESS_WAIT, SILENT_MACHINE, SLOW_MACHINE, TICK, ticks};
+use crate::timeouts::{HARMLESS_WAIT, SILENT_MACHINE, SLOW_MACHINE, STALL, TICK, ticks};
 
 /// Each machine with its new verdict, or with none if it is cleared.
 type Verdicts = Vec<(String, Option<Verdict>)>;
@@ -18,7 +18,10 @@ type Verdicts = Vec<(String, Option<Verdict>)>;
 /// How the machines that are heard stand, on one resource.
 struct Census {
     peers: usize,
+    /// The suspects that are slow now.
     slow: usize,
+    /// Those that were, and now keep up.
+    mended: usize,
     /// On trial after a silence.
     returning: usize,
     /// If more than these are slow, that is how this cluster is.
@@ -45,7 +48,7 @@ impl Judge {
         // What it made others wait is explained now, and must count against nobody.
         self.disk.lateness.forget(id);
         if !machine.is_peer(Resource::Network) {
-            (machine.pings, machine.broken_link) = Default::default();
+            machine.pings.clear();
             self.network.lateness.forget(id);
             self.machines.iter_mut().for_each(|other| _ = other.pings.remove(&id));
         }
@@ -66,12 +69,17 @@ impl Judge {
     }
 
     pub(super) fn judge_lateness(&mut self, resource: Resource) -> Verdicts {
-        let Census { peers, slow, quota, .. } = self.census(resource);
-        // Suspects that are mended pass no trial beside a slow machine, so there is room for one more than the quota.
+        let Census { peers, slow, mended, quota, .. } = self.census(resource);
+        // One machine that is slow beside sound ones is never how the cluster is.
         let room = if slow == quota && quota > 0 { 1 } else { quota.saturating_sub(slow) };
         // It takes two others to show which of three is the slow one.
-        let most = room.min(peers.saturating_sub(2));
-        let culprits = self.comparison(resource).lateness.culprits(most, self.ids.get(&self.own_machine).copied());
+        let most = room.min((peers + mended).saturating_sub(2));
+        // Those that there is no room for are worked out too, or suspects would fail their trials for waiting for them.
+        let considered = most.max(quota).min(peers.saturating_sub(1));
+        let suspicion =
+            |id: MachineId| (self.complaints_of_suspects(id, resource), self.machines[id.0].name != self.own_machine);
+        let mut culprits = self.comparison(resource).lateness.culprits(considered, suspicion);
+        culprits.is_proven &= culprits.machines.len() <= most;
         // What makes the judge lenient must be kept up to date.
         if !culprits.machines.is_empty() || self.chance_wait(resource) > HARMLESS_WAIT {
             self.be_curious(resource);
@@ -82,22 +90,51 @@ impl Judge {
         slow.into_iter().filter_map(|id| self.pronounce(id, Some(self.diagnose(id, resource)))).collect()
     }
 
+    /// How many suspects' latest pings to `id` were late.
+    fn complaints_of_suspects(&self, id: MachineId, resource: Resource) -> usize {
+        let suspects =
+            self.machines.iter().filter(|it| it.standing == Standing::Suspect && resource == Resource::Network);
+        suspects.filter(|it| it.pings.get(&id).is_some_and(|waited| *waited > self.late_after(resource))).count()
+    }
+
+    /// Several machines that reach the other voters, but not this one, are explained by one machine: this one.
+    pub(super) fn judge_own_hearing(&mut self) -> Option<(String, Option<Verdict>)> {
+        let own = *self.ids.get(&self.own_machine).filter(|id| self.machines[id.0].trial.is_none())?;
+        // From far away it hears them too fitfully to judge pings. But any leader is as late that lacks processor time.
+        let (now, is_starved) = (self.presence.now, self.machines[own.0].longest_stall.is_over(HARMLESS_WAIT / 4));
+        let is_unheard = |Machine { leaderless, silence, .. }: &&Machine| {
+            let is_fitful = !is_starved && now >= leaderless.start + ticks(STALL);
+            leaderless.contains(&now) && (*silence >= Some(ticks(SLOW_MACHINE)) || is_fitful)
+        };
+        (self.machines.iter().filter(is_unheard).count() >= 2).then_some(())?;
+        let verdict =
+            Verdict { ailment: Ailment::Cut, waited: SLOW_MACHINE, usual: self.network.usual, harmless: HARMLESS_WAIT };
+        self.pronounce(own, Some(verdict))
+    }
+
     fn census(&self, resource: Resource) -> Census {
         let present = Vec::from_iter(self.machines.iter().filter(|machine| machine.standing != Standing::Absent));
         let peers = present.iter().filter(|machine| machine.is_peer(resource)).count();
         let returning = present.iter().filter(|machine| machine.trial.as_ref().is_some_and(Trial::is_after_silence));
         let returning = returning.count();
-        Census { peers, returning, slow: present.len() - peers - returning, quota: present.len() * 2 / 5 }
+        let trials =
+            present.iter().filter(|machine| !machine.is_peer(resource)).filter_map(|machine| machine.trial.as_ref());
+        let mended = trials.filter(|trial| trial.seems_mended() && !trial.is_after_silence()).count();
+        Census {
+            peers,
+            returning,
+            mended,
+            slow: present.len() - peers - returning - mended,
+            quota: present.len() * 2 / 5,
+        }
     }
 
     fn diagnose(&self, id: MachineId, resource: Resource) -> Verdict {
         let machine = &self.machines[id.0];
         let waited = machine.gauge(resource).late;
-        let is_reported = |(one, it): (_, &super::Machine)| it.broken_link.is_some_and(|to| one == id || to.0 == id);
         let ailment = match resource {
             Resource::Disk => Ailment::Disk,
             _ if self.is_stalling(id) => Ailment::Processor,
-            _ if self.each().any(is_reported) => Ailment::Workers,
             _ if self.network.lateness.is_cut(id) => Ailment::Cut,
             _ => Ailment::Network,
         };
@@ -106,23 +143,25 @@ impl Judge {
 
     pub(super) fn judge_trials(&mut self) -> Verdicts {
         let mut verdicts = Verdicts::new();
-        for id in (0..self.machines.len()).map(MachineId) {
+        let on_trial = Vec::from_iter(self.each().filter_map(|(id, it)| Some((id, it.trial.as_ref()?.resource()))));
+        let sound = (!on_trial.is_empty()).then(|| self.network.lateness.count(&self.network.culprits, false));
+        for (id, resource) in on_trial {
+            let Census { peers, slow, mended, returning, quota } = self.census(resource);
             let machine = &mut self.machines[id.0];
             let (Some(trial), is_present) = (&mut machine.trial, machine.standing != Standing::Absent) else {
                 continue;
             };
-            let (resource, has_passed) = (trial.resource(), trial.end_slot(is_present));
+            let has_passed = trial.end_slot(id, is_present, sound.unwrap_or_default(), slow + mended > quota);
             let (needs_witnesses, is_slow_too) = (trial.transfer_wanted().is_some(), trial.is_more_than_silent());
-            let is_after_silence = trial.is_after_silence();
+            // One sound machine has nobody to show what a transfer should take. And a few that try many may be the slow ones.
+            let is_beyond_compare = peers < 2 && (mended == 0 || trial.seems_mended())
+                || trial.is_after_silence() && slow + returning > quota;
             if !is_present {
                 continue;
             }
             if needs_witnesses {
                 self.be_curious(resource);
             }
-            // One sound machine has nobody to show what a transfer should take. And a few that try many may be the slow ones.
-            let Census { peers, slow, returning, quota } = self.census(resource);
-            let is_beyond_compare = peers < 2 || is_after_silence && slow + returning > quota;
             if has_passed || is_beyond_compare {
                 verdicts.extend(self.pronounce(id, None));
             } else if is_slow_too {

@@ -16,6 +16,8 @@ pub(super) struct Ends {
     host: Host,
     trusted_for: Duration,
     partitions: Vec<Known>,
+    /// How many responses the consumer has taken.
+    pub taken: Cell<usize>,
 }
 
 /// What a leader said of one partition.
@@ -31,6 +33,8 @@ pub(super) struct End {
 #[derive(Clone, Default)]
 struct Known {
     heard: Cell<Option<(End, Moment)>>,
+    /// When its leader last answered, and how many responses the consumer had taken by then.
+    came: Cell<Option<(Moment, usize)>>,
     /// Whether that answer had more than the one before it. Only a leader has news.
     has_grown: Cell<bool>,
     confirmed: Cell<Option<(End, Moment)>>,
@@ -40,16 +44,22 @@ struct Known {
 
 impl Ends {
     pub fn new(host: &Host, partitions: usize, trusted_for: Duration) -> Ends {
-        Ends { host: host.clone(), trusted_for, partitions: vec![Known::default(); partitions] }
+        Ends { host: host.clone(), trusted_for, partitions: vec![Known::default(); partitions], taken: Cell::new(0) }
     }
 
     pub fn hear(&self, index: usize, end: End, asked_at: Moment) {
         let known = &self.partitions[index];
+        self.note_answer(index);
         let before = known.heard.replace(Some((end, asked_at)));
         known.has_grown.set(before.is_some_and(|(before, _)| before.epoch == end.epoch && before.offset < end.offset));
         if before.is_none_or(|(before, _)| before != end) || known.confirmed.get().is_some() {
             known.is_doubted.set(false);
         }
+    }
+
+    /// Notes that a partition's leader answers, if only to a greeting. Its fetches may then just be slow.
+    pub fn note_answer(&self, index: usize) {
+        self.partitions[index].came.set(Some((self.host.now(), self.taken.get())));
     }
 
     /// What was last heard of each partition, however long ago.
@@ -77,6 +87,13 @@ impl Ends {
     pub fn is_in_doubt(&self, index: usize) -> bool {
         let known = &self.partitions[index];
         self.recent(known).is_none() || known.is_doubted.get()
+    }
+
+    /// Whether a partition's broker is silent, and is not just waiting for its turn with a consumer that `is_behind`.
+    pub fn is_unanswered(&self, index: usize, is_behind: bool) -> bool {
+        let (at, taken) = self.partitions[index].came.get().unzip();
+        let has_missed_turn = self.taken.get() - taken.unwrap_or(0) > self.partitions.len() + 2;
+        at.is_none_or(|at| self.host.now() - at > 2 * self.trusted_for) && (!is_behind || has_missed_turn)
     }
 
     fn recent(&self, known: &Known) -> Option<End> {

@@ -204,6 +204,7 @@ impl Fetcher {
         let indexes: BTreeMap<_, _> =
             order.iter().map(|&i| ((self.partitions[i].topic.as_str(), self.partitions[i].partition), i)).collect();
         let mut connection = self.patiently(broker, self.client.connect(broker)).await?;
+        order.iter().for_each(|&index| self.ends.note_answer(index));
         let version = if self.settings.topic_ids.is_empty() { FetchRequest::VERSION } else { FETCH_BY_ID };
         let wanted = |&index: &usize| (index, self.last_read[index].get().map_or(Proof::Gone, Proof::Wanted));
         let mut unproven: Unproven = order.iter().map(wanted).collect();

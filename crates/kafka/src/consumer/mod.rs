@@ -135,7 +135,10 @@ impl Consumer {
                 return Err(error.clone());
             }
             match self.responses.recv().await.expect("fetching ends only with an error") {
-                Ok(stretches) => self.ready = stretches.into(),
+                Ok(stretches) => {
+                    self.ends.taken.update(|count| count + 1);
+                    self.ready = stretches.into();
+                }
                 Err(error) => self.failure = Some(error),
             }
         }
@@ -157,6 +160,11 @@ impl Consumer {
     /// or later, not even in or behind a transaction that is still open.
     pub fn is_at_end(&self, index: usize, offset: i64) -> bool {
         self.ends.certain(index).is_some_and(|end| end <= offset)
+    }
+
+    /// Whether the leader of the partition at `index` has not answered for some seconds, though there is room for it to.
+    pub fn is_unanswered(&self, index: usize) -> bool {
+        self.ends.is_unanswered(index, !self.responses.is_empty())
     }
 
     /// What to keep with `offset`, for [`ConsumerSettings::fingerprints`]. The offset must lie in the stretch of the

@@ -232,7 +232,7 @@ impl Leadership {
 
     /// Whether its own machine is slow. `was_suspect` says that it knew so when it was elected.
     pub fn should_make_way(&self, state: &State, was_suspect: bool, now_ms: i64) -> bool {
-        let is_suspect = state.catalog.health.suspect(&self.machine).is_some();
+        let is_suspect = state.is_suspect(&self.machine);
         let is_stuck = self.self_judged_at_ms.is_some_and(|at_ms| now_ms.abs_diff(at_ms) >= LAST_WORD_MS);
         (is_suspect || is_stuck) && (!was_suspect || self.ticks >= NEEDED_SUSPECT_TICKS)
     }

@@ -16,7 +16,7 @@ pub(super) struct Voter {
     state: State,
     leadership: Option<Leadership>,
     settings: Settings,
-    /// Whether it knew of a verdict on its own machine when it last did not lead.
+    /// Whether it knew of a verdict on its own machine when it last did not lead, and that still stands.
     was_suspect: bool,
     /// The operator has accepted the loss behind any halt up to this index.
     accepted_up_to: u64,
@@ -101,6 +101,8 @@ impl Voter {
 
     pub fn tick(&mut self, random: u64, now_ms: i64) {
         self.state.replica.tick(random);
+        let is_suspect = self.state.is_suspect(&self.settings.machine);
+        self.was_suspect &= is_suspect;
         if let Some(leadership) = &self.leadership
             && leadership.should_make_way(&self.state, self.was_suspect, now_ms)
         {
@@ -111,7 +113,7 @@ impl Voter {
         match &mut self.leadership {
             Some(leadership) => leadership.tick(&mut self.state, now_ms),
             None => {
-                self.was_suspect = self.state.catalog.health.suspect(&self.settings.machine).is_some();
+                self.was_suspect = is_suspect;
                 self.state.replica.set_reluctant(self.was_suspect);
             }
         }
@@ -209,6 +211,11 @@ const FOREIGN: &str = "the catalog was written by another version of Weir: run t
 impl State {
     pub fn position(&self) -> Position {
         self.catalog.history.timelines.latest()
+    }
+
+    /// Whether `machine` has a verdict, or is left out.
+    pub fn is_suspect(&self, machine: &str) -> bool {
+        self.catalog.health.suspect(machine).is_some() || self.catalog.health.is_left_out(machine)
     }
 
     /// The newest run of each voter that this one has heard of.

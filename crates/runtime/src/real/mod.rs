@@ -11,7 +11,7 @@ use std::io;
 use std::panic::AssertUnwindSafe;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
@@ -94,6 +94,13 @@ impl Platform for OperatingSystem {
 
     fn yield_now(&self) -> LocalBoxFuture<'static, ()> {
         Box::pin(tokio::task::yield_now())
+    }
+
+    fn work_of_other_threads(&self) -> Duration {
+        use rustix::time::{ClockId, clock_gettime};
+        let read = |clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default();
+        let own = read(ClockId::ThreadCPUTime);
+        read(ClockId::ProcessCPUTime).saturating_sub(own)
     }
 
     fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
@@ -189,7 +196,7 @@ impl faults::Observer for Environment {
 
     fn crash_point(&self, name: &'static str) {
         if self.crash_at.split(',').any(|point| point == name) {
-            tracing::warn!("crashing at {name}, as WEIR_CRASH_AT asks");
+            tracing::error!("crashing at {name}, as WEIR_CRASH_AT asks");
             std::process::exit(137);
         }
         if let Some(control) = &self.control {

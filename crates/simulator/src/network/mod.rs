@@ -61,6 +61,8 @@ pub(crate) struct Network {
     pub(crate) cuts: RefCell<BTreeSet<(usize, usize)>>,
     /// The same for the connections to one port.
     pub(crate) blocked_ports: RefCell<BTreeSet<(usize, usize, u16)>>,
+    /// The same for frames that do not fit a small packet.
+    pub(crate) narrow_paths: RefCell<BTreeSet<(usize, usize)>>,
     pub(crate) tap: RefCell<Option<Tap>>,
     /// Sockets whose next packet could not get through.
     held: RefCell<Vec<Socket>>,
@@ -76,6 +78,7 @@ impl Default for Network {
             never_repeated: RefCell::default(),
             cuts: RefCell::default(),
             blocked_ports: RefCell::default(),
+            narrow_paths: RefCell::default(),
             tap: RefCell::default(),
             held: RefCell::default(),
         }

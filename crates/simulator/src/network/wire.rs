@@ -20,6 +20,8 @@ use crate::world::World;
 const CLIENT: usize = 0;
 /// What a frame takes on the wire beside its payload.
 const LENGTH_BYTES: usize = 4;
+/// The most that gets through where large packets are lost.
+const SMALL_PACKET_BYTES: usize = 1200;
 
 pub(super) struct Wire {
     world: Rc<World>,
@@ -181,6 +183,9 @@ impl Socket {
                 wait => world.after(wait, move || peer.take(packet)),
             }
         }
+        if self.is_next_too_large() {
+            return world.network.held.borrow_mut().push(self.clone());
+        }
         let End { outgoing, flow, .. } = &mut *self.end();
         let Some((first_due, _)) = outgoing.front() else { return flow.carried = 0 };
         let due = outgoing.iter().take_while(|(due, _)| *due <= world.now());
@@ -192,8 +197,17 @@ impl Socket {
         world.after(wait, move || socket.deliver());
     }
 
+    fn is_next_too_large(&self) -> bool {
+        let (from, to) = self.route();
+        self.wire.world.network.narrow_paths.borrow().contains(&(from.number, to.number))
+            && self.end().outgoing.front().is_some_and(|(_, packet)| packet.bytes() > SMALL_PACKET_BYTES)
+    }
+
     /// Takes the next packet, if it is due and all of it has got through.
     fn next_arrival(&self) -> Option<Packet> {
+        if self.is_next_too_large() {
+            return None;
+        }
         let (now, (from, to)) = (self.wire.world.now(), self.route());
         let End { outgoing, flow, .. } = &mut *self.end();
         let is_through = |packet: &Packet| packet.bytes_on_the_wire() <= flow.carried || !Flow::is_hindered(from, to);

@@ -86,6 +86,10 @@ impl Appender {
 
     /// As [`Appender::stage`], for bytes that lie in several buffers. They get one span.
     pub async fn stage_parts(&self, parts: &[Bytes]) -> Written {
+        self.store.tally.count(&self.store.tally.writes, self.keep_trying(parts)).await
+    }
+
+    async fn keep_trying(&self, parts: &[Bytes]) -> Written {
         let _turn = self.turn.lock().await;
         let mut retries = RETRIES;
         loop {

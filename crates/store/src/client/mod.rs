@@ -7,6 +7,7 @@ mod hold;
 mod open_extent;
 mod peer;
 mod reader;
+mod tally;
 
 use std::rc::Rc;
 
@@ -21,6 +22,7 @@ use directory::Directory;
 use hedge::Hedges;
 pub use hold::Hold;
 pub use reader::ReadError;
+pub use tally::Tally;
 
 /// A process's way to the stores. Clones share connections, and what is known of extents and stores.
 #[derive(Clone)]
@@ -29,12 +31,18 @@ pub struct Store {
     meta: Meta,
     directory: Rc<Directory>,
     hedges: Rc<Hedges>,
+    tally: Rc<Tally>,
 }
 
 impl Store {
     /// A client whose extents are held by the session of `meta`.
     pub fn new(host: Host, meta: Meta) -> Store {
-        Store { directory: Directory::new(&host, &meta), hedges: Rc::default(), host, meta }
+        Store { directory: Directory::new(&host, &meta), hedges: Rc::default(), tally: Rc::default(), host, meta }
+    }
+
+    /// How its reads and writes get on.
+    pub fn tally(&self) -> &Tally {
+        &self.tally
     }
 
     /// A writer with extents of its own. An extent is deleted as a whole, so use one for each kind of lifetime.
@@ -44,6 +52,7 @@ impl Store {
 
     /// Names and holds an extent whose bytes the caller will keep in a bucket. It may be cancelled.
     pub async fn allocate_object(&self) -> Hold {
+        self.tally.writes.update(|count| count + 1);
         // The command may apply after the caller has gone, and somebody must then let go of the hold.
         let (host, meta, (sender, hold)) = (self.host.clone(), self.meta.clone(), oneshot::channel());
         let allocate = async move { sender.send(Hold::new(host, meta.clone(), meta.execute(AllocateObject).await)) };
@@ -63,7 +72,7 @@ impl Store {
 
     /// As [`Store::read`] for each span, in order. Small spans share one request to each store.
     pub async fn read_many(&self, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
-        reader::read(self, spans).await
+        self.tally.count(&self.tally.reads, reader::read(self, spans)).await
     }
 
     /// Spares a later read the question of where an extent is, and says which store it would ask first.

@@ -119,8 +119,8 @@ pub(super) fn slow_machine(overview: &Overview) -> Option<Finding> {
         Ailment::Processor => {
             Some("Look at what else runs there, and at its limits. It returns by itself once it keeps up.")
         }
-        Ailment::Workers => {
-            Some("Look for a firewall between the workers' ports. It is tried again, less and less often.")
+        Ailment::Stalls => {
+            Some("See what the recoveries say, and look for a firewall. It is tried again, less and less often.")
         }
         Ailment::Network | Ailment::Cut => {
             Some("Look at its links, and at what else uses them. It returns by itself once it keeps up.")

@@ -108,8 +108,12 @@ impl Freshness {
             now: between(self.covers_ms, now_ms),
             peak: self.peak,
             uncommitted_records: self.partitions().filter_map(beyond).sum::<i64>() as u64,
-            sources_silent_for: between(newest.at_ms, now_ms),
+            sources_silent_for: self.sources_silent_for(now_ms),
         }
+    }
+
+    pub fn sources_silent_for(&self, now_ms: i64) -> Duration {
+        between(self.marks.last().expect("there is always a mark").at_ms, now_ms)
     }
 
     fn update(&mut self) {

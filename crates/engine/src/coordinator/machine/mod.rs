@@ -2,9 +2,10 @@
 //!
 //! A barrier is never cancelled. Whatever goes wrong, the answer is the same: a new generation, which fences
 //! the old one and starts from the latest complete checkpoint. It does not judge who is slow or
-//! gone: it follows the workers' sessions, and their machines' verdicts.
+//! gone: it follows the workers' sessions, and their machines' verdicts. Where that is not enough, [`progress`] decides.
 
 mod notices;
+mod progress;
 mod recovery;
 mod reporting;
 mod switch;
@@ -14,12 +15,16 @@ mod tests;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use weir_catalog::health::LeaveOut;
 use weir_catalog::job::Generation;
 use weir_catalog::plan::{Assignment, Enact};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::Moment;
 
+use self::progress::Stalls;
+pub(super) use self::progress::Standstill;
 use self::switch::Switch;
+use super::brokers::Brokers;
 use super::busy::Busy;
 use super::freshness::Freshness;
 use super::roster::{Member, Roster};
@@ -46,8 +51,7 @@ pub(super) struct Coordinator {
     crowd: Option<usize>,
     /// Generations that have failed since the last commit.
     failures: u32,
-    /// Whether two workers have lost touch with each other since then.
-    has_lost_link: bool,
+    progress: Stalls,
     /// What the wall clock read when the steady clock started, for reports.
     clock_start_ms: i64,
     report: JobReport,
@@ -75,6 +79,8 @@ pub(super) enum Event {
     /// These are now the workers whose machines have a verdict against them.
     Suspects(BTreeSet<SessionId>),
     Heard(SessionId, Notice),
+    /// The log's partitions have these leaders now.
+    Brokers(Box<Brokers>),
     /// The outcome of [`Effect::Recover`].
     Recovered(Generation, Box<Manifest>),
     /// The outcome of [`Effect::Complete`].
@@ -106,8 +112,11 @@ pub(super) enum Effect {
     Complete(Generation, Box<Manifest>),
     /// Tell the catalog that the plan is in force. It replaces one that is under way.
     Enact(Enact),
-    /// Tell the judge of health that the job's traffic between these machines keeps failing.
-    ReportLink([String; 2]),
+    /// Have all roles do without some machines for a while.
+    LeaveOut(LeaveOut),
+    TakeAllBack,
+    /// Let another coordinator take over, if there is one.
+    GiveWay,
 }
 
 /// Why a generation ends.
@@ -147,7 +156,7 @@ impl Coordinator {
             switch: None,
             crowd: None,
             failures: 0,
-            has_lost_link: false,
+            progress: Stalls::default(),
             clock_start_ms: wall_clock_ms - now.since_start().as_millis() as i64,
             report: JobReport::default(),
             freshness: Freshness::new(wall_clock_ms),
@@ -167,6 +176,12 @@ impl Coordinator {
         coordinator
     }
 
+    /// Says which machine it runs on.
+    pub fn on(mut self, machine: &str) -> Coordinator {
+        self.progress.own_machine = machine.to_owned();
+        self
+    }
+
     pub fn handle(&mut self, now: Moment, event: Event) {
         match event {
             _ if matches!(self.phase, Phase::Resigned) => return,
@@ -176,12 +191,15 @@ impl Coordinator {
                 self.leave_suspects(now);
             }
             Event::Suspects(suspects) => {
-                self.roster.set_suspects(now, suspects);
+                self.progress.suspects = suspects;
+                self.update_suspects(now);
                 self.leave_suspects(now);
             }
             Event::Left(session, why) => self.handle_left(now, session, why),
             Event::Heard(session, notice) => self.handle_notice(now, session, notice),
+            Event::Brokers(brokers) => self.progress.brokers = *brokers,
             Event::Recovered(generation, checkpoint) => {
+                self.settle_blame(now, true);
                 let Phase::Preparing { recovered, .. } = &mut self.phase else { panic!("recovered while running") };
                 (self.report.generation, self.report.committed) = (generation, checkpoint.epoch);
                 self.report.counts = checkpoint.counts.clone();
@@ -189,7 +207,10 @@ impl Coordinator {
                 *recovered = Some((generation, *checkpoint));
             }
             Event::Committed { decision, commit } => self.handle_committed(now, decision, commit),
-            Event::Obstructed(cause) => self.retreat(now, Setback { cause, fault: Fault::OutsideSystem }),
+            Event::Obstructed(cause) => {
+                self.settle_blame(now, false);
+                self.retreat(now, Setback { cause, fault: Fault::OutsideSystem });
+            }
             // Waiting for a commit would let the other partitions run further ahead of the new ones.
             Event::InputGrew(source) => self.restart(now, format!("`{source}` has new partitions"), Duration::ZERO),
             Event::CheckpointWanted => {
@@ -199,6 +220,7 @@ impl Coordinator {
             }
             Event::Timer => {}
         }
+        self.look_at_progress(now);
         self.pursue_switch(now);
         if self.step_due().is_some_and(|deadline| deadline <= now) {
             self.act_on_deadline(now);
@@ -270,7 +292,7 @@ impl Coordinator {
         tracing::info!(generation = run.generation.0, epoch = run.epoch.0, took_ms, "an epoch is committed");
         push_bounded(&mut self.report.checkpoints, report, KEPT_CHECKPOINTS);
         (self.report.committed, self.report.problem) = (run.epoch, None);
-        (self.failures, self.has_lost_link) = (0, false);
+        self.failures = 0;
 
         // However long a checkpoint takes, the next epoch gets time to read something.
         let interval = self.settings.interval;
@@ -287,6 +309,7 @@ impl Coordinator {
             // Just after a commit, a restart has nothing to do twice.
             self.change(now, "more workers are available".to_owned());
         }
+        self.note_progress(now, total);
     }
 
     fn wall_clock_ms(&self, now: Moment) -> i64 {

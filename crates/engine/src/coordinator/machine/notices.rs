@@ -1,22 +1,35 @@
 //! What the coordinator makes of a worker's notices, of its leaving, and of a verdict on its machine.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_catalog::sessions::SessionId;
 use weir_runtime::{Moment, faults};
 
 use super::{Coordinator, Effect, Fault, Phase, Setback, tell_all};
+use crate::coordinator::blame::Parties;
 use crate::coordinator::roster::Member;
 use crate::coordinator::run::Step;
 use crate::protocol::{Failure, Notice, Order, Progress, WorkerIndex};
 
+/// A machine is left out when it has lost a worker in so many generations without a commit.
+const MOST_LOSSES: usize = 3;
+/// The same for losing touch with another. The first time, a new connection is the likely cure.
+const MOST_BROKEN_LINKS: usize = 2;
+
 impl Coordinator {
     pub(super) fn handle_left(&mut self, now: Moment, session: SessionId, why: String) {
         self.roster.leave(now, session);
+        self.note_sign_of(now, session);
         if let Phase::Running(run) = &self.phase
             && let Some(worker) = run.place_of(session)
         {
-            self.fail(now, Setback { cause: format!("lost {}: {why}", run.name(worker)), fault: Fault::Cluster });
+            self.fail_between(
+                now,
+                [run.parties([worker])].into(),
+                MOST_LOSSES,
+                format!("lost {}: {why}", run.name(worker)),
+            );
         }
     }
 
@@ -32,6 +45,7 @@ impl Coordinator {
     }
 
     pub(super) fn handle_notice(&mut self, now: Moment, session: SessionId, notice: Notice) {
+        self.note_sign_of(now, session);
         // Notices outlive their generations, so stale ones are routine.
         let Phase::Running(run) = &mut self.phase else { return };
         let Some(worker) = run.place_of(session) else { return };
@@ -77,10 +91,13 @@ impl Coordinator {
             }
             (Progress::PeerSilent(peer), _) => {
                 if !run.members.get(peer.0).is_some_and(|peer| self.busy.contains(now, peer.session)) {
-                    self.handle_lost_touch(now, [worker, peer], "it does not answer");
+                    let others = self.silent_links(now);
+                    self.handle_lost_touch(now, [worker, peer], others, "it does not answer");
                 }
             }
-            (Progress::Failed(Failure::PeerLost(peer, why)), _) => self.handle_lost_touch(now, [worker, peer], &why),
+            (Progress::Failed(Failure::PeerLost(peer, why)), _) => {
+                self.handle_lost_touch(now, [worker, peer], BTreeSet::new(), &why)
+            }
             (Progress::Failed(failure), _) => {
                 let cause = format!("on {}, {failure}", run.name(worker));
                 self.fail(now, Setback { cause, fault: Fault::Job });
@@ -89,19 +106,20 @@ impl Coordinator {
         }
     }
 
-    /// The first time, a new connection is the likely cure. The second, it is something that the probers do not see.
-    fn handle_lost_touch(&mut self, now: Moment, [worker, peer]: [WorkerIndex; 2], why: &str) {
+    /// All pairs of machines whose workers wait for each other in vain. Together they show which end is at fault.
+    fn silent_links(&self, now: Moment) -> BTreeSet<Parties> {
+        let Phase::Running(run) = &self.phase else { return BTreeSet::new() };
+        let links = (0..).map(WorkerIndex).zip(&run.activities);
+        let links =
+            links.flat_map(|(worker, activity)| activity.headway.silent_peers.iter().map(move |peer| [worker, *peer]));
+        let is_free = |end: &WorkerIndex| run.members.get(end.0).is_some_and(|it| !self.busy.contains(now, it.session));
+        links.filter(|ends| ends.iter().all(is_free)).map(|ends| run.parties(ends)).collect()
+    }
+
+    fn handle_lost_touch(&mut self, now: Moment, ends: [WorkerIndex; 2], mut others: BTreeSet<Parties>, why: &str) {
         let Phase::Running(run) = &self.phase else { return };
-        // Many may complain of one failure while a checkpoint completes.
-        if !matches!(run.step, Step::Completing { .. })
-            && std::mem::replace(&mut self.has_lost_link, true)
-            && let Some(peer) = run.members.get(peer.0)
-        {
-            faults::reached("coordinator-reports-link");
-            self.effects
-                .push_back(Effect::ReportLink([&run.members[worker.0], peer].map(|it| it.node.machine.clone())));
-        }
-        let cause = format!("{} lost touch with {}: {why}", run.name(worker), run.name(peer));
-        self.fail(now, Setback { cause, fault: Fault::Cluster });
+        others.insert(run.parties(ends));
+        let cause = format!("{} lost touch with {}: {why}", run.name(ends[0]), run.name(ends[1]));
+        self.fail_between(now, others, MOST_BROKEN_LINKS, cause);
     }
 }

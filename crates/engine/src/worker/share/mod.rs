@@ -2,6 +2,7 @@
 
 mod closing;
 mod gauges;
+mod headway;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::convert::Infallible;
@@ -16,6 +17,7 @@ use weir_runtime::Moment;
 
 use self::closing::Closing;
 use self::gauges::Meter;
+use self::headway::Waits;
 use super::pace::Pace;
 use super::peers::{Peers, Switchboard};
 use super::snapshot::{Snapshots, restore};
@@ -52,6 +54,7 @@ pub(super) struct Share {
     has_caught_up: Cell<bool>,
     records_read: Cell<u64>,
     meter: Meter,
+    waits: Waits,
 }
 
 impl Share {
@@ -86,6 +89,7 @@ impl Share {
             has_caught_up: Cell::new(false),
             records_read: Cell::new(0),
             meter: Meter::default(),
+            waits: Waits::default(),
         }))
     }
 
@@ -107,8 +111,16 @@ impl Share {
             input.open(offsets, fingerprints, deployment.identities.get(&**name));
         }
         let states = self.dataflow.borrow().states.clone();
-        let connecting = Peers::connect(&self.context, &deployment, switchboard, &self.exchange, &self.reporter);
-        let (peers, ()) = futures::try_join!(connecting, restore(&self.context, &states, &deployment))?;
+        let connecting = Peers::connect(
+            &self.context,
+            &deployment,
+            switchboard,
+            &self.exchange,
+            &self.reporter,
+            &self.waits.dialling,
+        );
+        let restoring = self.waits.on_storage(restore(&self.context, &states, &deployment));
+        let (peers, ()) = futures::try_join!(connecting, restoring)?;
         let peers = self.peers.get_or_init(|| peers);
         drop(deployment);
         self.reporter.report(Progress::Running);
@@ -153,7 +165,10 @@ impl Share {
             })
             .await?;
             let congestion = self.dataflow.borrow().states.values().find_map(|state| state.congestion());
-            congestion.unwrap_or_else(|| self.context.environment.host.yield_now()).await;
+            match congestion {
+                Some(congestion) => self.waits.on_storage(congestion).await,
+                None => self.context.environment.host.yield_now().await,
+            }
         }
     }
 
@@ -176,6 +191,7 @@ impl Share {
             has_worked = true;
         }
         self.report_needs(dataflow);
+        self.waits.closing_rounds.update(|count| count + u64::from(has_worked && self.closing.get().is_some()));
         has_worked
     }
 
@@ -301,6 +317,7 @@ impl Share {
             bucket_problem: self.context.environment.bucket_problem(),
             awaited: self.aligning().and_then(|stage| exchange.silent_peers(stage).next()),
             queue,
+            headway: self.headway(&dataflow),
         }
     }
 

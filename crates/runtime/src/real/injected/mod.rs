@@ -141,6 +141,10 @@ impl Platform for Afflicted {
         self.sound.yield_now()
     }
 
+    fn work_of_other_threads(&self) -> Duration {
+        self.sound.work_of_other_threads()
+    }
+
     fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
         self.sound.spawn(future);
     }

@@ -61,15 +61,15 @@ fn new_partitions_restart_the_job_at_once_and_are_no_failure() {
 }
 
 #[test]
-fn a_link_is_reported_when_it_is_the_second_to_fail_without_a_commit() {
+fn the_machine_that_two_failed_links_have_in_common_is_left_out_unless_a_commit_came_between() {
     let mut job = Harness::running(3);
     for _ in 0..2 {
         assert_eq!(job.hear(0, Progress::Failed(Failure::PeerLost(WorkerIndex(2), "reset".to_owned()))), STOP);
-        job.recover();
+        assert_eq!(job.recover(), NOTHING);
         job.wait(SECOND);
-        assert_eq!(job.hear(1, Progress::PeerSilent(WorkerIndex(2))), ["report m1 m2", STOP[0], STOP[1]]);
-        job.recover();
-        job.wait(SECOND);
+        assert_eq!(job.hear(1, Progress::PeerSilent(WorkerIndex(2))), STOP);
+        assert_eq!(job.recover(), ["leave out m2"]);
+        job.wait(20 * SECOND);
         job.commit_first_epoch();
     }
 }
@@ -78,7 +78,7 @@ fn a_link_is_reported_when_it_is_the_second_to_fail_without_a_commit() {
 fn a_peer_that_is_silent_because_it_is_busy_is_waited_for() {
     let mut job = Harness::running(3);
     let busy = BusyWorker { name: "m2".to_owned(), operator: None, duration: SECOND };
-    job.coordinator.busy.note(job.now, SessionId(2), busy);
+    job.coordinator.busy.note(job.now, SessionId(2), busy, Duration::ZERO);
     assert_eq!([job.wait(STILL_BUSY), job.hear(0, Progress::PeerSilent(WorkerIndex(2)))], [NOTHING; 2]);
     job.wait(MILLISECOND);
     assert_eq!(job.hear(0, Progress::PeerSilent(WorkerIndex(2))), STOP);

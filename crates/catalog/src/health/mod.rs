@@ -2,6 +2,10 @@
 //!
 //! The voters' leader judges them, and this is where all roles learn of it: each session of such a machine
 //! [is a suspect](crate::sessions::Session::is_suspect). A verdict is only a hint, so nothing is refused because of one.
+//!
+//! A machine that holds the job up is [left out](LeaveOut) in the same way, whatever the judge thinks of it.
+
+mod left_out;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -11,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
 use weir_runtime::faults::reached;
 
+use self::left_out::LeftOut;
+pub use self::left_out::{LeaveOut, TakeAllBack};
 use crate::sessions::{NodeId, Role, SessionId};
 use crate::{Catalog, Context, Event, Query};
 
@@ -24,6 +30,8 @@ pub struct Verdicts {
     /// When each machine that has lately returned did so, and after how many relapses.
     returns: BTreeMap<String, (u64, u8)>,
     revision: u64,
+    /// The machines that are left out, or lately were.
+    left_out: BTreeMap<String, LeftOut>,
 }
 
 /// A machine with a verdict against it.
@@ -56,8 +64,8 @@ pub enum Ailment {
     Silent,
     /// It does not reach some of the others.
     Cut,
-    /// Its workers keep losing touch with those of another machine. Pings need not show that, so neither does a trial.
-    Workers,
+    /// The job made no progress with it, so it is [left out](LeaveOut). The judge never finds this.
+    Stalls,
     /// Its links are slow, full, or lose packets.
     Network,
     /// Its processes are kept from running.
@@ -72,13 +80,22 @@ impl Verdicts {
         self.suspects.get(machine)
     }
 
+    /// Whether `machine` is [left out](LeaveOut).
+    pub fn is_left_out(&self, machine: &str) -> bool {
+        self.left_out.get(machine).is_some_and(|it| it.is_out)
+    }
+
     /// Changes when the answer to [`ListProbers`] does.
     pub fn revision(&self) -> u64 {
         self.revision
     }
 
     pub(crate) fn concern(&self, node: &NodeId) -> bool {
-        self.suspect(&node.machine).is_some_and(|it| it.verdict.ailment != Ailment::Disk || node.role == Role::Store)
+        // The judge goes on comparing a machine that is left out.
+        self.is_left_out(&node.machine) && node.role != Role::Prober
+            || self
+                .suspect(&node.machine)
+                .is_some_and(|it| it.verdict.ailment != Ailment::Disk || node.role == Role::Store)
     }
 
     fn enter(&mut self, machine: String, verdict: Option<Verdict>, now_ms: u64) {
@@ -98,6 +115,10 @@ impl Verdicts {
 impl Catalog {
     pub(crate) fn enter_verdicts(&mut self, verdicts: Vec<(String, Option<Verdict>)>, context: Context) {
         verdicts.into_iter().for_each(|(machine, verdict)| self.health.enter(machine, verdict, context.running_ms));
+        self.mark_suspects(context);
+    }
+
+    fn mark_suspects(&mut self, context: Context) {
         let mut changed = Vec::new();
         for session in self.sessions.open.values_mut() {
             let is_suspect = self.health.concern(&session.node);
@@ -110,12 +131,15 @@ impl Catalog {
     }
 }
 
-pub(crate) fn handle_event(catalog: &mut Catalog, _: Event, context: &Context) {
+pub(crate) fn handle_event(catalog: &mut Catalog, event: Event, context: &Context) {
+    if event == Event::Tick {
+        catalog.take_back_when_due(context);
+    }
     let is_of_prober = catalog.sessions.get(context.session).is_some_and(|session| session.node.role == Role::Prober);
     catalog.health.revision += u64::from(is_of_prober);
 }
 
-/// Asks for the suspects, by machine.
+/// Asks for the suspects, by machine, and with them for those that are left out.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListSuspects;
 
@@ -123,7 +147,9 @@ impl Query for ListSuspects {
     type Reply = BTreeMap<String, Suspect>;
 
     fn answer(&self, catalog: &Catalog) -> Self::Reply {
-        catalog.health.suspects.clone()
+        let Verdicts { suspects, left_out, .. } = &catalog.health;
+        let left_out = left_out.iter().filter_map(|(machine, it)| Some((machine.clone(), it.as_suspect()?)));
+        left_out.chain(suspects.clone()).collect()
     }
 }
 
@@ -147,7 +173,7 @@ impl fmt::Display for Verdict {
         match self.ailment {
             Ailment::Silent => write!(out, "fell silent"),
             Ailment::Cut => write!(out, "does not reach some of the other machines"),
-            Ailment::Workers => write!(out, "has workers that keep losing touch with another machine's"),
+            Ailment::Stalls => write!(out, "is left out, because the job made no progress with it"),
             Ailment::Network => write!(out, "has a slow network: a ping took {waited} ms, where {usual} ms is usual"),
             Ailment::Processor => {
                 write!(out, "is short of processor time: an answer took {waited} ms, where {usual} ms is usual")

@@ -1,0 +1,256 @@
+//! Whatever is wrong with one machine, every partition is billed within a minute, and a mended machine returns.
+
+use std::time::Duration;
+
+use weir_catalog::health::ListSuspects;
+use weir_catalog::job::CurrentCoordinator;
+use weir_simulation::{Cluster, Hindrance, Port, Shape, Trial};
+use weir_simulator::{DiskFaults, Limp, Machine, Simulation, check_seeds};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn start(simulation: &Simulation, machines: usize, workers: usize, interval: Duration) -> Trial {
+    let mut shape = Shape::usual(workers);
+    (shape.machines, shape.store) = (machines, weir_store::Settings::new(machines, shape.zones));
+    (shape.job.interval, shape.job.partitions) = (interval, 5);
+    let trial = Trial::start(simulation, shape).await;
+    trial.expect_progress().await;
+    trial
+}
+
+async fn leader(cluster: &Cluster) -> Machine {
+    cluster.leading_voter().await.expect("a cluster that commits has a leader").machine()
+}
+
+async fn suspects(cluster: &Cluster) -> Vec<String> {
+    cluster.query(ListSuspects).await.into_keys().collect()
+}
+
+async fn until_suspects(
+    simulation: &Simulation,
+    cluster: &Cluster,
+    seconds: u32,
+    are_wanted: impl Fn(&[String]) -> bool,
+) {
+    let watch = async {
+        while !are_wanted(&suspects(cluster).await) {
+            simulation.sleep(SECOND / 10).await;
+        }
+    };
+    simulation.within(SECOND * seconds, "the suspects to change", watch).await;
+}
+
+/// Demands progress for long enough that a machine which was left out is tried again.
+async fn expect_to_keep_up(simulation: &Simulation, trial: &Trial) {
+    for _ in 0..5 {
+        trial.expect_to_catch_up().await;
+        simulation.sleep(SECOND * 8).await;
+    }
+}
+
+/// Hinders any machine, the voters' leader's or the coordinator's. With two workers, most machines have none.
+fn check(hindrance: Hindrance) {
+    check_seeds(0..16, async move |simulation| {
+        let (machines, workers) = simulation.pick(&[(5, 2), (5, 5), (5, 10), (7, 7)]);
+        let trial = start(&simulation, machines, workers, SECOND * simulation.pick(&[1, 10])).await;
+        let cluster = &trial.cluster;
+        let coordinator = simulation.machine(&cluster.query(CurrentCoordinator).await.unwrap().node.machine);
+        let any = simulation.pick(&cluster.machines);
+        let victim = simulation.pick(&[any.clone(), any, leader(cluster).await, coordinator]);
+        hindrance.impose(&simulation, cluster, &victim);
+        expect_to_keep_up(&simulation, &trial).await;
+        Hindrance::lift(&simulation, &victim);
+        until_suspects(&simulation, cluster, 130, <[_]>::is_empty).await;
+        trial.finish().await;
+    });
+}
+
+#[test]
+fn a_machine_reaches_no_other_store() {
+    check(Hindrance::Firewall(Port::Store));
+}
+
+#[test]
+fn a_machine_and_the_others_do_not_reach_each_others_brokers() {
+    check(Hindrance::Firewall(Port::Broker));
+}
+
+#[test]
+fn two_machines_do_not_reach_each_others_brokers() {
+    check(Hindrance::FirewallToOne(Port::Broker));
+}
+
+#[test]
+fn a_machine_reaches_no_other_worker() {
+    check(Hindrance::Firewall(Port::Worker));
+}
+
+#[test]
+fn a_machine_reaches_no_other_voter() {
+    check(Hindrance::Firewall(Port::Voter));
+}
+
+#[test]
+fn a_machine_loses_large_packets() {
+    check(Hindrance::WrongMtu);
+}
+
+#[test]
+fn the_workers_of_a_machine_hang() {
+    check(Hindrance::HungWorkers);
+}
+
+#[test]
+fn most_workers_hang_but_all_on_one_machine() {
+    check_seeds(0..2, async |simulation| {
+        let trial = start(&simulation, 5, 6, SECOND).await;
+        let machines = &trial.cluster.machines;
+        machines[2..].iter().for_each(|machine| machine.process("worker0").stop());
+        trial.expect_to_catch_up().await;
+        Hindrance::HungWorkers.impose(&simulation, &trial.cluster, &machines[0]);
+        expect_to_keep_up(&simulation, &trial).await;
+        Hindrance::lift(&simulation, &machines[0]);
+        machines.iter().for_each(Machine::start);
+        trial.finish().await;
+    });
+}
+
+#[test]
+fn a_leading_broker_without_workers_reaches_no_other_store() {
+    check_seeds(0..4, async |simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        // The first two brokers lead, once all have joined.
+        let victim = &trial.cluster.machines[simulation.seed() as usize % 2];
+        ["worker0", "coordinator"].iter().for_each(|name| victim.process(name).stop());
+        trial.expect_progress().await;
+        Hindrance::Firewall(Port::Store).impose(&simulation, &trial.cluster, victim);
+        expect_to_keep_up(&simulation, &trial).await;
+        Hindrance::lift(&simulation, victim);
+        victim.start();
+        trial.finish().await;
+    });
+}
+
+#[test]
+fn the_voters_leader_is_cut_from_the_machines_without_voters() {
+    check_seeds(0..6, async |simulation| {
+        let trial = start(&simulation, 10, 10, SECOND).await;
+        let (machines, victim) = (&trial.cluster.machines, leader(&trial.cluster).await);
+        machines[..5].iter().for_each(|machine| machine.process("worker0").stop());
+        trial.expect_progress().await;
+        for other in &machines[5..] {
+            simulation.cut_one_way(&victim, other);
+            simulation.cut_one_way(other, &victim);
+        }
+        expect_to_keep_up(&simulation, &trial).await;
+        assert_eq!(suspects(&trial.cluster).await, [victim.name()]);
+        simulation.heal();
+        machines.iter().for_each(Machine::start);
+        trial.finish().await;
+    });
+}
+
+/// No leader could hear them, so none makes way.
+#[test]
+fn machines_that_reach_no_voter_cost_no_leader() {
+    check_seeds(0..2, async |simulation| {
+        let trial = start(&simulation, 7, 7, SECOND).await;
+        let (voters, others) = trial.cluster.machines.split_at(5);
+        for other in others {
+            voters.iter().for_each(|voter| simulation.block_port(other, voter, Cluster::VOTER_PORT));
+        }
+        simulation.sleep(SECOND * 30).await;
+        assert_eq!(suspects(&trial.cluster).await, ["m6", "m7"]);
+        simulation.heal();
+        trial.finish().await;
+    });
+}
+
+/// Gives `machine` a verdict, and mends it.
+async fn sicken_briefly(simulation: &Simulation, cluster: &Cluster, machine: &Machine) {
+    machine.set_link_delay(SECOND / 5);
+    until_suspects(simulation, cluster, 20, |suspects| suspects.iter().any(|it| it == machine.name())).await;
+    machine.set_link_delay(Duration::ZERO);
+}
+
+#[test]
+fn machines_that_were_ill_in_turn_shield_no_slow_zone() {
+    check_seeds(0..12, async |simulation| {
+        // With six machines, the first and the last share a zone.
+        let count = 5 + simulation.seed() as usize % 2;
+        let trial = start(&simulation, count, count, SECOND).await;
+        let cluster = &trial.cluster;
+        for machine in &cluster.machines[1..if count == 5 { 4 } else { 2 }] {
+            sicken_briefly(&simulation, cluster, machine).await;
+        }
+        let zone = Vec::from_iter(cluster.machines.iter().step_by(5));
+        zone.iter().for_each(|machine| machine.set_link_delay(SECOND / 5));
+        until_suspects(&simulation, cluster, 50, |suspects| suspects.iter().eq(zone.iter().map(|it| it.name()))).await;
+        trial.expect_to_catch_up().await;
+        zone.iter().for_each(|machine| machine.set_link_delay(Duration::ZERO));
+        trial.finish().await;
+    });
+}
+
+#[test]
+fn a_mended_suspect_returns_though_all_links_lose_some_packets() {
+    check_seeds(0..10, async |simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        let cluster = &trial.cluster;
+        sicken_briefly(&simulation, cluster, &cluster.machines[3]).await;
+        cluster.machines.iter().for_each(|machine| machine.set_limp(Limp { packet_loss: 0.01, ..Limp::default() }));
+        until_suspects(&simulation, cluster, 60, |suspects| suspects.iter().all(|it| it != "m4")).await;
+        cluster.machines.iter().for_each(|machine| machine.set_limp(Limp::default()));
+        trial.finish().await;
+    });
+}
+
+/// A voter that was elected as a suspect was spared for a minute, even after it had been cleared and convicted again.
+#[test]
+fn a_leader_that_was_elected_as_a_suspect_makes_way_at_its_next_verdict() {
+    check_seeds(0..4, async |simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        let cluster = &trial.cluster;
+        let first = leader(cluster).await;
+        let (victim, others) = match cluster.machines.iter().position(|it| it.name() == first.name()) {
+            Some(0) => (&cluster.machines[4], &cluster.machines[..4]),
+            _ => (&cluster.machines[0], &cluster.machines[1..]),
+        };
+        sicken_briefly(&simulation, cluster, victim).await;
+        // Two voters miss a change, and two others pause. So only the suspect can be elected.
+        let behind = Vec::from_iter(others.iter().filter(|it| it.name() != first.name()).map(|it| it.process("meta")));
+        behind[..2].iter().for_each(|voter| simulation.block_port(&first, &voter.machine(), Cluster::VOTER_PORT));
+        weir_meta::Meta::join(&simulation.host(), cluster.tool()).await.leave().await;
+        simulation.sleep(SECOND * 3 / 5).await;
+        [&behind[2], &first.process("meta")].iter().for_each(|voter| voter.pause());
+        until_suspects(&simulation, cluster, 60, |_| true).await;
+        assert_eq!(leader(cluster).await.name(), victim.name());
+        simulation.heal();
+        cluster.machines.iter().for_each(Machine::resume);
+        until_suspects(&simulation, cluster, 45, <[_]>::is_empty).await;
+
+        sicken_briefly(&simulation, cluster, victim).await;
+        simulation.sleep(SECOND * 5).await;
+        assert_ne!(leader(cluster).await.name(), victim.name());
+        trial.finish().await;
+    });
+}
+
+#[test]
+fn nobody_is_left_out_while_all_disks_are_stuck_or_slow() {
+    check_seeds(0..10, async |simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        let set_delay = |delay| {
+            let stores = trial.cluster.machines.iter().map(|machine| machine.process("store"));
+            stores.for_each(|store| store.disk().set_faults(DiskFaults { delay, ..DiskFaults::default() }));
+        };
+        set_delay(SECOND * simulation.pick(&[2, 8, 100]));
+        simulation.sleep(SECOND * 100).await;
+        assert_eq!(simulation.times_reached("machine-is-left-out"), 0);
+        set_delay(Duration::ZERO);
+        trial.finish().await;
+    });
+}

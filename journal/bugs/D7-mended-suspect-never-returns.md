@@ -1,0 +1,16 @@
+# D7: A mended suspect did not return
+
+**How it showed.** With a little noise on all links, or on busy cores, a suspect never passed its trial. A machine on a narrow link was lost to one pause. In one seed a convicted leader went on leading.
+
+**Cause.** A trial was stricter than a verdict: one late ping undid eight good slots, with no allowance for what befell all machines, and two slow pieces in a row did too. A voter that was elected as a suspect
+was spared even after it had been cleared.
+
+**Fix.** Trials and verdicts share one account of lateness (`Debt` and `Count` in `health/lateness.rs`), so a trial starts anew only for pings that would convict a sound machine at that time, or if most pieces are slow.
+A trial that shows a cut is as short as one after the verdict `cut`. After mere silence, prompt pings are enough in the end. A voter forgets that it was elected as a suspect once it is cleared. The trials of up to 256 s that a new leader began anew went with the verdict `workers`: the term of a machine that is left out is in the catalog.
+
+**Test.** `crates/health/src/judge/tests.rs`: `a_suspect_returns_if_it_is_late_no_more_often_than_the_sound`, `a_narrow_machine_that_was_only_silent_returns`. `crates/simulation/tests/progress.rs`: `a_mended_suspect_returns_though_all_links_lose_some_packets`,
+and for the seed `a_leader_that_was_elected_as_a_suspect_makes_way_at_its_next_verdict`. They were not run without the fix. On real processes both machines now return, the mended one after 21 s. The seed itself means something else by now.
+
+**Cost.** A machine that is so narrow that load makes it silent is tried again after 16 s, 40 s, and then every 240 s.
+
+**Left.** A machine with a verdict of slowness must still carry pieces within four times what sound machines need.
