@@ -86,13 +86,19 @@ fn a_replaced_store_fills_slowly_and_then_moving_stops() {
 fn a_reader_with_old_locations_carries_on_and_misses_each_copy_once() {
     check_seeds(0..10, async |simulation| {
         let refill = Refill::start(&simulation, BYTES_PER_SECOND).await;
-        let reader = client_on(&refill.cluster, &simulation.machine("reader")).await;
-        refill.read_all(&reader).await;
+        // A reader elsewhere may by chance prefer no copy that moves. One beside a store prefers that store's.
+        let mut readers = vec![client_on(&refill.cluster, &simulation.machine("reader")).await];
+        for machine in &refill.cluster.machines[..4] {
+            readers.push(client_on(&refill.cluster, machine).await);
+        }
+        let all_read = async || _ = futures::future::join_all(readers.iter().map(|it| refill.read_all(it))).await;
+        all_read().await;
         refill.filled(&simulation).await;
-        refill.read_all(&reader).await;
+        all_read().await;
         let misses = simulation.times_reached("reader-found-copy-gone");
-        refill.read_all(&reader).await;
-        assert!(misses > 0 && simulation.times_reached("reader-found-copy-gone") == misses);
+        all_read().await;
+        let in_all = simulation.times_reached("reader-found-copy-gone");
+        assert!(misses > 0 && in_all == misses, "{misses} misses, and then {in_all}");
         assert_eq!(simulation.times_reached("copy-damaged"), 0);
     });
 }
