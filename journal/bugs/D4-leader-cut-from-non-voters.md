@@ -4,7 +4,7 @@
 
 **Cause.** Silence was only what the leader heard.
 
-**Fix.** A prober that reaches most voters but not the leader tells all probers that it knows, and those pass that on. If two or more silent machines say so, the leader gives its own machine
+**Fix.** A prober that reaches most voters but not the leader tells all probers that it knows, and those pass that on. If over a fifth of the machines, and at least two, are silent and say so, the leader gives its own machine
 the verdict `cut`, and makes way. So it does if they keep saying so for 10 s though they are heard now and then: a leader half a second away could go without a verdict, which a seed of `a_machine_has_slow_links` showed. Machines that reach no voter do not say so, or every leader would convict itself in turn.
 
 **Test.** `crates/simulation/tests/progress.rs`: `the_voters_leader_is_cut_from_the_machines_without_voters`, `machines_that_reach_no_voter_cost_no_leader`. They were not run without the fix. The reproduction on real processes now commits within 5 s.

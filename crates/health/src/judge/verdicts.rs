@@ -106,7 +106,8 @@ impl Judge {
             let is_fitful = !is_starved && now >= leaderless.start + ticks(STALL);
             leaderless.contains(&now) && (*silence >= Some(ticks(SLOW_MACHINE)) || is_fitful)
         };
-        (self.machines.iter().filter(is_unheard).count() >= 2).then_some(())?;
+        // The cluster does without a fifth of its machines, as without a zone. So few may as well have lost this zone.
+        (self.machines.iter().filter(is_unheard).count() > (self.machines.len() / 5).max(1)).then_some(())?;
         let verdict =
             Verdict { ailment: Ailment::Cut, waited: SLOW_MACHINE, usual: self.network.usual, harmless: HARMLESS_WAIT };
         self.pronounce(own, Some(verdict))

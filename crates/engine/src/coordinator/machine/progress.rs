@@ -131,7 +131,8 @@ impl Coordinator {
         standstill.still_for =
             if has_moved || awaited.is_empty() { Duration::ZERO } else { standstill.still_for + passed };
         let still_for = standstill.still_for;
-        if still_for < limit.max((standstill.awaited_for - still_for).min(LONGEST_ALLOWANCE)) {
+        // Where all stores are slow, one write may time out and start over, twice, while the others' get through.
+        if still_for < limit.max((3 * (standstill.awaited_for - still_for)).min(LONGEST_ALLOWANCE)) {
             return;
         }
         let stuck = Vec::from_iter(awaited.into_iter().filter(|it| run.activities[it.0].headway.waits_for_storage));
