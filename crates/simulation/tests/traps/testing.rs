@@ -17,7 +17,18 @@ fn a_missing_sync_passes_every_kill_and_fails_a_power_cut() {
         }
     };
     check_seeds(0..4, without_syncs(Machine::crash));
-    assert!((0..4).all(|seed| try_simulate(seed, without_syncs(Machine::cut_power)).is_err()));
+    // By chance, an ordinary power cut may leave one whole copy of every file, and then nothing is lost.
+    let worst_power_cut = |machine: &Machine| {
+        machine.process("store").disk().drop_unsynced_bytes();
+        machine.cut_power();
+    };
+    check_seeds(0..4, async move |simulation| {
+        let trial = running(&simulation, Shape::usual(5)).await;
+        trial.cluster.machines.iter().for_each(worst_power_cut);
+        trial.cluster.machines.iter().for_each(Machine::start);
+        conclude(trial).await;
+    });
+    assert!((0..4).all(|seed| try_simulate(seed, without_syncs(worst_power_cut)).is_err()));
 }
 
 #[test]

@@ -155,6 +155,14 @@ impl SimulatedDisk {
         self.restore(&DiskImage::default());
     }
 
+    /// Makes the power cut that must follow at once the worst: it leaves no byte that was not synced.
+    pub fn drop_unsynced_bytes(&self) {
+        for inode in self.state.names.borrow().values() {
+            let inode = &mut *inode.borrow_mut();
+            inode.bytes.truncate(inode.synced_length);
+        }
+    }
+
     pub(crate) fn lose_power(&self) {
         let survival = [0.0, 0.0, 0.5, 1.0][self.world.up_to(3)];
         let mut names = self.state.durable_names.take();
