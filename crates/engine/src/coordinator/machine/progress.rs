@@ -131,8 +131,9 @@ impl Coordinator {
         standstill.still_for =
             if has_moved || awaited.is_empty() { Duration::ZERO } else { standstill.still_for + passed };
         let still_for = standstill.still_for;
-        // Where all stores are slow, one write may time out and start over, twice, while the others' get through.
-        if still_for < limit.max((3 * (standstill.awaited_for - still_for)).min(LONGEST_ALLOWANCE)) {
+        // If the others took seconds, all stores are slow, and one write may time out and start over a few times.
+        let others_took = (standstill.awaited_for - still_for).saturating_sub(LOOK);
+        if still_for < limit.max((STALL + 4 * others_took).min(LONGEST_ALLOWANCE)) {
             return;
         }
         let stuck = Vec::from_iter(awaited.into_iter().filter(|it| run.activities[it.0].headway.waits_for_storage));
