@@ -28,8 +28,9 @@ pub use connections::Connections;
 pub use coordinator::coordinate;
 pub use exchange::QueueBound;
 pub use pipeline::{
-    Archive, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Interrupt, Job, Keyed, Operator, Output,
-    Partitions, Pipeline, Reader, Recovery, Replica, Setup, SideOutput, Sink, Skip, Source, State, Stream,
+    Archive, Broadcast, Commit, Current, Data, Destination, Either, Emitter, HeapSize, Interrupt, Job, Keyed, Operator,
+    Output, Partitions, Pipeline, Reader, Recovery, Replica, Setup, SideOutput, Sink, Skip, Source, Spilling,
+    SpillingBroadcast, SpillingReplica, State, Stream,
 };
 pub use settings::{Environment, ProgramId, Settings};
 pub use time::{Arrival, Expiring, Rejected, Timed, Timers, Watermarks, Window, Windows};

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use clap::{Parser, ValueEnum};
 use weir_simulation::{
     PLANTED_BUGS, story, story_with_bucket, story_with_changes, story_with_few_zones, story_with_import,
-    story_with_import_in_parts,
+    story_with_import_in_parts, story_with_little_memory,
 };
 use weir_simulator::{Campaign, Counts, Failure, Simulation, Summary, try_simulate};
 
@@ -76,6 +76,8 @@ enum Story {
     ImportInParts,
     /// Snapshots go to a bucket that has a storm of its own.
     Bucket,
+    /// Nearly all of the job's state spills.
+    LittleMemory,
 }
 
 impl Story {
@@ -85,6 +87,7 @@ impl Story {
             Story::Changes => story_with_changes(simulation).await,
             Story::FewZones => story_with_few_zones(simulation).await,
             Story::Import => story_with_import(simulation).await,
+            Story::LittleMemory => story_with_little_memory(simulation).await,
             Story::ImportInParts => story_with_import_in_parts(simulation).await,
             Story::Bucket => story_with_bucket(simulation).await,
         }

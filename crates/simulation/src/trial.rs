@@ -64,6 +64,19 @@ pub async fn story_with_few_zones(simulation: Simulation) {
     story_of(simulation, shape).await;
 }
 
+/// As any of the stories above, on workers that have room for only a few keys, so that nearly all state spills.
+pub async fn story_with_little_memory(simulation: Simulation) {
+    let mut shape = Shape::draw(&simulation);
+    shape.job.memory_budget = simulation.pick(&[4 << 10, 16 << 10, 64 << 10]);
+    simulation.plant("tables-have-little-room");
+    match simulation.number(0..=3) {
+        0 => shape.job.awaits_import = true,
+        1 => shape.has_bucket = true,
+        _ => shape.is_changeable = true,
+    }
+    story_of(simulation, shape).await;
+}
+
 async fn story_of(simulation: Simulation, mut shape: Shape) {
     shape.has_upgrades = simulation.chance(0.4);
     let trial = Trial::start(&simulation, shape).await;

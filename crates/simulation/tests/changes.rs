@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use weir_catalog::log::Survey;
 use weir_catalog::plan::Change;
-use weir_simulation::{Administrator, Operator, Shape, Trial, story_with_changes};
-use weir_simulator::{Machine, Process, check_seeds};
+use weir_simulation::{Administrator, Operator, Shape, Trial, story_with_changes, story_with_little_memory};
+use weir_simulator::{Machine, PlantedBug, Process, check_seeds};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -17,6 +17,21 @@ fn seeds_that_change_the_shape_in_a_storm_pass() {
     let summary = check_seeds(0..200, story_with_changes);
     for case in ["planned-switch", "coordinator-hands-over", "store-changes-duty", "machine-restarts-in-turn"] {
         assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
+    }
+}
+
+#[test]
+fn seeds_in_which_nearly_all_state_spills_pass() {
+    let summary = check_seeds(0..200, story_with_little_memory);
+    for case in ["spilled-key-comes-back", "spilled-key-is-fetched", "spilled-key-is-revisited", "planned-switch"] {
+        assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
+    }
+}
+
+#[test]
+fn those_seeds_notice_spilled_state_that_is_overlooked() {
+    for bug in ["spill-keeps-removed-key", "spill-is-not-revisited"] {
+        PlantedBug::new(bug, "wrote wrong rows").assert_caught(0..200, story_with_little_memory);
     }
 }
 

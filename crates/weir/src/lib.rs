@@ -58,7 +58,7 @@
 //! | --- | --- |
 //! | read records | [`log::read`], [`json::object`] |
 //! | change, filter and group them | [`Stream`], [`Keyed`] |
-//! | remember things for each key | [`Operator`], [`State`], and [`Archive`] for more than fits in memory |
+//! | remember things for each key | [`Operator`], [`State`], [`Spilling`] for keys that may not fit in memory, and [`Archive`] for history |
 //! | look things up in a small table | [`Broadcast`] |
 //! | set bad records aside | [`SideOutput`] |
 //! | write results | [`ledger::Ledger`], [`ledger::Row`] |
@@ -84,8 +84,8 @@ pub use weir_catalog::job::{Epoch, Generation};
 pub use weir_catalog::{Key, Token, Tokenizer};
 pub use weir_engine::connections::{self, Connections};
 pub use weir_engine::{
-    Archive, Arrival, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Environment, Expiring, Interrupt,
-    Job, Keyed, Offsets, Operator, Output, Partitions, Pipeline, ProgramId, QueueBound, Reader, Recovery, Rejected,
-    Replica, Settings, Setup, SideOutput, Sink, Skip, Source, State, Stream, Timed, Timers, Transaction, Watermarks,
-    Window, Windows,
+    Archive, Arrival, Broadcast, Commit, Current, Data, Destination, Either, Emitter, Environment, Expiring, HeapSize,
+    Interrupt, Job, Keyed, Offsets, Operator, Output, Partitions, Pipeline, ProgramId, QueueBound, Reader, Recovery,
+    Rejected, Replica, Settings, Setup, SideOutput, Sink, Skip, Source, Spilling, SpillingBroadcast, SpillingReplica,
+    State, Stream, Timed, Timers, Transaction, Watermarks, Window, Windows,
 };

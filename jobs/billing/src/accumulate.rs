@@ -1,7 +1,7 @@
 //! Stage 4: adds charges to their account's bill for the month, and writes each changed bill once an epoch.
 
 use serde::{Deserialize, Serialize};
-use weir::{Current, Interrupt, Operator, Output, Setup, State};
+use weir::{Current, HeapSize, Interrupt, Operator, Output, Setup, Spilling};
 
 use crate::tables::BillRow;
 use crate::units::{Account, Charge, Month};
@@ -9,7 +9,7 @@ use crate::units::{Account, Charge, Month};
 pub type BillKey = (Account, Month);
 
 pub struct Accumulate {
-    bills: State<BillKey, Bill>,
+    bills: Spilling<BillKey, Bill>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -20,9 +20,15 @@ struct Bill {
     posted: i128,
 }
 
+impl HeapSize for Bill {
+    fn heap_bytes(&self) -> usize {
+        0
+    }
+}
+
 impl Accumulate {
     pub fn new(setup: &mut Setup<Self>) -> Self {
-        Accumulate { bills: setup.state("bills") }
+        Accumulate { bills: setup.spilling_state("bills") }
     }
 }
 
@@ -32,7 +38,7 @@ impl Operator for Accumulate {
     type Output = BillRow;
 
     fn process(&mut self, key: Current<BillKey>, charge: &Charge, _: &mut Output<Self>) -> Result<(), Interrupt> {
-        let mut bill = self.bills.get_mut(key);
+        let mut bill = self.bills.get_mut(key)?;
         bill.total.add(charge);
         bill.posted += charge.amount;
         Ok(())

@@ -1,7 +1,7 @@
 //! Stage 2: adds each reading to its meter's interval, unless the meter has sent it before.
 
 use serde::{Deserialize, Serialize};
-use weir::{Archive, Current, Emitter, Interrupt, Operator, Output, Setup, SideOutput, State};
+use weir::{Archive, Current, Emitter, HeapSize, Interrupt, Operator, Output, Setup, SideOutput, Spilling};
 
 use crate::tables::{IntervalRow, Reason, Reject};
 use crate::units::{Interval, Meter, Usage};
@@ -12,7 +12,7 @@ const REMEMBERED_INTERVALS: u32 = 35 * 96;
 
 pub struct Aggregate {
     /// Each meter's newest interval, which nearly all readings go to.
-    open: State<Meter, Open>,
+    open: Spilling<Meter, Open>,
     /// All of its earlier ones. This is nearly all of the job's state, and is seldom read.
     closed: Archive<Meter, Tally>,
     rows: Emitter<IntervalRow>,
@@ -38,15 +38,20 @@ pub struct Tally {
 impl Aggregate {
     pub fn new(setup: &mut Setup<Self>, rows: &SideOutput<IntervalRow>, rejects: &SideOutput<Reject>) -> Self {
         Aggregate {
-            open: setup.state("open"),
+            open: setup.spilling_state("open"),
             closed: setup.archive("closed", Some(REMEMBERED_INTERVALS.into())),
             rows: setup.emitter(rows),
             rejects: setup.emitter(rejects),
         }
     }
 
-    fn add_to_open(&mut self, meter: Current<Meter>, interval: Interval, reading: Reading) -> Result<(), Reason> {
-        let mut open = self.open.get_mut(meter);
+    fn add_to_open(
+        &mut self,
+        meter: Current<Meter>,
+        interval: Interval,
+        reading: Reading,
+    ) -> Result<Result<(), Reason>, Interrupt> {
+        let mut open = self.open.get_mut(meter)?;
         if open.interval < interval {
             let closing = std::mem::replace(&mut *open, Open { interval, ..Open::default() });
             if closing.tally.usage().readings > 0 {
@@ -56,9 +61,9 @@ impl Aggregate {
                 self.rows.emit(IntervalRow { meter: *meter, interval: closing.interval, usage: closing.tally.usage() });
             }
         }
-        open.tally.add(reading)?;
-        open.has_logged_reading = true;
-        Ok(())
+        let verdict = open.tally.add(reading);
+        open.has_logged_reading |= verdict.is_ok();
+        Ok(verdict)
     }
 
     fn add_to_closed(
@@ -88,9 +93,9 @@ impl Operator for Aggregate {
     ) -> Result<(), Interrupt> {
         let reading = logged.value;
         let interval = Interval::containing(reading.at);
-        let newest = self.open.get(meter).map_or(interval, |open| open.interval);
+        let newest = self.open.get(meter)?.map_or(interval, |open| open.interval);
         let verdict = if interval >= newest {
-            self.add_to_open(meter, interval, reading)
+            self.add_to_open(meter, interval, reading)?
         } else if newest.0 - interval.0 <= REMEMBERED_INTERVALS {
             let tally = self.closed.get(meter, interval.0.into())?.unwrap_or_default();
             self.add_to_closed(meter, interval, tally, reading)
@@ -102,6 +107,12 @@ impl Operator for Aggregate {
             Err(reason) => self.rejects.emit(logged.reject("readings", reason)),
         }
         Ok(())
+    }
+}
+
+impl HeapSize for Open {
+    fn heap_bytes(&self) -> usize {
+        0
     }
 }
 

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize, Serializer};
+use weir::HeapSize;
 
 use crate::units::Interval;
 
@@ -70,6 +71,20 @@ impl<T: Copy> Periods<T> {
         self.hint.set(place as u32);
         self.earlier.listed().get(place).or(self.last.as_ref())
     }
+}
+
+impl<T> HeapSize for Periods<T> {
+    fn heap_bytes(&self) -> usize {
+        match &self.earlier {
+            Earlier::List(list) => list.capacity() * size_of::<Period<T>>(),
+            Earlier::Tree(tree) => tree_bytes(tree),
+        }
+    }
+}
+
+/// A node has room for eleven entries, and is seldom less than half full.
+pub fn tree_bytes<K, V>(tree: &BTreeMap<K, V>) -> usize {
+    tree.len().div_ceil(6) * 11 * size_of::<(K, V)>()
 }
 
 impl<T> Earlier<T> {

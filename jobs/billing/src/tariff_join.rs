@@ -3,42 +3,73 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use weir::{Broadcast, Current, Either, Emitter, Interrupt, Operator, Output, Replica, Setup, SideOutput, State};
+use weir::{
+    Current, Either, Emitter, HeapSize, Interrupt, Operator, Output, Setup, SideOutput, Spilling, SpillingBroadcast,
+    SpillingReplica,
+};
 
 use crate::accumulate::BillKey;
-use crate::periods::{Period, Periods};
+use crate::periods::{Period, Periods, tree_bytes};
 use crate::tables::{HeldRow, Reason, Reject};
 use crate::units::{Charge, Interval, Meter, Tariff, Usage};
 use crate::validate::{Contract, Logged, Price};
 
+type Prices = SpillingReplica<Tariff, Periods<Price>>;
+
 pub struct TariffJoin {
-    terms: Terms,
-    held: State<Meter, Held>,
+    contracts: Spilling<Meter, Periods<Contract>>,
+    prices: Prices,
+    held: Spilling<Meter, Held>,
     rows: Emitter<HeldRow>,
     rejects: Emitter<Reject>,
 }
 
-struct Terms {
-    contracts: State<Meter, Periods<Contract>>,
-    prices: Replica<Tariff, Periods<Price>>,
-}
-
+/// It has all that is needed to release it but a price, since the meter's contracts may not be in memory by then.
 #[derive(Default, Serialize, Deserialize)]
 struct Held {
-    intervals: BTreeMap<Interval, Usage>,
+    without_contract: BTreeMap<Interval, Usage>,
+    without_price: BTreeMap<Interval, (Contract, Usage)>,
     /// What the meter's row says.
     listed: Usage,
+}
+
+impl HeapSize for Held {
+    fn heap_bytes(&self) -> usize {
+        tree_bytes(&self.without_contract) + tree_bytes(&self.without_price)
+    }
 }
 
 impl TariffJoin {
     pub fn new(
         setup: &mut Setup<Self>,
-        prices: &Broadcast<Tariff, Periods<Price>>,
+        prices: &SpillingBroadcast<Tariff, Periods<Price>>,
         rows: &SideOutput<HeldRow>,
         rejects: &SideOutput<Reject>,
     ) -> Self {
-        let terms = Terms { contracts: setup.state("contracts"), prices: setup.read(prices) };
-        TariffJoin { terms, held: setup.state("held"), rows: setup.emitter(rows), rejects: setup.emitter(rejects) }
+        let (contracts, prices) = (setup.spilling_state("contracts"), setup.read_spilling(prices));
+        let held = setup.spilling_state("held");
+        setup.revisit(&held, &prices, |held: &Held, prices| {
+            held.without_price.iter().any(|(&interval, &(contract, _))| new_price(prices, contract, interval).is_some())
+        });
+        TariffJoin { contracts, prices, held, rows: setup.emitter(rows), rejects: setup.emitter(rejects) }
+    }
+
+    fn add_contract(&mut self, meter: Current<Meter>, contract: Logged<Period<Contract>>) -> Result<(), Interrupt> {
+        let Period { from, until, terms } = contract.value;
+        let is_awaited =
+            self.held.get(meter)?.is_some_and(|held| held.without_contract.range(from..until).next().is_some());
+        if is_awaited {
+            // The end of the epoch needs it, and cannot wait.
+            self.prices.get(&terms.tariff)?;
+        }
+        if !self.contracts.get_mut(meter)?.insert(contract.value) {
+            self.rejects.emit(contract.reject("contracts", Reason::Overlap));
+        } else if is_awaited {
+            let Held { without_contract, without_price, .. } = &mut *self.held.get_mut(meter)?;
+            let covered = without_contract.extract_if(from..until, |_, _| true);
+            without_price.extend(covered.map(|(interval, usage)| (interval, (terms, usage))));
+        }
+        Ok(())
     }
 }
 
@@ -53,21 +84,19 @@ impl Operator for TariffJoin {
         input: &Self::Input,
         output: &mut Output<Self>,
     ) -> Result<(), Interrupt> {
-        match *input {
-            Either::Left((interval, milli_wh)) => {
-                let usage = Usage { readings: 1, milli_wh: milli_wh.into() };
-                match self.terms.charge(meter, interval, usage) {
-                    Some(charge) => output.emit(meter, charge),
-                    None => self.held.get_mut(meter).intervals.entry(interval).or_default().add(&usage),
-                }
-            }
-            Either::Right(contract) => {
-                if !self.terms.contracts.get_mut(meter).insert(contract.value) {
-                    self.rejects.emit(contract.reject("contracts", Reason::Overlap));
-                } else if self.held.get(meter).is_some() {
-                    // Counts as a change, so the end of the epoch looks at it again.
-                    self.held.get_mut(meter);
-                }
+        let (interval, usage) = match *input {
+            Either::Left((interval, milli_wh)) => (interval, Usage { readings: 1, milli_wh: milli_wh.into() }),
+            Either::Right(contract) => return self.add_contract(meter, contract),
+        };
+        let Some(contract) = self.contracts.get(meter)?.and_then(|contracts| contracts.at(interval)) else {
+            self.held.get_mut(meter)?.without_contract.entry(interval).or_default().add(&usage);
+            return Ok(());
+        };
+        match self.prices.get(&contract.tariff)?.and_then(|prices| prices.at(interval)) {
+            Some(price) => output.emit(meter, charge(contract, price, interval, usage)),
+            None => {
+                let mut held = self.held.get_mut(meter)?;
+                held.without_price.entry(interval).or_insert((contract, Usage::default())).1.add(&usage);
             }
         }
         Ok(())
@@ -75,46 +104,46 @@ impl Operator for TariffJoin {
 
     /// By now all of the epoch's contracts and prices are here, so what stays held does not depend on timing.
     fn end_epoch(&mut self, output: &mut Output<Self>) -> weir::Result<()> {
-        let TariffJoin { terms, held, rows, .. } = self;
-        if terms.prices.has_changed() {
-            held.change_if(|meter, held| {
-                held.intervals.iter().any(|(&at, &usage)| terms.charge(meter, at, usage).is_some())
-            });
-        }
+        let TariffJoin { prices, held, rows, .. } = self;
         held.for_each_changed(|meter, held| {
             let mut total = Usage::default();
-            held.intervals.retain(|&interval, usage| {
-                let charge = terms.charge(meter, interval, *usage);
-                charge.map_or_else(|| total.add(usage), |charge| output.emit(meter, charge));
-                charge.is_none()
+            held.without_contract.values().for_each(|usage| total.add(usage));
+            held.without_price.retain(|&interval, &mut (contract, usage)| {
+                let price = new_price(prices, contract, interval);
+                match price {
+                    Some(price) => output.emit(meter, charge(contract, price, interval, usage)),
+                    None => total.add(&usage),
+                }
+                price.is_none()
             });
             if std::mem::replace(&mut held.listed, total) != total {
                 rows.emit(HeldRow { meter: *meter, usage: total });
             }
         });
-        held.remove_changed_if(|held| held.intervals.is_empty());
+        held.remove_changed_if(|held| held.without_contract.is_empty() && held.without_price.is_empty());
         Ok(())
     }
 }
 
-impl Terms {
-    #[inline]
-    fn charge(&self, meter: Current<Meter>, interval: Interval, usage: Usage) -> Option<(BillKey, Charge)> {
-        let Contract { account, tariff } = self.contracts.get(meter)?.at(interval)?;
-        let price = self.prices.get(&tariff)?.at(interval)?;
-        Some(((account, interval.month()), Charge { usage, amount: i128::from(usage.milli_wh) * i128::from(price) }))
-    }
+/// The price of a held interval. If it has one, then that or its contract came in this epoch, so the tariff is recent.
+fn new_price(prices: &Prices, contract: Contract, interval: Interval) -> Option<Price> {
+    prices.get_recent(&contract.tariff)?.at(interval)
+}
+
+#[inline]
+fn charge(contract: Contract, price: Price, interval: Interval, usage: Usage) -> (BillKey, Charge) {
+    ((contract.account, interval.month()), Charge { usage, amount: i128::from(usage.milli_wh) * i128::from(price) })
 }
 
 /// Passes on the prices that overlap no earlier one of their tariff.
 pub struct AcceptPrices {
-    accepted: State<Tariff, Periods<Price>>,
+    accepted: Spilling<Tariff, Periods<Price>>,
     rejects: Emitter<Reject>,
 }
 
 impl AcceptPrices {
     pub fn new(setup: &mut Setup<Self>, rejects: &SideOutput<Reject>) -> Self {
-        AcceptPrices { accepted: setup.state("accepted"), rejects: setup.emitter(rejects) }
+        AcceptPrices { accepted: setup.spilling_state("accepted"), rejects: setup.emitter(rejects) }
     }
 }
 
@@ -129,7 +158,7 @@ impl Operator for AcceptPrices {
         price: &Self::Input,
         output: &mut Output<Self>,
     ) -> Result<(), Interrupt> {
-        if self.accepted.get_mut(tariff).insert(price.value) {
+        if self.accepted.get_mut(tariff)?.insert(price.value) {
             output.emit(tariff, price.value);
         } else {
             self.rejects.emit(price.reject("prices", Reason::Overlap));

@@ -61,19 +61,7 @@ impl<K: Key, V: Data> Contents for Hot<K, V> {
     async fn scan(&self, descriptions: &[Bytes], range: TokenRange, visit: Visit<'_>) -> Result<()> {
         let manifests: Vec<TableManifest> = decode_all(descriptions)?;
         let table = Table::<K, V>::restore(&self.context.storage, range, &manifests).await?;
-        let mut bytes = Vec::new();
-        for (number, (key, value)) in table.iter().enumerate() {
-            bytes.clear();
-            encode(key, &mut bytes);
-            let key_bytes = bytes.len();
-            encode(value, &mut bytes);
-            let (key, value) = bytes.split_at(key_bytes);
-            visit(Entry { key, slot: None, value })?;
-            if number % ENTRIES_BETWEEN_YIELDS == 0 {
-                self.context.environment.host.yield_now().await;
-            }
-        }
-        Ok(())
+        visit_table(&self.context, &table, visit).await
     }
 
     fn show(&self, entry: Entry<'_>) -> Result<(Value, String)> {
@@ -123,6 +111,26 @@ impl<K: Key, V: Data> Contents for Cold<K, V> {
 }
 
 const ENTRIES_BETWEEN_YIELDS: usize = 8192;
+
+pub(super) async fn visit_table<K: Key, V: Data>(
+    context: &Context,
+    table: &Table<K, V>,
+    visit: Visit<'_>,
+) -> Result<()> {
+    let mut bytes = Vec::new();
+    for (number, (key, value)) in table.iter().enumerate() {
+        bytes.clear();
+        encode(key, &mut bytes);
+        let key_bytes = bytes.len();
+        encode(value, &mut bytes);
+        let (key, value) = bytes.split_at(key_bytes);
+        visit(Entry { key, slot: None, value })?;
+        if number % ENTRIES_BETWEEN_YIELDS == 0 {
+            context.environment.host.yield_now().await;
+        }
+    }
+    Ok(())
+}
 
 fn owns(context: &Context, key: &impl Key) -> bool {
     context.tokens().contains(key.token(&context.tokenizer))

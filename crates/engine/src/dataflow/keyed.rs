@@ -30,6 +30,8 @@ pub(crate) type Resident = Rc<dyn Any>;
 pub(crate) type Prefetch = Box<dyn Fn(&[Hash32], Range<usize>)>;
 /// Starts to read what an archive has lately been asked for in vain.
 pub(crate) type Fetch = Box<dyn Fn() -> LocalBoxFuture<'static, Resident>>;
+/// Marks the keys that the end of the epoch must look at. The future, if any, reads those that are not in memory.
+pub(crate) type Revisit = Box<dyn Fn() -> Option<LocalBoxFuture<'static, ()>>>;
 
 pub(crate) struct KeyedNode<O: Operator> {
     context: Rc<Context>,
@@ -44,6 +46,9 @@ pub(crate) struct KeyedNode<O: Operator> {
     /// Parked keys whose state has not been asked for yet.
     unrequested: Vec<O::Key>,
     requests: Vec<(Vec<O::Key>, Task<Resident>)>,
+    revisits: Vec<Revisit>,
+    has_begun_revisits: bool,
+    revisiting: Option<Task>,
 }
 
 /// The records that wait, in order for each key.
@@ -68,11 +73,26 @@ impl<O: Operator> KeyedNode<O> {
         prefetches: Vec<Prefetch>,
         fetches: Vec<Fetch>,
         timers: Option<Rc<PendingTimers<O::Key>>>,
+        revisits: Vec<Revisit>,
     ) -> KeyedNode<O> {
         let filter = vec![0; if fetches.is_empty() { 0 } else { FILTER_SLOTS }];
         let parked = Parked { keys: BTreeMap::new(), records: 0, filter };
         let (context, (hashes, unrequested, requests)) = (context.clone(), Default::default());
-        KeyedNode { context, operator, output, prefetches, hashes, fetches, timers, parked, unrequested, requests }
+        KeyedNode {
+            context,
+            operator,
+            output,
+            prefetches,
+            hashes,
+            fetches,
+            timers,
+            parked,
+            unrequested,
+            requests,
+            revisits,
+            has_begun_revisits: false,
+            revisiting: None,
+        }
     }
 
     pub fn consume(&mut self, batch: &mut Vec<(O::Key, O::Input)>) -> anyhow::Result<()> {
@@ -188,7 +208,8 @@ impl<O: Operator> Node for RefCell<KeyedNode<O>> {
         if !node.unrequested.is_empty() && (is_closing || is_urgent || node.unrequested.len() >= enough) {
             node.request();
         }
-        Ok(done.is_some())
+        let has_revisited = node.revisiting.take_if(|task| task.now_or_never().is_some()).is_some();
+        Ok(done.is_some() || has_revisited)
     }
 
     fn is_full(&self) -> bool {
@@ -197,7 +218,9 @@ impl<O: Operator> Node for RefCell<KeyedNode<O>> {
     }
 
     fn is_settled(&self) -> bool {
-        self.borrow().parked.records == 0 || faults::planted("snapshot-leaves-parked-records-behind")
+        let node = self.borrow();
+        node.revisiting.is_none()
+            && (node.parked.records == 0 || faults::planted("snapshot-leaves-parked-records-behind"))
     }
 
     fn is_due(&self, watermark: i64) -> bool {
@@ -209,8 +232,23 @@ impl<O: Operator> Node for RefCell<KeyedNode<O>> {
         timers.fire(watermark, helping, |key, time| operator.on_timer(Current::new(key), time, output))
     }
 
+    fn prepare_to_end(&self) {
+        let node = &mut *self.borrow_mut();
+        if std::mem::replace(&mut node.has_begun_revisits, true) {
+            return;
+        }
+        let (context, reads) = (node.context.clone(), Vec::from_iter(node.revisits.iter().filter_map(|it| it())));
+        if !reads.is_empty() {
+            node.revisiting = Some(node.context.environment.host.spawn(async move {
+                join_all(reads).await;
+                context.waker.wake();
+            }));
+        }
+    }
+
     fn end_epoch(&self) -> anyhow::Result<()> {
         let node = &mut *self.borrow_mut();
+        node.has_begun_revisits = false;
         node.operator.end_epoch(&mut node.output)
     }
 }

@@ -10,6 +10,7 @@ mod input;
 mod keyed;
 mod pipe;
 mod saved;
+pub(crate) mod spill;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,9 +26,10 @@ pub(crate) use self::context::Context;
 pub(crate) use self::edge::{Edge, Shuffle};
 pub(crate) use self::indexed::{Indexed, WithIndex};
 pub(crate) use self::input::{Input, SourceInput};
-pub(crate) use self::keyed::{Fetch, KeyedNode, Prefetch, Resident};
+pub(crate) use self::keyed::{Fetch, KeyedNode, Prefetch, Resident, Revisit};
 pub(crate) use self::pipe::{Flush, Pipe};
 pub(crate) use self::saved::{Cold, Durable, Hot, Saved, SavedState, Snapshot, States, decode_all, encode, save};
+pub(crate) use self::spill::{Misses, Spill};
 use crate::Environment;
 use crate::layout::{Layout, StateLayout};
 use crate::pipeline::{Partitions, Sink};
@@ -103,6 +105,9 @@ pub(crate) trait Node {
     fn fire(&self, _watermark: i64, _helping: usize) -> anyhow::Result<usize> {
         Ok(0)
     }
+
+    /// Starts to read what it needs in order to end the epoch. It is not settled until it has that.
+    fn prepare_to_end(&self) {}
 
     /// Emits all that belongs to the epoch. Called after its input has been processed, and its timers fired.
     fn end_epoch(&self) -> anyhow::Result<()> {

@@ -27,6 +27,19 @@ pub(crate) trait Saved: Any {
     /// Loads this worker's keys from what the checkpoint's workers described. `memory` is an archive's budget.
     async fn restore(&self, descriptions: Vec<Bytes>, memory: usize) -> anyhow::Result<()>;
 
+    /// The memory that it could give up by spilling.
+    fn spillable_bytes(&self) -> usize {
+        0
+    }
+
+    /// Spills until it has at most `bytes` of that. Called only at a barrier, before [`Saved::freeze`].
+    fn spill_down_to(&self, _bytes: usize) {}
+
+    /// The table in which it keeps what has not spilled, for an import to fill.
+    fn table(&self) -> Option<Rc<dyn Any>> {
+        None
+    }
+
     /// Fixes the state as it is now, quickly. The job goes on changing it while the rest is done.
     fn freeze(&self);
 
@@ -105,10 +118,10 @@ pub(crate) async fn save(context: &Context, appender: &DepotWriter, states: &Sta
 pub(crate) struct Hot<K, V> {
     pub table: RefCell<Table<K, V>>,
     pub context: Rc<Context>,
-    tokens: TokenRange,
+    pub(super) tokens: TokenRange,
     pub(super) is_broadcast: bool,
     /// All workers have the same broadcast state, so one saves it.
-    is_saved_here: bool,
+    pub(super) is_saved_here: bool,
 }
 
 impl<K: Key, V> Hot<K, V> {
@@ -219,13 +232,18 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Saved for Cold<K, V> {
     }
 
     fn archived(&self) -> ArchiveReport {
-        let usage = self.archive.borrow().usage();
-        ArchiveReport { runs: usage.runs as u64, bytes: usage.stored_bytes, unmerged_bytes: usage.unmerged_bytes }
+        self.archive.borrow().usage().into()
     }
 
     fn congestion(&self) -> Option<LocalBoxFuture<'static, ()>> {
         let archive = self.archive.borrow();
         archive.is_full().then(|| Box::pin(archive.room()) as _)
+    }
+}
+
+impl From<weir_state::ArchiveUsage> for ArchiveReport {
+    fn from(usage: weir_state::ArchiveUsage) -> ArchiveReport {
+        ArchiveReport { runs: usage.runs as u64, bytes: usage.stored_bytes, unmerged_bytes: usage.unmerged_bytes }
     }
 }
 

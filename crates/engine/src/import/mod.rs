@@ -130,7 +130,7 @@ impl Import {
             let names: Vec<_> = self.dataflow.states.keys().map(|name| format!("`{name}`")).collect();
             format!("the job has no state called `{name}`, only {}", names.join(", "))
         })?;
-        let state: Rc<dyn Any> = state.clone();
+        let state: Rc<dyn Any> = state.table().unwrap_or_else(|| state.clone());
         state.downcast().ok().with_context(|| format!("the job's `{name}` is not {kind} of {types}"))
     }
 }

@@ -37,7 +37,15 @@ impl<K: Key, V: 'static> Keyed<K, V> {
         let operator = build(&mut setup);
         let next = Stream { origin: name.clone(), ..input.follower(setup.stage.get()) };
         let output = Output(Emitter { pipe: next.pipe.clone(), context: pipeline.context().clone() });
-        let node = KeyedNode::new(pipeline.context(), operator, output, setup.prefetches, setup.fetches, setup.timers);
+        let node = KeyedNode::new(
+            pipeline.context(),
+            operator,
+            output,
+            setup.prefetches,
+            setup.fetches,
+            setup.timers,
+            setup.revisits,
+        );
         let node = Rc::new(RefCell::new(node));
         pipeline.add_node(name.clone(), next.stage, node.clone());
         setup.sweepers.into_iter().for_each(|sweeper| pipeline.add_node(name.clone(), next.stage, sweeper));
@@ -86,15 +94,10 @@ impl<K: Key, V: 'static> Keyed<K, V> {
     where
         V: Data,
     {
-        let pipeline = self.stream.pipeline.clone();
-        let (shuffle, Keyed { stream: arrived, .. }) = Keyed::shuffled(&self.stream);
-        shuffle.operator().replace(name.into());
-        self.stream.feed("broadcast", move |batch| shuffle.broadcast(batch.drain(..)));
-
+        let (arrived, part) = self.send_to_all(name);
+        let pipeline = arrived.pipeline.clone();
         let state = Rc::new(Hot::<K, S>::broadcast(pipeline.context()));
         pipeline.add_state(name, state.clone());
-        arrived.chart(name, PartKind::Operator);
-        let part = pipeline.dataflow().outline.chart.newest();
         let broadcast = Broadcast { state: state.clone(), stage: arrived.stage, part };
         arrived.attach(name.into(), move |batch| {
             let mut table = state.table.borrow_mut();
@@ -106,6 +109,16 @@ impl<K: Key, V: 'static> Keyed<K, V> {
 }
 
 impl<K: Key, V: Data> Keyed<K, V> {
+    /// What each worker gets for its copy of the table `name`, and that table's place in the job's graph.
+    pub(super) fn send_to_all(self, name: &str) -> (Stream<(K, V)>, usize) {
+        let (shuffle, Keyed { stream: arrived, .. }) = Keyed::shuffled(&self.stream);
+        shuffle.operator().replace(name.into());
+        self.stream.feed("broadcast", move |batch| shuffle.broadcast(batch.drain(..)));
+        arrived.chart(name, PartKind::Operator);
+        let part = arrived.pipeline.dataflow().outline.chart.newest();
+        (arrived, part)
+    }
+
     /// A new exchange that leads on from `from`'s stage, and what comes out of it.
     pub(super) fn shuffled<T: 'static>(from: &Stream<T>) -> (Rc<Shuffle<K, V>>, Keyed<K, V>) {
         let stream = from.follower(from.stage.next());

@@ -3,6 +3,7 @@
 mod connector;
 mod keyed;
 mod operator;
+mod spilling;
 mod state;
 mod stream;
 
@@ -18,6 +19,7 @@ pub(crate) use self::connector::held_topics;
 pub use self::connector::{Commit, Destination, Partitions, Reader, Recovery, Sink, Skip, Source};
 pub use self::keyed::{Either, Keyed};
 pub use self::operator::{Current, Interrupt, Operator, Output, Setup};
+pub use self::spilling::{HeapSize, Spilling, SpillingBroadcast, SpillingReplica};
 pub use self::state::{Archive, Broadcast, Replica, State};
 pub use self::stream::{Emitter, SideOutput, Stream};
 use crate::Environment;

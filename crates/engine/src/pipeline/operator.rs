@@ -5,7 +5,7 @@ use weir_catalog::Key;
 use weir_state::Turn;
 
 use super::{Archive, Broadcast, Data, Emitter, Pipeline, Replica, SideOutput, State};
-use crate::dataflow::{Cold, Fetch, Hot, Node, Prefetch, Resident};
+use crate::dataflow::{Cold, Fetch, Hot, Node, Prefetch, Resident, Revisit};
 use crate::protocol::Stage;
 use crate::time::PendingTimers;
 
@@ -136,6 +136,7 @@ pub struct Setup<O: Operator> {
     part: usize,
     pub(crate) prefetches: Vec<Prefetch>,
     pub(super) fetches: Vec<Fetch>,
+    pub(super) revisits: Vec<Revisit>,
     pub(crate) timers: Option<Rc<PendingTimers<O::Key>>>,
     /// They remove state that has expired, after the operator has ended each epoch.
     pub(crate) sweepers: Vec<Rc<dyn Node>>,
@@ -151,12 +152,13 @@ impl<O: Operator> Setup<O> {
             part: pipeline.dataflow().outline.chart.newest(),
             prefetches: Vec::new(),
             fetches: Vec::new(),
+            revisits: Vec::new(),
             timers: None,
             sweepers: Vec::new(),
         }
     }
 
-    /// One value for each key, always in memory.
+    /// One value for each key, always in memory. If anybody can make up keys, use [`Setup::spilling_state`].
     pub fn state<V: Data>(&mut self, name: &str) -> State<O::Key, V> {
         let state = Rc::new(Hot::keyed(self.pipeline.context()));
         self.pipeline.add_state(&format!("{}/{name}", self.operator), state.clone());
@@ -189,8 +191,12 @@ impl<O: Operator> Setup<O> {
 
     /// Lets the operator read `broadcast`, and makes its epochs end only after the table's do.
     pub fn read<K, V>(&mut self, broadcast: &Broadcast<K, V>) -> Replica<K, V> {
-        self.stage.set(self.stage.get().max(broadcast.stage));
-        self.pipeline.dataflow().outline.chart.parts[self.part].inputs.push(broadcast.part);
+        self.come_after(broadcast.stage, broadcast.part);
         Replica(broadcast.state.clone())
+    }
+
+    pub(super) fn come_after(&mut self, stage: Stage, part: usize) {
+        self.stage.set(self.stage.get().max(stage));
+        self.pipeline.dataflow().outline.chart.parts[self.part].inputs.push(part);
     }
 }

@@ -136,6 +136,13 @@ impl<K: Key, V> Table<K, V> {
         Some(value)
     }
 
+    /// Gives back most of the room that removed entries have left.
+    pub fn release_spare_memory(&mut self) {
+        if self.entries.capacity() > 4 * self.entries.len() {
+            self.entries.shrink_to(2 * self.entries.len());
+        }
+    }
+
     /// Starts to load the entries of up to a few hundred keys that are about to be used.
     pub fn prefetch<'a>(&self, keys: impl IntoIterator<Item = &'a K, IntoIter: Clone>) {
         let hashes = keys.into_iter().map(|key| self.hash(key));

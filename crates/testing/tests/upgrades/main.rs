@@ -5,6 +5,7 @@ mod job;
 mod keys;
 mod refusals;
 mod sinks;
+mod spilling;
 mod types;
 
 use std::cell::Cell;

@@ -10,7 +10,7 @@ use weir_catalog::job::Epoch;
 use weir_runtime::{Moment, faults};
 
 use super::Share;
-use crate::dataflow::Dataflow;
+use crate::dataflow::{Dataflow, spill};
 use crate::protocol::Stage;
 
 #[derive(Clone, Copy)]
@@ -80,6 +80,11 @@ impl Share {
     fn end_epoch(&self, dataflow: &Dataflow, alignment: Duration) {
         let epoch = self.epoch.get();
         self.context.clock.end_epoch();
+        if let Some(bytes) = spill::allowance(&dataflow.states, self.memory_budget()) {
+            for (name, state) in &dataflow.states {
+                self.context.call_as(&name.as_str().into(), || state.spill_down_to(bytes));
+            }
+        }
         self.snapshots.take(dataflow, epoch, alignment, self.paces.iter().map(|pace| pace.borrow().busy).sum());
         self.exchange.borrow_mut().note_alignment(alignment);
         self.exchange.borrow_mut().lift_barriers(self.now(), epoch);
@@ -105,6 +110,10 @@ impl Share {
                     return self.fire(dataflow, place, watermark, later_work);
                 }
                 faults::reached("timers-wait-for-the-next-epoch");
+            }
+            self.context.call_as(&placed.name, || placed.node.prepare_to_end());
+            if !placed.node.is_settled() {
+                return Ending::Waiting;
             }
             self.context.run_as(&placed.name, || placed.node.end_epoch());
             dataflow.flush();

@@ -22,7 +22,7 @@ use super::pace::Pace;
 use super::peers::{Peers, Switchboard};
 use super::snapshot::{Snapshots, restore};
 use super::{Reporter, Watchdog};
-use crate::dataflow::{Context, Dataflow};
+use crate::dataflow::{Context, Dataflow, spill};
 use crate::exchange::{Exchange, Parcel, QueueBound};
 use crate::pipeline::contain_panics;
 use crate::protocol::{Activity, Deployment, EdgeId, Failure, Progress, Queue, Stage};
@@ -290,8 +290,9 @@ impl Share {
         let buffered_bytes: u64 = dataflow.outline.sinks.values().map(|sink| sink.buffered_bytes()).sum();
         let is_over_budget =
             buffered_bytes > (self.context.environment.settings.memory_budget / 2).min(MOST_BUFFERED_BYTES);
+        let must_spill = spill::is_overgrown(&dataflow.states, self.memory_budget());
         match self.closing.get() {
-            None if (is_over_budget || is_behind) && !self.is_crowded.replace(true) => {
+            None if (is_over_budget || is_behind || must_spill) && !self.is_crowded.replace(true) => {
                 self.reporter.report(Progress::Crowded(self.epoch.get()));
             }
             Some(closing) if is_over_budget && !closing.is_curtailed && !dataflow.timed_sources.is_empty() => {
@@ -332,6 +333,10 @@ impl Share {
         let edge = dataflow.edges.get(edge.0)?;
         let operator = edge.operator().borrow().to_string();
         Some(Queue { busy, from, operator, bytes, hottest_key: edge.hottest_key() })
+    }
+
+    fn memory_budget(&self) -> usize {
+        self.context.environment.settings.memory_budget as usize
     }
 
     fn aligning(&self) -> Option<Stage> {

@@ -1,0 +1,163 @@
+//! Far more keys than fit in the workers' memory.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir::import::Import;
+use weir::ledger::Ledger;
+use weir::{Current, HeapSize, Interrupt, Job, Operator, Output, Pipeline, QueueBound, Settings, Spilling};
+use weir_engine::import::{build_share, publish};
+use weir_engine::stored::{Entry, Export};
+use weir_testing::{TestCluster, run_with};
+
+use crate::job::{Counted, number, settle};
+
+const KEYS: u64 = 12_000;
+const VALUE_BYTES: usize = 8 << 10;
+const STATES: [&str; 2] = ["count/counts", "everywhere"];
+
+thread_local! {
+    /// How many values all processes have in memory, and the most that they have had.
+    static VALUES: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Count(i64, #[serde(skip)] InMemory);
+
+struct InMemory;
+
+impl Default for InMemory {
+    fn default() -> InMemory {
+        let (now, most) = VALUES.get();
+        VALUES.set((now + 1, most.max(now + 1)));
+        InMemory
+    }
+}
+
+impl Drop for InMemory {
+    fn drop(&mut self) {
+        let (now, most) = VALUES.get();
+        VALUES.set((now - 1, most));
+    }
+}
+
+impl HeapSize for Count {
+    fn heap_bytes(&self) -> usize {
+        if self.0 > 0 { VALUE_BYTES } else { 0 }
+    }
+}
+
+struct Counter(Spilling<u64, Count>);
+
+impl Operator for Counter {
+    type Key = u64;
+    type Input = ();
+    type Output = i64;
+
+    fn process(&mut self, key: Current<u64>, (): &(), output: &mut Output<Self>) -> Result<(), Interrupt> {
+        let mut count = self.0.get_mut(key)?;
+        count.0 += 1;
+        output.emit(key, count.0);
+        Ok(())
+    }
+}
+
+/// Counts each number on the worker that owns it, and again on every worker.
+fn job(pipeline: &Pipeline) {
+    let numbers = |topic| weir::log::read(pipeline, topic, number).key_by(|number| (number, ()));
+    _ = numbers("copies").spilling_broadcast("everywhere", |count: &mut Count, ()| count.0 += 1);
+    let counts = numbers("numbers").process("count", |setup| Counter(setup.spilling_state("counts")));
+    counts.into_stream().map(|(number, count)| Counted(number, count, [0; 2])).write_to(Ledger::new(pipeline).table());
+}
+
+fn settings(workers: usize) -> Settings {
+    Settings {
+        workers,
+        partitions: 4,
+        interval: Duration::from_secs(1),
+        memory_budget: 1 << 20,
+        batch_records: 16,
+        queue_bound: Some(QueueBound::Bytes(200)),
+        ..Settings::default()
+    }
+}
+
+async fn send(cluster: &TestCluster, keys: u64) {
+    for topic in ["numbers", "copies"] {
+        cluster.send_all(topic, (0..keys).map(|number| (number.to_string(), number.to_string()))).await;
+    }
+}
+
+async fn expect_looked_up(cluster: &TestCluster, keys: u64, count: i64) {
+    for (state, key) in STATES.into_iter().flat_map(|state| (0..keys).step_by(199).map(move |key| (state, key))) {
+        let found = cluster.look_up(state, &key.to_string(), None).await.unwrap();
+        let values = Vec::from_iter(found.states[0].entries.iter().map(|entry| entry.value.get()));
+        assert_eq!(values, [format!("[{count}]")], "{state} {key}");
+    }
+}
+
+#[test]
+fn most_keys_leave_memory_and_each_still_counts_once_through_a_crash() {
+    run_with(settings(3), job, async |cluster| {
+        send(cluster, KEYS).await;
+        cluster.commit().await;
+        let (_, most) = VALUES.get();
+        assert!(most < KEYS / 2, "of {} values, {most} were in memory at once", 4 * KEYS);
+
+        send(cluster, KEYS).await;
+        cluster.crash_a_machine();
+        let rows = (0..KEYS).flat_map(|number| [1, 2].map(|count| format!("{number} {count} 0 0")));
+        let mut expected = Vec::from_iter(rows);
+        expected.sort();
+        assert!(cluster.rows("counts").await == expected);
+        expect_looked_up(cluster, KEYS, 2).await;
+    });
+}
+
+#[test]
+fn an_upgrade_an_export_and_an_import_keep_what_has_spilled() {
+    const KEYS: u64 = 2000;
+    let exported = Rc::new(RefCell::new(None));
+    let slot = exported.clone();
+    run_with(settings(3), job, async move |cluster| {
+        send(cluster, KEYS).await;
+        cluster.commit().await;
+        cluster.upgrade(job, &[]).await.unwrap();
+        settle(cluster).await;
+        // Now the archives also have older values of keys that are in memory.
+        send(cluster, KEYS).await;
+        cluster.commit().await;
+        cluster.take_savepoint("moving").await.unwrap();
+        let (export, mut entries) = (Export::open(&cluster.tool(), &Job::new(job), "moving").await.unwrap(), vec![]);
+        for state in STATES {
+            let keep = |entry: Entry<'_>| {
+                entries.push((state, postcard::to_stdvec(&entry)?));
+                Ok(())
+            };
+            export.for_each(state, keep).await.unwrap();
+        }
+        assert_eq!(entries.len() as u64, 2 * KEYS);
+        slot.replace(Some((export.origin(), entries)));
+    });
+    run_with(Settings { awaits_import: true, ..settings(2) }, job, async move |cluster| {
+        let (tool, (origin, entries)) = (cluster.tool(), exported.take().unwrap());
+        let fill = async |import: &Import| {
+            import.carry_on_from(&origin, true).await?;
+            entries.iter().try_for_each(|(state, entry)| import.load(state, postcard::from_bytes(entry)?))
+        };
+        let (mut shares, mut holds) = (Vec::new(), Vec::new());
+        for share in 0..3 {
+            let built = build_share(&tool, &Job::new(job), (share, 3), |_| (), fill).await.unwrap();
+            shares.push(built.0);
+            holds.push(built.1);
+        }
+        publish(&tool, shares).await.unwrap();
+        send(cluster, KEYS).await;
+        let mut expected = Vec::from_iter((0..KEYS).map(|number| format!("{number} 3 0 0")));
+        expected.sort();
+        assert!(cluster.rows("counts").await == expected);
+        expect_looked_up(cluster, KEYS, 3).await;
+    });
+}
