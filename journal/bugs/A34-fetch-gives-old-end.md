@@ -11,4 +11,5 @@ All fetches that come meanwhile share the next question, and it runs while they 
 
 **Cost.** A fetch takes at least one round trip to the voters, and waits through their elections. Each broker has one such question under way at most. The effect on throughput was not measured.
 
-**Left.** The end in a fetch may lack a batch that the same broker has had sequenced, and has yet to acknowledge. `ListOffsets` at another broker may show that batch a moment sooner.
+**Attack.** While the voters changed leader, `ListOffsets` at another broker showed a batch, and a later fetch at the partition's leader ended before it. A fetch now also waits for the offsets that were being
+given out when it came, which costs it at most one more round of the voters. `a_fetch_gives_no_older_end_than_another_broker_has_listed` in `log/tests/simulated/failover.rs` was seen to fail first.

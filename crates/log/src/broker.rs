@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{rc::Rc, time::Duration};
 
+use futures::future::OptionFuture;
 use tokio::sync::{Mutex, Notify};
 use weir_catalog::Command;
 use weir_catalog::log::{Glance, LayoutVersion, Survey};
@@ -35,6 +36,10 @@ pub(crate) struct Broker {
     pub dismissal: Notify,
     /// Kept for the sake of its buffer.
     pub spare_reader: Cell<Option<BatchReader>>,
+    /// Whether the catalog may have given out offsets that this broker has yet to hear of.
+    pub is_sequencing: Cell<bool>,
+    /// Tells that it has heard.
+    pub sequenced: Notify,
     surveying: Mutex<()>,
     confirming: Mutex<()>,
     /// How many times the catalog has been asked for the layout's version.
@@ -58,6 +63,8 @@ impl Broker {
             news: Notify::new(),
             groups: RefCell::default(),
             dismissal: Notify::new(),
+            is_sequencing: Cell::new(false),
+            sequenced: Notify::new(),
             surveying: Mutex::new(()),
             confirming: Mutex::new(()),
             glances_begun: Cell::new(0),
@@ -89,13 +96,20 @@ impl Broker {
     /// Like [`Broker::refresh_layout`], but all who call it meanwhile share the next question.
     ///
     /// Only then does the broker know that it still leads. No lease would do: a partition can move at any moment.
+    /// It also waits for offsets that are being given out, since other brokers may have listed them already.
     pub async fn confirm_layout(&self) -> Result<(), TimedOut> {
         let begun_before = self.glances_begun.get();
+        let sequenced = self.is_sequencing.get().then(|| self.sequenced.notified());
         let confirming = async {
             let _turn = self.confirming.lock().await;
             if self.latest_glance.get() > begun_before { Ok(()) } else { self.refresh_layout().await }
         };
-        self.patiently(confirming).await?
+        let both = async {
+            confirming.await?;
+            OptionFuture::from(sequenced).await;
+            Ok(())
+        };
+        self.patiently(both).await?
     }
 
     /// Makes the layout at least as new as the catalog's was when this was called, for a client that is waiting.

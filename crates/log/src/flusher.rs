@@ -111,7 +111,12 @@ async fn commit(broker: &Broker, appender: &Appender, chunk: &Chunk, urgency: Ur
         }
         crash_point("log-before-sequencing");
         let append = Append { chunk: written.span, batches: chunk.batches.clone(), pages: chunk.pages.clone() };
-        match broker.meta.execute_with(urgency, append).await {
+        broker.is_sequencing.set(true);
+        let outcome = broker.meta.execute_with(urgency, append).await;
+        // Those who wait run only after the batches are published, since nothing is awaited before that.
+        broker.is_sequencing.set(false);
+        broker.sequenced.notify_waiters();
+        match outcome {
             Ok(appended) => {
                 crash_point("log-after-sequencing");
                 return appended;

@@ -1,3 +1,5 @@
+use kafka_protocol::messages::ListOffsetsRequest;
+use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use weir_catalog::log::SpreadLeaders;
 use weir_catalog::settings::{ChangeSettings, ReadSettings};
 use weir_kafka::{Client, Consumer, ConsumerSettings, ErrorCode, Position, Producer, ProducerSettings, Sequence};
@@ -125,6 +127,33 @@ fn nor_does_one_whose_partition_has_moved_only_just_now() {
         }
         if let (true, Ok(response)) = (is_acknowledged, stale.call(&reading).await) {
             assert_ne!(response.responses[0].partitions[0].high_watermark, 0);
+        }
+    });
+}
+
+/// The leader may hear of its own batch later than another broker does.
+#[test]
+fn a_fetch_gives_no_older_end_than_another_broker_has_listed() {
+    check_seeds(0..10, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let topic = ListOffsetsTopic::default().with_name(topic_name(TOPIC));
+        let topic = topic.with_partitions(vec![ListOffsetsPartition::default().with_timestamp(-1)]);
+        let list = ListOffsetsRequest::default().with_topics(vec![topic]);
+        for round in 0..40 {
+            let (mut writing, mut reading) = (world.connect().await, world.connect().await);
+            let mut listing = world.connect_to(&simulation.pick(&world.cluster.machines)).await;
+            _ = writing.send(&produce(batch("new", 0, None))).await;
+            simulation.sleep(std::time::Duration::from_micros(500 * round)).await;
+            let voter = simulation.pick(&world.cluster.machines).process("meta");
+            voter.stop();
+            for _ in 0..20 {
+                let Ok(listed) = listing.call(&list).await else { break };
+                let Ok(fetched) = reading.call(&fetch(0)).await else { break };
+                let (listed, fetched) = (&listed.topics[0].partitions[0], &fetched.responses[0].partitions[0]);
+                assert!(fetched.error_code != 0 || fetched.high_watermark >= listed.offset, "the end went back");
+            }
+            voter.start();
+            simulation.sleep(seconds(5)).await;
         }
     });
 }
