@@ -16,5 +16,9 @@ now find the bug gone.
 
 **Cost.** None.
 
-**Left.** A machine whose folder was renamed still starts its processes under the old path, as if its disk were lost. One that was
+**Left.** A machine whose folder was renamed still looks for its credentials and keeps programs under the old path. One that was
 started by hand is not stopped after a renaming: `weir down` then says that the cluster still runs.
+
+**Attack.** After a renaming, a store that was restarted took an empty folder at the old path, and the cluster there acknowledged a record that the renamed folder lacked. A store
+that ran on tried to write in the folder of a new cluster that had been made at the old path. Processes now follow their folder, and a machine starts them where its lock is.
+`what_is_acknowledged_after_a_renaming_is_kept_in_the_renamed_folder` in `cli/tests/operate/folders.rs` was seen to fail first.

@@ -114,7 +114,8 @@ impl Place {
 
     fn on_host(&self, config: &Config, main: impl AsyncFnOnce(Host) -> Result<()>) -> Result<()> {
         let machine = config.machine(&self.name)?;
-        real::run_as(&std::env::current_dir()?, config.credentials(machine)?, main)
+        // Unlike its full path, this follows a renaming.
+        real::run_as(".".as_ref(), config.credentials(machine)?, main)
     }
 
     /// Joins the cluster, and runs `role_main` until it fails or the session ends.

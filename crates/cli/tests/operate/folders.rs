@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use weir_cluster::{Layout, LocalCluster};
+use weir_clients::block_on;
+use weir_cluster::{Layout, LocalCluster, Role};
+use weir_kafka::{Client, Position, Producer, ProducerSettings, TopicPartition};
 
 use crate::command::{WEIR, fail, succeed};
 use crate::http::one_machine;
@@ -118,6 +120,28 @@ fn a_cluster_is_found_in_its_folder_when_that_has_been_renamed() {
     succeed(&root, "settings --dir new");
     succeed(&root, "down --dir new");
     assert!(!processes.iter().any(|process| process.is_running()));
+}
+
+#[test]
+fn what_is_acknowledged_after_a_renaming_is_kept_in_the_renamed_folder() {
+    let root = tempfile::tempdir().unwrap();
+    let (old, new) = (root.path().join("old"), root.path().join("new"));
+    let cluster = LocalCluster::create(WEIR, &old, &one_machine(false)).unwrap().stopping_on_drop().unwrap();
+    cluster.up().unwrap();
+    let store = cluster.process("m1", Role::Store).unwrap();
+    fs::rename(&old, &new).unwrap();
+    store.kill();
+    block_on(async |host| {
+        let client = Client::new(&host, cluster.kafka());
+        let producer = Producer::new(&client, ProducerSettings::default(), &["readings"], |_| {}).await.unwrap();
+        producer.send_to(producer.topic("readings").unwrap(), 0, 0, None, Some(b"kept"), 0).await;
+        producer.flush().await.unwrap();
+        let end = client.list_offsets(&[TopicPartition::new("readings", 0)], Position::Latest).await;
+        assert_eq!(end, Ok(vec![1]));
+    });
+    succeed(&root, "down --dir new");
+    let has_record = |path: &PathBuf| fs::read(path).is_ok_and(|bytes| bytes.windows(4).any(|it| it == b"kept"));
+    assert!(!old.exists() && everything_in(&new.join("m1/store")).iter().any(has_record), "it is in the old folder");
 }
 
 #[test]

@@ -67,7 +67,7 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
         };
         if newer != plan
             && newer.wanted.machine(&name).is_some()
-            && let Err(error) = remember_plan(&folder.path, &newer)
+            && let Err(error) = remember_plan(&folder.present_path(), &newer)
         {
             tracing::warn!("cannot keep the plan for the next start: {error:#}");
         }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use super::ownership::Owner;
 use crate::config::{Config, Machine, Node, Role};
 use crate::private;
 
+const LOCK_FILE: &str = "lock";
 /// How long the processes of a killed machine get to die.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 /// A log that outgrows this is set aside, in place of the one set aside before.
@@ -30,7 +32,7 @@ impl Folder {
         owner.check(dir)?;
         private::adopt_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let path = dir.canonicalize()?;
-        let lock = File::options().read(true).append(true).create(true).open(path.join("lock"))?;
+        let lock = File::options().read(true).append(true).create(true).open(path.join(LOCK_FILE))?;
         let is_locked = crate::wait_for(LOCK_PATIENCE, || match lock.try_lock() {
             Err(TryLockError::WouldBlock) => None,
             outcome => Some(outcome),
@@ -50,9 +52,17 @@ impl Folder {
         Ok(folder)
     }
 
+    /// Where it is now. A process that was started under its former name would have a second, empty disk there.
+    pub fn present_path(&self) -> PathBuf {
+        // Linux adds to the name of a file that was deleted.
+        let lock = fs::read_link(format!("/proc/self/fd/{}", self.lock.as_raw_fd())).ok();
+        let lock = lock.filter(|lock| lock.ends_with(LOCK_FILE));
+        lock.as_deref().and_then(Path::parent).unwrap_or(&self.path).to_owned()
+    }
+
     /// The folder in which `node` works. It is made if it is missing.
     pub fn home_of(&self, node: Node) -> Result<PathBuf> {
-        let home = self.path.join(node.name());
+        let home = self.present_path().join(node.name());
         private::make_folder(&home).with_context(|| format!("cannot create {}", home.display()))?;
         crate::sync_parent(&home)?;
         if node.role == Role::Store {

@@ -99,7 +99,7 @@ impl Program {
     async fn run_once(&self, folder: &Folder, mut command: Command) -> Result<ExitStatus> {
         let name = self.node.name();
         let home = folder.home_of(self.node)?;
-        let log = open_log(&folder.path, &name)?;
+        let log = open_log(&folder.present_path(), &name)?;
 
         command.args(&self.arguments).current_dir(home).env(NODE_VARIABLE, &name).kill_on_drop(true);
         if std::env::var_os(HEAP_TUNING.0).is_none() {

@@ -10,8 +10,13 @@ use crate::{Disk, File};
 pub(super) struct Folder(pub(super) PathBuf);
 
 impl Folder {
+    /// A relative one follows the working folder when that is renamed, and fails once that is deleted.
+    fn path(&self) -> io::Result<PathBuf> {
+        std::path::absolute(&self.0)
+    }
+
     async fn open_with(&self, name: &str, create: bool) -> io::Result<Rc<dyn File>> {
-        let path = self.0.join(name);
+        let path = self.path()?.join(name);
         Ok(Rc::new(off_thread(move || OpenFile::open(&path, create)).await?))
     }
 }
@@ -19,7 +24,7 @@ impl Folder {
 #[async_trait(?Send)]
 impl Disk for Folder {
     async fn list(&self) -> io::Result<Vec<(String, u64)>> {
-        let path = self.0.clone();
+        let path = self.path()?;
         off_thread(move || {
             let mut files = Vec::new();
             for entry in fs::read_dir(path)? {
@@ -45,22 +50,22 @@ impl Disk for Folder {
     }
 
     async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let (from, to) = (self.0.join(from), self.0.join(to));
+        let (from, to) = (self.path()?.join(from), self.path()?.join(to));
         off_thread(move || fs::rename(from, to)).await
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
-        let path = self.0.join(name);
+        let path = self.path()?.join(name);
         off_thread(move || fs::remove_file(path)).await
     }
 
     async fn sync_names(&self) -> io::Result<()> {
-        let path = self.0.clone();
+        let path = self.path()?;
         off_thread(move || fs::File::open(path)?.sync_all()).await
     }
 
     async fn free_bytes(&self) -> io::Result<u64> {
-        let usage = rustix::fs::statvfs(&self.0)?;
+        let usage = rustix::fs::statvfs(self.path()?)?;
         Ok(usage.f_bavail * usage.f_frsize)
     }
 }
