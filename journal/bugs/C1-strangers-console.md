@@ -20,3 +20,6 @@ to each other. Commands no longer reach an open cluster's console through a tunn
 
 **Left.** A stranger on the first address of `localhost` keeps commands out, as one on any port keeps its process out. Beyond
 loopback, with `--insecure`, the proof does not name the connection, as before.
+
+**Attack.** Commands and consoles of the old and the new version were run against each other. Neither changed anything, but both blamed `cluster.toml`. Both messages now name the version too.
+The deleted test of the old proof is covered by the two new ones, and the other changed tests assert what they did before.

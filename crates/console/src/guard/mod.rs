@@ -81,7 +81,7 @@ impl Guard {
             }
             (None, Access::Administer) => {
                 let advice = "only somebody who can read this cluster's cluster.toml may change it, with a `weir` \
-                              command. Nothing was changed";
+                              command of the same version. Nothing was changed";
                 Err(Failure::unproved("Weir", advice))
             }
         }

@@ -84,7 +84,8 @@ impl Handshake {
 }
 
 fn check(realm: Realm, occasion: &[u8], proof: Proof) -> io::Result<()> {
-    let problem = "it does not know the `id` in cluster.toml, or it is reached through a tunnel";
+    let problem =
+        "it does not know the `id` in cluster.toml, runs another version of Weir, or is reached through a tunnel";
     realm.is_proved(occasion, &proof).then_some(()).ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, problem))
 }
 
