@@ -17,3 +17,15 @@ or if it turns to another broker within a heartbeat of its last commit. Each off
 
 **Left.** A connection is dated when the broker takes it up. Java's client, librdkafka and the job wait for an answer before they commit, and so does anybody who logs in. A client that
 does not could have its whole connection wait at a paused broker. Its commit is then stopped only because the broker takes the connection up before it has heard from the voters again, or sees that it is closed.
+
+**Attack.** Three late commits still got through. Each is mended, and its test was seen to fail first.
+
+- On real processes, the [port's new handshake](A28-impostor-broker.md) had a connection dated when its first byte came, and a held-up first request then put 100 over 200. A connection is now dated when the port
+  accepts it (`a_first_request_that_is_held_up_undoes_no_later_commit` in `cli/tests/operate/doors/kafka.rs`).
+- A late deletion of any group made the user's one mark its connection's own, so a late commit behind it brought a deleted group back. Such a mark is now no connection's
+  (`a_late_deletion_of_one_group_lets_no_late_commit_into_another` in `catalog/src/log/tests/users.rs`).
+- An administrator's commit was not compared with the mark of a deleted group's user. It is now compared with all (`an_administrators_late_commit_brings_back_no_deleted_group`, there too). So an administrator
+  must connect again to commit a partition for the first time after anybody's deletion, and `each_kafka_request_needs_its_own_right` connects it after the reader's turn.
+
+`no_client_of_an_open_cluster_can_delete_the_jobs_hold` had been given a wait of 2 s. It now has none, and asks the group's coordinator, as Kafka requires.
+What is left cannot be closed without refusing clients: a first request that is held up together with its connection has the same bytes as an offset that is set back on purpose.

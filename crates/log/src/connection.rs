@@ -26,11 +26,11 @@ const REQUEST_OVERHEAD: usize = 2 << 10;
 /// The room that a request takes until it is answered: its connection's, its user's, and that of the broker's memory.
 type Room<'a> = (SemaphorePermit<'a>, Option<SemaphorePermit<'a>>, Held<'a>);
 
-pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, guest: Guest) {
+pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, line: Line, guest: Guest) {
     if broker.is_isolated() {
         return;
     }
-    let (pace, line) = (RefCell::default(), Line::new(&broker));
+    let pace = RefCell::default();
     let backlog = Semaphore::new(broker.settings.max_batch_bytes);
     let (queue, answers) = mpsc::channel(MOST_UNANSWERED);
     let mut writing = pin!(write(&mut *link.sender, &guest, answers));

@@ -12,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_runtime::{Connection, Listener, Standing};
 use weir_security::{Caller, Login, USERS_FILE, Users};
 
-use crate::{allowance::Allowance, api, broker::Broker, connection, memory::Memory};
+use crate::{allowance::Allowance, api, api::Line, broker::Broker, connection, memory::Memory};
 
 /// A stranger loses its connection once this many more have come. So holding them open does not shut the port.
 const MOST_STRANGERS: usize = 1024;
@@ -48,17 +48,19 @@ pub(crate) async fn keep(broker: Rc<Broker>, mut listener: Box<dyn Listener>) ->
     let reception = host.credentials().map(|own| Reception::new(&broker, Users::open(own.folder().join(USERS_FILE))));
     let mut strangers = VecDeque::new();
     loop {
-        match listener.accept_with_standing().await {
-            (link, Standing::Trusted) => {
+        let (link, standing, opened_after) = listener.accept_stamped(&|| broker.meta.known_index()).await;
+        let line = Line::new(&broker, opened_after);
+        match standing {
+            Standing::Trusted => {
                 if let Ok(seat) = trusted_seats.clone().try_acquire_owned() {
                     let guest = Guest::new(Caller::Trusted, trusted.clone(), seat);
-                    host.spawn(connection::serve(broker.clone(), link, guest)).detach();
+                    host.spawn(connection::serve(broker.clone(), link, line, guest)).detach();
                 }
             }
-            (link, Standing::Stranger) => {
+            Standing::Stranger => {
                 let reception = reception.clone().expect("only a secured port has strangers");
                 strangers.truncate(MOST_STRANGERS - 1);
-                strangers.push_front(host.spawn(reception.receive(link)));
+                strangers.push_front(host.spawn(reception.receive(link, line)));
             }
         }
     }
@@ -70,9 +72,9 @@ impl Reception {
         Rc::new(Reception { broker: broker.clone(), users, seats, allowances: RefCell::default() })
     }
 
-    async fn receive(self: Rc<Self>, mut link: Connection) {
+    async fn receive(self: Rc<Self>, mut link: Connection, line: Line) {
         match self.admit(&mut link).await {
-            Ok(guest) => self.broker.host.spawn(connection::serve(self.broker.clone(), link, guest)).detach(),
+            Ok(guest) => self.broker.host.spawn(connection::serve(self.broker.clone(), link, line, guest)).detach(),
             Err(reason) => tracing::debug!(%reason, "turned a stranger away"),
         }
     }

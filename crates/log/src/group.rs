@@ -3,7 +3,7 @@
 //! It is kept only in the coordinating broker's memory. When that broker fails, the members are told that they are
 //! unknown, and join again at the next. Their offsets are in the catalog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{rc::Rc, time::Duration};
 
 use bytes::Bytes;
@@ -44,6 +44,7 @@ enum Phase {
 /// What a consumer says of itself when it joins.
 pub(crate) struct Applicant {
     pub user: UserId,
+    pub is_administrator: bool,
     /// The ways of sharing partitions that it knows, best first, each with its subscription.
     pub protocols: Vec<(String, Bytes)>,
     pub session_timeout: Duration,
@@ -86,6 +87,18 @@ impl Group {
     pub fn members_of(&self, user: UserId) -> impl Iterator<Item = (&str, usize, Moment)> {
         let own = self.members.iter().filter(move |(_, member)| member.applicant.user == user);
         own.map(|(id, member)| (id.as_str(), member.bytes(), member.last_heard))
+    }
+
+    /// The users who have brought members, apart from administrators.
+    pub fn ordinary_users(&self) -> BTreeSet<UserId> {
+        let applicants = self.members.values().map(|member| &member.applicant);
+        applicants.filter(|it| !it.is_administrator).map(|it| it.user).collect()
+    }
+
+    /// Drops all members that `user` brought.
+    pub fn expel(&mut self, user: UserId, now: Moment) {
+        self.members.retain(|_, member| member.applicant.user != user);
+        self.start_joining(now);
     }
 
     /// Starts a round of joining, unless one is under way. [`Group::take_welcome`] gives the outcome.

@@ -86,6 +86,12 @@ pub trait Listener {
     async fn accept_with_standing(&mut self) -> (Connection, Standing) {
         (self.accept().await, Standing::Trusted)
     }
+
+    /// The same, with what `stamp` gave when the call came. That is before any handshake, and may be long before it ends.
+    async fn accept_stamped(&mut self, stamp: &dyn Fn() -> u64) -> (Connection, Standing, u64) {
+        let (connection, standing) = self.accept_with_standing().await;
+        (connection, standing, stamp())
+    }
 }
 
 /// What is known of a caller before it says anything.

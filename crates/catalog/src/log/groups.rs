@@ -16,6 +16,8 @@ pub const HOLD_PREFIX: &str = "hold:";
 
 /// For a group without offsets. It only keeps its id for its members, who renew it sooner than this.
 const EMPTY_LIFETIME_MS: u64 = 3 * 3_600_000;
+/// Connections have random numbers, so none has this one.
+const NO_CONNECTION: u64 = u64::MAX;
 /// For the groups and offsets of one [`Payer`]. Any reader can commit them, and every voter keeps them in memory.
 const MOST_BYTES: usize = 16 << 20;
 /// About what a group takes in memory, with the longest id and no offsets.
@@ -145,17 +147,29 @@ impl Groups {
     }
 
     fn check_order(&self, CommitOffsets { origin, group, offsets }: &CommitOffsets) -> Result<(), GroupRefusal> {
+        // An administrator's commit may be for a group that was anybody's. Only administrators have holds, and no reader
+        // is to keep the job's from growing.
+        let may_be_anybodys = origin.is_administrator && !group.starts_with(HOLD_PREFIX);
         let group = self.by_id.get(group);
-        let removal = self.removals.get(&group.map_or(origin.user, |group| group.founder.user));
-        let last_write = |partition| group.and_then(|group| Some(&group.offsets.get(partition)?.write)).or(removal);
-        offsets.iter().try_for_each(|(partition, _)| origin.check_newer_than(last_write(partition)))
+        let mut is_any_absent = false;
+        for (partition, _) in offsets {
+            let last = group.and_then(|group| Some(&group.offsets.get(partition)?.write));
+            origin.check_newer_than(last)?;
+            is_any_absent |= last.is_none();
+        }
+        let founder = group.map_or(origin.user, |group| group.founder.user);
+        match (is_any_absent, may_be_anybodys) {
+            (false, _) => Ok(()),
+            (true, false) => origin.check_newer_than(self.removals.get(&founder)),
+            (true, true) => self.removals.values().try_for_each(|removal| origin.check_newer_than(Some(removal))),
+        }
     }
 
     fn commit(
         &mut self,
         payer: Payer,
         write: Write,
-        CommitOffsets { group, offsets, .. }: CommitOffsets,
+        CommitOffsets { origin, group, offsets }: CommitOffsets,
         clock_ms: u64,
     ) {
         let Groups { by_id, used_bytes, removals } = self;
@@ -166,7 +180,7 @@ impl Groups {
         group.last_commit_ms = clock_ms;
         for (partition, committed) in offsets {
             let replaced = if committed.offset < 0 {
-                removals.insert(group.founder.user, write);
+                note_removal(removals, group.founder.user, origin, write.index);
                 group.offsets.remove(&partition)
             } else {
                 *used_bytes.entry(payer).or_default() += committed.bytes();
@@ -185,6 +199,12 @@ impl Groups {
         group.offsets.values().for_each(|it| refund(&mut self.used_bytes, it.payer, it.committed.bytes()));
         true
     }
+}
+
+/// The mark stands for earlier removals too. So one that may be later than its connection keeps that connection out.
+fn note_removal(removals: &mut BTreeMap<UserId, Write>, founder: UserId, origin: Origin, index: u64) {
+    let has_seen_all = origin.check_newer_than(removals.get(&founder)).is_ok();
+    removals.insert(founder, Write { connection: if has_seen_all { origin.connection } else { NO_CONNECTION }, index });
 }
 
 fn refund(used_bytes: &mut BTreeMap<Payer, usize>, payer: Payer, bytes: usize) {
@@ -255,7 +275,7 @@ impl Command for DeleteGroup {
         let mut offsets = group.iter().flat_map(|group| group.offsets.values());
         offsets.try_for_each(|offset| origin.check_newer_than(Some(&offset.write)))?;
         let founder = group.map_or(origin.user, |group| group.founder.user);
-        log.groups.removals.insert(founder, Write { connection: origin.connection, index: context.index });
+        note_removal(&mut log.groups.removals, founder, origin, context.index);
         if id == JOB_HOLD {
             log.promised_topics.clear();
         }

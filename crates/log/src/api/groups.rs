@@ -7,7 +7,7 @@ use kafka_protocol::messages::{
     HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse,
     SyncGroupRequest, SyncGroupResponse, join_group_response::JoinGroupResponseMember,
 };
-use weir_catalog::log::{CommitOffsets, GroupRefusal};
+use weir_catalog::log::{CommitOffsets, GroupRefusal, Origin};
 use weir_kafka::ErrorCode;
 use weir_runtime::Moment;
 
@@ -57,8 +57,10 @@ async fn welcome(
     if protocols.len() > MOST_PROTOCOLS || has_long_name || size(&protocols) > LARGEST_SUBSCRIPTIONS {
         return Err(ErrorCode::InvalidRequest);
     }
+    let origin = line.origin(guest);
     let applicant = Applicant {
-        user: guest.allowance.user,
+        user: origin.user,
+        is_administrator: origin.is_administrator,
         protocols,
         session_timeout: Duration::from_millis(request.session_timeout_ms as u64),
         rebalance_timeout: Duration::from_millis(
@@ -67,7 +69,8 @@ async fn welcome(
     };
     let (group_id, is_new) = (request.group_id.as_str(), request.member_id.is_empty());
     if is_new {
-        claim(broker, guest, line, group_id).await?;
+        claim(broker, guest, origin, group_id).await?;
+        expel_former_owners(broker, guest, origin, group_id).await?;
     }
     found_unless_it_has_members(broker, group_id);
     let joined = with_group(broker, group_id, |group, now| match is_new || group.has_member(id) {
@@ -83,14 +86,31 @@ async fn welcome(
 }
 
 /// Tells the catalog that the group is in use, so that its offsets do not expire and no other user gets it.
-async fn claim(broker: &Broker, guest: &Guest, line: Line, group_id: &str) -> Result<(), ErrorCode> {
-    let command = CommitOffsets { origin: line.origin(guest), group: group_id.to_owned(), offsets: Vec::new() };
+async fn claim(broker: &Broker, guest: &Guest, origin: Origin, group_id: &str) -> Result<(), ErrorCode> {
+    let command = CommitOffsets { origin, group: group_id.to_owned(), offsets: Vec::new() };
     match broker.execute_for(guest, command).await {
         Ok(Err(GroupRefusal::NotOwn)) => Err(ErrorCode::GroupAuthorizationFailed),
         // A user who has no room for a new group can still read.
         Ok(_) => Ok(()),
         Err(_) => Err(ErrorCode::CoordinatorNotAvailable),
     }
+}
+
+/// A member may have deleted its group, or have had no room to found it. It would take partitions from the next owner.
+async fn expel_former_owners(broker: &Broker, guest: &Guest, origin: Origin, group_id: &str) -> Result<(), ErrorCode> {
+    let users = with_group(broker, group_id, |group, _| Ok(group.ordinary_users())).unwrap_or_default();
+    for user in users.into_iter().filter(|&user| user != origin.user) {
+        match claim(broker, guest, Origin { user, is_administrator: false, ..origin }, group_id).await {
+            Err(ErrorCode::GroupAuthorizationFailed) => {
+                _ = with_group(broker, group_id, |group, now| {
+                    group.expel(user, now);
+                    Ok(())
+                })
+            }
+            outcome => outcome?,
+        }
+    }
+    Ok(())
 }
 
 /// Takes a member out again if its client hangs up before it has learned its id, since nobody could speak for it.
@@ -130,8 +150,8 @@ pub(super) async fn heartbeat(
         is_renewal_due = now - group.renewed_at >= broker.settings.group_renewal;
         Ok(())
     });
-    if is_renewal_due && claim(broker, guest, line, &request.group_id).await != Err(ErrorCode::CoordinatorNotAvailable)
-    {
+    let renewal = claim(broker, guest, line.origin(guest), &request.group_id);
+    if is_renewal_due && renewal.await != Err(ErrorCode::CoordinatorNotAvailable) {
         let _ = with_group(broker, &request.group_id, |group, now| Ok(std::mem::replace(&mut group.renewed_at, now)));
     }
     HeartbeatResponse::default().with_error_code(code_of(&outcome))

@@ -42,8 +42,8 @@ pub(crate) struct Line {
 }
 
 impl Line {
-    pub fn new(broker: &Broker) -> Line {
-        Line { number: broker.host.random(), opened_after: broker.meta.known_index() }
+    pub fn new(broker: &Broker, opened_after: u64) -> Line {
+        Line { number: broker.host.random(), opened_after }
     }
 
     pub(super) fn origin(self, guest: &Guest) -> Origin {

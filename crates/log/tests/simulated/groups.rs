@@ -35,15 +35,6 @@ async fn committed(world: &World) -> Option<i64> {
     world.client.fetch_offsets(GROUP, &world.partitions[..1]).await.unwrap()[0]
 }
 
-/// A connection that the group's coordinator has taken up.
-async fn connect_to_coordinator(world: &World) -> Connection {
-    let request = FindCoordinatorRequest::default().with_key(GROUP.into());
-    let found = world.connect().await.call(&request).await.unwrap();
-    let mut connection = world.connect_to(&world.simulation.machine(&found.host)).await;
-    connection.call(&request).await.unwrap();
-    connection
-}
-
 async fn join(connection: &mut Connection) -> JoinGroupResponse {
     let request = JoinGroupRequest::default().with_group_id(GroupId(GROUP.into())).with_session_timeout_ms(30_000);
     let protocols = vec![JoinGroupRequestProtocol::default().with_name("range".into())];
@@ -80,7 +71,7 @@ fn a_request_that_is_held_up_between_client_and_broker_undoes_no_later_one() {
         let world = World::start(&simulation, 1, |_| {}).await;
         let mut given_up = Vec::new();
         for _ in 0..4 {
-            given_up.push(connect_to_coordinator(&world).await);
+            given_up.push(world.connect_to_coordinator(GROUP).await);
         }
         set(&world, 200).await;
         let _ = given_up[0].call(&commit(100)).await;
@@ -92,7 +83,7 @@ fn a_request_that_is_held_up_between_client_and_broker_undoes_no_later_one() {
         let _ = given_up[2].call(&commit(100)).await;
         assert_eq!(committed(&world).await, None);
         set(&world, 300).await;
-        assert_eq!(connect_to_coordinator(&world).await.call(&delete()).await.unwrap().results[0].error_code, 0);
+        assert_eq!(world.connect_to_coordinator(GROUP).await.call(&delete()).await.unwrap().results[0].error_code, 0);
         let _ = given_up[3].call(&commit(100)).await;
         assert_eq!(committed(&world).await, None);
 
@@ -105,13 +96,13 @@ fn a_request_that_is_held_up_between_client_and_broker_undoes_no_later_one() {
 fn a_member_takes_a_partition_over_on_an_old_connection_but_cannot_undo_its_own_later_commits() {
     check_seeds(0..2, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
-        let mut old = connect_to_coordinator(&world).await;
+        let mut old = world.connect_to_coordinator(GROUP).await;
         set(&world, 50).await;
         let member = join(&mut old).await;
         assert!(is_taken(&mut old, &commit_as(&member, 60)).await);
         assert!(is_taken(&mut old, &commit_as(&member, 70)).await);
 
-        assert!(is_taken(&mut connect_to_coordinator(&world).await, &commit_as(&member, 200)).await);
+        assert!(is_taken(&mut world.connect_to_coordinator(GROUP).await, &commit_as(&member, 200)).await);
         assert!(!is_taken(&mut old, &commit_as(&member, 100)).await);
         assert_eq!(committed(&world).await, Some(200));
     });
@@ -123,7 +114,7 @@ fn a_groups_offsets_expire_only_once_it_has_had_no_members_for_that_long() {
         let policy = LogPolicy { group_idle_ms: 60_000, ..LogPolicy::default() };
         let adjust = |settings: &mut Settings| settings.group_renewal = seconds(5);
         let world = World::start_with(&simulation, 1, policy, LogLimits::default(), adjust).await;
-        let mut connection = connect_to_coordinator(&world).await;
+        let mut connection = world.connect_to_coordinator(GROUP).await;
         let member = join(&mut connection).await;
         assert!(is_taken(&mut connection, &commit_as(&member, 7)).await);
         let beat = HeartbeatRequest::default().with_group_id(GroupId(GROUP.into()));

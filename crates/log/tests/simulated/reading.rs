@@ -85,10 +85,8 @@ fn no_client_of_an_open_cluster_can_delete_the_jobs_hold() {
         let world = World::start(&simulation, 1, |_| {}).await;
         for (group, expected) in [("hold:job", Some(0)), ("hold:other", None)] {
             world.client.commit_offsets(group, &[(world.partitions[0].clone(), 0)]).await.unwrap();
-            // The deletion is sent only once, and not to the coordinator, so its broker must have heard of the commit.
-            simulation.sleep(seconds(2)).await;
             let request = DeleteGroupsRequest::default().with_groups_names(vec![GroupId(group.into())]);
-            let response = world.connect().await.call(&request).await.unwrap();
+            let response = world.connect_to_coordinator(group).await.call(&request).await.unwrap();
             assert_eq!(response.results[0].error_code == 0, expected.is_none());
             assert_eq!(world.client.fetch_offsets(group, &world.partitions).await.unwrap(), [expected]);
         }

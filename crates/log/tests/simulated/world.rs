@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
-use kafka_protocol::messages::{FetchRequest, InitProducerIdRequest, ProduceRequest, TopicName};
+use kafka_protocol::messages::{
+    FetchRequest, FindCoordinatorRequest, InitProducerIdRequest, ProduceRequest, TopicName,
+};
 use weir_kafka::{
     BatchBuilder, BatchReader, Client, Compression, Connection, Consumer, ConsumerSettings, Error, ErrorCode, Position,
     Sequence, TopicPartition,
@@ -64,6 +66,15 @@ impl World {
 
     pub async fn connect(&self) -> Connection {
         self.connect_to(&self.leader().await).await
+    }
+
+    /// A connection that the coordinator of `group` has taken up.
+    pub async fn connect_to_coordinator(&self, group: &'static str) -> Connection {
+        let request = FindCoordinatorRequest::default().with_key(group.into());
+        let found = self.connect().await.call(&request).await.unwrap();
+        let mut connection = self.connect_to(&self.simulation.machine(&found.host)).await;
+        connection.call(&request).await.unwrap();
+        connection
     }
 
     pub async fn new_producer(&self) -> Sequence {

@@ -117,3 +117,29 @@ fn refused_batches_between_good_ones_do_not_make_the_index_outgrow_its_pages() {
     (0..50).for_each(|_| _ = log.append(flush.clone()));
     assert!(log.size() < 2 * after_one, "{after_one} bytes grew to {}", log.size());
 }
+
+/// A request on a connection that was opened before anything happened.
+fn late(user: &str, connection: u64) -> Origin {
+    Origin { connection, ..origin(user) }
+}
+
+#[test]
+fn an_administrators_late_commit_brings_back_no_deleted_group() {
+    let mut log = Fixture::new(16);
+    log.apply(commit("ada", "ada's", 0)).unwrap();
+    log.apply(DeleteGroup { origin: origin("ada"), group: "ada's".into() }).unwrap();
+    let origin = Origin { is_administrator: true, ..late("root", 1) };
+    assert_eq!(log.apply(CommitOffsets { origin, ..commit("root", "ada's", 0) }), Err(GroupRefusal::Overtaken));
+}
+
+#[test]
+fn a_late_deletion_of_one_group_lets_no_late_commit_into_another() {
+    let mut log = Fixture::new(16);
+    log.apply(commit("ada", "one", 0)).unwrap();
+    log.apply(DeleteGroup { origin: origin("ada"), group: "one".into() }).unwrap();
+    log.apply(DeleteGroup { origin: late("ada", 1), group: "two".into() }).unwrap();
+    for (connection, group) in [(1, "one"), (0, "two")] {
+        let request = CommitOffsets { origin: late("ada", connection), ..commit("ada", group, 0) };
+        assert_eq!(log.apply(request), Err(GroupRefusal::Overtaken));
+    }
+}

@@ -10,12 +10,14 @@ use kafka_protocol::messages::*;
 use kafka_protocol::protocol::StrBytes;
 use tokio::io::AsyncReadExt;
 use weir_clients::{Access, block_on};
-use weir_kafka::{Connection, Error, ErrorCode, Position, TopicPartition};
+use weir_cluster::LocalCluster;
+use weir_kafka::{Client, Connection, Error, ErrorCode, Position, TopicPartition};
 use weir_runtime::Host;
 
 use super::wire::{Wire, fetch, readings};
 use super::{PATIENCE, Secured};
-use crate::command::succeed;
+use crate::command::{WEIR, succeed};
+use crate::http::one_machine;
 
 #[test]
 fn the_kafka_port_lets_in_only_users_and_the_clusters_own_certificates() {
@@ -48,11 +50,12 @@ fn each_kafka_request_needs_its_own_right() {
     let cluster = Secured::start(0);
     let keeper = succeed(cluster.0.dir(), "user add keeper --rights administer");
     block_on(async |host| {
-        let mut administrator = Wire::stranger(&cluster).await;
-        administrator.log_in("keeper", keeper.trim()).await.unwrap();
         let groups = "offsets commit join sync heartbeat leave delete";
         let holds = "commit-hold join-hold sync-hold heartbeat-hold leave-hold delete-hold";
         assert_eq!(allowed(Wire::user(&cluster, "reader").await).await, format!("fetch list {groups}"));
+        // On an older connection, its commit could be one that was sent before the reader deleted the group.
+        let mut administrator = Wire::stranger(&cluster).await;
+        administrator.log_in("keeper", keeper.trim()).await.unwrap();
         assert_eq!(allowed(administrator).await, format!("create grow {groups} {holds}"));
         assert_eq!(stored(&host, &cluster).await, 0);
         assert_eq!(allowed(Wire::user(&cluster, "producer").await).await, "produce id");
@@ -121,6 +124,46 @@ fn only_its_own_user_or_an_administrator_can_change_a_group() {
             (cluster.target(cluster.as_user("admin")).log(&host), TopicPartition::new("readings", 0));
         assert_eq!(admin.fetch_offsets("committed", std::slice::from_ref(&partition)).await, Ok(vec![Some(5)]));
         admin.commit_offsets("committed", &[(partition, 6)]).await.unwrap();
+    });
+}
+
+#[test]
+fn a_member_of_a_group_that_it_has_deleted_takes_no_partitions_from_the_next_owner() {
+    let cluster = Secured::start(0);
+    let password = succeed(cluster.0.dir(), "user add other --rights read");
+    block_on(async |_| {
+        for (user, group) in [("reader", "one"), ("admin", "two")] {
+            let (mut owner, mut other) = (Wire::user(&cluster, user).await, Wire::stranger(&cluster).await);
+            other.log_in("other", password.trim()).await.unwrap();
+            let join = JoinGroupRequest::default().with_group_id(GroupId(group.into()));
+            let join = join.with_session_timeout_ms(60_000).with_protocols(vec![Default::default()]);
+            let first = other.call(4, &join).await.unwrap();
+            let delete = DeleteGroupsRequest::default().with_groups_names(vec![GroupId(group.into())]);
+            assert_eq!(other.call(2, &delete).await.unwrap().results[0].error_code, 0);
+
+            let beat = HeartbeatRequest::default().with_group_id(GroupId(group.into()));
+            let beat = beat.with_member_id(first.member_id.clone()).with_generation_id(first.generation_id);
+            let stay = async {
+                while other.call(2, &beat).await.unwrap().error_code == 0 {}
+                other.call(4, &join.clone().with_member_id(first.member_id)).await.unwrap()
+            };
+            let (welcome, again) = tokio::join!(owner.call(4, &join), stay);
+            assert_ne!(again.error_code, 0, "it is a member of the group of {user}");
+            assert_eq!(welcome.unwrap().members.len(), 1);
+        }
+    });
+}
+
+/// The port takes a client for one of the public only when it speaks, which is too late to date its connection.
+#[test]
+fn a_first_request_that_is_held_up_undoes_no_later_commit() {
+    let cluster = LocalCluster::temporary(WEIR, &one_machine(false)).unwrap();
+    block_on(async |host| {
+        let mut given_up = Connection::open(&host, &cluster.kafka()[0]).await.unwrap();
+        let (client, partition) = (Client::new(&host, cluster.kafka()), TopicPartition::new("readings", 0));
+        client.commit_offsets("group", &[(partition.clone(), 200)]).await.unwrap();
+        _ = given_up.call(&commit("group", 100)).await;
+        assert_eq!(client.fetch_offsets("group", &[partition]).await, Ok(vec![Some(200)]));
     });
 }
 

@@ -51,7 +51,7 @@ pub(super) struct Port {
     /// At a secured public port, the TLS handshakes of the cluster's processes, and those of everybody else.
     members: Handshakes,
     others: Handshakes,
-    line: Line<(TcpStream, SocketAddr)>,
+    line: Line<(TcpStream, SocketAddr, u64)>,
 }
 
 #[async_trait(?Send)]
@@ -61,18 +61,23 @@ impl Listener for Port {
     }
 
     async fn accept_with_standing(&mut self) -> (Connection, Standing) {
+        let (connection, standing, _) = self.accept_stamped(&|| 0).await;
+        (connection, standing)
+    }
+
+    async fn accept_stamped(&mut self, stamp_now: &dyn Fn() -> u64) -> (Connection, Standing, u64) {
         loop {
             let step = tokio::select! {
                 biased;
                 Some(step) = self.members.next() => step,
                 Some(step) = self.first.next() => step,
                 Some(step) = self.others.next() => step,
-                (stream, caller) = self.line.next() => {
+                (stream, caller, stamp) = self.line.next() => {
                     let handshake = self.line.charge(secure(self.public_acceptor(), stream));
-                    self.others.begin(shake_hands(handshake.boxed_local(), caller));
+                    self.others.begin(stamp, shake_hands(handshake.boxed_local(), caller));
                     None
                 }
-                call = self.listener.accept() => match call.and_then(|call| self.answer(call)) {
+                call = self.listener.accept() => match call.and_then(|call| self.answer(call, stamp_now())) {
                     Ok(step) => step,
                     Err(error) => {
                         // Usually the process is out of file descriptors, which only time can cure.
@@ -83,15 +88,17 @@ impl Listener for Port {
                 },
             };
             match step {
-                Some(Step::Admit(caller)) => {
+                Some((Step::Admit(caller), stamp)) => {
                     if let Some(seat) = self.seat() {
-                        return caller.seated(self.largest_frame, seat);
+                        let (connection, standing) = caller.seated(self.largest_frame, seat);
+                        return (connection, standing, stamp);
                     }
                 }
-                Some(Step::SecureNow(stream, caller)) => {
-                    self.members.begin(shake_hands(secure(self.public_acceptor(), stream).boxed_local(), caller));
+                Some((Step::SecureNow(stream, caller), stamp)) => {
+                    let handshake = secure(self.public_acceptor(), stream).boxed_local();
+                    self.members.begin(stamp, shake_hands(handshake, caller));
                 }
-                Some(Step::SecureInTurn(stream, caller)) => self.line.join((stream, caller)),
+                Some((Step::SecureInTurn(stream, caller), stamp)) => self.line.join((stream, caller, stamp)),
                 None => {}
             }
         }
@@ -105,7 +112,7 @@ impl Port {
     }
 
     /// Admits a caller at once only if the port has no guard.
-    fn answer(&mut self, (stream, caller): (TcpStream, SocketAddr)) -> io::Result<Option<Step>> {
+    fn answer(&mut self, (stream, caller): (TcpStream, SocketAddr), stamp: u64) -> io::Result<Option<Stamped>> {
         stream.set_nodelay(true)?;
         let handshake = match &self.guard {
             Some(Guard::Internal(credentials)) => secure(credentials.internal_server().into(), stream).boxed_local(),
@@ -113,9 +120,9 @@ impl Port {
                 sort(*realm, credentials.is_some(), stream, caller).boxed_local()
             }
             Some(Guard::Secret(realm)) => challenge(*realm, stream).boxed_local(),
-            None => return Ok(Some(Step::Admit(Admitted::Bare(stream)))),
+            None => return Ok(Some((Step::Admit(Admitted::Bare(stream)), stamp))),
         };
-        self.first.begin(shake_hands(handshake, caller));
+        self.first.begin(stamp, shake_hands(handshake, caller));
         Ok(None)
     }
 
@@ -142,6 +149,9 @@ enum Step {
     SecureInTurn(TcpStream, SocketAddr),
 }
 
+/// With the stamp that its caller got when it came. See [`Listener::accept_stamped`].
+type Stamped = (Step, u64);
+
 /// A caller who has passed the port's guard.
 enum Admitted {
     Bare(TcpStream),
@@ -165,13 +175,13 @@ impl Admitted {
 /// They all run in the task that accepts, so that a storm of them takes turns with the process's other work.
 #[derive(Default)]
 struct Handshakes {
-    running: FuturesUnordered<LocalBoxFuture<'static, (u64, Option<Step>)>>,
+    running: FuturesUnordered<LocalBoxFuture<'static, (u64, Option<Stamped>)>>,
     oldest_first: BTreeMap<u64, AbortHandle>,
     begun: u64,
 }
 
 impl Handshakes {
-    fn begin(&mut self, handshake: impl Future<Output = Option<Step>> + 'static) {
+    fn begin(&mut self, stamp: u64, handshake: impl Future<Output = Option<Step>> + 'static) {
         if self.oldest_first.len() >= MOST_HANDSHAKES
             && let Some((_, oldest)) = self.oldest_first.pop_first()
         {
@@ -180,11 +190,12 @@ impl Handshakes {
         let (number, (handshake, abort)) = (self.begun, abortable(handshake));
         self.begun += 1;
         self.oldest_first.insert(number, abort);
-        self.running.push(handshake.map(move |outcome| (number, outcome.ok().flatten())).boxed_local());
+        self.running
+            .push(handshake.map(move |outcome| (number, outcome.ok().flatten().zip(Some(stamp)))).boxed_local());
     }
 
     /// The outcome of the next to end, or at once `None` if none is under way.
-    async fn next(&mut self) -> Option<Option<Step>> {
+    async fn next(&mut self) -> Option<Option<Stamped>> {
         let (number, outcome) = self.running.next().await?;
         self.oldest_first.remove(&number);
         Some(outcome)
