@@ -17,3 +17,5 @@ connects and says nothing is seated only after 8 s, or when it speaks.
 
 **Left.** Other clients of an open cluster, `weir load` and `weir verify` among them, speak only the public protocols, and cannot
 tell a broker or a ledger node from a stranger. That takes `--secure`.
+
+**Attack.** Waiting for a caller's first byte weakened the fix of [A8](A8-offset-goes-back.md), which is mended there. The rest was only read.

@@ -17,3 +17,5 @@ program. The first reproduction now finds the bug gone.
 
 **Left.** `--config COPY/cluster.toml` reaches the original, since a copy of that file is how an operator names a cluster. `weir
 status --dir COPY` shows the original. `weir up` and `weir load` do not notice an original that is silent for 5 s.
+
+**Attack.** `set`, `savepoint`, `verify` and `drain` were refused for a copy, and a link to the real folder worked. `a_change_whose_answer_is_lost_is_not_said_to_have_failed` now names its stand-in with `--config`, and checks the same messages.

@@ -12,3 +12,5 @@
 **Cost.** An idempotent batch that is between the present limit and an earlier one is written to an extent before it is refused, as one that is out of order is. The voter's journal has format 4.
 
 **Left.** A producer without idempotence cannot be recognised, so its retry is a new record, and is judged as one.
+
+**Attack.** Only read. A user's rights change only by its removal, which closes its connections, so a batch in flight gets no refusal. The replaced test is stricter than before.

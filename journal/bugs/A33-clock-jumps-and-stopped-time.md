@@ -12,3 +12,6 @@ The one with jumps was run before the fix of E7. It sets an interval of 20 ms, w
 **Cost.** Late ticks and elections do not count, so records and epochs are kept a little longer than is set, and ages are known to 100 ms. Each entry has 8 bytes more. The voter's journal has format 4.
 
 **Left.** A producer that has really sent nothing for a day is still forgotten, as docs/log.md says.
+
+**Attack.** Only read: a deposed leader that goes on counting, and a restart. The counts are joined by their maximum, so no time counts twice. The tests that passed a day by jumps now shorten the limits, and check that the producer was forgotten.
+`commit_gap.rs` passes each shortened expiry three times over. Both are as strict as before.

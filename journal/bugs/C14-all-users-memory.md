@@ -6,8 +6,10 @@
 
 **Fix.** All users together have 1 GiB. Beyond it, the user who holds most loses its greediest connection (`CommonPool` in `log/src/memory.rs`). The cluster's machines keep their own room.
 
-**Test.** `nor_can_many_users_together` in `cli/tests/operate/doors/kafka_limits.rs`. It was not run without the fix, but the first reproduction, which does the same, failed then. The first reproductions now say that it is gone.
+**Test.** `nor_can_many_users_together` in `cli/tests/operate/doors/kafka_limits.rs`. It fails with the fix taken out. The first reproductions now say that it is gone.
 
 **Cost.** With more than two greedy users, each gets less than its 512 MiB.
 
 **Left.** The smaller shares still add up: 64 MiB for each user's members of groups, 128 MiB while its reads are at the stores, and its room in the catalog.
+
+**Attack.** Only read, apart from that. Nothing was found.

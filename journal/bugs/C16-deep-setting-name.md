@@ -10,3 +10,5 @@
 reproduction now finds the bug gone.
 
 **Cost.** None.
+
+**Attack.** Lists 30,000 deep, a key of 9,000 parts in a value, and the deepest mix that is let through were refused, and the machine lived.

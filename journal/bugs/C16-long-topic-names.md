@@ -6,6 +6,8 @@
 
 **Fix.** The broker refuses both at once (`log/src/api/topics.rs`, `log/src/api/offsets.rs`).
 
-**Test.** `long_names_are_refused_before_they_cost_anything` in `log/tests/simulated/groups.rs`, seen to fail first for the names. The key's check comes after that in the test.
+**Test.** `long_names_are_refused_before_they_cost_anything` in `log/tests/simulated/groups.rs`, seen to fail first for the names, and with the key's check taken out.
 
 **Cost.** None. No group could have such an id.
+
+**Attack.** Only read, apart from that. Nothing was found.

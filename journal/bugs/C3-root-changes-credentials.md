@@ -16,3 +16,5 @@ it tests only the modes. The first reproduction now finds the bug gone.
 **Cost.** None.
 
 **Left.** Files that an older version gave to root need one `chown -R`.
+
+**Attack.** Only read. Nothing new was found.

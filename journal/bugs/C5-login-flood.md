@@ -18,3 +18,5 @@ has only P-384 is refused.
 
 **Left.** In a flood of more than 4,096 callers at once, an honest login may be dropped, and must try again. Whoever can read
 `cluster.toml` can skip the line, though not the login. The internal ports have no such line.
+
+**Attack.** Only read. Nothing new was found.

@@ -13,3 +13,5 @@ a request's panic now fails that request alone (`console/src/bridge.rs`).
 bug gone.
 
 **Cost.** A host that no URL can hold is refused.
+
+**Attack.** Only read. Nothing was found.

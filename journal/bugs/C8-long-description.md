@@ -11,3 +11,5 @@ variable, names at most 256 brokers: the catalog knows the rest. Names, zones an
 fail with the old program. The first reproduction now finds the bug gone, because its name is refused.
 
 **Cost.** Longer names are refused.
+
+**Attack.** Only read. Nothing was found.

@@ -14,3 +14,5 @@ without the fix. The first reproduction now finds the bug gone.
 
 **Left.** A process that has to start again with the wrong files does not start, and says why in its log. Until then only the logs
 tell of them.
+
+**Attack.** Only read. Nothing was found.

@@ -11,3 +11,5 @@
 **Cost.** The voters compare the holds with one mark every two seconds while records come. The voter's journal has format 4.
 
 **Left.** Disk comes back by whole extents, so each broker's newest, of up to 256 MiB, stays. While another hold is further behind than the job's, the spares follow that one.
+
+**Attack.** Only read. A spare mark has its own age and passes the same holds, so it frees nothing early.

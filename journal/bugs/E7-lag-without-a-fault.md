@@ -11,3 +11,5 @@
 **Cost.** Intervals from 10 to 99 ms are refused. Short ones cost more requests for metadata.
 
 **Left.** A new partition is taken up by a recovery. Where restoring the state takes longer than an interval, all records are late that once.
+
+**Attack.** Only read. No test, script or document uses an interval that is now refused.
