@@ -12,3 +12,8 @@ The simulator's check of copies now demands three of such clusters throughout th
 **Cost.** Such a cluster writes nothing while fewer than three zones have a store that is up and has room. Before, two sufficed.
 
 **Left.** Three zones still write on two while one is away, since they would otherwise not survive its loss.
+
+**Attack.** It had two side effects, both mended. Of four zones, a drained machine that was switched off still counted as the fourth, so losing one
+more stopped all writes (`four_zones_of_which_one_is_drained_and_off_write_without_another`, seen to fail first). And three full stores of five
+stopped all writes for good, though two were empty, since a difference under 1 GiB moves nothing (`full_disks_refuse_writes_lose_nothing_and_recover`
+failed so at seed 3). That slack no longer holds while too few stores have room.

@@ -39,7 +39,7 @@ pub(super) struct Move {
 /// How eager a store is for other stores' copies.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Appetite {
-    /// It does not start to fill unless it lacks more than this, however small its share.
+    /// It does not start to fill unless it lacks more than this, however small its share, or full disks stop all writes.
     pub slack_bytes: u64,
     /// Whether it was [short](Prospect::is_short) when it last asked.
     pub is_filling: bool,
@@ -138,6 +138,10 @@ impl Extents {
     /// `None` unless `store` holds well under its share.
     fn shortfall(&self, store: StoreId, Appetite { slack_bytes, is_filling, .. }: Appetite) -> Option<Shortfall> {
         let share = *self.share(store).end();
+        // Room on too few stores is of no use to a writer, until moves have made some on the others.
+        let roomy = self.each_store().filter(|(_, store)| !store.is_full).map(|(id, _)| id);
+        let is_jammed = self.independent(roomy, |id| *id).len() < self.layout.fewest_copies();
+        let slack_bytes = if is_jammed { 0 } else { slack_bytes };
         let margin = slack_bytes.max(share / PARTS_OF_A_SHARE) / if is_filling { HYSTERESIS } else { 1 };
         let bytes = share.saturating_sub(self.placed_bytes(store));
         (bytes > margin).then_some(Shortfall { bytes, margin })

@@ -50,7 +50,9 @@ impl Extents {
                 self.stop_writes_to(id);
             }
         }
-        self.set_layout(wanted.layout(|machine| machine.duty != Duty::Removed && self.counts(machine)));
+        // A machine that has no voter may be switched off once it is drained, so no write may need its zone.
+        let stays = |machine: &PlannedMachine| machine.duty == Duty::Serving || machine.is_voter;
+        self.set_layout(wanted.layout(|machine| stays(machine) && self.counts(machine)));
     }
 
     /// An added store counts once it has joined and served. A cluster of one would stop writing if its second counted
