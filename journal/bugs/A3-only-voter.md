@@ -19,3 +19,6 @@ The reproductions can no longer add a third machine, which that test shows too.
 To go beyond, the job moves to a new cluster by a savepoint, whose ledger starts empty. The voter's journal is version 4.
 
 **Left.** A cluster of one or two machines still trusts one disk, and says so.
+
+**Attack.** Only read, against the documents' recipes. The one for replacing a machine was refused for two machines, and for four zones without
+`--zone`. It is corrected.

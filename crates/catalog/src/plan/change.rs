@@ -86,7 +86,7 @@ fn safe_way(flaw: &Flaw) -> &'static str {
             "The voters are fixed. Give the machine a --zone that the cluster has, or see \"Outgrowing the voters\" in \
              docs/changing.md"
         }
-        Flaw::TooFewPlaces { .. } => "First add a machine that can run it, in another of the cluster's zones",
+        Flaw::TooFewPlaces { .. } => "First add and start a machine that can run it, in another of the cluster's zones",
     }
 }
 
@@ -96,8 +96,15 @@ impl Command for ChangePlan {
     fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
         let mut plan = catalog.plan.clone();
         plan.make(&self.0, catalog)?;
-        let known = catalog.plan.wanted.flaws();
-        if let Some(flaw) = plan.wanted.flaws().into_iter().find(|flaw| !known.contains(flaw)) {
+        let flaws = |shape: &Blueprint| {
+            // An added machine that has never come stands in for no other.
+            let mut shape = shape.clone();
+            let absent = shape.machines.iter_mut().filter(|it| it.duty == Duty::Serving && !catalog.extents.counts(it));
+            absent.for_each(|machine| machine.duty = Duty::Draining);
+            shape.flaws()
+        };
+        let known = flaws(&catalog.plan.wanted);
+        if let Some(flaw) = flaws(&plan.wanted).into_iter().find(|flaw| !known.contains(flaw)) {
             return Err(Refusal::Unsafe(flaw));
         }
         if plan != catalog.plan {

@@ -204,6 +204,13 @@ fn an_added_machine_that_never_came_replaces_none_and_can_be_taken_out_again() {
         fixture.drain(9).unwrap();
         fixture.remove(9).unwrap();
     }
+
+    // Two zones can take a machine only into one of them.
+    let mut fixture = Fixture::new(4, 2);
+    let new = PlannedMachine { name: "9".into(), zone: "1".into(), roles: [Role::Store].into(), ..Default::default() };
+    fixture.ask(plan::Change::Add(new)).unwrap();
+    fixture.drain(9).unwrap();
+    fixture.remove(9).unwrap();
 }
 
 #[test]

@@ -107,6 +107,19 @@ fn a_drain_leaves_no_role_in_a_single_zone() {
 }
 
 #[test]
+fn an_added_machine_is_a_second_broker_only_once_it_has_joined() {
+    let mut shape = shape(5, 5, 5);
+    shape.machines[2..].iter_mut().for_each(|machine| _ = machine.roles.remove(&Role::Log));
+    let mut fixture = Fixture::new(5, 5).found(shape);
+    fixture.make(Change::Add(machine(9, 9))).unwrap();
+    let flaw = Flaw::TooFewPlaces { role: Role::Log, promised: Survival::ZoneAndRestarts };
+    assert_eq!(fixture.make(Change::Drain("1".into())), Err(Refusal::Unsafe(flaw)));
+    let store = fixture.register(9, 9, Role::Store, 0);
+    fixture.execute(store, JoinAsStore { layout: Layout::default() });
+    fixture.make(Change::Drain("1".into())).unwrap();
+}
+
+#[test]
 fn workers_that_may_all_be_lost_together_have_a_spare_elsewhere() {
     let mut shape = shape(7, 5, 5);
     assert_eq!(shape.spare_worker(), None);
@@ -123,6 +136,15 @@ fn with_four_zones_nothing_is_written_on_two_stores() {
         fixture.set_full(full, true);
         assert_eq!(fixture.execute(fixture.stores[0], AllocateExtent::default()).is_ok(), is_written);
     }
+}
+
+#[test]
+fn four_zones_of_which_one_is_drained_and_off_write_without_another() {
+    let mut fixture = founded(4, 4, 3);
+    fixture.make(Change::Drain("3".into())).unwrap();
+    fixture.lose(3);
+    fixture.lose(2);
+    fixture.execute(fixture.stores[0], AllocateExtent::default()).unwrap();
 }
 
 #[test]
