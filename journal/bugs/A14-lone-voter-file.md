@@ -13,4 +13,9 @@ a small cluster's, so a voter that is alone does not answer a process that knows
 
 **Cost.** The voters' protocol is `WME5`. If the file of a cluster with one voter is edited to name three, commands that use it find no quorum.
 
-**Left.** A machine that is formatted from a file which lists only itself is a cluster of one, and serves the producers that name it.
+**Left.** A machine that is formatted from a file which lists only itself is a cluster of one, and serves the producers that name it until it hears
+from the others. Before that, nothing tells it from a cluster that was meant to be one.
+
+**Attack.** Such a machine went on acknowledging for ever, beside the real cluster. Now a lone voter that hears from a voter with a catalog of the
+same id answers nobody until it is restarted. The test above demands that too, and was seen to fail without it. The cost: a real cluster of one also
+stops, if others are founded by mistake from an edited copy of its file.

@@ -10,4 +10,7 @@
 
 **Cost.** A machine that has moved joins only once its old sessions have fallen silent.
 
-**Left.** The twin takes the place of any process of the first that restarts, and then keeps it. The status does not name it.
+**Left.** The twin takes over if all the first machine's processes are down at once. The status does not name it.
+
+**Attack.** The twin took the place of any process of the first that restarted, and kept it. Now nothing joins under the name of a machine that is up
+only on another host (`a_second_machine_of_the_same_name_does_not_take_the_place_of_a_process_that_restarts`, seen to fail first).

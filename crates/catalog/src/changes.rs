@@ -74,7 +74,7 @@ pub struct Submission {
 pub enum Outcome {
     /// The session is open.
     Registered(SessionId),
-    /// The node has this other session, which the registration did not name, or which is up at another address.
+    /// The node has this other session, which the registration did not name. Or its machine is up elsewhere, with this one.
     Occupied(SessionId),
     /// The command's encoded reply.
     Replied(Bytes),
@@ -191,6 +191,9 @@ impl Catalog {
         if let Some(session) = self.sessions.iter().find(is_repeat) {
             return Outcome::Registered(session.id);
         }
+        if let Some(twin) = address.as_ref().and_then(|address| self.twin_of(&node.machine, &address.host)) {
+            return Outcome::Occupied(twin);
+        }
         if let Some(Session { id: previous, is_up, address: taken, .. }) = self.sessions.of_node(&node) {
             // One that is up elsewhere is no earlier run of this process. Each would end the other's session for ever.
             let (previous, is_twin) = (*previous, *is_up && *taken != address);
@@ -206,6 +209,13 @@ impl Catalog {
         self.history.senders.insert(id, Sender { nonce, ..Sender::default() });
         self.announce(Event::SessionStarted(id), &Context { session: id, ..context });
         Outcome::Registered(id)
+    }
+
+    /// A session of `machine`, if that is up only elsewhere than on `host`. It keeps the places of its processes that restart.
+    fn twin_of(&self, machine: &str, host: &str) -> Option<SessionId> {
+        let up = self.sessions.iter().filter(|it| it.is_up && it.node.machine == machine);
+        let hosts = Vec::from_iter(up.filter_map(|it| Some((it.id, &it.address.as_ref()?.host))));
+        hosts.first().filter(|_| hosts.iter().all(|(_, taken)| *taken != host)).map(|(id, _)| *id)
     }
 
     fn submit(&mut self, submission: Submission, context: Context) -> Outcome {

@@ -311,6 +311,7 @@ fn a_voter_that_takes_itself_for_the_only_one_is_not_followed() {
         let (machines, voters, meta) = start(&simulation, 5).await;
         meta.execute(Increment).await;
         voters.processes()[0].stop();
+        machines[1..].iter().for_each(|other| simulation.cut_one_way(other, &machines[0]));
         let identity = voters.tool();
         let settings = weir_meta::Settings::new(identity.cluster, identity.voters[..1].into(), 0);
         machines[0].run("loner", async move |host| {
@@ -323,6 +324,11 @@ fn a_voter_that_takes_itself_for_the_only_one_is_not_followed() {
         let newcomer = simulation.within(seconds(30), "a session", Meta::join(&simulation.host(), identity)).await;
         assert_eq!(newcomer.query(Count).await, 1);
         assert_eq!(voters.observer().status(seconds(1)).await[0], None);
+
+        // Once it has heard of the others, not even its own machine's processes get an answer.
+        simulation.heal();
+        simulation.sleep(seconds(20)).await;
+        assert!(simulation.host().timeout(seconds(30), of_loner.query(Count)).await.is_err());
     });
 }
 
@@ -348,6 +354,28 @@ fn a_second_machine_of_the_same_name_waits_until_the_first_is_gone() {
         first.cut_power();
         simulation.sleep(seconds(10)).await;
         assert_eq!(holder().await.unwrap().address, of_twin.address);
+    });
+}
+
+#[test]
+fn a_second_machine_of_the_same_name_does_not_take_the_place_of_a_process_that_restarts() {
+    check_seeds(0..5, async |simulation| {
+        let (_, voters, meta) = start(&simulation, 3).await;
+        let (first, twin) = (simulation.machine("first"), simulation.machine("twin"));
+        for machine in [&first, &twin] {
+            for (name, role, port) in [("log", Role::Log, 9092), ("ledger", Role::Ledger, 5432)] {
+                let address = Some(machine.address(port));
+                let identity = weir_meta::Identity { address, ..voters.identity(&first, role, 0, None) };
+                machine.run(name, async move |host| Meta::join(&host, identity.clone()).await.ended().await);
+            }
+            simulation.sleep(seconds(5)).await;
+        }
+        first.process("log").stop();
+        simulation.sleep(seconds(10)).await;
+        first.process("log").start();
+        simulation.sleep(seconds(10)).await;
+        let session = meta.query(ListSessions::default()).await.into_iter().find(|it| it.node.role == Role::Log);
+        assert_eq!(session.map(|it| (it.is_up, it.address)), Some((true, Some(first.address(9092)))));
     });
 }
 

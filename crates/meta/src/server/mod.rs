@@ -135,6 +135,8 @@ struct Server {
     roster: Roster,
     slot: usize,
     has_heard_stranger: Cell<bool>,
+    /// It is alone, yet other voters keep a catalog under its cluster's id. What it took would be missing from theirs.
+    has_rival: Cell<bool>,
     /// It was formatted, and tells only its status until it has made sure that the cluster is new.
     is_held_back: Cell<bool>,
     voter: RefCell<Voter>,
@@ -176,6 +178,7 @@ impl Server {
             roster: settings.roster,
             slot: settings.slot,
             has_heard_stranger: Cell::new(false),
+            has_rival: Cell::new(false),
             is_held_back,
             voter: RefCell::new(voter),
             links: settings.voters.iter().map(link).collect(),
@@ -196,6 +199,15 @@ impl Server {
             tracing::warn!(
                 "ignoring a process that takes this voter for another: their copies of cluster.toml differ in the \
                  voters' order, roles or addresses"
+            );
+        }
+    }
+
+    fn note_rival(&self) {
+        if !self.has_rival.replace(true) {
+            tracing::error!(
+                "this voter was formatted as the only one, but others run a cluster with the same id, so it answers nobody \
+                 until it is restarted. Stop the machines that were formatted from the wrong cluster.toml"
             );
         }
     }
@@ -300,11 +312,13 @@ impl Visitor {
         let (responder, reply) = oneshot::channel();
         self.server.feed(|voter| match request {
             Request::Peer { .. } if self.server.is_held_back.get() => {}
+            Request::Peer { seen, .. } if seen.index > 0 && voter.status().is_alone => self.server.note_rival(),
             Request::Peer { roster, to, seen } if (roster, to) == (self.server.roster, self.server.slot) => {
                 voter.receive(seen, &payload)
             }
             Request::Peer { .. } => self.server.warn_of_stranger(),
             Request::Status => drop(responder.send(Reply::Status(voter.status()))),
+            Request::Leader(..) if self.server.has_rival.get() => {}
             Request::Leader(caller, _) if caller.knows_several && voter.status().is_alone => {
                 self.server.warn_of_stranger()
             }
