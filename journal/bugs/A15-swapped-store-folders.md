@@ -12,4 +12,6 @@ changes anything, and a store that finds one does not join.
 
 **Cost.** The machine's folder has version 4.
 
-**Left.** Copies that are moved without their bookmark, into a folder that has no attribute or its own, are still deleted as strays.
+**Attack.** Folders that were swapped after their bookmarks had been deleted still lost every copy. Now each copy's name says whose it is too, and
+both checks look at all names. `stores_that_were_given_each_others_copies_without_a_bookmark_delete_nothing` was seen to fail first. Each name is 34
+bytes longer.

@@ -1,7 +1,6 @@
 //! A store's note of how far the catalog has got, by which it can later tell that the voters have gone back.
 //!
-//! The note is the name of an empty file. A rename cannot be torn, and needs no room on the disk. It also says
-//! whose the folder is, however that was copied.
+//! The note is the name of an empty file. A rename cannot be torn, and needs no room on the disk.
 
 use std::io;
 use std::rc::Rc;
@@ -11,10 +10,9 @@ use weir_catalog::sessions::ClusterId;
 use weir_catalog::timelines::Position;
 use weir_runtime::{Disk, Host};
 
-use crate::protocol::digest;
-use crate::{CheckedNames, Vitals};
+use crate::{CheckedNames, Vitals, is_of_another_store, mark_of_store};
 
-const NAMES: CheckedNames = CheckedNames(".bookmark");
+const NAMES: CheckedNames = CheckedNames::BOOKMARKS;
 /// How often the bookmark is moved, if the catalog has changed.
 const PERIOD: Duration = Duration::from_secs(1);
 
@@ -23,20 +21,11 @@ pub fn is_bookmark(file_name: &str) -> bool {
     file_name.ends_with(NAMES.0)
 }
 
-/// Whether a file is the bookmark of another store than that of `machine` in `cluster`.
-pub fn is_anothers_bookmark(file_name: &str, cluster: ClusterId, machine: &str) -> bool {
-    NAMES.stem(file_name).is_some_and(|stem| !stem.starts_with(&prefix(cluster, machine)))
-}
-
-fn prefix(cluster: ClusterId, machine: &str) -> String {
-    format!("{:016x}-{:016x}-", cluster.realm().mark(), digest(machine.as_bytes()) as u64)
-}
-
 pub(crate) struct Bookmark {
     host: Host,
     disk: Rc<dyn Disk>,
     /// Names the cluster and the machine.
-    prefix: String,
+    mark: String,
     /// `None` while there is no file.
     pub position: Option<Position>,
 }
@@ -45,8 +34,8 @@ impl Bookmark {
     /// Waits for as long as the folder cannot be listed, because a store must not vouch for what it has not checked. It
     /// also waits while the folder is another store's, whose copies this one would delete.
     pub async fn open(host: &Host, cluster: ClusterId, machine: &str) -> Bookmark {
-        let prefix = prefix(cluster, machine);
-        let mut bookmark = Bookmark { host: host.clone(), disk: host.disk(), prefix, position: None };
+        let mark = mark_of_store(cluster, machine);
+        let mut bookmark = Bookmark { host: host.clone(), disk: host.disk(), mark, position: None };
         bookmark.find().await;
         bookmark
     }
@@ -73,10 +62,10 @@ impl Bookmark {
 
     async fn read(&self) -> io::Result<Option<Position>> {
         let mut names = Vec::from_iter(NAMES.list(&*self.disk).await?.into_iter().map(|(name, _)| name));
-        names.retain(|name| is_bookmark(name));
-        if let Some(name) = names.iter().find(|name| NAMES.stem(name).is_some() && self.parse(name).is_none()) {
+        if let Some(name) = names.iter().find(|name| is_of_another_store(name, &self.mark)) {
             return Err(io::Error::other(format!("{name} shows that it is another store's. Nothing was changed")));
         }
+        names.retain(|name| is_bookmark(name));
         for name in names.iter().filter(|name| NAMES.stem(name).is_none()) {
             tracing::warn!("deleting {name}, which is too damaged to say anything");
             self.disk.remove(name).await?;
@@ -94,11 +83,11 @@ impl Bookmark {
     }
 
     fn name(&self, Position { index, timeline }: Position) -> String {
-        NAMES.name(&format!("{}{timeline:016x}-{index}", self.prefix))
+        NAMES.name(&format!("{}-{timeline:016x}-{index}", self.mark))
     }
 
     fn parse(&self, name: &str) -> Option<Position> {
-        let (timeline, index) = NAMES.stem(name)?.strip_prefix(&self.prefix)?.split_once('-')?;
+        let (timeline, index) = NAMES.stem(name)?.strip_prefix(&self.mark)?.strip_prefix('-')?.split_once('-')?;
         Some(Position { index: index.parse().ok()?, timeline: u64::from_str_radix(timeline, 16).ok()? })
     }
 }

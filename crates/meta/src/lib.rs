@@ -16,11 +16,11 @@ mod simulated;
 mod vitals;
 mod voters;
 
-pub use bookmark::{is_anothers_bookmark, is_bookmark};
+pub use bookmark::is_bookmark;
 pub use client::{Ended, Meta};
 pub use crowd::Crowd;
 pub use identity::Identity;
-pub use names::CheckedNames;
+pub use names::{CheckedNames, is_of_another_store, mark_of_store};
 pub use prober::probe;
 pub use protocol::{Roster, Urgency, VoterStatus};
 pub use server::{ServeError, Settings, format, serve};

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use weir_catalog::sessions::ClusterId;
 use weir_runtime::Disk;
 
 use crate::protocol::digest;
@@ -9,11 +10,27 @@ use crate::protocol::digest;
 /// All that such a name is made of.
 const ALPHABET: &[u8] = b"0123456789abcdefghijklmnopqrstuvwxyz-.";
 
+/// What the name of each file of `machine`'s store holds, so that no way of moving it hides whose it is.
+pub fn mark_of_store(cluster: ClusterId, machine: &str) -> String {
+    format!("{:016x}-{:016x}", cluster.realm().mark(), digest(machine.as_bytes()) as u64)
+}
+
+/// Whether a file is a copy or the bookmark of another store than the one with this [mark](mark_of_store).
+pub fn is_of_another_store(file_name: &str, mark: &str) -> bool {
+    let mut stems = [CheckedNames::COPIES, CheckedNames::BOOKMARKS].into_iter().filter_map(|it| it.stem(file_name));
+    stems.any(|stem| !stem.contains(mark))
+}
+
 /// The names that end in a checksum and then this suffix.
 #[derive(Clone, Copy)]
 pub struct CheckedNames(pub &'static str);
 
 impl CheckedNames {
+    /// A damaged number would pass for a copy that the catalog has dropped, or for one that it has lost.
+    pub const COPIES: CheckedNames = CheckedNames(".extent");
+    /// A damaged position would stop the cluster.
+    pub const BOOKMARKS: CheckedNames = CheckedNames(".bookmark");
+
     /// The name that says `stem`.
     pub fn name(self, stem: &str) -> String {
         format!("{stem}-{:08x}{}", digest(stem.as_bytes()) as u32, self.0)

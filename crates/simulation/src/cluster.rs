@@ -308,12 +308,17 @@ impl Cluster {
         retention.age_ms < 60_000 && self.query(Survey).await.1.iter().any(|bounds| bounds.start < bounds.end)
     }
 
+    pub(crate) fn mark_of_store(&self, machine: &Machine) -> String {
+        weir_meta::mark_of_store(self.id, machine.name())
+    }
+
     /// Whether each store's folder holds no file but those that the catalog lists for it, and one bookmark.
     pub(crate) async fn is_tidy(&self) -> bool {
         for machine in &self.machines {
             let files = machine.process("store").disk().files();
             let copies = self.query(ListCopies { machine: machine.name().to_owned() }).await;
-            let is_listed = |name: &str| copies.iter().any(|(copy, _)| weir_store::file_name(*copy) == name);
+            let mark = self.mark_of_store(machine);
+            let is_listed = |name: &str| copies.iter().any(|(copy, _)| weir_store::file_name(&mark, *copy) == name);
             let bookmark = files.iter().map(|(name, _)| name).find(|name| weir_meta::is_bookmark(name));
             if let Some((orphan, _)) = files.iter().find(|(name, _)| !is_listed(name) && Some(name) != bookmark) {
                 tracing::info!("{} has the orphan {orphan}", machine.name());

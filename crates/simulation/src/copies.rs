@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_catalog::extents::{Confirmed, ExtentId, ListCopies, Locate};
+use weir_catalog::sessions::ClusterId;
 use weir_runtime::faults::reached;
 use weir_simulator::{Machine, Simulation};
 use weir_store::{blocks, file_name};
@@ -26,6 +27,7 @@ pub(crate) struct CopyCheck {
     simulation: Simulation,
     /// Each machine, with its zone. Among fewer than three zones, it counts as one of its own.
     machines: Vec<(Machine, usize)>,
+    cluster: ClusterId,
     /// Whether there are so many zones that a third store is worth waiting for.
     has_four_zones: bool,
     /// Every voter applies a change, and again after a restart. Only the first time counts.
@@ -41,8 +43,14 @@ impl CopyCheck {
         let (checked_bytes, third_from) = Default::default();
         // An operator may remove one machine, and its zone with it.
         let has_four_zones = cluster.shape.zones - usize::from(cluster.shape.is_changeable) >= 4;
-        let check =
-            Rc::new(CopyCheck { simulation: simulation.clone(), machines, has_four_zones, checked_bytes, third_from });
+        let check = Rc::new(CopyCheck {
+            simulation: simulation.clone(),
+            machines,
+            cluster: cluster.tool().cluster,
+            has_four_zones,
+            checked_bytes,
+            third_from,
+        });
         let weak = Rc::downgrade(&check);
         simulation.on_fact(move |confirmed| weak.upgrade().iter().for_each(|check| check.check(confirmed)));
         check
@@ -70,7 +78,8 @@ impl CopyCheck {
         let length = blocks::stored_bytes(span.blocks().end);
         let has_synced = |machine: &Machine| {
             let disk = machine.process("store").disk();
-            copies.iter().any(|copy| disk.most_ever_durable(&file_name(*copy)) >= length)
+            let mark = weir_meta::mark_of_store(self.cluster, machine.name());
+            copies.iter().any(|copy| disk.most_ever_durable(&file_name(&mark, *copy)) >= length)
         };
         let zones = self.machines.iter().filter(|(machine, _)| has_synced(machine)).map(|(_, zone)| zone);
         let synced = zones.collect::<BTreeSet<_>>().len();
@@ -104,7 +113,8 @@ pub(crate) async fn check_present(cluster: &Cluster) {
         // Damage to a name, as to the bytes, may not have been found yet.
         let disk = machine.process("store").disk();
         let names = BTreeSet::from_iter(disk.files().iter().map(|(name, _)| disk.given_name(name)));
-        absent.retain(|copy| !names.contains(&file_name(*copy)));
+        let mark = cluster.mark_of_store(machine);
+        absent.retain(|copy| !names.contains(&file_name(&mark, *copy)));
         // It may have been dropped and deleted meanwhile.
         let absent = &absent & &trusted().await;
         assert!(absent.is_empty(), "the cluster seems whole, but {} lacks {absent:?}", machine.name());

@@ -388,5 +388,5 @@ impl Storm {
 
 /// A name that is damaged twice cannot be given back, and a store leaves such a file alone.
 fn is_sound_name_of_store(name: &str) -> bool {
-    weir_store::copy_of_file(name).is_some() || weir_meta::CheckedNames(".bookmark").stem(name).is_some()
+    weir_store::copy_of_file(name).is_some() || weir_meta::CheckedNames::BOOKMARKS.stem(name).is_some()
 }

@@ -19,7 +19,7 @@ const FORMAT: Format = Format { name: "the machine's folder", version: 4 };
 const FORMAT_NOTE: &str = "format";
 const OWNER_NOTE: &str = "owner";
 /// The store's folder may be a disk of its own, so it names its owner too. It holds only copies, any of which may be
-/// damaged, so the label is an extended attribute of the folder. A copy of the folder may lack that, but has the bookmark.
+/// damaged, so the label is an extended attribute of the folder. A copy of the folder may lack that, but its files' names tell too.
 const LABEL: &str = "user.weir.owner";
 
 /// One machine of one cluster.
@@ -81,9 +81,9 @@ impl Owner {
         if let Ok(length) = rustix::fs::getxattr(store, LABEL, &mut label) {
             self.check_is(&String::from_utf8_lossy(&label[..length]), store)?;
         }
-        let is_anothers = |name: &String| weir_meta::is_anothers_bookmark(name, self.cluster, &self.machine);
-        match names_in(store)?.iter().any(is_anothers) {
-            true => self.check_is("another machine, by its bookmark", store),
+        let mark = weir_meta::mark_of_store(self.cluster, &self.machine);
+        match names_in(store)?.iter().any(|name| weir_meta::is_of_another_store(name, &mark)) {
+            true => self.check_is("another machine, by the names of its files", store),
             false => Ok(()),
         }
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::{Mutex, Notify};
 use weir_catalog::extents::CopyId;
-use weir_meta::CheckedNames;
+use weir_meta::{CheckedNames, Identity, mark_of_store};
 use weir_runtime::faults::{crash_point, planted, reached};
 use weir_runtime::{Disk, Durability, File, Format, Host};
 
@@ -25,22 +25,26 @@ const LONGEST_GAP: Duration = Duration::from_secs(60);
 /// A copy is nothing but blocks, and any other kind of block would look like damage. So its format is in its name: a
 /// later one ends in `.extent2`.
 const FORMAT: Format = Format { name: "a copy in the store's folder", version: 1 };
-/// A damaged number would pass for a copy that the catalog has dropped, or for one that it has lost.
-pub(super) const NAMES: CheckedNames = CheckedNames(".extent");
+pub(super) const NAMES: CheckedNames = CheckedNames::COPIES;
+/// An operator makes a file of this name, to give up the copies that voters with old disks know nothing of.
+const CONSENT_NAME: &str = "accept-loss";
 
-/// The name of a copy's file in its store's folder.
-pub fn file_name(copy: CopyId) -> String {
-    NAMES.name(&format!("{:012}", copy.0))
+/// The name of a copy's file in the folder of the store that has this [mark](mark_of_store).
+pub fn file_name(mark: &str, copy: CopyId) -> String {
+    NAMES.name(&format!("{:012}-{mark}", copy.0))
 }
 
 /// The copy that a file holds. A store leaves all other files alone.
 pub fn copy_of_file(name: &str) -> Option<CopyId> {
-    NAMES.stem(name)?.parse().ok().map(CopyId)
+    NAMES.stem(name)?.split_once('-')?.0.parse().ok().map(CopyId)
 }
 
 pub(super) struct Files {
     host: Host,
     disk: Rc<dyn Disk>,
+    mark: String,
+    /// Whether the operator had accepted a loss when the store started.
+    pub(super) is_loss_accepted: bool,
     entries: RefCell<BTreeMap<CopyId, Rc<Entry>>>,
     /// Closed copies that have a handle, in the order in which they got it.
     idle: RefCell<VecDeque<CopyId>>,
@@ -58,14 +62,34 @@ struct Entry {
 
 impl Files {
     /// The copies that are on the disk, and their size in all.
-    pub(super) async fn list(host: &Host) -> io::Result<(Files, u64)> {
+    pub(super) async fn list(host: &Host, identity: &Identity) -> io::Result<(Files, u64)> {
         let disk = host.disk();
         let listing = NAMES.list(&*disk).await?;
         let mut versions = listing.iter().filter_map(|(name, _)| name.rsplit_once(".extent")?.1.parse::<u32>().ok());
         versions.try_for_each(|version| FORMAT.check(version)).map_err(io::Error::other)?;
         let entries = listing.iter().filter_map(|(name, _)| Some((copy_of_file(name)?, Rc::default()))).collect();
-        let files = Files { host: host.clone(), disk, entries: RefCell::new(entries), idle: RefCell::default() };
+        let mark = mark_of_store(identity.cluster, &identity.machine);
+        let is_loss_accepted = listing.iter().any(|(name, _)| name == CONSENT_NAME);
+        let files = Files {
+            host: host.clone(),
+            disk,
+            mark,
+            is_loss_accepted,
+            entries: RefCell::new(entries),
+            idle: RefCell::default(),
+        };
         Ok((files, listing.iter().map(|(_, length)| length).sum()))
+    }
+
+    /// Deletes the copies that are newer than any that the catalog has `allocated`, and then the consent to that.
+    pub(super) async fn accept_loss(&self, allocated: CopyId) -> io::Result<()> {
+        for copy in self.newer_than(allocated) {
+            tracing::warn!("deleting {copy}, since the operator has accepted that the catalog has lost it");
+            self.remove(copy).await?;
+        }
+        self.disk.sync_names().await?;
+        self.disk.remove(CONSENT_NAME).await?;
+        self.disk.sync_names().await
     }
 
     /// Notes a file that was found after the start.
@@ -135,7 +159,7 @@ impl Files {
 
     async fn create(&self, copy: CopyId) -> io::Result<Rc<dyn File>> {
         crash_point("store-before-create");
-        let file = self.disk.create(&file_name(copy)).await?;
+        let file = self.disk.create(&file_name(&self.mark, copy)).await?;
         if !planted("store-skips-name-sync") {
             self.disk.sync_names().await?;
         }
@@ -150,7 +174,7 @@ impl Files {
             Some(file) => file,
             None if entry.is_writable.get() => return Err(io::ErrorKind::NotFound.into()),
             None => {
-                let file = self.disk.open(&file_name(copy)).await?;
+                let file = self.disk.open(&file_name(&self.mark, copy)).await?;
                 if entry.handle.replace(Some(file.clone())).is_none() {
                     self.note_idle(copy);
                 }
@@ -181,7 +205,7 @@ impl Files {
         self.close(copy);
         let _turn = entry.turn.lock().await;
         crash_point("store-before-remove");
-        match self.disk.remove(&file_name(copy)).await {
+        match self.disk.remove(&file_name(&self.mark, copy)).await {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => self.entries.borrow_mut().remove(&copy),
         };

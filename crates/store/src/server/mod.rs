@@ -19,7 +19,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::sync::Notify;
-use weir_catalog::extents::{CopyId, ExtentId, JoinAsStore, Layout, News, StoreId};
+use weir_catalog::extents::{CopyId, DutiesSince, ExtentId, JoinAsStore, Layout, News, StoreId};
 use weir_meta::{Ended, Meta};
 use weir_runtime::{Host, rpc};
 
@@ -76,7 +76,8 @@ pub enum ServeError {
     /// The metadata is older than this disk.
     #[error(
         "this store has {held}, but the catalog has allocated only up to {allocated}: the voters have lost committed \
-         metadata, or this folder is another cluster's. Nothing was deleted. Put back the voters' newest disks"
+         metadata. Nothing was deleted. Put back the voters' newest disks, or see \"Accepting a loss\" in \
+         docs/guarantees.md"
     )]
     MetadataWentBackwards {
         /// The newest copy on the disk.
@@ -118,7 +119,7 @@ struct Server {
 async fn run(host: &Host, meta: &Meta, settings: Settings) -> Result<std::convert::Infallible, ServeError> {
     let no_address = || io::Error::other("its identity has no address to listen on");
     let address = meta.identity().address.clone().ok_or_else(no_address)?;
-    let (files, used_bytes) = Files::list(host).await?;
+    let (files, used_bytes) = Files::list(host, meta.identity()).await?;
     let server = Rc::new(Server {
         host: host.clone(),
         meta: meta.clone(),
@@ -135,6 +136,11 @@ async fn run(host: &Host, meta: &Meta, settings: Settings) -> Result<std::conver
         wake_repairer: Notify::new(),
         wake_remover: Notify::new(),
     });
+    if server.files.is_loss_accepted
+        && let Some(duties) = meta.query(DutiesSince { store: server.id, revision: None }).await
+    {
+        server.files.accept_loss(duties.last_copy).await?;
+    }
     let new_handler = || {
         let server = server.clone();
         move |request, payload| server.clone().answer(request, payload)

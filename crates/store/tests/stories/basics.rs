@@ -190,12 +190,7 @@ fn stores_that_know_more_than_all_the_voters_stop_the_cluster() {
         machines.iter().for_each(|machine| machine.cut_power());
         voters.processes().iter().zip(&images).for_each(|(voter, image)| voter.disk().restore(image));
         // Only the copies are to tell, and a bookmark may just have moved.
-        for disk in machines.iter().map(|machine| machine.process("store").disk()) {
-            disk.files()
-                .iter()
-                .filter(|(name, _)| weir_meta::is_bookmark(name))
-                .for_each(|(name, _)| disk.delete(name));
-        }
+        machines.iter().for_each(delete_bookmark);
         machines.iter().for_each(|machine| machine.start());
         simulation.sleep(5 * SECOND).await;
         let reader = weir_meta::Meta::join(&simulation.host(), voters.tool()).await;
@@ -209,7 +204,8 @@ fn a_store_stops_if_it_has_a_copy_that_was_never_allocated() {
     check_seeds(0..3, async |simulation| {
         let cluster = SimulatedCluster::start(&simulation, 3).await;
         let store = cluster.machines[0].process("store");
-        let name = weir_store::file_name(weir_catalog::extents::CopyId(1000));
+        let mark = weir_meta::mark_of_store(cluster.voters.tool().cluster, "m1");
+        let name = weir_store::file_name(&mark, weir_catalog::extents::CopyId(1000));
         store.host().disk().create(&name).await.unwrap();
         store.crash();
         simulation.sleep(10 * SECOND).await;

@@ -1,13 +1,13 @@
 //! Lost machines, old disks and rotten blocks.
 
 use weir_simulator::check_seeds;
-use weir_store::{ReadError, Settings, file_name};
+use weir_store::{ReadError, Settings};
 
 use super::*;
 
-fn corrupt(simulation: &Simulation, replica: &Replica, block: usize) {
+fn corrupt(simulation: &Simulation, cluster: &SimulatedCluster, replica: &Replica, block: usize) {
     let disk = simulation.machine(&replica.machine).process("store").disk();
-    disk.damage(&file_name(replica.copy), |bytes| bytes[block * 4096 + 17] ^= 1);
+    disk.damage(&file_of(cluster, replica), |bytes| bytes[block * 4096 + 17] ^= 1);
 }
 
 #[test]
@@ -64,7 +64,7 @@ async fn all_copies_corrupt(simulation: Simulation) {
     let cluster = SimulatedCluster::start(&simulation, simulation.pick(&[3, 5])).await;
     let written = write_alone(&cluster.store, pattern(1, 100_000)).await;
     for (replica, block) in replicas(&cluster, written.span.extent).await.iter().zip([3, 4, 20]) {
-        corrupt(&simulation, replica, block);
+        corrupt(&simulation, &cluster, replica, block);
     }
     assert!(cluster.store.read(written.span).await.unwrap() == pattern(1, 100_000), "wrong bytes were read");
     simulation.within(15 * SECOND, "repair", cluster.whole()).await;
@@ -81,9 +81,9 @@ fn scrubbing_finds_rot_that_nobody_reads() {
         let victim = simulation.pick(&replicas(&cluster, written.span.extent).await);
         let store = simulation.machine(&victim.machine).process("store");
         match simulation.number(0..=2) {
-            0 => store.disk().flip_bit(&file_name(victim.copy)),
-            1 => store.disk().damage(&file_name(victim.copy), |bytes| bytes.copy_within(0..4096, 4096)),
-            _ => store.disk().damage(&file_name(victim.copy), |bytes| bytes.truncate(5000)),
+            0 => store.disk().flip_bit(&file_of(&cluster, &victim)),
+            1 => store.disk().damage(&file_of(&cluster, &victim), |bytes| bytes.copy_within(0..4096, 4096)),
+            _ => store.disk().damage(&file_of(&cluster, &victim), |bytes| bytes.truncate(5000)),
         }
         simulation.sleep(20 * SECOND).await;
         assert_copies_alike(&simulation, &cluster, &written).await;
@@ -98,8 +98,8 @@ fn a_block_lost_everywhere_is_reported_and_harms_nothing_else() {
         let hopeless = write_alone(&cluster.store, pattern(1, 100_000)).await;
         let other = write_alone(&cluster.store, pattern(2, 100_000)).await;
         let originals = replicas(&cluster, hopeless.span.extent).await;
-        originals.iter().for_each(|replica| corrupt(&simulation, replica, 9));
-        corrupt(&simulation, &replicas(&cluster, other.span.extent).await[0], 9);
+        originals.iter().for_each(|replica| corrupt(&simulation, &cluster, replica, 9));
+        corrupt(&simulation, &cluster, &replicas(&cluster, other.span.extent).await[0], 9);
 
         let extent = hopeless.span.extent;
         assert_eq!(cluster.store.read(hopeless.span).await, Err(ReadError::Corrupt { extent, block: 9 }));
@@ -140,7 +140,7 @@ fn copies_that_are_deleted_under_a_running_store_are_made_again_long_before_a_sc
         for written in [&open, &sealed] {
             let victim = simulation.pick(&replicas(&cluster, written.span.extent).await);
             let store = simulation.machine(&victim.machine).process("store");
-            store.host().disk().remove(&file_name(victim.copy)).await.unwrap();
+            store.host().disk().remove(&file_of(&cluster, &victim)).await.unwrap();
         }
         simulation.sleep(20 * SECOND).await;
         assert_copies_alike(&simulation, &cluster, &open).await;
@@ -156,7 +156,7 @@ fn a_copy_whose_name_is_damaged_gets_it_back() {
         let victim = simulation.pick(&replicas(&cluster, written.span.extent).await);
         let store = simulation.machine(&victim.machine).process("store");
         store.crash();
-        store.disk().flip_bit_of_name(&file_name(victim.copy));
+        store.disk().flip_bit_of_name(&file_of(&cluster, &victim));
         simulation.within(MINUTE, "the store", cluster.whole()).await;
         assert_copies_alike(&simulation, &cluster, &written).await;
         assert_eq!(cluster.orphans().await, [] as [String; 0]);
@@ -165,18 +165,26 @@ fn a_copy_whose_name_is_damaged_gets_it_back() {
 
 #[test]
 fn stores_that_were_given_each_others_folders_delete_nothing() {
-    check_seeds(0..5, async |simulation| {
-        let cluster = SimulatedCluster::start(&simulation, 3).await;
-        let written = write_alone(&cluster.store, pattern(1, 9000)).await;
-        let stores = Vec::from_iter(cluster.machines.iter().map(|machine| machine.process("store")));
-        for step in [1, 2] {
-            stores.iter().for_each(|store| store.crash());
-            let mut images = Vec::from_iter(stores.iter().map(|store| store.disk().image()));
-            images.rotate_left(step);
-            stores.iter().zip(&images).for_each(|(store, image)| store.disk().restore(image));
-            simulation.sleep(MINUTE).await;
-        }
-        assert_eq!(cluster.store.read(written.span).await, Ok(pattern(1, 9000)));
-        assert_copies_alike(&simulation, &cluster, &written).await;
-    });
+    check_seeds(0..5, async |simulation| swap_folders(simulation, true).await);
+}
+
+#[test]
+fn stores_that_were_given_each_others_copies_without_a_bookmark_delete_nothing() {
+    check_seeds(0..5, async |simulation| swap_folders(simulation, false).await);
+}
+
+async fn swap_folders(simulation: Simulation, keeps_bookmarks: bool) {
+    let cluster = SimulatedCluster::start(&simulation, 3).await;
+    let written = write_alone(&cluster.store, pattern(1, 9000)).await;
+    let stores = Vec::from_iter(cluster.machines.iter().map(|machine| machine.process("store")));
+    for step in [1, 2] {
+        stores.iter().for_each(|store| store.crash());
+        stores.iter().filter(|_| !keeps_bookmarks).for_each(|store| delete_bookmark(&store.machine()));
+        let mut images = Vec::from_iter(stores.iter().map(|store| store.disk().image()));
+        images.rotate_left(step);
+        stores.iter().zip(&images).for_each(|(store, image)| store.disk().restore(image));
+        simulation.sleep(MINUTE).await;
+    }
+    assert_eq!(cluster.store.read(written.span).await, Ok(pattern(1, 9000)));
+    assert_copies_alike(&simulation, &cluster, &written).await;
 }

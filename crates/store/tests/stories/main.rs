@@ -37,6 +37,15 @@ async fn replicas(cluster: &SimulatedCluster, extent: ExtentId) -> Vec<Replica> 
     cluster.query(Locate(vec![extent])).await.remove(0).expect("the extent is alive").replicas
 }
 
+fn file_of(cluster: &SimulatedCluster, replica: &Replica) -> String {
+    weir_store::file_name(&weir_meta::mark_of_store(cluster.voters.tool().cluster, &replica.machine), replica.copy)
+}
+
+fn delete_bookmark(machine: &Machine) {
+    let disk = machine.process("store").disk();
+    disk.files().iter().filter(|(name, _)| weir_meta::is_bookmark(name)).for_each(|(name, _)| disk.delete(name));
+}
+
 /// A client with a session of its own, in a new process on `machine`.
 async fn client_on(cluster: &SimulatedCluster, machine: &Machine) -> Store {
     let host = machine.client("client").host();
@@ -48,7 +57,7 @@ async fn assert_copies_alike(simulation: &Simulation, cluster: &SimulatedCluster
     let end = written.span.blocks().end as usize * 4096;
     let stored = |replica: &Replica| {
         let disk = simulation.machine(&replica.machine).process("store").disk();
-        disk.contents(&weir_store::file_name(replica.copy)).and_then(|bytes| Some(bytes.get(..end)?.to_vec()))
+        disk.contents(&file_of(cluster, replica)).and_then(|bytes| Some(bytes.get(..end)?.to_vec()))
     };
     let copies: Vec<_> = replicas(cluster, written.span.extent).await.iter().map(stored).collect();
     assert_eq!(copies.len(), cluster.machines.len().min(3), "copies of {}", written.span);

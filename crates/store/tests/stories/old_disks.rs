@@ -7,9 +7,9 @@ use weir_catalog::plan::ReadPlan;
 use weir_catalog::sessions::Role;
 use weir_meta::{Identity, Meta, Voters};
 use weir_simulator::{DiskImage, Machine, Simulation, check_seeds};
-use weir_store::SimulatedCluster;
+use weir_store::{SimulatedCluster, Store};
 
-use crate::{MINUTE, SECOND};
+use crate::{MINUTE, SECOND, delete_bookmark, pattern, write_alone};
 
 /// A cluster that has counted to 10 and then lost all power. No running process knows anything of it.
 struct Outage {
@@ -213,6 +213,93 @@ fn a_cluster_that_stopped_goes_on_from_old_disks_only_once_the_loss_is_accepted(
         }
         assert!(outage.machines.iter().all(|machine| machine.process("meta").disk().contents("accept-loss").is_none()));
     });
+}
+
+/// As docs/guarantees.md has it, under "Accepting a loss".
+fn accept_loss(machine: &Machine) {
+    delete_bookmark(machine);
+    ["meta", "store"].into_iter().for_each(|role| machine.process(role).disk().plant("accept-loss"));
+}
+
+#[test]
+fn once_a_loss_is_accepted_stores_give_up_just_the_copies_that_the_catalog_has_lost() {
+    check_seeds(0..10, async |simulation| {
+        let size = simulation.pick(&[1, 3, 5]);
+        let SimulatedCluster { machines, voters, meta, store, .. } = SimulatedCluster::start(&simulation, size).await;
+        drop(store);
+        meta.leave().await;
+        // This writer dies with the machines, so that no running process remembers what the voters lose.
+        let (writer, identity) = (machines[0].client("writer").host(), voters.tool());
+        let write = |tag| {
+            let (host, identity) = (writer.clone(), identity.clone());
+            writer.spawn(async move {
+                let store = Store::new(host.clone(), Meta::join(&host, identity).await);
+                std::mem::ManuallyDrop::new(write_alone(&store, pattern(tag, 9000)).await).span
+            })
+        };
+        let span = write(1).await;
+        simulation.sleep(2 * SECOND).await;
+        let images = Vec::from_iter(voters.processes().iter().map(|voter| voter.disk().image()));
+        write(2).await;
+        machines.iter().for_each(Machine::cut_power);
+        voters.processes().iter().zip(&images).for_each(|(voter, image)| voter.disk().restore(image));
+        machines.iter().for_each(accept_loss);
+        machines.iter().for_each(Machine::start);
+
+        let going_on = async {
+            let store = Store::new(simulation.host(), Meta::join(&simulation.host(), voters.tool()).await);
+            assert_eq!(store.read(span).await, Ok(pattern(1, 9000)));
+            let new = write_alone(&store, pattern(3, 9000)).await;
+            assert_eq!(store.read(new.span).await, Ok(pattern(3, 9000)));
+        };
+        simulation.within(MINUTE, "going on", going_on).await;
+        assert!(machines.iter().all(|machine| machine.process("store").disk().contents("accept-loss").is_none()));
+    });
+}
+
+/// Four old voters that are started together may elect one of themselves, and the fifth then stops the cluster again.
+#[test]
+fn once_a_loss_is_accepted_four_voters_go_on_from_the_newest_of_their_disks() {
+    check_seeds(0..20, async |simulation| {
+        let outage = Outage::after_counting(&simulation, 5).await;
+        outage.roll_back("meta", 0..4);
+        outage.machines.iter().for_each(accept_loss);
+        outage.start(1..5);
+        assert_eq!(outage.count().await, Some(Ok(10)));
+        outage.start(0..1);
+        simulation.sleep(10 * SECOND).await;
+        assert_eq!(outage.count().await, Some(Ok(10)));
+    });
+}
+
+/// The leader and then the next `lost` - 1 voters lose the last command, in a power cut that follows its reply.
+async fn lose_the_last_moment(simulation: Simulation, lost: usize) {
+    let SimulatedCluster { machines, voters, meta, .. } = SimulatedCluster::start(&simulation, 5).await;
+    let victims = Vec::from_iter(voters.processes().iter().cycle().skip(voters.whole().await).take(lost));
+    let images = Vec::from_iter(victims.iter().map(|voter| voter.disk().image()));
+    meta.execute(Increment).await;
+    drop(meta);
+    machines.iter().for_each(Machine::cut_power);
+    victims.iter().zip(&images).for_each(|(voter, image)| voter.disk().restore(image));
+    machines.iter().for_each(Machine::start);
+    let Identity { cluster, voters, .. } = voters.tool();
+    let host = simulation.host();
+    let count = host.timeout(MINUTE, Voters::new(&host, cluster, &voters).query(Count)).await;
+    assert!(!matches!(count, Ok(Ok(0))), "an acknowledged command is gone");
+}
+
+// Expected to fail: known issue A9.
+#[test]
+#[should_panic(expected = "an acknowledged command is gone")]
+fn three_voters_that_lose_only_their_last_moment_give_no_old_answer() {
+    check_seeds(0..40, async |simulation| lose_the_last_moment(simulation, 3).await);
+}
+
+// Expected to fail: known issue A9.
+#[test]
+#[should_panic(expected = "an acknowledged command is gone")]
+fn voters_that_all_lose_only_their_last_moment_give_no_old_answer() {
+    check_seeds(0..5, async |simulation| lose_the_last_moment(simulation, 5).await);
 }
 
 #[test]

@@ -81,7 +81,7 @@ fn a_late_deletion_spares_the_new_copy_of_the_same_extent_on_the_same_store() {
         let written = write_alone(&cluster.store, pattern(1, 9000)).await;
         let old = replicas(&cluster, written.span.extent).await.remove(0);
         let store = simulation.machine(&old.machine).process("store");
-        store.disk().flip_bit(&weir_store::file_name(old.copy));
+        store.disk().flip_bit(&file_of(&cluster, &old));
         simulation.at_crash_point("store-before-remove", |process| process.stop());
         cluster.store.read(written.span).await.unwrap();
         simulation.until(MINUTE, "the deletion to begin", || !store.is_running()).await;
