@@ -16,3 +16,5 @@ log would not have helped, since a leader's first entry does the same.
 the fix, at its first seed because the cluster went on. The first reproduction now says `gone`.
 
 **Cost.** As for A9.
+
+**Attack.** Only read, but for the seeds of [A9](A9-three-old-disks.md), in which a fork seen by mistake would have halted the cluster.

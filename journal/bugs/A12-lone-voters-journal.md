@@ -14,3 +14,6 @@ nothing, unless the operator accepts the loss. It seals each write before it ack
 
 **Left.** A lone voter's last seal is not synced. If a power cut takes it, and that very write is also damaged, it passes for torn. A journal that is cut short, or
 loses its end with all seals in it, is an old disk, which only the bookmark tells.
+
+**Attack.** The seals were only read. Accepting the loss left the machine's store unable to start, which is [mended](A11-damaged-bookmark.md). A
+journal that is cut short within two seconds of a power cut is a case of [A9](A9-three-old-disks.md) that stays open.

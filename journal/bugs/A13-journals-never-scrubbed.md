@@ -11,3 +11,5 @@
 **Cost.** At most 1 MiB a second of reading for each voter.
 
 **Left.** Like the stores' scrubbing, it reads through the page cache, so rot beneath a cached page shows only once the page is dropped.
+
+**Attack.** Only read, and run in the seeds of [A9](A9-three-old-disks.md).

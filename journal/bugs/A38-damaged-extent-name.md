@@ -11,3 +11,5 @@
 **Cost.** The machine's folder has version 4.
 
 **Left.** A file whose name is damaged further is left alone, like any that is not a store's. Its copy is made again.
+
+**Attack.** Only read. Its test passes with the [longer names](A15-swapped-store-folders.md).

@@ -16,3 +16,5 @@ while the others are down.
 
 **Left.** If all voters but one have lost their disks and are formatted, and that one is down, they are a new cluster as far as any voter can tell.
 The stores' bookmarks then stop it.
+
+**Attack.** Only read. A founding journal is still the same bytes every time with seals and reaches in it, and the test passes with both changes.

@@ -11,3 +11,5 @@ lacks a copy, and is repaired.
 
 **Cost.** With two zones, the cluster is not whole while one is away, and a slow zone is still written to. While one is away, a file that
 loses a copy is brought back to two only.
+
+**Attack.** Only read.

@@ -20,3 +20,8 @@ Three old disks of five, or two of three, now stop the cluster even if another v
 gone, the operator must [accept the loss](../../docs/guarantees.md#accepting-a-loss).
 
 **Left.** Disks that lack only the last half second or so: see [the windows](old-disks-windows.md).
+
+**Attack.** The voters' storm (`meta/tests/seeds.rs`) now also demands that no sound disk is ever taken for an old one. 12,000 seeds of crashes, power
+cuts of all and one old, empty or damaged disk found no such verdict. What is left has two tests in `store/tests/stories/old_disks.rs` that are
+expected to fail: `three_voters_that_lose_only_their_last_moment_give_no_old_answer` and
+`voters_that_all_lose_only_their_last_moment_give_no_old_answer`.

@@ -9,3 +9,5 @@
 **Test.** `a_lone_voter_whose_disk_is_slow_goes_on_leading` in `meta/tests/stories.rs` failed without the fix, and with only its first half (then with a disk that was twice as slow). The first reproduction now says `gone`.
 
 **Cost.** After a long cut, a client of a lone voter may take 20 s to try a new connection.
+
+**Attack.** Only read.

@@ -8,9 +8,11 @@
 **Fix.** A drain waits only until its machine is empty, as the documents say. The others wait for the workers of machines that are up, and not
 for a job that awaits its import. `weir rescale` and `weir plan` name what is lacking.
 
-**Test.** `cli/tests/operate/shapes.rs`: `changes_wait_neither_for_an_import_nor_for_machines_that_are_down`. It was not run without the fix,
-but takes the steps of the reproductions.
+**Test.** `cli/tests/operate/shapes.rs`: `changes_wait_neither_for_an_import_nor_for_machines_that_are_down`. It was seen to fail with each
+half of the fix taken out.
 
 **Cost.** None.
 
 **Left.** `rescale` and `add` still wait for a machine that is up and a suspect.
+
+**Attack.** Only read, apart from taking the fix out.

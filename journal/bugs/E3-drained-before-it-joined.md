@@ -10,3 +10,5 @@
 The reproduction adds a third zone to two, which is now refused (`a_cluster_grows_only_as_far_as_its_voters_protect_it`).
 
 **Cost.** The voter's journal is version 4.
+
+**Attack.** Only read.

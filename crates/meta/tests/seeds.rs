@@ -172,6 +172,9 @@ impl Nemesis<'_> {
     async fn strike(&mut self) {
         let simulation = self.simulation;
         let statuses = self.voters.observer().status(milliseconds(20)).await;
+        for slot in (0..statuses.len()).filter(|&slot| statuses[slot].is_some_and(|status| status.has_gone_back)) {
+            assert_eq!(Some(slot), self.damaged, "a sound disk is taken for an old one");
+        }
         self.damaged.take_if(|&mut slot| statuses[slot].is_some_and(|status| !status.is_catching_up));
         let leader = statuses.iter().position(|status| status.is_some_and(|status| status.is_leader));
         let any = simulation.number(0..=self.machines.len() as u64 - 1) as usize;
