@@ -147,8 +147,6 @@ fn full_disks_refuse_writes_lose_nothing_and_recover() {
             store.disk().set_faults(DiskFaults { capacity: Some(CAPACITY), ..Default::default() });
             store.crash();
         }
-        // A writer that finds a store down prefers others for a minute, and may fill just three.
-        simulation.sleep(MINUTE / 12).await;
         let appender = cluster.store.appender(AppenderOptions { roll_bytes: 200_000, ..Default::default() });
         let mut all = Vec::new();
         while let Ok(written) =
