@@ -1,0 +1,126 @@
+# The bugs of `3655775`
+
+Independent checks reproduced these. Part A is losses and wrong answers, B the ledger's SQL, C security and harmful input, D commits that do not
+resume, and E commands and reports that break their word. Each file says how the bug showed, what caused it, how it was fixed, which test shows it, what the fix
+cost, and what somebody else did to break it. What is left of those that are not "fixed" is in the [known issues](../../README.md#known-issues).
+
+| | what happened | state |
+| --- | --- | --- |
+| [A1](A1-added-partition-expires.md) | records in a new partition expired before the job held it | fixed |
+| [A2](A2-large-topic-is-never-read.md) | a topic with tens of thousands of partitions was never read | fixed |
+| [A3](A3-only-voter.md) | a cluster that grew had one voter, and was called whole | fixed |
+| [A4](A4-two-voters-in-a-zone.md) | with three zones, one zone's old disks lost acknowledged records | fixed |
+| [A5](A5-all-copies-in-one-of-two-zones.md) | with two zones, all three copies could lie in one | fixed |
+| [A6](A6-refounded-cluster-skips-input.md) | a cluster that was founded again skipped the start of its new log | fixed |
+| [A7](A7-verify-compared-no-bill.md) | `weir verify` passed bills that it had never compared | fixed |
+| [A8](A8-offset-goes-back.md) | a group's acknowledged offset was overwritten by an older one | fixed |
+| [A9](A9-three-old-disks.md) | three old disks lost acknowledged records while two machines ran on | fixed in part |
+| [A10](A10-newest-disks-overwritten.md) | putting the newest disks back overwrote them | fixed |
+| [A11](A11-damaged-bookmark.md) | one flipped bit in a bookmark halted the cluster for good | fixed |
+| [A12](A12-lone-voters-journal.md) | a lone voter took damage for a torn tail | fixed |
+| [A13](A13-journals-never-scrubbed.md) | journals were never scrubbed | fixed |
+| [A14](A14-lone-voter-file.md) | one file that named a single voter founded a catalog of its own | fixed |
+| [A15](A15-swapped-store-folders.md) | stores that were given each other's folders deleted every copy | fixed |
+| [A16](A16-acknowledged-on-two.md) | a record was acknowledged on two machines of five | fixed |
+| [A17](A17-wrong-clock.md) | two records from a wrong clock made all later records late | fixed in part |
+| [A18](A18-skipped-variant.md) | a saved variant was read as another | fixed |
+| [A19](A19-state-that-cannot-be-restored.md) | state was checkpointed that could never be restored | fixed |
+| [A20](A20-records-of-no-bytes.md) | records that encode to no bytes were dropped | fixed |
+| [A21](A21-table-too-wide-to-merge.md) | a table with many overlapping writers could not be merged or scanned | fixed |
+| [A22](A22-upgrade-during-timers.md) | an upgrade while timers were behind committed short windows | fixed |
+| [A23](A23-upgrade-loses-broadcast.md) | an upgrade lost a broadcast table without `--drop` | fixed |
+| [A24](A24-batch-hides-records.md) | one odd batch in Apache Kafka hid other producers' records | fixed |
+| [A25](A25-old-copy-rolls-back-epoch.md) | an old copy of the cluster rolled back a decided epoch in PostgreSQL | fixed in part |
+| [A26](A26-sweep-with-old-disks.md) | with old disks, the sweep deleted what the right disks need | fixed |
+| [A27](A27-worker-on-old-server.md) | checkpoints completed though a worker wrote to the bucket's old server | fixed in part |
+| [A28](A28-impostor-broker.md) | the job believed whoever listened on a broker's port | fixed |
+| [A29](A29-import-mixes-exports.md) | an import took a file of another export | fixed |
+| [A30](A30-savepoint-outlives-its-program.md) | an upgrade deleted the only program that could export a savepoint | fixed |
+| [A31](A31-command-on-a-copy.md) | a command for a copy of a folder changed the original | fixed in part |
+| [A32](A32-stored-retry-is-refused.md) | a stored batch's retry got a final refusal | fixed |
+| [A33](A33-clock-jumps-and-stopped-time.md) | jumps of the clock, and stopped time, counted towards expiry | fixed |
+| [A34](A34-fetch-gives-old-end.md) | a fetch gave an old end of a partition | fixed |
+| [A35](A35-restore-of-kafka.md) | a restore of Apache Kafka that was not noticed skipped records | fixed in part |
+| [A36](A36-edited-copy.md) | a copy of PostgreSQL with edited values was accepted | fixed in part |
+| [A37](A37-verify-calls-a-right-ledger-wrong.md) | `weir verify` called a right ledger wrong | fixed |
+| [A38](A38-damaged-extent-name.md) | an extent's damaged name kept its store from starting | fixed |
+| [A38](A38-format-of-a-wiped-voter.md) | formatting voters that had lost their disks lost records | fixed |
+| [A38](A38-imported-ledger-lacks-quiet-bills.md) | after a savepoint's import, the ledger lacks the bills that do not change again | open, not yet tried |
+| [A38](A38-live-groups-offsets-expire.md) | a live group's offsets expired | fixed |
+| [A38](A38-new-partition-is-late.md) | a partition that joined had its first records rejected as late | fixed in part |
+| [A38](A38-postgres-views-and-times.md) | `DELETE` worked through PostgreSQL's views, and distinct times became one key | fixed |
+| [A38](A38-tokens-change-unnoticed.md) | an upgrade changed tokens, or the inside of a vouched type, unnoticed | fixed in part |
+| [B1](B1-dropped-group-keys.md) | a key of GROUP BY was dropped after a join | fixed |
+| [B2](B2-savepoint-and-epoch.md) | after ROLLBACK TO, a reader read by settings that were undone | fixed |
+| [B3](B3-failed-message-keeps-sets.md) | a message that failed kept its SETs | fixed |
+| [B4](B4-described-scale.md) | JDBC rounded an amount to an earlier parameter's scale | fixed |
+| [B5](B5-rollup-subtotals.md) | subtotals of ROLLUP had wrong values | fixed |
+| [B6](B6-parameters-and-frames.md) | types of parameters, DISTINCT ON, RANGE, and two readers of one WITH | fixed |
+| [B7](B7-catalog-queries.md) | queries of the catalog gave wrong answers, and `\d` could show another table (A38) | fixed in part |
+| [B8](B8-small-differences.md) | the small differences from PostgreSQL | fixed in part |
+| [C1](C1-strangers-console.md) | commands believed whoever listened on a console's port | fixed |
+| [C2](C2-removed-user-kafka.md) | a removed user kept its rights through requests that it had queued | fixed |
+| [C2](C2-removed-user-sql.md) | a removed user went on querying the ledger | fixed |
+| [C3](C3-root-changes-credentials.md) | a user that root removed could still log in | fixed |
+| [C5](C5-login-flood.md) | a flood of TLS greetings held up the job | fixed |
+| [C6](C6-odd-host.md) | one odd host ended every machine | fixed |
+| [C7](C7-long-failure-message.md) | one long failure message broke the status and swelled the voters | fixed |
+| [C8](C8-long-description.md) | with a description of over 128 KiB, no voter started | fixed |
+| [C9](C9-batch-stops-job.md) | one batch that Apache Kafka accepts stopped the job | fixed |
+| [C10](C10-output-over-a-limit.md) | output over a message's or a transaction's limit failed at every replay | fixed in part |
+| [C11](C11-long-key.md) | a long key left a decided epoch that PostgreSQL could not publish | fixed |
+| [C12](C12-stranger-in-postgres.md) | any login to PostgreSQL stopped the job with one statement | fixed in part |
+| [C13](C13-reader-moves-anothers-group.md) | a reader could move or delete another's group | fixed |
+| [C14](C14-all-users-memory.md) | a few users, each within its share, aborted a broker | fixed |
+| [C15](C15-nexmark-poison-record.md) | one record stopped an example job for good | fixed |
+| [C16](C16-deep-setting-name.md) | a deep setting's name ended supervisors | fixed |
+| [C16](C16-long-text-panic.md) | a long text panicked its query's process | fixed in part |
+| [C16](C16-long-topic-names.md) | long names of topics reached the voters, and long keys stalled `FindCoordinator` | fixed |
+| [C17](C17-timers-in-one-slot.md) | timers at their key's own time took quadratic time | fixed |
+| [D1](D1-machine-reaches-no-store.md) | one machine that reached no other store stopped all commits | fixed in part |
+| [D2](D2-machine-reaches-no-broker.md) | one machine that could not reach a broker left partitions unbilled | fixed in part |
+| [D3](D3-sound-machines-were-blamed.md) | A firewall or a wrong MTU on one machine got the sound ones convicted | fixed |
+| [D4](D4-leader-cut-from-non-voters.md) | A voters' leader that was cut from the machines without voters stopped all commits | fixed |
+| [D5](D5-mended-suspects-shield.md) | mended suspects shielded a slow machine or zone | fixed |
+| [D6](D6-hung-thread.md) | one stuck disk, or one hung thread, kept a worker busy for ever | fixed |
+| [D7](D7-mended-suspect-never-returns.md) | A mended suspect did not return | fixed |
+| [D8](D8-all-workers-in-one-zone.md) | nobody took over from the only zone with workers | fixed |
+| [D9](D9-lost-program.md) | the job does not start once its program is replaced, damaged or gone | open, not yet tried |
+| [D10](D10-vacuum-full-deadlock.md) | `VACUUM FULL` and `REINDEX` deadlocked with the job | fixed |
+| [D11](D11-compaction-and-new-replica.md) | compaction and a new replica of Apache Kafka stopped the job | fixed in part |
+| [D12](D12-fixed-time-limits.md) | fixed time limits stopped the job for good | fixed in part |
+| [D13](D13-foreign-kafka.md) | another Kafka at a retired address captured the job | fixed |
+| [D14](D14-group-role-and-worker-count.md) | no eviction under a group role, and a stale count of workers | fixed |
+| [D15](D15-drained-machine-waited-for.md) | a drained machine that was off kept the cluster from starting | fixed |
+| [D16](D16-wrong-certificate.md) | running machines took up a wrong certificate | fixed |
+| [D17](D17-shorter-retention-frees-nothing.md) | a shorter retention freed nothing of the last 100 minutes while the job was stuck | fixed |
+| [D18](D18-lone-voter-steps-down.md) | a lone voter with a slow disk stepped down at every write | fixed |
+| [D18](D18-slow-disk-and-slow-worker.md) | one slow disk of three, or one slow worker process, makes output late | open, not yet tried |
+| [D19](D19-all-slow-alike.md) | machines that were all slow alike were convicted | fixed in part |
+| [D20](D20-two-machines-of-one-name.md) | two machines of one name caused recoveries without end | fixed |
+| [E1](E1-changes-that-never-return.md) | changes waited for machines that were down, and for an import | fixed |
+| [E2](E2-a-new-address.md) | the recipe for a new address took the quorum away | open: only the documents changed |
+| [E3](E3-drained-before-it-joined.md) | a machine that was drained before it joined left files short of copies | fixed |
+| [E4](E4-moved-folder-and-killed-up.md) | `weir down` stopped nothing in a renamed folder, and a killed `weir up` blocked its folder | fixed |
+| [E5](E5-false-causes.md) | the status gave false causes | fixed |
+| [E6](E6-dropped-views-and-sweep-period.md) | dropped views went unnoticed, and sweeps kept an old interval | fixed in part |
+| [E7](E7-lag-without-a-fault.md) | lag passed two intervals in a new partition, and at the shortest intervals | fixed |
+| [E8](E8-order-after-key-by.md) | `key_by` promised an order that only the first exchange keeps | open: only the documents changed |
+| [E9](E9-chaos-without-a-voter.md) | `weir chaos` broke off with more than five machines | fixed |
+| [E10](E10-leader-out-of-reach.md) | the status said that nothing could be written, while writes succeeded | fixed |
+
+Also:
+
+- [A leader with very slow links never convicted itself](slow-leader-questions-no-witness.md)
+- [The windows that old disks leave](old-disks-windows.md)
+
+## Not reached
+
+These were mostly only read in the code, and have no test yet.
+
+- **C18:** a stranger's handshakes slow a voter. On an open cluster any client can take all connections, or place a hold that fills the disks. Guessing of
+  passwords has no limit. Very many headers stall some clients. Users' shares of the catalog add up. `weir` has no random address.
+- **D21:** a trigger or a full disk in PostgreSQL wedges a decided epoch. `weir set postgres` races with an epoch, and `weir set s3` with an import. A query waits for a paused backend.
+  A rolling restart onto another format sticks. No command lets the job go on after its input is lost.
+- **E11:** `weir up` on an existing cluster does not check the job's build. An import that ends halfway with 0 is "Imported". `weir restart` runs the old `weir` behind a link.
+  `weir_precommitted_transactions` is 0 with PostgreSQL. A cancel over TLS is reported as failed.
