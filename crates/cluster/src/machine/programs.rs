@@ -13,6 +13,7 @@ use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -57,7 +58,7 @@ pub(crate) struct Programs {
     release: watch::Sender<Release>,
     expected: Notify,
     /// The file that was last hashed. The lock also keeps two copies from being made at once.
-    hashed: Mutex<Option<Image>>,
+    hashed: Arc<Mutex<Option<Image>>>,
 }
 
 impl Programs {
@@ -162,10 +163,12 @@ impl Programs {
 
     async fn keep_from(&self, original: PathBuf, program: &Program) -> Result<Vouched> {
         let (copy, digest) = (copy_of(program, &self.dir)?, &program.digest);
-        let mut hashed = self.hashed.lock().await;
+        let mut hashed = self.hashed.clone().lock_owned().await;
         if !hash_if_changed(&mut hashed, &copy).await.is_ok_and(|found| found.digest() == digest) {
             let (copy, program) = (copy.clone(), program.clone());
-            tokio::task::spawn_blocking(move || copy_exactly(&original, &program, &copy)).await??;
+            // The copying goes on if this is cancelled, so it must have the lock.
+            let make = move || copy_exactly(&original, &program, &copy).map(|()| hashed);
+            hashed = tokio::task::spawn_blocking(make).await??;
         }
         hash_if_changed(&mut hashed, &copy).await?.vouched_by(program)
     }
