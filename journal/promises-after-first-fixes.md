@@ -1,0 +1,165 @@
+# Results after the first fixes
+
+Of the 88 [promises](../promises/promises.md), **73 held, 2 were broken, and 13 were not checked.** One of the broken, P45, was the checker's mistake.
+25 runs had 477 faults, 34 million audited records, 736,763 other sends and 143,213 recorded reads.
+No run lost an acknowledged record, got a bill wrong, or showed a partial, old or rolled-back epoch.
+
+Of the eight that [broke at 3655775](promises-at-3655775.md), P18, P27, P36, P53, P57, P68 and P82 now held, on seeds that had broken them. P67 is mended only in part.
+"Held" means that no counter-example came up in the part of the promise that the checker tries. The earlier table's notes on how small that part is still apply.
+
+The code changed meanwhile, so each run names its commit:
+
+- `d0bf60f` has the fixes of [the known bugs](bugs/README.md), but not those of D1 to D7.
+- `114dce1` is that with D1 to D7, as they were before they were rebased and became `f8355ef`.
+- Nothing later was checked, such as the mending that followed the first attacks on the fixes.
+
+## What broke
+
+**P67, in `expiry --seed 34 --secured`. Still open.** The operator's computer heard only two of five voters, and for two answers `weir status` said "Nothing can be written or read", while
+clients wrote and read. It is what [E10](bugs/E10-leader-out-of-reach.md) left, and the same seed broke it before. One of the two voters was the leader, but `Status::gather` asks for the catalog
+only if most voters answer it. Asking also when one says that it leads would mend this case. Where no leader is in reach, the sentence would have to say that it does not know. Neither was tried.
+
+**P45, in `crashes --seed 101 --secured`. The checker was wrong.** It found two pre-committed transactions. But all five consoles had said 0 in the seconds before, and did so again within 2 s:
+it was an ordinary commit under way. The least of three looks was meant to count, but they were 0.3 s apart, and a console serves one page for a second. They are now 1.1 s apart.
+A transaction that is left over shows in every look, as before. The run stays in the table as it was judged.
+
+## Changes to the checker
+
+- **`growth` is new.** A topic grows under a retention of 15 s while all coordinators or workers are paused, and then to 4,096 and 40,000 partitions. On 3655775 it shows A1 (seed 113: three acknowledged
+  records expired unread) and A2 (seed 109: the last partition was never read). Its first two versions could not show A1, and `growth-107` and `growth-secured-109` ran those: in the first a restart ended
+  the pause too early, and under load unread input stops all retention. So it now also grows the topic before the load.
+- **`rot` is new.** It flips one bit in the name of a bookmark or a copy, and in the journals of three voters in turn before all restart. On 3655775 the first bit halts the cluster (A11, seed 108),
+  so that run was ended there, and the part for A13 was not seen to fail.
+- **`hostile` counts each answer to a batch that expands.** It demands that a flood was answered at all, but counted only whole passes over a broker's partitions. In the first `hostile-40` none finished in 15 s,
+  which ended the run. In the second, on as busy a computer, eight batches were answered. The flood and the limit on lag are unchanged.
+- The three looks of P45, above.
+
+## Not checked
+
+P51 and P52 need a quiet computer, so `calm`, `skew` and `full` were not run. P6, P9, P23, P32, P43 and P83 to P88 are beyond the checker, as before.
+
+## The verdicts
+
+| promise | verdict | checks | held in | broken in |
+| --- | --- | --- | --- | --- |
+| P1 | held | 114 | 19 runs |  |
+| P2 | held | 38 | 19 runs |  |
+| P3 | held | 16,278 | 25 runs |  |
+| P4 | held | 19 | 19 runs |  |
+| P5 | held | 6,734 | 20 runs |  |
+| P6 | not checked |  |  |  |
+| P7 | held | 2 | history-104 |  |
+| P8 | held | 19 | 13 runs |  |
+| P9 | not checked |  |  |  |
+| P10 | held | 16,278 | 25 runs |  |
+| P11 | held | 5,345 | 25 runs |  |
+| P12 | held | 136,912 | 25 runs |  |
+| P13 | held | 3,776 | 25 runs |  |
+| P14 | held | 81,822 | 25 runs |  |
+| P15 | held | 60,893 | 25 runs |  |
+| P16 | held | 1,131 | 5 runs |  |
+| P17 | held | 16,079 | 25 runs |  |
+| P18 | held | 364 | 25 runs |  |
+| P19 | held | 2,374 | 24 runs |  |
+| P20 | held | 777 | 17 runs |  |
+| P21 | held | 557,997 | 20 runs |  |
+| P22 | held | 6 | 6 runs |  |
+| P23 | not checked |  |  |  |
+| P24 | held | 976,444 | 20 runs |  |
+| P25 | held | 25,850 | 24 runs |  |
+| P26 | held | 1,291,600 | 25 runs |  |
+| P27 | held | 209,216 | 25 runs |  |
+| P28 | held | 76 | 19 runs |  |
+| P29 | held | 5,318 | 25 runs |  |
+| P30 | held | 192 | 24 runs |  |
+| P31 | held | 62,195 | 5 runs |  |
+| P32 | not checked |  |  |  |
+| P33 | held | 25 | 5 runs |  |
+| P34 | held | 196 | 24 runs |  |
+| P35 | held | 35 | 9 runs |  |
+| P36 | held | 84 | 12 runs |  |
+| P37 | held | 44 | 8 runs |  |
+| P38 | held | 21 | rot-108, within-26, disks-103 |  |
+| P39 | held | 38 | 10 runs |  |
+| P40 | held | 4 | disks-103 |  |
+| P41 | held | 4 | within-26 |  |
+| P42 | held | 18 | 8 runs |  |
+| P43 | not checked |  |  |  |
+| P44 | held | 24 | 24 runs |  |
+| P45 | **broken** | 72 | 23 runs | crashes-secured-101 |
+| P46 | held | 8 | 8 runs |  |
+| P47 | held | 8 | careless-17 |  |
+| P48 | held | 4 | careless-17 |  |
+| P49 | held | 5 | careless-17 |  |
+| P50 | held | 18 | three-secured-105, one-106 |  |
+| P51 | not checked |  |  |  |
+| P52 | not checked |  |  |  |
+| P53 | held | 34 | 11 runs |  |
+| P54 | held | 24 | 24 runs |  |
+| P55 | held | 6 | slow-15 |  |
+| P56 | held | 28 | 7 runs |  |
+| P57 | held | 14 | upgrades-secured-102, changes-secured-29 |  |
+| P58 | held | 15 | upgrades-secured-102, changes-secured-29 |  |
+| P59 | held | 5 | changes-secured-29 |  |
+| P60 | held | 2 | upgrades-secured-102, changes-secured-29 |  |
+| P61 | held | 3 | upgrades-secured-102 |  |
+| P62 | held | 3 | upgrades-secured-102 |  |
+| P63 | held | 1,666 | 25 runs |  |
+| P64 | held | 3 | changes-secured-29 |  |
+| P65 | held | 3 | careless-17 |  |
+| P66 | held | 1,912 | 24 runs |  |
+| P67 | **broken** | 433 | 12 runs | expiry-secured-34 |
+| P68 | held | 222 | 8 runs |  |
+| P69 | held | 18,722 | 25 runs |  |
+| P70 | held | 2,442 | 24 runs |  |
+| P71 | held | 443 | 16 runs |  |
+| P72 | held | 7,449 | 25 runs |  |
+| P73 | held | 3,068 | 9 runs |  |
+| P74 | held | 2,608 | 9 runs |  |
+| P75 | held | 3,903 | 25 runs |  |
+| P76 | held | 1 | hostile-40 |  |
+| P77 | held | 2 | hostile-40 |  |
+| P78 | held | 16 | 16 runs |  |
+| P79 | held | 1,726 | 16 runs |  |
+| P80 | held | 7,948 | 25 runs |  |
+| P81 | held | 3,991 | 25 runs |  |
+| P82 | held | 8 | hostile-40 (unfinished), hostile-40 |  |
+| P83 | not checked |  |  |  |
+| P84 | not checked |  |  |  |
+| P85 | not checked |  |  |  |
+| P86 | not checked |  |  |  |
+| P87 | not checked |  |  |  |
+| P88 | not checked |  |  |  |
+
+## The runs
+
+Up to six clusters shared six or ten cores of a computer with 32, whose load average is given for the start and the end of each run. Each was made once, and none is left out, apart from those on 3655775.
+The wait is the longest through which enough was alive, in seconds.
+
+| run | commit | load | faults | records | longest wait | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| careless-17 | d0bf60f | 103 to 212 | 14 | 1,023,498 | 6 |  |
+| changes-secured-29 | 114dce1 | 126 to 174 | 24 | 3,028,998 | 6 |  |
+| crashes-secured-101 | d0bf60f | 103 to 119 | 23 | 2,838,998 | 7 | P45 |
+| cuts-11 | 114dce1 | 126 to 175 | 12 | 2,891,498 | 6 |  |
+| disks-103 | d0bf60f | 119 to 133 | 6 | 195,998 | 5 |  |
+| expiry-19 | d0bf60f | 103 to 136 | 54 | not audited | 6 |  |
+| expiry-secured-34 | d0bf60f | 136 to 126 | 62 | not audited | 6 | P67 |
+| firewalls-12 | 114dce1 | 126 to 162 | 8 | 2,211,998 | 21 |  |
+| flapping-25 | 114dce1 | 126 to 162 | 8 | 2,707,498 | 7 |  |
+| growth-107 | d0bf60f | 103 to 193 | 5 | not audited | 5 |  |
+| growth-113 | 114dce1 | 186 to 225 | 7 | not audited | 6 |  |
+| growth-secured-109 | d0bf60f | 133 to 140 | 5 | not audited | 3 |  |
+| history-104 | d0bf60f | 131 to 140 | 53 | 932,998 | 4 |  |
+| hostile-40 (unfinished) | d0bf60f | 117 to 113 | 4 | not audited | 3 |  |
+| hostile-40 | 114dce1 | 174 to 197 | 6 | 1,663,998 | 6 |  |
+| one-106 | d0bf60f | 136 to 129 | 8 | 698,498 | 3 |  |
+| rot-108 | d0bf60f | 193 to 160 | 12 | 866,498 | 4 |  |
+| slow-15 | 114dce1 | 126 to 186 | 10 | 2,797,498 | 10 |  |
+| slow-processes-110 | 114dce1 | 162 to 220 | 6 | 2,261,998 | 17 |  |
+| storm-31 | d0bf60f | 102 to 131 | 49 | 2,370,498 | 9 |  |
+| stuck-112 | 114dce1 | 175 to 197 | 8 | 1,955,998 | 6 |  |
+| three-secured-105 | d0bf60f | 136 to 129 | 8 | 692,498 | 3 |  |
+| upgrades-secured-102 | d0bf60f | 160 to 136 | 8 | 558,998 | 5 |  |
+| within-26 | d0bf60f | 212 to 136 | 15 | 1,872,498 | 6 |  |
+| zones-secured-111 | 114dce1 | 162 to 172 | 62 | 2,688,998 | 10 |  |
