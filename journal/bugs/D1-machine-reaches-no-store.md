@@ -10,9 +10,22 @@ If the recovery then shows that stores and sinks work, the command `LeaveOut` ma
 roles follow it, and it outlives coordinators and leaders. If most machines are stuck, nobody is left out, and all are taken back.
 A broker whose write is stuck while checkpoints are on time leaves its own machine out (`log/stall.rs`), but only if a small write on new connections is stuck too: without that, a backlog on narrow links had every broker leave in turn. A coordinator that is stuck on the stores only gives way to another.
 
-**Test.** `crates/simulation/tests/progress.rs`: `a_machine_reaches_no_other_store`, `a_leading_broker_without_workers_reaches_no_other_store`, and against too much zeal `nobody_is_left_out_while_all_disks_are_stuck_or_slow`. They were not run without the fix. Both reproductions on real processes stalled for over 70 s before it, and now commit within 14 s.
+**Test.** `crates/simulation/tests/progress.rs`: `a_machine_reaches_no_other_store`, `a_leading_broker_without_workers_reaches_no_other_store`, and against too much zeal `nobody_is_left_out_while_all_disks_are_stuck_or_slow`. With the rules turned off in a temporary build, the first failed. The second passed, since its victim led no partition.
+It now picks a leader, and demands that a machine is left out. A like case without the broker's rule left partitions unbilled. Both reproductions on real processes stalled for over 70 s before it, and now commit within 14 s.
 
 **Cost.** The voter's journal, the machine's folder, and the protocols of voters, workers and reports have new versions. A machine that is mended stays out for up to 240 s,
 and each try of one that is not delays commits by 10 to 20 s. A single worker whose sink takes over 10 s longer than the others' to pre-commit is left out, until the limit has doubled enough.
 
-**Left.** A coordinator that alone cannot reach an outside sink, and fails or hangs in its recovery, does not give way.
+**Left.** What the attack found.
+
+**Attack.** On the simulator, with the rules on and off. Where the fault was then lifted and the ledger judged, nothing was lost or counted twice. These are open, and the named tests are expected to fail:
+
+- **Two machines that reach no other store stop all commits for as long as that lasts**, also if they are one zone. They are found one at a time, and the first one's term of 20 s ends before the
+  doubled limit finds the second (`both_machines_of_a_zone_reach_no_other_store`).
+- **A machine that alone cannot reach an outside sink can stop all commits.** If calls fail, that counts as the job's own fault, and nobody is left out or gives way. If they hang, the job goes on,
+  unless it is the coordinator's machine and has no worker (`crates/testing/tests/sinks/out_of_reach.rs`).
+- **The fix made it worse when all stores are very slow.** Coordinators give way in turn, since each has a patience of its own that must double. With 3 s for each disk operation, the longest gap between
+  commits was 185 to 397 s, and 68 to 86 s without the rules. With 8 s it was 21 minutes, and 2 without them. It does end (`the_job_creeps_on_while_all_disks_are_very_slow`). With 1 s there was no difference.
+
+`nobody_is_left_out_while_all_disks_are_stuck_or_slow` holds for its own seeds, but failed on 6 of the seeds from 10 to 40: a worker that is unlucky among slow stores is left out.
+Of three machines, a coordinator's that reached no other store cost 32 to 60 s. Two different faults in one zone, and clusters of two and three with the other faults, cost under 40 s.

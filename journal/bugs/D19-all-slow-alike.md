@@ -11,3 +11,8 @@
 **Cost.** On a busy computer, a slow leader must be slower to be found.
 
 **Left.** These are allowances, and no proof. The case of 45 machines with capped links was not run again.
+
+**Attack.** On the simulator, all five machines were made slow alike. Nobody was left out for a tenth of a core, 5% of packets lost, 75 ms of delay at each end, or disks with 10 operations or 20 KB a second.
+With 100 ms at each end, partitions go unread for minutes, with or without the rules of [D2](D2-machine-reaches-no-broker.md), and those rules now leave out sound machines for it.
+That made the longest gap between commits 16 s, where it was 3 s (`nobody_is_left_out_while_all_links_are_very_slow`, expected to fail). With 200 ms, one seed of three left out the voters' leader, and then committed nothing more in the two minutes that it was watched.
+Sound machines were also left out with 20% of packets lost, and with [very slow disks](D1-machine-reaches-no-store.md).

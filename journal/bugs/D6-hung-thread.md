@@ -8,6 +8,8 @@
 process has used no processor time. After 10 s, or 30 s in the job's own code, the job goes on without that worker until it answers again. The limits double while that does not help. A worker that computes is waited for as before,
 and so are workers of which most block.
 
-**Test.** `crates/weir/src/logs/queue.rs`, which tests only the new queue. `crates/simulation/tests/progress.rs`: `the_workers_of_a_machine_hang`. `crates/testing/tests/busy.rs`: `an_operator_that_blocks_on_one_worker_is_waited_for_only_for_a_while`. They were not run without the fix. On real processes the stuck disk now costs 1 s, and the hung thread 12 s.
+**Test.** `crates/weir/src/logs/queue.rs`, which tests only the new queue. `crates/simulation/tests/progress.rs`: `the_workers_of_a_machine_hang`. `crates/testing/tests/busy.rs`: `an_operator_that_blocks_on_one_worker_is_waited_for_only_for_a_while`. The last two failed with the rules turned off in a temporary build. On real processes the stuck disk now costs 1 s, and the hung thread 12 s.
 
 **Cost.** Messages are dropped while 1 MiB of them waits, and a process that is killed may lose its last few. An operator that sleeps or blocks for over 30 s on one record costs a recovery, and one more for each doubling that it needs.
+
+**Attack.** On the simulator, a hung worker cost at most 11 s in clusters of two, three and six. A job's only worker is waited for, as there is no other. The queue of messages was not tried.

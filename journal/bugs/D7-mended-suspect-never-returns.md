@@ -9,8 +9,10 @@ was spared even after it had been cleared.
 A trial that shows a cut is as short as one after the verdict `cut`. After mere silence, prompt pings are enough in the end. A voter forgets that it was elected as a suspect once it is cleared. The trials of up to 256 s that a new leader began anew went with the verdict `workers`: the term of a machine that is left out is in the catalog.
 
 **Test.** `crates/health/src/judge/tests.rs`: `a_suspect_returns_if_it_is_late_no_more_often_than_the_sound`, `a_narrow_machine_that_was_only_silent_returns`. `crates/simulation/tests/progress.rs`: `a_mended_suspect_returns_though_all_links_lose_some_packets`,
-and for the seed `a_leader_that_was_elected_as_a_suspect_makes_way_at_its_next_verdict`. They were not run without the fix. On real processes both machines now return, the mended one after 21 s. The seed itself means something else by now.
+and for the seed `a_leader_that_was_elected_as_a_suspect_makes_way_at_its_next_verdict`. In a temporary build, the first of these two failed with the old judge, and the second with the old voter. The judge's own tests were not run so. On real processes both machines now return, the mended one after 21 s. The seed itself means something else by now.
 
 **Cost.** A machine that is so narrow that load makes it silent is tried again after 16 s, 40 s, and then every 240 s.
 
 **Left.** A machine with a verdict of slowness must still carry pieces within four times what sound machines need.
+
+**Attack.** `weir-simulation run --story changes` passes on seed 7009891. The trials were only read.

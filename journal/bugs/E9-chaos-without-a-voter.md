@@ -9,3 +9,5 @@
 **Test.** No test of its own. The reproduction was not run again.
 
 **Cost.** None.
+
+**Attack.** Not tried.

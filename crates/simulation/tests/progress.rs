@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use weir_catalog::health::ListSuspects;
-use weir_catalog::job::CurrentCoordinator;
+use weir_catalog::job::{CurrentCoordinator, LatestCheckpoint};
+use weir_catalog::log::Survey;
+use weir_catalog::sessions::{ListSessions, Role};
 use weir_simulation::{Cluster, Hindrance, Port, Shape, Trial};
 use weir_simulator::{DiskFaults, Limp, Machine, Simulation, check_seeds};
 
@@ -23,6 +25,14 @@ async fn start(simulation: &Simulation, machines: usize, workers: usize, interva
 
 async fn leader(cluster: &Cluster) -> Machine {
     cluster.leading_voter().await.expect("a cluster that commits has a leader").machine()
+}
+
+async fn leading_broker(simulation: &Simulation, cluster: &Cluster) -> Machine {
+    let (layout, _) = cluster.query(Survey).await;
+    let leader = simulation.pick(&layout.leaders()).expect("every partition has a leader");
+    let sessions = cluster.query(ListSessions { role: Some(Role::Log) }).await;
+    let session = sessions.iter().find(|it| layout.broker_of(it.id).is_some_and(|broker| broker.id == leader));
+    simulation.machine(&session.expect("a leader has a session").node.machine)
 }
 
 async fn suspects(cluster: &Cluster) -> Vec<String> {
@@ -122,12 +132,14 @@ fn most_workers_hang_but_all_on_one_machine() {
 fn a_leading_broker_without_workers_reaches_no_other_store() {
     check_seeds(0..4, async |simulation| {
         let trial = start(&simulation, 5, 5, SECOND).await;
-        // The first two brokers lead, once all have joined.
-        let victim = &trial.cluster.machines[simulation.seed() as usize % 2];
+        simulation.sleep(SECOND * 5).await;
+        let victim = &leading_broker(&simulation, &trial.cluster).await;
         ["worker0", "coordinator"].iter().for_each(|name| victim.process(name).stop());
         trial.expect_progress().await;
         Hindrance::Firewall(Port::Store).impose(&simulation, &trial.cluster, victim);
+        simulation.sleep(SECOND * 5).await;
         expect_to_keep_up(&simulation, &trial).await;
+        assert!(simulation.times_reached("machine-is-left-out") > 0);
         Hindrance::lift(&simulation, victim);
         victim.start();
         trial.finish().await;
@@ -252,5 +264,49 @@ fn nobody_is_left_out_while_all_disks_are_stuck_or_slow() {
         assert_eq!(simulation.times_reached("machine-is-left-out"), 0);
         set_delay(Duration::ZERO);
         trial.finish().await;
+    });
+}
+
+// Expected to fail: known issue D1. They are found one at a time, and each is taken back before the other is found.
+#[test]
+#[should_panic(expected = "in vain for")]
+fn both_machines_of_a_zone_reach_no_other_store() {
+    check_seeds(0..4, async |simulation| {
+        let trial = start(&simulation, 6, 6, SECOND).await;
+        simulation.sleep(SECOND * 5).await;
+        for machine in trial.cluster.machines.iter().step_by(5) {
+            Hindrance::Firewall(Port::Store).impose(&simulation, &trial.cluster, machine);
+        }
+        expect_to_keep_up(&simulation, &trial).await;
+    });
+}
+
+// Expected to fail: known issue D1. Coordinators give way in turn. If none did, an epoch would take two minutes.
+#[test]
+#[should_panic(expected = "nothing was committed")]
+fn the_job_creeps_on_while_all_disks_are_very_slow() {
+    check_seeds(0..2, async |simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        simulation.sleep(SECOND * 5).await;
+        for machine in &trial.cluster.machines {
+            machine.process("store").disk().set_faults(DiskFaults { delay: SECOND * 8, ..DiskFaults::default() });
+        }
+        simulation.sleep(SECOND).await;
+        let before = trial.cluster.query(LatestCheckpoint).await;
+        simulation.sleep(SECOND * 180).await;
+        assert!(trial.cluster.query(LatestCheckpoint).await != before, "nothing was committed");
+    });
+}
+
+// Expected to fail: known issue D19. Readers that lose patience with their brokers get sound machines blamed.
+#[test]
+#[should_panic(expected = "a machine was left out")]
+fn nobody_is_left_out_while_all_links_are_very_slow() {
+    check_seeds(0..3, async |simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        simulation.sleep(SECOND * 5).await;
+        trial.cluster.machines.iter().for_each(|machine| machine.set_link_delay(SECOND / 10));
+        simulation.sleep(SECOND * 130).await;
+        assert!(simulation.times_reached("machine-is-left-out") == 0, "a machine was left out");
     });
 }

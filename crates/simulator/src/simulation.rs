@@ -164,7 +164,12 @@ impl Simulation {
 
     /// The same for each connection from its first frame of over 1,200 bytes on, as a wrong MTU would.
     pub fn lose_large_packets(&self, from: &Machine, to: &Machine) {
-        self.world.network.narrow_paths.borrow_mut().insert((from.state.number, to.state.number));
+        self.world.network.narrow_paths.borrow_mut().insert((from.state.number, to.state.number, None));
+    }
+
+    /// The same for only the connections to `port` on either machine, so that no ping shows it.
+    pub fn lose_large_packets_at(&self, from: &Machine, to: &Machine, port: u16) {
+        self.world.network.narrow_paths.borrow_mut().insert((from.state.number, to.state.number, Some(port)));
     }
 
     /// Cuts `side` off from every other machine but the story's, both ways, on top of earlier cuts.
@@ -195,7 +200,7 @@ impl Simulation {
         let number = machine.state.number;
         let network = &self.world.network;
         network.cuts.borrow_mut().retain(|&(from, to)| from != number && to != number);
-        network.narrow_paths.borrow_mut().retain(|&(from, to)| from != number && to != number);
+        network.narrow_paths.borrow_mut().retain(|&(from, to, _)| from != number && to != number);
         network.blocked_ports.borrow_mut().retain(|&(from, to, _)| from != number && to != number);
         self.world.network.retransmit(&self.world);
     }

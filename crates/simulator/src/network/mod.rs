@@ -61,8 +61,8 @@ pub(crate) struct Network {
     pub(crate) cuts: RefCell<BTreeSet<(usize, usize)>>,
     /// The same for the connections to one port.
     pub(crate) blocked_ports: RefCell<BTreeSet<(usize, usize, u16)>>,
-    /// The same for frames that do not fit a small packet.
-    pub(crate) narrow_paths: RefCell<BTreeSet<(usize, usize)>>,
+    /// The same for frames that do not fit a small packet, on all connections or on those to one port.
+    pub(crate) narrow_paths: RefCell<BTreeSet<(usize, usize, Option<u16>)>>,
     pub(crate) tap: RefCell<Option<Tap>>,
     /// Sockets whose next packet could not get through.
     held: RefCell<Vec<Socket>>,

@@ -199,7 +199,8 @@ impl Socket {
 
     fn is_next_too_large(&self) -> bool {
         let (from, to) = self.route();
-        self.wire.world.network.narrow_paths.borrow().contains(&(from.number, to.number))
+        let narrow_paths = self.wire.world.network.narrow_paths.borrow();
+        [None, Some(self.wire.port)].into_iter().any(|port| narrow_paths.contains(&(from.number, to.number, port)))
             && self.end().outgoing.front().is_some_and(|(_, packet)| packet.bytes() > SMALL_PACKET_BYTES)
     }
 

@@ -3,6 +3,7 @@
 mod apache_kafka;
 mod built_in;
 mod fingerprints;
+mod hung_reads;
 #[path = "../number/mod.rs"]
 mod number;
 mod planted;
