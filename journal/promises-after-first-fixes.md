@@ -1,7 +1,7 @@
 # Results after the first fixes
 
 Of the 88 [promises](../promises/promises.md), **73 held, 2 were broken, and 13 were not checked.** One of the broken, P45, was the checker's mistake.
-25 runs had 477 faults, 34 million audited records, 736,763 other sends and 143,213 recorded reads.
+30 runs had 635 faults, 42 million audited records, 898,191 other sends and 170,254 recorded reads.
 No run lost an acknowledged record, got a bill wrong, or showed a partial, old or rolled-back epoch.
 
 Of the eight that [broke at 3655775](promises-at-3655775.md), P18, P27, P36, P53, P57, P68 and P82 now held, on seeds that had broken them. P67 is mended only in part.
@@ -11,7 +11,7 @@ The code changed meanwhile, so each run names its commit:
 
 - `d0bf60f` has the fixes of [the known bugs](bugs/README.md), but not those of D1 to D7.
 - `114dce1` is that with D1 to D7, as they were before they were rebased and became `f8355ef`.
-- Nothing later was checked, such as the mending that followed the first attacks on the fixes.
+- `b684e00` adds the mending that followed the first attacks on the fixes, and billing's tables that spill. It had only three runs, and nothing later had any.
 
 ## What broke
 
@@ -42,87 +42,87 @@ P51 and P52 need a quiet computer, so `calm`, `skew` and `full` were not run. P6
 
 | promise | verdict | checks | held in | broken in |
 | --- | --- | --- | --- | --- |
-| P1 | held | 114 | 19 runs |  |
-| P2 | held | 38 | 19 runs |  |
-| P3 | held | 16,278 | 25 runs |  |
-| P4 | held | 19 | 19 runs |  |
-| P5 | held | 6,734 | 20 runs |  |
+| P1 | held | 144 | 24 runs |  |
+| P2 | held | 48 | 24 runs |  |
+| P3 | held | 19,412 | 30 runs |  |
+| P4 | held | 24 | 24 runs |  |
+| P5 | held | 8,281 | 25 runs |  |
 | P6 | not checked |  |  |  |
-| P7 | held | 2 | history-104 |  |
-| P8 | held | 19 | 13 runs |  |
+| P7 | held | 4 | history-104, history-secured-114 |  |
+| P8 | held | 33 | 18 runs |  |
 | P9 | not checked |  |  |  |
-| P10 | held | 16,278 | 25 runs |  |
-| P11 | held | 5,345 | 25 runs |  |
-| P12 | held | 136,912 | 25 runs |  |
-| P13 | held | 3,776 | 25 runs |  |
-| P14 | held | 81,822 | 25 runs |  |
-| P15 | held | 60,893 | 25 runs |  |
+| P10 | held | 19,412 | 30 runs |  |
+| P11 | held | 6,378 | 30 runs |  |
+| P12 | held | 162,706 | 30 runs |  |
+| P13 | held | 4,467 | 30 runs |  |
+| P14 | held | 96,943 | 30 runs |  |
+| P15 | held | 72,956 | 30 runs |  |
 | P16 | held | 1,131 | 5 runs |  |
-| P17 | held | 16,079 | 25 runs |  |
-| P18 | held | 364 | 25 runs |  |
-| P19 | held | 2,374 | 24 runs |  |
-| P20 | held | 777 | 17 runs |  |
-| P21 | held | 557,997 | 20 runs |  |
-| P22 | held | 6 | 6 runs |  |
+| P17 | held | 19,038 | 30 runs |  |
+| P18 | held | 456 | 30 runs |  |
+| P19 | held | 2,561 | 29 runs |  |
+| P20 | held | 917 | 21 runs |  |
+| P21 | held | 710,394 | 25 runs |  |
+| P22 | held | 9 | 9 runs |  |
 | P23 | not checked |  |  |  |
-| P24 | held | 976,444 | 20 runs |  |
-| P25 | held | 25,850 | 24 runs |  |
-| P26 | held | 1,291,600 | 25 runs |  |
-| P27 | held | 209,216 | 25 runs |  |
-| P28 | held | 76 | 19 runs |  |
-| P29 | held | 5,318 | 25 runs |  |
-| P30 | held | 192 | 24 runs |  |
+| P24 | held | 1,242,984 | 25 runs |  |
+| P25 | held | 31,077 | 29 runs |  |
+| P26 | held | 1,523,537 | 30 runs |  |
+| P27 | held | 247,820 | 30 runs |  |
+| P28 | held | 96 | 24 runs |  |
+| P29 | held | 6,571 | 30 runs |  |
+| P30 | held | 232 | 29 runs |  |
 | P31 | held | 62,195 | 5 runs |  |
 | P32 | not checked |  |  |  |
 | P33 | held | 25 | 5 runs |  |
-| P34 | held | 196 | 24 runs |  |
-| P35 | held | 35 | 9 runs |  |
-| P36 | held | 84 | 12 runs |  |
-| P37 | held | 44 | 8 runs |  |
-| P38 | held | 21 | rot-108, within-26, disks-103 |  |
-| P39 | held | 38 | 10 runs |  |
+| P34 | held | 272 | 29 runs |  |
+| P35 | held | 44 | 11 runs |  |
+| P36 | held | 102 | 14 runs |  |
+| P37 | held | 63 | 11 runs |  |
+| P38 | held | 25 | rot-108, within-26, disks-103, within-118 |  |
+| P39 | held | 53 | 13 runs |  |
 | P40 | held | 4 | disks-103 |  |
-| P41 | held | 4 | within-26 |  |
-| P42 | held | 18 | 8 runs |  |
+| P41 | held | 8 | within-26, within-118 |  |
+| P42 | held | 27 | 11 runs |  |
 | P43 | not checked |  |  |  |
-| P44 | held | 24 | 24 runs |  |
-| P45 | **broken** | 72 | 23 runs | crashes-secured-101 |
-| P46 | held | 8 | 8 runs |  |
+| P44 | held | 29 | 29 runs |  |
+| P45 | **broken** | 87 | 28 runs | crashes-secured-101 |
+| P46 | held | 12 | 12 runs |  |
 | P47 | held | 8 | careless-17 |  |
 | P48 | held | 4 | careless-17 |  |
 | P49 | held | 5 | careless-17 |  |
 | P50 | held | 18 | three-secured-105, one-106 |  |
 | P51 | not checked |  |  |  |
 | P52 | not checked |  |  |  |
-| P53 | held | 34 | 11 runs |  |
-| P54 | held | 24 | 24 runs |  |
+| P53 | held | 42 | 13 runs |  |
+| P54 | held | 29 | 29 runs |  |
 | P55 | held | 6 | slow-15 |  |
-| P56 | held | 28 | 7 runs |  |
-| P57 | held | 14 | upgrades-secured-102, changes-secured-29 |  |
-| P58 | held | 15 | upgrades-secured-102, changes-secured-29 |  |
+| P56 | held | 34 | 8 runs |  |
+| P57 | held | 17 | upgrades-secured-102, changes-secured-29, upgrades-115 |  |
+| P58 | held | 20 | upgrades-secured-102, changes-secured-29, upgrades-115 |  |
 | P59 | held | 5 | changes-secured-29 |  |
-| P60 | held | 2 | upgrades-secured-102, changes-secured-29 |  |
-| P61 | held | 3 | upgrades-secured-102 |  |
-| P62 | held | 3 | upgrades-secured-102 |  |
-| P63 | held | 1,666 | 25 runs |  |
+| P60 | held | 3 | upgrades-secured-102, changes-secured-29, upgrades-115 |  |
+| P61 | held | 6 | upgrades-secured-102, upgrades-115 |  |
+| P62 | held | 6 | upgrades-secured-102, upgrades-115 |  |
+| P63 | held | 2,052 | 30 runs |  |
 | P64 | held | 3 | changes-secured-29 |  |
 | P65 | held | 3 | careless-17 |  |
-| P66 | held | 1,912 | 24 runs |  |
-| P67 | **broken** | 433 | 12 runs | expiry-secured-34 |
-| P68 | held | 222 | 8 runs |  |
-| P69 | held | 18,722 | 25 runs |  |
-| P70 | held | 2,442 | 24 runs |  |
-| P71 | held | 443 | 16 runs |  |
-| P72 | held | 7,449 | 25 runs |  |
-| P73 | held | 3,068 | 9 runs |  |
-| P74 | held | 2,608 | 9 runs |  |
-| P75 | held | 3,903 | 25 runs |  |
+| P66 | held | 2,206 | 29 runs |  |
+| P67 | **broken** | 446 | 15 runs | expiry-secured-34 |
+| P68 | held | 232 | 9 runs |  |
+| P69 | held | 22,530 | 30 runs |  |
+| P70 | held | 2,764 | 29 runs |  |
+| P71 | held | 467 | 19 runs |  |
+| P72 | held | 9,012 | 30 runs |  |
+| P73 | held | 4,050 | 11 runs |  |
+| P74 | held | 3,418 | 11 runs |  |
+| P75 | held | 4,581 | 30 runs |  |
 | P76 | held | 1 | hostile-40 |  |
 | P77 | held | 2 | hostile-40 |  |
-| P78 | held | 16 | 16 runs |  |
-| P79 | held | 1,726 | 16 runs |  |
-| P80 | held | 7,948 | 25 runs |  |
-| P81 | held | 3,991 | 25 runs |  |
+| P78 | held | 19 | 19 runs |  |
+| P79 | held | 1,982 | 19 runs |  |
+| P80 | held | 9,590 | 30 runs |  |
+| P81 | held | 4,647 | 30 runs |  |
 | P82 | held | 8 | hostile-40 (unfinished), hostile-40 |  |
 | P83 | not checked |  |  |  |
 | P84 | not checked |  |  |  |
@@ -141,6 +141,7 @@ The wait is the longest through which enough was alive, in seconds.
 | careless-17 | d0bf60f | 103 to 212 | 14 | 1,023,498 | 6 |  |
 | changes-secured-29 | 114dce1 | 126 to 174 | 24 | 3,028,998 | 6 |  |
 | crashes-secured-101 | d0bf60f | 103 to 119 | 23 | 2,838,998 | 7 | P45 |
+| crashes-secured-117 | 114dce1 | 161 to 76 | 23 | 2,578,998 | 6 |  |
 | cuts-11 | 114dce1 | 126 to 175 | 12 | 2,891,498 | 6 |  |
 | disks-103 | d0bf60f | 119 to 133 | 6 | 195,998 | 5 |  |
 | expiry-19 | d0bf60f | 103 to 136 | 54 | not audited | 6 |  |
@@ -151,15 +152,19 @@ The wait is the longest through which enough was alive, in seconds.
 | growth-113 | 114dce1 | 186 to 225 | 7 | not audited | 6 |  |
 | growth-secured-109 | d0bf60f | 133 to 140 | 5 | not audited | 3 |  |
 | history-104 | d0bf60f | 131 to 140 | 53 | 932,998 | 4 |  |
+| history-secured-114 | b684e00 | 67 to 71 | 56 | 1,021,998 | 4 |  |
 | hostile-40 (unfinished) | d0bf60f | 117 to 113 | 4 | not audited | 3 |  |
 | hostile-40 | 114dce1 | 174 to 197 | 6 | 1,663,998 | 6 |  |
 | one-106 | d0bf60f | 136 to 129 | 8 | 698,498 | 3 |  |
 | rot-108 | d0bf60f | 193 to 160 | 12 | 866,498 | 4 |  |
 | slow-15 | 114dce1 | 126 to 186 | 10 | 2,797,498 | 10 |  |
 | slow-processes-110 | 114dce1 | 162 to 220 | 6 | 2,261,998 | 17 |  |
+| storm-116 | b684e00 | 67 to 71 | 53 | 1,811,498 | 6 |  |
 | storm-31 | d0bf60f | 102 to 131 | 49 | 2,370,498 | 9 |  |
 | stuck-112 | 114dce1 | 175 to 197 | 8 | 1,955,998 | 6 |  |
 | three-secured-105 | d0bf60f | 136 to 129 | 8 | 692,498 | 3 |  |
+| upgrades-115 | b684e00 | 67 to 65 | 8 | 663,498 | 4 |  |
 | upgrades-secured-102 | d0bf60f | 160 to 136 | 8 | 558,998 | 5 |  |
+| within-118 | 114dce1 | 161 to 70 | 18 | 1,912,998 | 5 |  |
 | within-26 | d0bf60f | 212 to 136 | 15 | 1,872,498 | 6 |  |
 | zones-secured-111 | 114dce1 | 162 to 172 | 62 | 2,688,998 | 10 |  |
