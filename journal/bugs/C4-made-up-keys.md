@@ -63,3 +63,18 @@ state. All five of billing's tables use it, the broadcast price list too.
 - A history's open intervals are imported in memory, a part at a time, as before.
 - `weir status` does not say that a table spills. Only the worker's log does.
 - `State`, windows and timers do not spill.
+
+## Attack
+
+Somebody else read the change line by line against `docs/billing.md`, and found no way to a wrong, missing, late or doubled row.
+
+- 900 new seeds of the story with little memory passed.
+- The auditor passed on `backfill` with 160,000 meters and 16 MiB a worker. All prices and 40% of the contracts came after the usage, while
+  the job went from two workers to three, lost one, and went to one. Every table spilled. The worst lag was 10.3 s.
+- The story's first form, with a whole budget of 100 to 1,600 bytes, hides no bug of spilling. Of 380 seeds none wrote a wrong row. One did
+  not cover the log in 300 s: it committed a tiny epoch every 60 ms, and passed when given longer. The least budget that can be set is 16 MiB.
+- In one more of those seeds the log took no new record for a minute, while the job went on committing. Three of five machines had been asked to
+  drain and a fourth's disk failed, and that machine's broker chose the failed store again every second. It was not traced further.
+- `testing/tests/upgrades/revisits.rs`: `a_long_read_of_what_has_spilled_is_not_taken_for_a_stall` has one worker read for over 25 s.
+  `one_price_releases_more_than_fits_in_memory` is expected to fail, and shows the first point of **Left**.
+- Exports, and imports of them, were only read.

@@ -4,6 +4,7 @@ mod export;
 mod job;
 mod keys;
 mod refusals;
+mod revisits;
 mod sinks;
 mod spilling;
 mod types;
