@@ -43,6 +43,11 @@ impl GivingWay {
             let is_stuck = (is_waiting || workers.reaches_none()) && has_catalog(environment);
             stuck_for = if is_stuck { stuck_for + LOOK } else { Duration::ZERO };
             if stuck_for >= STALL * (1 << self.0.get().min(16)) {
+                // If the stores are only slow or full, another would fare the same, and have to start over.
+                if is_waiting && !store.is_cut_from_a_store().await {
+                    stuck_for = Duration::ZERO;
+                    continue;
+                }
                 faults::reached("coordinator-gives-way");
                 let what = if is_waiting { "store" } else { "worker" };
                 tracing::warn!("no {what} has answered for {stuck_for:?}, so another coordinator may try");

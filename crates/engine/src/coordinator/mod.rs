@@ -207,7 +207,7 @@ async fn lead(
             let mut leading = leading.borrow_mut();
             let machine = leading.as_mut().expect("this process leads");
             std::iter::from_fn(|| machine.poll_effect()).for_each(|effect| shell.perform(effect));
-            if !giving_way::has_catalog(environment) {
+            if !giving_way::has_catalog(environment) || environment.bucket_problem().is_some() {
                 machine.excuse_everyone();
             }
             shell.workers.patience.set(machine.patience());

@@ -45,6 +45,12 @@ impl Store {
         &self.tally
     }
 
+    /// Whether this process fails to reach a store that the catalog finds fit. One that is slow or full is reached.
+    pub async fn is_cut_from_a_store(&self) -> bool {
+        let peers = self.directory.fit_peers();
+        futures::future::join_all(peers.iter().map(|peer| peer.is_within_reach())).await.contains(&false)
+    }
+
     /// A writer with extents of its own. An extent is deleted as a whole, so use one for each kind of lifetime.
     pub fn appender(&self, options: AppenderOptions) -> Appender {
         Appender::new(self.clone(), options)

@@ -160,6 +160,12 @@ impl Peer {
         Err(failure)
     }
 
+    /// Whether it answers a request that needs no disk, on a connection that carries nothing else.
+    pub(super) async fn is_within_reach(&self) -> bool {
+        let client = Client::<StoreService>::new(&self.host, self.meta.realm(), self.address());
+        client.call(&Request::Read(Vec::new()), Vec::new(), UNANSWERED).await.is_ok()
+    }
+
     async fn demotion(&self, chosen_at: Moment, began: Moment) {
         while !self.is_demoted_since(chosen_at) {
             self.on_demotion.notified().await;

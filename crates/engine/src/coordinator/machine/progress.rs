@@ -57,7 +57,7 @@ impl Standstill {
 }
 
 impl Coordinator {
-    /// Starts all waits anew, because the catalog does not answer, and all work needs it.
+    /// Starts all waits anew, because the catalog or the bucket fails the coordinator too, and all work needs them.
     pub fn excuse_everyone(&mut self) {
         if let Phase::Running(run) = &mut self.phase {
             run.standstill = Standstill::default();
