@@ -185,6 +185,8 @@ fn the_report_names_a_worker_that_holds_back_its_barrier() {
     run(copying(&Rc::default()), async |cluster| {
         let first = cluster.commit().await;
         let ([.., silent, waiting], simulation) = (cluster.machines(), cluster.simulation()) else { unreachable!() };
+        // Just before the next barrier. Cut a whole interval earlier, it may have its verdict before the checkpoint is slow.
+        simulation.sleep(SECOND * 3 / 4).await;
         simulation.cut_one_way(silent, waiting);
         let straggler = next_straggler(cluster).await;
         assert!(straggler.epoch > first && straggler.worker.ends_with(waiting.name()), "{straggler}");
