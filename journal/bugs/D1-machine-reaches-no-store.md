@@ -28,5 +28,5 @@ and each try of one that is not delays commits by 10 to 20 s. A single worker wh
   commits was 185 to 397 s, and 68 to 86 s without the rules. With 8 s it was 21 minutes, and 2 without them. It does end (`the_job_creeps_on_while_all_disks_are_very_slow`). With 1 s there was no difference.
 
 `nobody_is_left_out_while_all_disks_are_stuck_or_slow` passed only by the luck of its seeds. It failed on 6 of those from 10 to 40, and on seed 3 once other changes had reshuffled them:
-a worker that is unlucky among slow stores is left out. It now runs 40 seeds, and is expected to fail.
+a worker that is unlucky among slow stores is left out. So a worker is now left out for a slow write only if a small one from the coordinator is prompt (`coordinator/probe.rs`), and the test runs 40 seeds.
 Of three machines, a coordinator's that reached no other store cost 32 to 60 s. Two different faults in one zone, and clusters of two and three with the other faults, cost under 40 s.

@@ -251,9 +251,7 @@ fn a_leader_that_was_elected_as_a_suspect_makes_way_at_its_next_verdict() {
     });
 }
 
-// Expected to fail: known issue D19. On about one seed in five, a worker is blamed because the others had no slow write.
 #[test]
-#[should_panic(expected = "a machine was left out")]
 fn nobody_is_left_out_while_all_disks_are_stuck_or_slow() {
     check_seeds(0..40, async |simulation| {
         let trial = start(&simulation, 5, 5, SECOND).await;

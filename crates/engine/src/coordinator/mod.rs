@@ -13,6 +13,7 @@ mod giving_way;
 mod inputs;
 mod loads;
 mod machine;
+mod probe;
 mod roster;
 mod run;
 mod wishes;
@@ -249,6 +250,9 @@ impl Shell<'_> {
         let previous = match effect {
             Effect::Send(worker, order) => return self.workers.send(worker, &order),
             Effect::LeaveOut(command) => return self.execute(command),
+            Effect::LeaveOutIfStoresArePrompt(command, limit) => {
+                return host.spawn(probe::leave_out(self.environment.clone(), command, limit)).detach();
+            }
             Effect::GiveWay => return self.execute(self.giving_way.once_more()),
             Effect::TakeAllBack => return self.execute(TakeAllBack),
             Effect::Enact(enact) => {

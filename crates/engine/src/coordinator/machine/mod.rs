@@ -117,6 +117,8 @@ pub(super) enum Effect {
     TakeAllBack,
     /// Let another coordinator take over, if there is one.
     GiveWay,
+    /// Leaves machines out, unless the stores take longer than this for a small write from here too.
+    LeaveOutIfStoresArePrompt(LeaveOut, Duration),
 }
 
 /// Why a generation ends.

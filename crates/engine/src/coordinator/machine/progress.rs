@@ -20,6 +20,8 @@ use crate::coordinator::run::{Run, Step};
 const LOOK: Duration = Duration::from_secs(1);
 /// A wait may be longer in a cluster that is slow all over, but by no more than this.
 const LONGEST_ALLOWANCE: Duration = Duration::from_secs(30);
+/// Sound stores take a small write in this time. It has doubled at least once by the time it is used.
+const PROMPT_WRITE: Duration = Duration::from_millis(250);
 
 /// What is remembered across generations.
 #[derive(Debug, Default)]
@@ -33,6 +35,8 @@ pub(super) struct Stalls {
     hung: BTreeSet<SessionId>,
     /// Who is left out once the recovery that is under way has shown that the stores and the sinks work, and since when.
     pending: Option<(LeaveOut, Moment)>,
+    /// Whether those are blamed for a slow write, which means nothing unless the coordinator's own is prompt.
+    is_for_storage: bool,
     /// How often the limits have doubled.
     doublings: u32,
     looked_at: Moment,
@@ -143,12 +147,13 @@ impl Coordinator {
         let failures = stuck.into_iter().map(|worker| run.parties([worker])).collect();
         let Some(leave_out) = self.find_culprits(now, &failures) else { return self.try_with_everyone(now) };
         // Its own recovery would not show whether others fare better. Another coordinator's does.
-        if leave_out.machines.contains(&self.progress.own_machine) {
+        let is_own = leave_out.machines.contains(&self.progress.own_machine);
+        if is_own {
             self.effects.push_back(Effect::GiveWay);
         }
         self.progress.blame.note(now, failures);
         self.progress.doublings += 1;
-        self.progress.pending = Some((leave_out, now));
+        (self.progress.pending, self.progress.is_for_storage) = (Some((leave_out, now)), !is_own);
         self.fail(now, Setback { cause, fault: Fault::Cluster });
     }
 
@@ -233,7 +238,7 @@ impl Coordinator {
             if leave_out.machines.contains(&self.progress.own_machine) {
                 self.leave_out(leave_out);
             } else {
-                self.progress.pending = Some((leave_out, now));
+                (self.progress.pending, self.progress.is_for_storage) = (Some((leave_out, now)), false);
             }
         }
         self.fail(now, Setback { cause, fault: Fault::Cluster });
@@ -252,7 +257,12 @@ impl Coordinator {
         else {
             return;
         };
-        self.leave_out(leave_out);
+        if self.progress.is_for_storage {
+            self.progress.blame.note_left_out(&leave_out.machines);
+            self.effects.push_back(Effect::LeaveOutIfStoresArePrompt(leave_out, self.stretch(PROMPT_WRITE)));
+        } else {
+            self.leave_out(leave_out);
+        }
         if let Phase::Preparing { not_before, .. } = &mut self.phase {
             // By then the roster has heard of it.
             *not_before = (now + SETTLING).max(*not_before);
