@@ -20,8 +20,6 @@ and each try of one that is not delays commits by 10 to 20 s. A single worker wh
 
 **Attack.** On the simulator, with the rules on and off. Where the fault was then lifted and the ledger judged, nothing was lost or counted twice. These are open, and the named tests are expected to fail:
 
-- **Two machines that reach no other store stop all commits for as long as that lasts**, also if they are one zone. They are found one at a time, and the first one's term of 20 s ends before the
-  doubled limit finds the second (`both_machines_of_a_zone_reach_no_other_store`).
 - **A machine that alone cannot reach an outside sink can stop all commits.** If calls fail, that counts as the job's own fault, and nobody is left out or gives way. If they hang, the job goes on,
   unless it is the coordinator's machine and has no worker (`crates/testing/tests/sinks/out_of_reach.rs`).
 - **The fix made it worse when all stores are very slow.** Coordinators give way in turn, since each has a patience of its own that must double. With 3 s for each disk operation, the longest gap between
@@ -30,3 +28,6 @@ and each try of one that is not delays commits by 10 to 20 s. A single worker wh
 `nobody_is_left_out_while_all_disks_are_stuck_or_slow` passed only by the luck of its seeds. It failed on 6 of those from 10 to 40, and on seed 3 once other changes had reshuffled them:
 a worker that is unlucky among slow stores is left out. So a worker is now left out for a slow write only if a small one from the coordinator is prompt (`coordinator/probe.rs`), and the test runs 40 seeds.
 Of three machines, a coordinator's that reached no other store cost 32 to 60 s. Two different faults in one zone, and clusters of two and three with the other faults, cost under 40 s.
+
+Two machines that reached no other store stopped all commits: the first one's term of 20 s ended before the doubled limit found the second. Machines that are found with no commit between them
+are now left out together (`both_machines_of_a_zone_reach_no_other_store`, seen to fail first).

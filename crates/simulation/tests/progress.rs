@@ -267,9 +267,7 @@ fn nobody_is_left_out_while_all_disks_are_stuck_or_slow() {
     });
 }
 
-// Expected to fail: known issue D1. They are found one at a time, and each is taken back before the other is found.
 #[test]
-#[should_panic(expected = "in vain for")]
 fn both_machines_of_a_zone_reach_no_other_store() {
     check_seeds(0..4, async |simulation| {
         let trial = start(&simulation, 6, 6, SECOND).await;

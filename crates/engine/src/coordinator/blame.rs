@@ -72,7 +72,12 @@ impl Blame {
             let own = self.0.iter().flat_map(|it| &it.failures).filter(|parties| parties.contains(*machine));
             !machines.contains(*machine) && own.into_iter().all(|parties| !parties.is_disjoint(&machines))
         };
-        let instead_of = self.0.iter().flat_map(|incident| &incident.left_out).filter(is_explained).cloned().collect();
+        let instead_of: BTreeSet<_> =
+            self.0.iter().flat_map(|incident| &incident.left_out).filter(is_explained).cloned().collect();
+        // Finding the second of two takes longer than the first stays out, so they are left out together.
+        let before = self.0.iter().filter(|it| it.is_since_commit).flat_map(|incident| &incident.left_out);
+        let together = BTreeSet::from_iter(before.filter(|it| !instead_of.contains(*it)).chain(&machines).cloned());
+        let machines = if !machines.is_empty() && together.len() <= everyone.len() / 2 { together } else { machines };
         (1..=everyone.len() / 2).contains(&machines.len()).then_some(LeaveOut { machines, instead_of })
     }
 
