@@ -18,12 +18,15 @@ and each try of one that is not delays commits by 10 to 20 s. A single worker wh
 
 **Left.** What the attack found.
 
-**Attack.** On the simulator, with the rules on and off. Where the fault was then lifted and the ledger judged, nothing was lost or counted twice. These are open, and the named tests are expected to fail:
+**Attack.** On the simulator, with the rules on and off. Where the fault was then lifted and the ledger judged, nothing was lost or counted twice. This is open, and its tests are expected to fail:
 
 - **A machine that alone cannot reach an outside sink can stop all commits.** If calls fail, that counts as the job's own fault, and nobody is left out or gives way. If they hang, the job goes on,
   unless it is the coordinator's machine and has no worker (`crates/testing/tests/sinks/out_of_reach.rs`).
-- **The fix made it worse when all stores are very slow.** Coordinators give way in turn, since each has a patience of its own that must double. With 3 s for each disk operation, the longest gap between
-  commits was 185 to 397 s, and 68 to 86 s without the rules. With 8 s it was 21 minutes, and 2 without them. It does end (`the_job_creeps_on_while_all_disks_are_very_slow`). With 1 s there was no difference.
+
+The fix made it worse when all stores were very slow or full: coordinators gave way in turn. With 8 s for each disk operation, commits were 21 minutes apart, and 2 without the rules.
+A coordinator now gives way only if a store that the catalog finds fit does not answer a request that needs no disk. Before that, `the_job_creeps_on_while_all_disks_are_very_slow` failed, and so did the older
+`a_checkpoint_is_held_open_for_longer_than_every_timeout` and `a_checkpoint_whose_files_were_collected_is_refused`. And an outage of the bucket that began in the middle of a checkpoint cost a recovery
+(`an_outage_is_reported_and_waited_out_with_no_recovery`), so no wait counts while the coordinator's own requests to the bucket fail.
 
 `nobody_is_left_out_while_all_disks_are_stuck_or_slow` passed only by the luck of its seeds. It failed on 6 of those from 10 to 40, and on seed 3 once other changes had reshuffled them:
 a worker that is unlucky among slow stores is left out. So a worker is now left out for a slow write only if a small one from the coordinator is prompt (`coordinator/probe.rs`), and the test runs 40 seeds.

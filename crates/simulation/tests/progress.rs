@@ -279,9 +279,8 @@ fn both_machines_of_a_zone_reach_no_other_store() {
     });
 }
 
-// Expected to fail: known issue D1. Coordinators give way in turn. If none did, an epoch would take two minutes.
+/// Coordinators that gave way in turn would commit nothing. An epoch takes two minutes.
 #[test]
-#[should_panic(expected = "nothing was committed")]
 fn the_job_creeps_on_while_all_disks_are_very_slow() {
     check_seeds(0..2, async |simulation| {
         let trial = start(&simulation, 5, 5, SECOND).await;
