@@ -13,13 +13,13 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A5](A5-all-copies-in-one-of-two-zones.md) | with two zones, all three copies could lie in one | fixed |
 | [A6](A6-refounded-cluster-skips-input.md) | a cluster that was founded again skipped the start of its new log | fixed |
 | [A7](A7-verify-compared-no-bill.md) | `weir verify` passed bills that it had never compared | fixed |
-| [A8](A8-offset-goes-back.md) | a group's acknowledged offset was overwritten by an older one | fixed |
+| [A8](A8-offset-goes-back.md) | a group's acknowledged offset was overwritten by an older one | fixed in part |
 | [A9](A9-three-old-disks.md) | three old disks lost acknowledged records while two machines ran on | fixed in part |
 | [A10](A10-newest-disks-overwritten.md) | putting the newest disks back overwrote them | fixed |
 | [A11](A11-damaged-bookmark.md) | one flipped bit in a bookmark halted the cluster for good | fixed |
 | [A12](A12-lone-voters-journal.md) | a lone voter took damage for a torn tail | fixed |
 | [A13](A13-journals-never-scrubbed.md) | journals were never scrubbed | fixed |
-| [A14](A14-lone-voter-file.md) | one file that named a single voter founded a catalog of its own | fixed |
+| [A14](A14-lone-voter-file.md) | one file that named a single voter founded a catalog of its own | fixed in part |
 | [A15](A15-swapped-store-folders.md) | stores that were given each other's folders deleted every copy | fixed |
 | [A16](A16-acknowledged-on-two.md) | a record was acknowledged on two machines of five | fixed |
 | [A17](A17-wrong-clock.md) | two records from a wrong clock made all later records late | fixed in part |
@@ -62,6 +62,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [C2](C2-removed-user-kafka.md) | a removed user kept its rights through requests that it had queued | fixed |
 | [C2](C2-removed-user-sql.md) | a removed user went on querying the ledger | fixed |
 | [C3](C3-root-changes-credentials.md) | a user that root removed could still log in | fixed |
+| [C4](C4-made-up-keys.md) | made-up meters or prices stopped billing for good | fixed in part |
 | [C5](C5-login-flood.md) | a flood of TLS greetings held up the job | fixed |
 | [C6](C6-odd-host.md) | one odd host ended every machine | fixed |
 | [C7](C7-long-failure-message.md) | one long failure message broke the status and swelled the voters | fixed |
@@ -98,6 +99,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D18](D18-slow-disk-and-slow-worker.md) | one slow disk of three, or one slow worker process, makes output late | open, not yet tried |
 | [D19](D19-all-slow-alike.md) | machines that were all slow alike were convicted | fixed in part |
 | [D20](D20-two-machines-of-one-name.md) | two machines of one name caused recoveries without end | fixed |
+| [D22](D22-failing-disk-during-drains.md) | a broker kept choosing its own failed store while other machines were drained | open, not yet tried |
 | [E1](E1-changes-that-never-return.md) | changes waited for machines that were down, and for an import | fixed |
 | [E2](E2-a-new-address.md) | the recipe for a new address took the quorum away | open: only the documents changed |
 | [E3](E3-drained-before-it-joined.md) | a machine that was drained before it joined left files short of copies | fixed |
@@ -107,12 +109,14 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [E7](E7-lag-without-a-fault.md) | lag passed two intervals in a new partition, and at the shortest intervals | fixed |
 | [E8](E8-order-after-key-by.md) | `key_by` promised an order that only the first exchange keeps | open: only the documents changed |
 | [E9](E9-chaos-without-a-voter.md) | `weir chaos` broke off with more than five machines | fixed |
-| [E10](E10-leader-out-of-reach.md) | the status said that nothing could be written, while writes succeeded | fixed |
+| [E10](E10-leader-out-of-reach.md) | the status said that nothing could be written, while writes succeeded | fixed in part |
 
 Also:
 
 - [A leader with very slow links never convicted itself](slow-leader-questions-no-witness.md)
+- [Tests that were changed, as checked by somebody else](review-of-changed-tests.md)
 - [The windows that old disks leave](old-disks-windows.md)
+- [Two copies of the job's program were made at once](two-copies-of-a-program-at-once.md)
 
 ## Not reached
 
