@@ -12,7 +12,9 @@ use weir_runtime::{Host, real};
 
 fn check(voters: usize, story: impl AsyncFnOnce(&Host, &mut RealVoters)) {
     let mut voters = RealVoters::start(voters);
-    real::run(&std::env::temp_dir(), async |host| {
+    // A store's session leaves a bookmark there, which a later run would refuse as another store's.
+    let folder = tempfile::tempdir().unwrap();
+    real::run(folder.path(), async |host| {
         host.timeout(Duration::from_secs(120), story(&host, &mut voters)).await.expect("the story stalled");
     });
 }
