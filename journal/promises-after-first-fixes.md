@@ -11,7 +11,9 @@ The code changed meanwhile, so each run names its commit:
 
 - `d0bf60f` has the fixes of [the known bugs](bugs/README.md), but not those of D1 to D7.
 - `114dce1` is that with D1 to D7, as they were before they were rebased and became `f8355ef`.
-- `b684e00` adds the mending that followed the first attacks on the fixes, and billing's tables that spill. It had only three runs, and nothing later had any.
+- `b684e00` adds the mending that followed the first attacks on the fixes, and billing's tables that spill. It had only three runs.
+
+Eight later runs, on `6862338`, are [at the end](#on-the-last-code), and not in these counts.
 
 ## What broke
 
@@ -30,7 +32,7 @@ A transaction that is left over shows in every look, as before. The run stays in
   the pause too early, and under load unread input stops all retention. So it now also grows the topic before the load.
 - **`rot` is new.** It flips one bit in the name of a bookmark or a copy, and in the journals of three voters in turn before all restart. On 3655775 the first bit halts the cluster (A11, seed 108),
   so that run was ended there, and the part for A13 was not seen to fail.
-- **`hostile` counts each answer to a batch that expands.** It demands that a flood was answered at all, but counted only whole passes over a broker's partitions. In the first `hostile-40` none finished in 15 s,
+- **`hostile` counted each answer to a batch that expands, which has since been undone.** It demands that a flood was answered at all, but counted only whole passes over a broker's partitions. In the first `hostile-40` none finished in 15 s,
   which ended the run. In the second, on as busy a computer, eight batches were answered. The flood and the limit on lag are unchanged.
 - The three looks of P45, above.
 
@@ -168,3 +170,23 @@ The wait is the longest through which enough was alive, in seconds.
 | within-118 | 114dce1 | 161 to 70 | 18 | 1,912,998 | 5 |  |
 | within-26 | d0bf60f | 212 to 136 | 15 | 1,872,498 | 6 |  |
 | zones-secured-111 | 114dce1 | 162 to 172 | 62 | 2,688,998 | 10 |  |
+
+## On the last code
+
+Eight runs on `6862338` had 199 faults and 9.7 million audited records. **63 promises held, none was broken, and 25 were not checked.**
+Four clusters shared twelve cores. Each run was made once, and none is left out. `crashes` was not run, for lack of time, and only `hostile` was secured.
+
+| run | commit | load | faults | records | longest wait | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| careless-203 | 6862338 | 72 to 66 | 14 | 943,998 | 3 |  |
+| disks-202 | 6862338 | 19 to 76 | 6 | 199,498 | 7 |  |
+| expiry-204 | 6862338 | 73 to 37 | 55 | not audited | 13 |  |
+| firewalls-12 | 6862338 | 19 to 68 | 8 | 2,448,498 | 46 |  |
+| hostile-40 | 6862338 | 19 to 72 | 6 | 1,538,998 | 4 |  |
+| rot-201 | 6862338 | 19 to 73 | 12 | 858,998 | 2 |  |
+| storm-205 | 6862338 | 68 to 20 | 55 | 1,913,998 | 4 |  |
+| storm-207 | 6862338 | 76 to 55 | 43 | 1,764,998 | 9 |  |
+
+- **`hostile-40` ran the checker as it first was**, and finished 1,431 whole passes of the batches that expand. So the weaker count is undone. Its flood of large commits got only one answer, so that guard may end a run on a busy computer.
+- **`firewalls-12` waited 46 s**, while one machine's store ports were cut. That is within the promised minute, but the same seed's longest wait was 21 s on `114dce1`. The cause was not looked for.
+- P67 held, but the seed that broke it was not run again, and that case is still open.

@@ -13,3 +13,23 @@ Each change was read. None was run again for this.
 | `machines_that_are_a_year_behind_all_records_only_delay_results_until_they_are_set` | **Demands less, on purpose.** The old test demanded results while all clocks were a year behind. The new one demands all of them, exactly, once the clocks are set. Both cannot hold beside `so_may_any_number_of_them`, whose input is of the same kind. [A17](A17-wrong-clock.md) records the cost. |
 | `a_replica_that_never_heard_of_a_compacted_epoch_is_read_unless_an_older_leader_wrote_on` | As strict. Only its fingerprint got the new last part. The old fingerprint is now tested to stop the reader, which is the safe side, so [D11](D11-compaction-and-new-replica.md) stays for checkpoints that lack that part. |
 | `a_record_that_is_too_long_or_unreadable_is_marked_and_hides_no_other` | As strict. It has the same inputs and offsets, and expects the mark's length where it expected null. |
+| The three looks of P45, in `promises/checker/final.py` | **The old one was wrong**: a console serves one page of metrics for a second, so three looks in 0.6 s could be one. As strict, since a transaction that is left over shows in every page. |
+| The count of answers in `promises/checker/scenarios/hostile.py` | **Weaker, and undone.** One answer satisfied it, where the old guard demanded a whole pass over a broker's partitions. The old one was not wrong: it gave no verdict on an overloaded computer, and it passes on a less busy one. |
+| `the_report_names_a_worker_that_holds_back_its_barrier` | **The old one was wrong**: the report is due 1 s after the next barrier, so up to 2 s after the cut, and a verdict may come after 1.8 s. Its demands and seeds are the same. It no longer covers a cut early in an interval, where either may come first. |
+| `a_leading_broker_without_workers_reaches_no_other_store` | **The old one was wrong**: it only assumed that its victim led. The new one asks the catalog, and also demands that a machine is left out. But it starts the clock 5 s after the fault, so **it allows 65 s where the old one allowed 60**. That wait should come out of the limit. |
+| `no_client_of_an_open_cluster_can_delete_the_jobs_hold` | As strict, and its wait is gone. The old one was wrong by Kafka's rule, which sends `DeleteGroups` to the coordinator. But any broker of Weir took it, and the one that has not heard of the last commit now hangs up. That is a cost of [A8](A8-offset-goes-back.md). |
+| `each_kafka_request_needs_its_own_right` | As strict about rights: the same requests and answers. The old one was not wrong. It showed a cost of A8's fix, which is recorded there: an administrator must connect again after anybody's deletion. |
+| `a_voter_that_takes_itself_for_the_only_one_is_not_followed` | Stricter. The old one demanded that the lone voter answers its own machine, which was the bug. The cut only keeps the others from telling it so. The newcomer still reaches it and must not follow it, and after the cut it must answer nobody. |
+
+## The last fixes, as read by somebody else
+
+Nothing here was reproduced. None of it can lose or repeat a record: these changes only choose who works, and who coordinates.
+
+- **Any lasting trouble with the bucket turns the watch on progress off** (`d1ab14f`). Every wait starts anew while the coordinator's `bucket_problem` is set, and its sweep sets that too.
+  So a bucket that refuses only deletions or listings, or has lost one object, lets checkpoints go on, while a machine that reaches no store or broker is never left out.
+  The status does say that the bucket fails. Excusing only for the requests that a checkpoint waits for would mend it.
+- **A coordinator may fail to give way** (`d1ab14f`). It asks the stores with an empty request, which a link that loses only large packets passes. That case is left to the judge's large pings.
+  And while it waits for slow stores, it does not give way for reaching no worker either.
+- **A machine that the probe has spared can be left out later** (`b031b22` with `1a4058d`). It is noted as left out before the probe has answered, so it joins the next one that is found before a commit.
+  The probe's task also goes on after its coordinator has ceased to lead. Each costs a recovery, and no more than half the machines are named at once.
+- **The lock on a machine's programs** (`36d830a`): no way to break it was found. The copying keeps it through a cancellation, an error releases it, and tidying takes it too.
