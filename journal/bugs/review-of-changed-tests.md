@@ -33,3 +33,6 @@ Nothing here was reproduced. None of it can lose or repeat a record: these chang
 - **A machine that the probe has spared can be left out later** (`b031b22` with `1a4058d`). It is noted as left out before the probe has answered, so it joins the next one that is found before a commit.
   The probe's task also goes on after its coordinator has ceased to lead. Each costs a recovery, and no more than half the machines are named at once.
 - **The lock on a machine's programs** (`36d830a`): no way to break it was found. The copying keeps it through a cancellation, an error releases it, and tidying takes it too.
+
+Since then, the pause in `a_leading_broker_without_workers_reaches_no_other_store` counts towards its 60 s. And the tests in `meta/tests/sockets.rs` have folders of their own: one stalled on
+the bookmark that its earlier run had left in the shared one, which a store now refuses as another's.

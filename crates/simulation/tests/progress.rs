@@ -137,7 +137,12 @@ fn a_leading_broker_without_workers_reaches_no_other_store() {
         ["worker0", "coordinator"].iter().for_each(|name| victim.process(name).stop());
         trial.expect_progress().await;
         Hindrance::Firewall(Port::Store).impose(&simulation, &trial.cluster, victim);
-        simulation.sleep(SECOND * 5).await;
+        let catching_up = async {
+            // By then some records wait at the victim.
+            simulation.sleep(SECOND * 5).await;
+            trial.expect_to_catch_up().await;
+        };
+        simulation.within(SECOND * 60, "commits to resume", catching_up).await;
         expect_to_keep_up(&simulation, &trial).await;
         assert!(simulation.times_reached("machine-is-left-out") > 0);
         Hindrance::lift(&simulation, victim);
