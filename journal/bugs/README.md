@@ -117,6 +117,7 @@ Also:
 - [Tests that were changed, as checked by somebody else](review-of-changed-tests.md)
 - [The windows that old disks leave](old-disks-windows.md)
 - [Two copies of the job's program were made at once](two-copies-of-a-program-at-once.md)
+- [What the fixes cost the standard run](what-the-fixes-cost.md)
 
 ## Not reached
 
