@@ -17,7 +17,7 @@ code. The first reproductions now agree or are refused.
 `pg_constraint`, `pg_roles`, `pg_backend_pid` and `quote_ident` among them. So are arrays as values.
 
 **Left.** An `oid` computes as an `integer`, so `oid + 1` is answered where PostgreSQL refuses. Two names with the same hash, one pair in two
-billion, could still change numbers in an upgrade. `datafusion-pg-catalog` is still a dependency, only for the features that it turns on.
+billion, could still change numbers in an upgrade.
 
 **Attack.** About 45 queries aimed at `idioms.rs` changed no meaning. `oid > -1` and `relkind = 'rabbit'` gave wrong answers, since PostgreSQL wraps and cuts such
 constants. They are now refused, and are in `a_query_of_the_catalog_computes_as_postgresql_does`. The fault was seen with the old program, but those lines were not run on it.
