@@ -157,6 +157,9 @@ pub(crate) fn read(expected: Owner, mut journal: &[u8]) -> Result<(Ballot, Log),
     }
     while let Some(record) = Record::take_from(&mut journal) {
         match record {
+            Record::Owner(found) if found != expected && found.cluster == expected.cluster && is_blank(journal) => {
+                return Ok((ballot, log));
+            }
             Record::Owner(found) if found != expected => return Err(ForeignJournal::Owner { found, expected }),
             Record::Owner(_) | Record::Format(_) | Record::Seal(_) => {}
             Record::Reached(reached) => log.reached = reached,
@@ -170,6 +173,21 @@ pub(crate) fn read(expected: Owner, mut journal: &[u8]) -> Result<(Ballot, Log),
         tracing::warn!("dropping the last {} bytes of the journal, which are torn or damaged", journal.len());
     }
     Ok((ballot, log))
+}
+
+/// Whether `records` are those of a voter that began with an empty folder, and has yet to hear from the others.
+///
+/// It has promised nothing. So if a wrong list of voters gave it its slot, it may take another.
+fn is_blank(mut records: &[u8]) -> bool {
+    let mut has_ballot = false;
+    while let Some(record) = Record::take_from(&mut records) {
+        match record {
+            Record::Ballot(ballot) if ballot.term == 0 && ballot.gate.owed.is_none() => has_ballot = true,
+            Record::Snapshot(LogId { index: 0, .. }, _) | Record::Reached(_) | Record::Seal(_) => {}
+            _ => return false,
+        }
+    }
+    has_ballot && records.is_empty()
 }
 
 impl Record {
@@ -230,6 +248,18 @@ mod tests {
         journal.extend(b"whatever that version writes");
         let refusal = read(owner, &journal).err().expect("it is refused").to_string();
         assert!(refusal.starts_with("the voter's journal has format 2,"), "{refusal}");
+    }
+
+    #[test]
+    fn only_a_voter_that_has_never_heard_from_the_others_may_take_another_slot() {
+        let wrong = Owner { cluster: 1, voters: 3, slot: 0 };
+        let right = Owner { voters: 5, slot: 1, ..wrong };
+        let (ballot, log) = read(wrong, &[]).unwrap();
+        let blank = whole(wrong, &ballot, &log);
+        assert_eq!(read(right, &blank).unwrap().0, read(right, &[]).unwrap().0);
+        assert!(read(Owner { cluster: 2, ..right }, &blank).is_err());
+        assert!(read(right, &blank[..blank.len() - 1]).is_err());
+        assert!(read(right, &founding_journal(wrong)).is_err());
     }
 
     #[test]
