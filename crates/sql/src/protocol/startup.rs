@@ -49,7 +49,7 @@ impl Door {
                 (Opening::AskForTls | Opening::AskForGss, _) => wire.send(SslResponse::Refuse),
                 (Opening::Cancel { client, secret }, _) => {
                     self.clients.cancel(client, secret);
-                    return Ok(None);
+                    return wire.hang_up().await.map(|()| None);
                 }
                 (Opening::Startup(startup), _) => break startup,
             }

@@ -179,6 +179,11 @@ impl Wire {
         self.close(SqlState::HELD_TOO_LONG.error(message)).await
     }
 
+    /// Ends the connection as TLS asks. Without that, libpq takes the end for a failure.
+    pub async fn hang_up(mut self) -> io::Result<()> {
+        self.socket.shutdown().await
+    }
+
     /// Tells the client why its connection ends, and returns the error that ends it.
     pub async fn close(&mut self, reason: SqlError) -> io::Error {
         self.send_report("FATAL", &reason);

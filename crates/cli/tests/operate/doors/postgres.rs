@@ -7,6 +7,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::error::SqlState;
+use tokio_postgres::tls::{MakeTlsConnect, TlsConnect};
 use tokio_postgres::{Client, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use weir_clients::{Access, block_on};
@@ -16,6 +17,7 @@ use super::{PATIENCE, Secured};
 use crate::command::succeed;
 
 const TLS_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
+const CANCEL_REQUEST: [u8; 16] = [0, 0, 0, 16, 4, 210, 22, 46, 0, 0, 0, 0, 0, 0, 0, 0];
 
 #[test]
 fn the_ledgers_port_lets_in_only_readers_and_the_clusters_own_certificates() {
@@ -78,6 +80,16 @@ async fn cancels(cluster: &Secured, reader: &Client) {
     let outcome =
         tokio::select! { outcome = timeout(PATIENCE, endless) => outcome.unwrap(), () = cancelling => unreachable!() };
     assert_eq!(outcome.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+
+    // libpq waits for the end of the connection, and says that the request failed if TLS is just cut off.
+    let mut socket = TcpStream::connect(cluster.0.ledger()[0].to_string()).await.unwrap();
+    socket.write_all(&TLS_REQUEST).await.unwrap();
+    assert_eq!(socket.read_u8().await.unwrap(), b'S');
+    let connector = MakeTlsConnect::<TcpStream>::make_tls_connect(&mut tls(cluster), "127.0.0.1").unwrap();
+    let mut socket = connector.connect(socket).await.unwrap();
+    socket.write_all(&CANCEL_REQUEST).await.unwrap();
+    socket.flush().await.unwrap();
+    socket.read_to_end(&mut Vec::new()).await.unwrap();
 }
 
 #[test]
