@@ -13,9 +13,11 @@ where the cluster still runs.
 **Test.** `cli/tests/operate/folders.rs`: `a_command_for_a_copy_of_a_folder_leaves_the_original_alone`, seen to fail with the old
 program. The first reproduction now finds the bug gone.
 
-**Cost.** Whoever runs all machines by hand from other folders, or in another container, must use `--config`.
+**Cost.** Whoever runs all machines by hand from other folders, or in another container, must use `--config`, with a file that has no such folders beside it.
 
-**Left.** `--config COPY/cluster.toml` reaches the original, since a copy of that file is how an operator names a cluster. `weir
-status --dir COPY` shows the original. `weir up` and `weir load` do not notice an original that is silent for 5 s.
+**Then.** `--config COPY/cluster.toml` still changed the original, `weir status --dir COPY` showed it, and an original that was paused went unnoticed.
+Every command that reaches a cluster now reads `--config` through `Config::load_for_command`. A file that lies among machines' folders stands for those, and is refused
+if none runs there while one of them answers from elsewhere. A file by itself is how an operator names a cluster, and still does. A port on this computer that is taken and silent
+counts as an answer. The same test has these cases, and was seen to fail with the old program.
 
 **Attack.** `set`, `savepoint`, `verify` and `drain` were refused for a copy, and a link to the real folder worked. `a_change_whose_answer_is_lost_is_not_said_to_have_failed` now names its stand-in with `--config`, and checks the same messages.

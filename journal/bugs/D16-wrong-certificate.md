@@ -12,7 +12,7 @@ without the fix. The first reproduction now finds the bug gone.
 
 **Cost.** None. A new authority or host needed a restart before, too.
 
-**Left.** A process that has to start again with the wrong files does not start, and says why in its log. Until then only the logs
-tell of them.
+**Then.** A process that has to start again with the wrong files does not start, and only the logs told of them beforehand. Now the status does, and a rolling
+restart waits. `the_status_warns_of_credentials_that_no_process_could_start_with` in `cli/tests/operate/restarts.rs` was seen to fail with the old program.
 
 **Attack.** Only read. Nothing was found.

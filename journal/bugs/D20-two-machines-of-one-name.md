@@ -10,7 +10,8 @@
 
 **Cost.** A machine that has moved joins only once its old sessions have fallen silent.
 
-**Left.** The twin takes over if all the first machine's processes are down at once. The status does not name it.
+**Then.** The twin takes over if all the first machine's processes are down at once. That is just what a [move](E2-a-new-address.md) looks like, so it must. The status now says
+that a machine of that name runs at another address, which E2's test checks.
 
 **Attack.** The twin took the place of any process of the first that restarted, and kept it. Now nothing joins under the name of a machine that is up
 only on another host (`a_second_machine_of_the_same_name_does_not_take_the_place_of_a_process_that_restarts`, seen to fail first).

@@ -13,6 +13,7 @@ half of the fix taken out.
 
 **Cost.** None.
 
-**Left.** `rescale` and `add` still wait for a machine that is up and a suspect.
+**Then.** `rescale` and `add` still waited for a machine that was up and a suspect. They now name it as a shortfall.
+`a_rescale_does_not_wait_for_a_suspect`, in the same file, was seen to fail with the old program.
 
 **Attack.** Only read, apart from taking the fix out.

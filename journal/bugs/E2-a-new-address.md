@@ -3,15 +3,12 @@
 **How it showed.** Of three voters one moved, and the others were restarted "one at a time, each once the epoch has grown again". It never grew.
 After any move, the other machines' consoles said that the machine was down.
 
-**Cause.** A machine reads addresses only when it starts, and one of three voters needs both others to start.
+**Cause.** A machine read addresses only when it started, and one of three voters needs both others to start.
 
-**Tried.** Only the recipe in `docs/deploying.md` is corrected: of three voters both others restart together, and then all other machines, by hand.
-`weir restart` stalled in one try, probably on a machine that could not find the moved leader.
-Taking up addresses while running was considered and not built. Every process has the voters' addresses from its start, so a moved voter
-that was followed by the voters alone could lead where no client finds it.
+**Fix.** No machine restarts. Each reads `cluster.toml` once a second, and takes up another machine's new address once that machine has proved itself there, and does not answer at the
+old one (`cluster/src/machine/moves.rs`). So a wrong or an old file changes nothing. Every process has the voters' addresses from its start. The machine therefore keeps a list of
+moved voters, and each new connection of its processes looks there (`runtime/src/real/redirections.rs`), as it would ask DNS.
 
-**Test.** None. The reproduction follows the old recipe, and still shows the bug.
+**Test.** `a_voter_of_three_moves_to_a_new_address_and_no_other_machine_restarts` in `cli/tests/operate/restarts.rs`, seen to fail with the old program. The first reproduction now finds the bug gone.
 
-**Cost.** None.
-
-**Left.** Moving one of three voters is a short outage, and a moved machine is shown as down by each other one until that restarts.
+**Cost.** A small file in memory is read for each new connection. A voter that takes an address which another voter has just left is followed only at a restart.

@@ -16,8 +16,9 @@ now find the bug gone.
 
 **Cost.** None.
 
-**Left.** A machine whose folder was renamed still looks for its credentials and keeps programs under the old path. One that was
-started by hand is not stopped after a renaming: `weir down` then says that the cluster still runs.
+**Then.** A machine whose folder was renamed still looked for its credentials, its `cluster.toml` and its programs under the old path. They now follow the folder, also through a rolling restart.
+`a_renamed_cluster_keeps_its_credentials_and_its_program_through_a_restart` was seen to fail with the old program. A machine that was
+started by hand is not stopped after a renaming, and `weir down` truly says that the cluster still runs.
 
 **Attack.** After a renaming, a store that was restarted took an empty folder at the old path, and the cluster there acknowledged a record that the renamed folder lacked. A store
 that ran on tried to write in the folder of a new cluster that had been made at the old path. Processes now follow their folder, and a machine starts them where its lock is.

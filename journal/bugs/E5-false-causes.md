@@ -19,5 +19,5 @@ now find the bug gone.
 
 **Cost.** The status of a secured cluster that is silent takes a second longer.
 
-**Left.** Causes that were only read of: a flood of input may be called an open Kafka transaction, and a vacuum a slow stage. The
-advice for a full disk names `retention` even before the first checkpoint. "All is well" beside other bugs belongs to those bugs.
+**Then.** A flood of input into Weir's own log was called an open Kafka transaction, and the advice for a full disk named `retention` before the first commit, when that frees nothing.
+Neither does now: `advice_names_nothing_that_cannot_apply`, which was not run without the fix. The advice for a backlog also names the sink, where a vacuum would be.

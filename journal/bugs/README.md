@@ -36,7 +36,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A28](A28-impostor-broker.md) | the job believed whoever listened on a broker's port | fixed |
 | [A29](A29-import-mixes-exports.md) | an import took a file of another export | fixed |
 | [A30](A30-savepoint-outlives-its-program.md) | an upgrade deleted the only program that could export a savepoint | fixed |
-| [A31](A31-command-on-a-copy.md) | a command for a copy of a folder changed the original | fixed in part |
+| [A31](A31-command-on-a-copy.md) | a command for a copy of a folder changed the original | fixed |
 | [A32](A32-stored-retry-is-refused.md) | a stored batch's retry got a final refusal | fixed |
 | [A33](A33-clock-jumps-and-stopped-time.md) | jumps of the clock, and stopped time, counted towards expiry | fixed |
 | [A34](A34-fetch-gives-old-end.md) | a fetch gave an old end of a partition | fixed |
@@ -86,7 +86,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D6](D6-hung-thread.md) | one stuck disk, or one hung thread, kept a worker busy for ever | fixed |
 | [D7](D7-mended-suspect-never-returns.md) | A mended suspect did not return | fixed |
 | [D8](D8-all-workers-in-one-zone.md) | nobody took over from the only zone with workers | fixed |
-| [D9](D9-lost-program.md) | the job does not start once its program is replaced, damaged or gone | open, not yet tried |
+| [D9](D9-lost-program.md) | the job did not start once its program was replaced, damaged or gone | fixed |
 | [D10](D10-vacuum-full-deadlock.md) | `VACUUM FULL` and `REINDEX` deadlocked with the job | fixed |
 | [D11](D11-compaction-and-new-replica.md) | compaction and a new replica of Apache Kafka stopped the job | fixed in part |
 | [D12](D12-fixed-time-limits.md) | fixed time limits stopped the job for good | fixed in part |
@@ -99,9 +99,10 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D18](D18-slow-disk-and-slow-worker.md) | one slow disk of three, or one slow worker process, makes output late | open, not yet tried |
 | [D19](D19-all-slow-alike.md) | machines that were all slow alike were convicted | fixed in part |
 | [D20](D20-two-machines-of-one-name.md) | two machines of one name caused recoveries without end | fixed |
+| [D21](D21-restarts-and-supervisors.md) | a rolling restart onto another format stuck, and other halts of commands and supervisors | fixed |
 | [D22](D22-failing-disk-during-drains.md) | a broker kept choosing its own failed store while other machines were drained | open, not yet tried |
 | [E1](E1-changes-that-never-return.md) | changes waited for machines that were down, and for an import | fixed |
-| [E2](E2-a-new-address.md) | the recipe for a new address took the quorum away | open: only the documents changed |
+| [E2](E2-a-new-address.md) | the recipe for a new address took the quorum away | fixed |
 | [E3](E3-drained-before-it-joined.md) | a machine that was drained before it joined left files short of copies | fixed |
 | [E4](E4-moved-folder-and-killed-up.md) | `weir down` stopped nothing in a renamed folder, and a killed `weir up` blocked its folder | fixed |
 | [E5](E5-false-causes.md) | the status gave false causes | fixed |
@@ -109,7 +110,8 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [E7](E7-lag-without-a-fault.md) | lag passed two intervals in a new partition, and at the shortest intervals | fixed |
 | [E8](E8-order-after-key-by.md) | `key_by` promised an order that only the first exchange keeps | open: only the documents changed |
 | [E9](E9-chaos-without-a-voter.md) | `weir chaos` broke off with more than five machines | fixed |
-| [E10](E10-leader-out-of-reach.md) | the status said that nothing could be written, while writes succeeded | fixed in part |
+| [E10](E10-leader-out-of-reach.md) | the status said that nothing could be written, while writes succeeded | fixed |
+| [E11](E11-commands-that-broke-their-word.md) | an unfinished import was "Imported", `weir restart` ran the old `weir`, and lesser false reports | fixed |
 
 Also:
 
@@ -126,6 +128,4 @@ These were mostly only read in the code, and have no test yet.
 - **C18:** a stranger's handshakes slow a voter. On an open cluster any client can take all connections, or place a hold that fills the disks. Guessing of
   passwords has no limit. Very many headers stall some clients. Users' shares of the catalog add up. `weir` has no random address.
 - **D21:** a trigger or a full disk in PostgreSQL wedges a decided epoch. `weir set postgres` races with an epoch, and `weir set s3` with an import. A query waits for a paused backend.
-  A rolling restart onto another format sticks. No command lets the job go on after its input is lost.
-- **E11:** `weir up` on an existing cluster does not check the job's build. An import that ends halfway with 0 is "Imported". `weir restart` runs the old `weir` behind a link.
-  `weir_precommitted_transactions` is 0 with PostgreSQL. A cancel over TLS is reported as failed.
+  No command lets the job go on after its input is lost.

@@ -5,7 +5,7 @@
 **Cause**, from reading. A machine was still copying its first program when the catalog named it. That cancelled the wait for the copy, and so freed the lock, but not the
 copying. A second copy began, and the first renamed its draft away.
 
-**Fix.** The thread that copies holds the lock (`cluster/src/machine/programs.rs`).
+**Fix.** The thread that copies holds the lock (`cluster/src/machine/programs/copies.rs`).
 
 **Test.** That test. None forces the race.
 

@@ -1,13 +1,13 @@
 //! The commands that change the shape of a running cluster. Each puts its change in the plan, and then only watches.
 
 use std::cell::RefCell;
-use std::env::current_exe;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use weir_catalog::plan::Duty;
 use weir_cluster::changes::{MachineProgress, Progress, Request};
+use weir_cluster::machine::own_command;
 use weir_cluster::{LocalCluster, Machine, Ports, Role};
 use weir_console::{Client, Target};
 
@@ -183,18 +183,20 @@ fn restart(watch: &Watch) -> Result<()> {
     let last_progress = RefCell::new((None, Instant::now()));
     let remaining = |progress: &Progress| {
         let (turn, since) = &mut *last_progress.borrow_mut();
-        match &progress.job {
+        let halt = progress.job.as_ref().map(|problem| format!("the job does not run: {problem}"));
+        match progress.restart_hindrance.as_ref().or(halt.as_ref()) {
             Some(problem) if *turn == progress.restart && watch.timeout.is_none() => ensure!(
                 since.elapsed() < JOB_PATIENCE,
-                "the job does not run: {problem}. See `weir status`. {}",
+                "{problem}. See `weir status`. {}",
                 match turn {
-                    Some(_) => "The restart goes on by itself once it does, unless you run `weir restart --cancel`",
+                    Some(_) =>
+                        "The restart goes on by itself once that is mended, unless you run `weir restart --cancel`",
                     None => "Every machine has restarted",
                 }
             ),
             _ => (*turn, *since) = (progress.restart.clone(), Instant::now()),
         }
-        Ok(progress.restart.clone().or(progress.job.clone()))
+        Ok(progress.restart_hindrance.clone().or(progress.restart.clone()).or(progress.job.clone()))
     };
     watch.change(&Request::Restart, remaining).map(drop)
 }
@@ -221,7 +223,7 @@ impl Add {
         let (most_workers, has_spare_worker) = (None, false);
         let mut machine =
             Machine { name: name.clone(), zone, host, roles, workers, most_workers, has_spare_worker, ports };
-        let local = watch.target.dir().map(|dir| LocalCluster::open(current_exe()?, dir)).transpose()?;
+        let local = watch.target.dir().map(|dir| LocalCluster::open(own_command()?, dir)).transpose()?;
         if let Some(cluster) = &local {
             // A second try must ask for the same ports as the first.
             let progress: Progress = watch.target.client()?.get(PLAN_PATH)?;
@@ -262,6 +264,8 @@ fn show(progress: &Progress) -> Result<()> {
     }
     say!("\ninterval {}", humantime::format_duration(progress.interval))?;
     let of_machines = progress.machines.iter().map(|machine| &machine.remaining);
-    let mut remaining = of_machines.chain([&progress.restart, &progress.job, &progress.shortfall]).flatten();
+    let mut remaining = of_machines
+        .chain([&progress.restart, &progress.restart_hindrance, &progress.job, &progress.shortfall])
+        .flatten();
     Ok(remaining.try_for_each(|what| say!("waiting: {what}"))?)
 }

@@ -52,7 +52,9 @@ impl Place {
         let config = match (&self.dir, &self.config) {
             (Some(dir), _) => LocalCluster::open(std::env::current_exe()?, dir)?.config().clone(),
             // A user without the operator's certificate cannot ask the voters.
-            (_, Some(path)) => Config::load(path).map(|file| file.as_the_cluster_has_it().unwrap_or(file))?,
+            (_, Some(path)) => {
+                Config::load_for_command(path).map(|file| file.as_the_cluster_has_it().unwrap_or(file))?
+            }
             _ => {
                 let access = self.login(self.authority_file.clone())?.unwrap_or_default();
                 return Ok((Target { kafka: self.kafka, ledger: self.ledger, patience, access }, None));

@@ -13,6 +13,7 @@ use clap::Args;
 use siphasher::sip::SipHasher13;
 use weir::ask::Question;
 use weir::import::{ImportPart, ImportPlan, Options};
+use weir_catalog::job::ImportProgress;
 use weir_clients::load::{Town, Workload};
 use weir_cluster::{Config, LocalCluster};
 use weir_oracle::History;
@@ -72,7 +73,9 @@ impl Import {
     pub fn run(self) -> Result<()> {
         let config = match self.dir {
             Some(dir) => LocalCluster::open(current_exe()?, &dir)?.config().clone(),
-            None => Config::load(&self.config.context("give --dir or --config")?)?.as_the_cluster_has_it()?,
+            None => {
+                Config::load_for_command(&self.config.context("give --dir or --config")?)?.as_the_cluster_has_it()?
+            }
         };
         config.operator_credentials()?;
         if self.discard_parts {
@@ -152,14 +155,30 @@ impl Input {
                 weir::import::run(&config.import_launch(options.part), options, weir_billing::billing, fill)?;
             }
             (Source::Files(files), Some(job)) => {
+                config.import_progress()?.admits(options.part.map(|part| part.plan))?;
                 let mut command = program.command(&config.import_launch(options.part), Default::default())?;
                 command.args(["import", "--options", &serde_json::to_string(&options)?, "--"]).args(files);
                 let status = command.status().with_context(|| format!("cannot run {}", job.display()))?;
                 ensure!(status.success(), "the job's import failed ({status})");
+                ensure!(
+                    is_in(&config.import_progress()?, options.part),
+                    "the job's program ended before its import did, so nothing was imported. It must not call `exit`"
+                );
             }
         }
         say!("Imported in {:.1} s.", began.elapsed().as_secs_f64())?;
         Ok(())
+    }
+}
+
+/// A program can end with success at any point, so only the catalog can tell.
+fn is_in(progress: &ImportProgress, part: Option<ImportPart>) -> bool {
+    match (progress, part) {
+        (ImportProgress::Over, _) => true,
+        (ImportProgress::Staged(parts), Some(part)) => {
+            parts.plan == part.plan && parts.manifests.contains_key(&part.index)
+        }
+        _ => false,
     }
 }
 

@@ -77,6 +77,9 @@ enum Command {
     Format(cluster::Format),
     /// Run one real machine's processes in the foreground, and restart those that die.
     Machine(cluster::Machine),
+    /// Say whether `weir machine` would start and join its cluster. A machine asks this before a rolling restart.
+    #[command(hide = true)]
+    CheckMachine(cluster::Machine),
     #[command(flatten)]
     Role(roles::Command),
 }
@@ -132,6 +135,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::User(user) => user.run(),
         Command::Format(format) => format.run(),
         Command::Machine(machine) => machine.run(),
+        Command::CheckMachine(machine) => machine.check(),
         Command::Role(role) => role.run(),
     }
 }

@@ -25,7 +25,9 @@ impl Measure {
     pub fn run(self) -> Result<()> {
         let config = match self.dir {
             Some(dir) => LocalCluster::open(std::env::current_exe()?, &dir)?.config().clone(),
-            None => Config::load(&self.config.expect("one of the two is required"))?.as_the_cluster_has_it()?,
+            None => {
+                Config::load_for_command(&self.config.expect("one of the two is required"))?.as_the_cluster_has_it()?
+            }
         };
         let measurement = weir_bench::measure(&config, &self.options)?;
         say!("{}", serde_json::to_string_pretty(&measurement)?)?;

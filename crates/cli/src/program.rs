@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use weir::program::{Image, OWN_IMAGE, Vouched};
 use weir_catalog::job::Program;
-use weir_cluster::machine::digest_of;
-use weir_cluster::{Config, Status};
+use weir_cluster::machine::{copy_of, digest_of};
+use weir_cluster::{Config, LocalCluster, Status};
 
 /// For a new cluster's machines to start, and to agree on the job's program.
 const NAMING_PATIENCE: Duration = Duration::from_secs(120);
@@ -19,20 +19,45 @@ pub fn check_build(job: &Path) -> Result<()> {
     check_source(Image::read(job)?.on_trial()?.path())
 }
 
-fn check_source(job: &Path) -> Result<()> {
-    let shown = job.display();
-    let answer = Command::new(job).arg("--version").output();
-    let answer = answer.with_context(|| format!("cannot run {shown}: build the job, and give its program's path"))?;
-    // A program that does without `weir::main` does not say.
-    let answer = String::from_utf8_lossy(&answer.stdout);
-    let theirs = answer.trim().strip_prefix("weir-job ").unwrap_or(weir::BUILD);
+/// Fails if the `program` that `cluster` runs is from another source. Gives whether a copy was there to be asked.
+///
+/// This cannot come before the start: only the catalog knows the program, and only a running cluster can get another.
+pub fn check_deployed_build(cluster: &LocalCluster, program: &Program) -> Result<bool> {
+    let mut copies = cluster.machines().flat_map(|machine| copy_of(program, &cluster.dir().join(machine)));
+    let Some(copy) = copies.find_map(|copy| Image::read(&copy).ok()?.vouched_by(program).ok()) else {
+        return Ok(false);
+    };
+    // One that cannot be run just now is for its machine to mend.
+    let Ok(theirs) = source_of(copy.path()) else { return Ok(false) };
     ensure!(
         theirs == weir::BUILD,
-        "{shown} was built with Weir {theirs}, and this command with Weir {}. Nothing was started. Build both \
-         again from the same source",
+        "the cluster is up, but its job was built with Weir {theirs}, and this command with Weir {}. Build the job \
+         again from this source, and deploy it with `weir upgrade --job {}`",
+        weir::BUILD,
+        program.path
+    );
+    Ok(true)
+}
+
+fn check_source(job: &Path) -> Result<()> {
+    let theirs = source_of(job)?;
+    ensure!(
+        theirs == weir::BUILD,
+        "{} was built with Weir {theirs}, and this command with Weir {}. Nothing was started. Build both again from \
+         the same source",
+        job.display(),
         weir::BUILD
     );
     Ok(())
+}
+
+fn source_of(job: &Path) -> Result<String> {
+    let answer = Command::new(job).arg("--version").output();
+    let answer =
+        answer.with_context(|| format!("cannot run {}: build the job, and give its program's path", job.display()))?;
+    // A program that does without `weir::main` does not say.
+    let answer = String::from_utf8_lossy(&answer.stdout);
+    Ok(answer.trim().strip_prefix("weir-job ").unwrap_or(weir::BUILD).to_owned())
 }
 
 /// What to tell somebody who has rebuilt the job's `program`, and may think that the cluster runs the new build.

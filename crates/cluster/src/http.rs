@@ -42,6 +42,11 @@ impl Peers {
         self.read(machine, self.request(machine, Method::POST, path).json(body)).await
     }
 
+    /// Like [`Peers::post`], for an answer that is not JSON.
+    pub(crate) async fn fetch(&self, machine: &Machine, path: &str, body: &impl Serialize) -> Option<Vec<u8>> {
+        Some(self.send(machine, self.request(machine, Method::POST, path).json(body)).await?.bytes().await.ok()?.into())
+    }
+
     /// Why `machine` and this computer reject each other's certificates, if they do. The caller limits the time.
     pub(crate) async fn rejection(&self, machine: &Machine) -> Option<String> {
         let failure =
@@ -61,9 +66,13 @@ impl Peers {
     }
 
     async fn read<T: DeserializeOwned>(&self, machine: &Machine, request: RequestBuilder) -> Option<T> {
+        self.send(machine, request).await?.json().await.ok()
+    }
+
+    async fn send(&self, machine: &Machine, request: RequestBuilder) -> Option<Response> {
         let response = send_with_proof(request, self.realm, machine).await.ok()?.error_for_status().ok()?;
         response.content_length().filter(|&length| length <= LARGEST_RESPONSE_BYTES)?;
-        response.json().await.ok()
+        Some(response)
     }
 }
 

@@ -75,12 +75,13 @@ pub async fn upgrade(site: &Site, Upgrade { path, drops, is_rehearsal }: Upgrade
     let here = site.machine().name;
     let image =
         site.programs.read(Path::new(&path)).await.with_context(|| format!("nothing was changed: on {here}"))?;
-    let program = Program { digest: image.digest().to_owned(), path, drops };
+    let program = site.programs.hold(Program { digest: image.digest().to_owned(), path, drops });
     let outcome = prepare_and_ask(site, &program, is_rehearsal).await;
     let (release, mut upgraded) = match outcome {
         Ok((Some(release), upgraded)) => (release, upgraded),
         outcome => {
-            site.programs.tidy(&site.voters, None).await;
+            drop(program);
+            site.tidy_programs(None).await;
             return Ok(outcome?.1);
         }
     };
@@ -93,7 +94,7 @@ pub async fn upgrade(site: &Site, Upgrade { path, drops, is_rehearsal }: Upgrade
 }
 
 async fn prepare_and_ask(site: &Site, program: &Program, is_rehearsal: bool) -> Result<(Option<ReleaseId>, Upgraded)> {
-    let copy = site.programs.keep(program).await?;
+    let copy = site.keep_from_path(program).await?;
     let question = Question::Check { build: weir::BUILD.to_owned(), drops: program.drops.clone() };
     let check = async || ask::<stored::Fit>(site, &copy, &launch(site), &question).await;
     let changes = check().await?.changes;
@@ -133,8 +134,8 @@ async fn distribute(site: &Site, program: &Program) -> Result<Vec<String>> {
 /// Copies `program` to where this machine will run it from, or says why it cannot.
 pub async fn keep_program(site: &Site, program: &Program) -> Option<String> {
     site.programs.expect_upgrade();
-    site.programs.tidy(&site.voters, Some(program)).await;
-    site.programs.keep(program).await.err().map(|error| format!("{error:#}"))
+    site.tidy_programs(Some(program)).await;
+    site.keep_from_path(program).await.err().map(|error| format!("{error:#}"))
 }
 
 async fn first_checkpoint(site: &Site, id: ReleaseId, program: &Program) -> Result<Epoch> {
@@ -221,7 +222,7 @@ async fn put(site: &Site, program: &Vouched, launch: &Launch, question: &Questio
     let turns = if matches!(question, Question::LookUp(_)) { &site.looking } else { &site.checking };
     let _turn = turns.acquire().await?;
     let mut command = tokio::process::Command::from(question.command(program, launch)?);
-    command.current_dir(&site.dir).env_remove(NODE_VARIABLE).kill_on_drop(true);
+    command.current_dir(site.dir()).env_remove(NODE_VARIABLE).kill_on_drop(true);
     let child = command.spawn().context("cannot run the job's program")?;
     let output = site.host.timeout(PATIENCE, child.wait_with_output()).await;
     Ok(output.context("the job's program does not answer")??.stdout)

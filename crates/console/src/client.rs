@@ -65,9 +65,10 @@ impl Target {
 
     /// Reads the cluster's description.
     pub fn config(&self) -> Result<Config> {
-        self.local()?;
-        let path = self.config.clone().or(self.dir.as_deref().map(LocalCluster::config_path));
-        Config::load(&path.context("name a cluster, with --dir or --config")?)
+        match self.local()? {
+            Some(local) => Config::load(&LocalCluster::config_path(local.dir())),
+            None => Config::load_for_command(self.config.as_ref().context("name a cluster, with --dir or --config")?),
+        }
     }
 
     /// A client of that cluster.

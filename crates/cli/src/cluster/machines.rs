@@ -97,6 +97,11 @@ impl Machine {
             });
         }
         let Place { config, name, dir } = self.place;
-        machine::run(&config, &name, &dir, self.insecure, weir_console::serve)
+        machine::run(&config, &name, &dir, self.insecure, self.until_input_ends, weir_console::serve)
+    }
+
+    pub fn check(self) -> Result<()> {
+        let Place { config, name, dir } = self.place;
+        machine::check(&config, &name, &dir, self.insecure)
     }
 }

@@ -31,8 +31,10 @@ pub struct Status {
 impl Status {
     pub fn run(self) -> Result<()> {
         let status = match self.dir {
-            Some(dir) => LocalCluster::open_any(current_exe()?, &dir)?.status(),
-            None => weir_cluster::Status::of(&Config::load(&self.config.context("give --dir or --config")?)?),
+            Some(dir) => LocalCluster::open(current_exe()?, &dir)?.status(),
+            None => {
+                weir_cluster::Status::of(&Config::load_for_command(&self.config.context("give --dir or --config")?)?)
+            }
         };
         let report = if self.json { serde_json::to_string(&status)? } else { status.to_string() };
         Ok(say!("{report}")?)
@@ -51,7 +53,7 @@ impl Down {
         let cluster = LocalCluster::open_any(current_exe()?, &self.dir)?;
         cluster.down()?;
         if let Some(elsewhere) = cluster.runs_elsewhere() {
-            let (here, elsewhere) = (self.dir.display(), elsewhere.display());
+            let here = self.dir.display();
             return Ok(say!(
                 "Nothing runs in {here}. But the same cluster still runs from another folder: {elsewhere}."
             )?);

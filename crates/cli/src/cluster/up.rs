@@ -1,17 +1,17 @@
 //! `weir up`: a cluster on this computer.
 
-use std::env::current_exe;
 use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use weir_cluster::machine::own_command;
 use weir_cluster::{Config, Layout, LocalCluster, Role, Settings};
 
 use super::options::{Options, zones_of};
 use crate::import::Origin;
 use crate::output::say;
-use crate::program::{check_build, undeployed};
+use crate::program::{check_build, check_deployed_build, undeployed};
 
 #[derive(Args)]
 pub struct Up {
@@ -38,7 +38,13 @@ impl Up {
         let input = self.origin.input(&self.import, self.options.job.as_deref())?;
         self.options.awaits_import |= input.is_some();
         let cluster = if LocalCluster::exists(&self.dir) { self.reopen()? } else { self.create()? };
-        let mut status = cluster.up()?;
+        let mut is_checked = false;
+        let mut status = cluster.up_checking(|status| {
+            if let Some(program) = status.program.as_ref().filter(|_| !is_checked) {
+                is_checked = check_deployed_build(&cluster, program)?;
+            }
+            Ok(())
+        })?;
         match input {
             Some(input) if status.awaits_import => {
                 input.import_into(cluster.config(), None)?;
@@ -81,11 +87,11 @@ impl Up {
         let connections = self.options.connections()?.unwrap_or_default();
         let settings = self.options.settings(Settings::default())?;
         let layout = Layout { machines, workers, connections, is_secure: self.secure, settings };
-        LocalCluster::create_spread(current_exe()?, &self.dir, &layout, self.options.spread())
+        LocalCluster::create_spread(own_command()?, &self.dir, &layout, self.options.spread())
     }
 
     fn reopen(&self) -> Result<LocalCluster> {
-        let cluster = LocalCluster::open(current_exe()?, &self.dir)?;
+        let cluster = LocalCluster::open(own_command()?, &self.dir)?;
         let config = cluster.config();
         let founding = cluster.founding_config();
         ensure!(

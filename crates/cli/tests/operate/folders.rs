@@ -105,6 +105,17 @@ fn a_command_for_a_copy_of_a_folder_leaves_the_original_alone() {
     for command in ["set retention 1s", "restart --cancel", "load --seconds 1", "up"] {
         fail(&root, &format!("{command} --dir copy"), "the same cluster runs from another folder");
     }
+    fail(&root, "status --dir copy", "the same cluster runs from another folder");
+    // The file alone names the original. Among copies of the machines' folders, it stands for those.
+    assert_eq!(succeed(&root, "settings --config copy/cluster.toml"), settings);
+    fs::create_dir(copy.join("m1")).unwrap();
+    fs::copy(cluster.dir().join("m1/owner"), copy.join("m1/owner")).unwrap();
+    for command in ["set retention 1s", "load --seconds 1", "import --discard-parts", "measure", "status"] {
+        fail(&root, &format!("{command} --config copy/cluster.toml"), "the same cluster runs from another folder");
+    }
+    cluster.pause("m1").unwrap();
+    fail(&root, "load --seconds 1 --patience 1s --dir copy", "the port of m1 is taken, and silent");
+    cluster.resume("m1").unwrap();
     assert!(succeed(&root, "down --dir copy").contains("still runs from another folder"));
     assert_eq!(succeed(cluster.dir(), "settings --dir ."), settings);
 }
@@ -120,6 +131,22 @@ fn a_cluster_is_found_in_its_folder_when_that_has_been_renamed() {
     succeed(&root, "settings --dir new");
     succeed(&root, "down --dir new");
     assert!(!processes.iter().any(|process| process.is_running()));
+}
+
+#[test]
+fn a_renamed_cluster_keeps_its_credentials_and_its_program_through_a_restart() {
+    let root = tempfile::tempdir().unwrap();
+    let (old, new) = (root.path().join("old"), root.path().join("new"));
+    let job = crate::upgrade::layout_of(&Path::new(WEIR).with_file_name("weir-stock"));
+    let layout = Layout { machines: 1, workers: 1, is_secure: true, ..crate::upgrade::layout(job) };
+    let cluster = LocalCluster::create(WEIR, &old, &layout).unwrap().stopping_on_drop().unwrap();
+    cluster.up().unwrap();
+    fs::rename(&old, &new).unwrap();
+    let renamed = LocalCluster::open(WEIR, &new).unwrap().stopping_on_drop().unwrap();
+    [Role::Store, Role::Worker].into_iter().for_each(|role| renamed.process("m1", role).unwrap().kill());
+    crate::upgrade::goes_on(&renamed);
+    succeed(&root, "restart --dir new --timeout 120s");
+    assert!(!old.exists());
 }
 
 #[test]

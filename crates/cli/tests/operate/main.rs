@@ -13,9 +13,11 @@ mod health;
 mod http;
 #[path = "../jars/mod.rs"]
 mod jars;
+mod lost_programs;
 mod moves;
 mod odd_input;
 mod programs;
+mod restarts;
 mod settings;
 mod shapes;
 mod stale_files;

@@ -92,3 +92,32 @@ fn a_stand_in_must_have_what_it_is_to_check() {
     fail(cluster.dir(), &format!("set postgres.host localhost --job {} --dir .", stock.display()), "since it lacks");
     succeed(cluster.dir(), "set postgres.host localhost --job next --dir .");
 }
+
+/// A cluster that awaits an import, and whose job's `main` is `body`.
+fn started_with(folder: &std::path::Path, body: &str) -> LocalCluster {
+    compile(&folder.join("job"), body);
+    let mut layout = layout(layout_of(&folder.join("job")));
+    layout.settings.awaits_import = true;
+    let cluster = LocalCluster::create_temporary(WEIR, &layout).unwrap();
+    cluster.machines().for_each(|machine| cluster.start(machine).unwrap());
+    cluster.wait_until("given a program", Duration::from_secs(120), |status| status.program.is_some()).unwrap();
+    cluster
+}
+
+#[test]
+fn an_importer_that_ends_early_with_success_has_imported_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = started_with(folder.path(), "");
+    for part in ["", "--part 0/2"] {
+        fail(cluster.dir(), &format!("import --dir . {part} cluster.toml"), "nothing was imported");
+    }
+}
+
+#[test]
+fn up_says_that_the_job_of_an_existing_cluster_is_of_another_build() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = started_with(folder.path(), r#"println!("weir-job other")"#);
+    fail(cluster.dir(), "up --dir .", "its job was built with Weir other");
+    succeed(cluster.dir(), &format!("upgrade --dir . --job {WEIR}"));
+    succeed(cluster.dir(), "up --dir .");
+}

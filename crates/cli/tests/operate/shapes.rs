@@ -3,7 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
-use weir_cluster::{Layout, LocalCluster, Settings, Status};
+use weir_cluster::{Layout, LocalCluster, Role, Settings, Status};
+use weir_runtime::real::injected::{self, Faults, Link};
 
 use crate::command::{WEIR, fail, succeed};
 use crate::stale_files::await_commits;
@@ -88,4 +89,23 @@ fn changes_wait_neither_for_an_import_nor_for_machines_that_are_down() {
     ["m6", "m7"].into_iter().for_each(|machine| cluster.kill(machine).unwrap());
     change("drain m6");
     assert!(change("rescale --workers 6").contains("machines that are down: m7"));
+}
+
+#[test]
+fn a_rescale_does_not_wait_for_a_suspect() {
+    let settings = Settings { interval: Duration::from_millis(500), partitions: 3, ..Settings::default() };
+    let cluster = LocalCluster::create_temporary(WEIR, &Layout { settings, ..Layout::default() }).unwrap();
+    let faults = cluster.dir().join("faults");
+    let environment = [(injected::VARIABLE, faults.to_str().unwrap())];
+    cluster.machines().for_each(|machine| cluster.start_with(machine, &environment).unwrap());
+    cluster.up().unwrap();
+    await_commits(&cluster);
+
+    let ill = cluster.config().machine("m5").unwrap();
+    let ports = ill.ports.internal..ill.address(Role::Worker).port + 2;
+    let slow = Link { ports, delay: Duration::from_millis(400), ..Link::default() };
+    Faults { links: vec![slow], ..Faults::default() }.save(&faults).unwrap();
+    cluster.wait_until("without m5", PATIENCE, |status| status.suspects.contains_key("m5")).unwrap();
+    succeed(cluster.dir(), "rescale --workers 6 --dir . --timeout 120s");
+    wait_until(|| succeed(cluster.dir(), "plan --dir .").contains("machines that are suspects"));
 }

@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::process::Command;
 use std::time::Duration;
 
 use weir_cluster::{Layout, LocalCluster, Role};
+use weir_runtime::real::injected::{self, Faults, Link};
 
 use crate::command::{WEIR, succeed};
 use crate::http::one_machine;
@@ -32,6 +34,28 @@ fn a_leader_that_only_this_computer_cannot_reach_is_no_outage() {
             return assert!(sentence.starts_with("It is not known") && sentence.contains(&name), "{sentence}");
         }
     }
+}
+
+#[test]
+fn a_majority_that_is_out_of_reach_is_an_outage_only_if_it_is_known_to_be_down() {
+    let cluster = LocalCluster::temporary(WEIR, &Layout { machines: 3, workers: 0, ..Layout::default() }).unwrap();
+    let (desk, config) = (tempfile::tempdir().unwrap(), cluster.config());
+    config.save(&desk.path().join("cluster.toml")).unwrap();
+    let cut = |machine: &weir_cluster::Machine| {
+        let ports = machine.ports.kafka..machine.address(Role::Worker).port;
+        Link { ports, is_cut_outward: true, is_cut_inward: true, ..Link::default() }
+    };
+    let faults = desk.path().join("faults");
+    Faults { links: config.machines[1..].iter().map(cut).collect(), ..Faults::default() }.save(&faults).unwrap();
+    let says = |words: &str| {
+        [("--dir", cluster.dir()), ("--config", &desk.path().join("cluster.toml"))].into_iter().all(|(how, path)| {
+            let report = Command::new(WEIR).args(["status", how]).arg(path).env(injected::VARIABLE, &faults).output();
+            String::from_utf8(report.unwrap().stdout).unwrap().contains(words)
+        })
+    };
+    assert!(says("It is not known whether the cluster serves") && !says("othing can be written"));
+    ["m2", "m3"].into_iter().for_each(|machine| cluster.kill(machine).unwrap());
+    assert!(says("Nothing can be written or read"));
 }
 
 #[test]

@@ -46,17 +46,23 @@ fn kill_coordinators(cluster: &LocalCluster) {
     processes_of_job(cluster).filter(|it| it.role == Role::Coordinator).for_each(|process| process.kill());
 }
 
-fn kill_job(cluster: &LocalCluster) {
+pub fn kill_job(cluster: &LocalCluster) {
     processes_of_job(cluster).for_each(|process| process.kill());
 }
 
 /// The digests of the files that the job's processes run.
-fn builds(cluster: &LocalCluster) -> BTreeSet<String> {
+pub fn builds(cluster: &LocalCluster) -> BTreeSet<String> {
     processes_of_job(cluster).map(|process| build_of(&process)).collect()
 }
 
 fn build_of(process: &Process) -> String {
     digest_of(format!("/proc/{}/exe", process.pid).as_ref()).unwrap()
+}
+
+/// Stops the cluster, too.
+fn lose_copies(cluster: &LocalCluster) {
+    cluster.down().unwrap();
+    cluster.machines().for_each(|machine| _ = fs::remove_dir_all(cluster.dir().join(machine).join("programs")));
 }
 
 pub fn goes_on(cluster: &LocalCluster) {
@@ -113,16 +119,12 @@ fn the_job_is_upgraded_under_load_and_refuses_to_lose_state() {
     assert!(succeed(dir, "upgrade --dir . --job next").contains("The job is upgraded"));
     fail(dir, &format!("upgrade --dir . --job {WEIR}"), "holds `revisions/count`, which this job does not have");
 
-    // Overwriting the file changes nothing for a machine that has its copy. One that has lost it waits for the file.
+    // Overwriting the file changes nothing for a machine that has its copy. One that has lost it fetches another's.
     fs::write(&next, "#!/bin/sh\n").unwrap();
     cluster.kill("m2").unwrap();
     cluster.wipe("m3").unwrap();
     ["m2", "m3"].into_iter().for_each(|machine| cluster.start(machine).unwrap());
-    let log = || fs::read_to_string(dir.join("m3/logs/machine.log")).unwrap_or_default();
-    wait_until(|| log().contains("is another file") && running(&cluster, "m2") == ["next"; 2]);
-    assert_eq!(running(&cluster, "m3"), [""; 0]);
-    next_program(dir);
-    wait_until(|| running(&cluster, "m3") == ["next"; 2]);
+    wait_until(|| running(&cluster, "m2") == ["next"; 2] && running(&cluster, "m3") == ["next"; 2]);
 
     assert!(loading.wait().unwrap().success());
     assert!(succeed(dir, "verify --dir .").starts_with("Every bill is right"));
@@ -161,12 +163,17 @@ fn an_overwritten_first_program_never_takes_over() {
         goes_on_as_it_was();
     }
 
-    // Only a machine that has lost its copy needs the file.
-    let says = |words: &str| cluster.status().health.sentence.contains(words);
     cluster.wipe("m3").unwrap();
-    fail(cluster.dir(), "up --dir .", "The job's program is missing on m3");
+    succeed(cluster.dir(), "up --dir .");
+    goes_on_as_it_was();
+
+    // Only when every machine has lost its copy is the file needed.
+    let says = |words: &str| cluster.status().health.sentence.contains(words);
+    lose_copies(&cluster);
+    fail(cluster.dir(), "up --dir .", "The job's program is missing on m");
     fs::write(&program, "#!/bin/sh\n").unwrap();
     wait_until(|| says("is another file"));
+    assert_eq!(builds(&cluster), BTreeSet::new());
     next_program(folder.path());
     wait_until(|| cluster.status().problems.is_empty());
     goes_on_as_it_was();
@@ -205,7 +212,7 @@ fn a_weir_that_was_replaced_takes_over_the_job_only_by_an_upgrade() {
 }
 
 #[test]
-fn machines_that_start_with_another_weir_run_no_job_and_say_so() {
+fn machines_that_start_with_another_weir_run_the_old_one_for_the_job_or_else_say_so() {
     let folder = tempfile::tempdir().unwrap();
     install(folder.path(), WEIR, "weir", "");
     let cluster = LocalCluster::temporary(folder.path().join("weir"), &layout(Layout::default())).unwrap();
@@ -214,9 +221,12 @@ fn machines_that_start_with_another_weir_run_no_job_and_say_so() {
 
     cluster.kill("m3").unwrap();
     cluster.start("m3").unwrap();
-    wait_until(|| cluster.status().health.sentence.contains("the job's program is missing on m3"));
+    goes_on(&cluster);
     assert_eq!(builds(&cluster), first);
-    cluster.down().unwrap();
+    // Those that ran on have copied it.
+    let copy = cluster.dir().join("m2/programs").join(first.first().unwrap()).join("weir");
+    wait_until(|| copy.exists());
+    lose_copies(&cluster);
     assert!(cluster.up().unwrap_err().to_string().contains("deploy another with `weir upgrade`"));
     assert_eq!(builds(&cluster), BTreeSet::new());
     let import = Command::new(folder.path().join("weir"))

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use weir_catalog::extents::LoadOf;
 use weir_catalog::job::{CurrentCoordinator, ImportProgress, ImportState};
@@ -16,8 +16,8 @@ use weir_engine::stored::Systems;
 use weir_meta::{Identity, Meta};
 
 use crate::job::check_systems;
-use crate::machine::Site;
-use crate::status::{QUORUM_PATIENCE, ask_coordinators};
+use crate::machine::{PROSPECTS_PATH, Prospects, Site};
+use crate::status::{PROBE_PATIENCE, QUORUM_PATIENCE, ask_coordinators};
 use crate::{Config, Machine, Role};
 
 /// Long enough for a new leader of the voters.
@@ -57,6 +57,8 @@ pub struct Progress {
     pub shortfall: Option<String>,
     /// Whose turn it is to restart.
     pub restart: Option<String>,
+    /// Why a machine does not take its turn.
+    pub restart_hindrance: Option<String>,
     /// Every machine that has not been removed.
     pub machines: Vec<MachineProgress>,
 }
@@ -150,17 +152,24 @@ async fn look(site: &Site) -> Result<Progress> {
         voters.query(ImportState),
         try_join_all(machines.iter().map(|machine| voters.query(LoadOf(machine.name.clone())))),
     )?;
-    let report = ask_coordinators(&site.host, &config).await.map(|(_, report)| report);
+    let (report, restart_hindrance) =
+        tokio::join!(ask_coordinators(&site.host, &config), restart_hindrance(site, &plan, &config));
+    let report = report.map(|(_, report)| report);
     let is_up = |name: &str| sessions.iter().any(|session| session.is_up && session.node.machine == name);
     let (up, down): (Vec<_>, Vec<_>) = machines.iter().filter(|it| it.workers > 0).partition(|it| is_up(&it.name));
+    let suspects = sessions.iter().filter(|it| it.is_suspect && it.node.role == sessions::Role::Worker);
+    let suspects = BTreeSet::from_iter(suspects.map(|session| session.node.machine.as_str()));
     let (job, shortfall) = if config.workers() == 0 {
         (None, None)
     } else if config.settings.awaits_import && import != ImportProgress::Over {
         (None, Some("the job waits for `weir import`".to_owned()))
     } else {
         let names = Vec::from_iter(down.iter().map(|machine| machine.name.as_str())).join(", ");
-        let shortfall = format!("the job does without the workers of machines that are down: {names}");
-        (job_remaining(&plan, &up, report), (!down.is_empty()).then_some(shortfall))
+        let ill = Vec::from_iter(up.iter().map(|it| it.name.as_str()).filter(|it| suspects.contains(it))).join(", ");
+        let lacks = [("are down", names), ("are suspects", ill)].into_iter().filter(|(_, names)| !names.is_empty());
+        let lacks = Vec::from_iter(lacks.map(|(why, names)| format!("machines that {why}: {names}"))).join("; and of ");
+        let shortfall = (!lacks.is_empty()).then(|| format!("the job does without the workers of {lacks}"));
+        (job_remaining(&plan, &up, &suspects, report), shortfall)
     };
 
     let leaders = log.leaders();
@@ -189,11 +198,18 @@ async fn look(site: &Site) -> Result<Progress> {
         job,
         shortfall,
         restart: restart_remaining(&plan),
+        restart_hindrance,
         machines: machines.into_iter().zip(loads).map(describe).collect(),
     })
 }
 
-fn job_remaining(plan: &Plan, machines: &[&PlannedMachine], report: Option<JobReport>) -> Option<String> {
+/// The job may or may not run on `suspects`, and no change waits for either.
+fn job_remaining(
+    plan: &Plan,
+    machines: &[&PlannedMachine],
+    suspects: &BTreeSet<&str>,
+    report: Option<JobReport>,
+) -> Option<String> {
     let Some(report) = report else { return Some("no coordinator leads the job".into()) };
     if let Some(problem) = report.problem {
         return Some(format!("the job is not committing: {problem}"));
@@ -202,8 +218,9 @@ fn job_remaining(plan: &Plan, machines: &[&PlannedMachine], report: Option<JobRe
     let nodes = active.flat_map(|it| {
         (0..it.workers.into()).map(|index| NodeId { machine: it.name.clone(), role: sessions::Role::Worker, index })
     });
-    let wanted: BTreeSet<_> = nodes.map(|node| node.to_string()).collect();
     let running: BTreeSet<_> = report.workers.into_iter().map(|worker| worker.name).collect();
+    let nodes = nodes.filter(|node| !suspects.contains(node.machine.as_str()) || running.contains(&node.to_string()));
+    let wanted: BTreeSet<_> = nodes.map(|node| node.to_string()).collect();
     if let Some(absent) = wanted.difference(&running).next() {
         return Some(format!("the job runs on {} workers, and not yet on {absent}", running.len()));
     } else if !plan.is_enacted() || (running != wanted && !wanted.is_empty()) {
@@ -213,6 +230,15 @@ fn job_remaining(plan: &Plan, machines: &[&PlannedMachine], report: Option<JobRe
     let began_at_ms = report.recoveries.back().map(|restart| restart.began_at_ms);
     let has_committed = report.checkpoints.back().map(|checkpoint| checkpoint.committed_at_ms) > began_at_ms;
     (!has_committed).then(|| format!("the job runs on {} workers, and has yet to commit", running.len()))
+}
+
+async fn restart_hindrance(site: &Site, plan: &Plan, config: &Config) -> Option<String> {
+    let ask = async |machine: &Machine| {
+        let answer = site.host.timeout(PROBE_PATIENCE, site.peers.get::<Prospects>(machine, PROSPECTS_PATH)).await;
+        Some(format!("on {}, {}", machine.name, answer.ok()??.restart_hindrance?))
+    };
+    let due = config.machines.iter().filter(|machine| plan.restart_due(&machine.name).is_some());
+    join_all(due.map(ask)).await.into_iter().flatten().next()
 }
 
 fn restart_remaining(plan: &Plan) -> Option<String> {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use weir_catalog::job::{ImportProgress, ImportState};
 use weir_catalog::plan::{Duty, Flaw, Plan, PlannedMachine, ReadPlan, Survival};
 use weir_catalog::settings::Found;
 use weir_meta::Voters;
@@ -53,6 +54,15 @@ impl Config {
             let plan =
                 host.timeout(ASKING_PATIENCE, founded).await.context("cannot reach the cluster: see `weir status`")?;
             Ok(self.following(&plan?))
+        })
+    }
+
+    /// Asks the voters how far the import has got. This blocks too.
+    pub fn import_progress(&self) -> Result<ImportProgress> {
+        real::run_as(".".as_ref(), self.operator_credentials()?, async |host| {
+            let voters = Voters::new(&host, self.id, &self.addresses(Role::Meta));
+            let answer = host.timeout(ASKING_PATIENCE, voters.query(ImportState)).await;
+            Ok(answer.context("the voters do not say how far the import has got: see `weir status`")??)
         })
     }
 

@@ -25,6 +25,7 @@ use crate::process::ProcessTable;
 use crate::{Config, Machine, Process, Role, Security, Settings, Spread, Status, machine};
 
 const CONFIG_FILE: &str = "cluster.toml";
+const HOST: &str = "127.0.0.1";
 
 /// A cluster whose folder holds `cluster.toml`, and a folder for each machine.
 ///
@@ -113,7 +114,7 @@ impl LocalCluster {
         let dir = dir.canonicalize()?;
         crate::sync_parent(&dir)?;
 
-        let hosts = vec!["127.0.0.1".to_owned(); layout.machines.into()];
+        let hosts = vec![HOST.to_owned(); layout.machines.into()];
         let mut config = Config::spread(&hosts, layout.workers, spread, layout.settings.clone())?;
         config.connections = layout.connections.clone();
         for mut machine in std::mem::take(&mut config.machines) {
@@ -148,10 +149,13 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    /// Like [`LocalCluster::open`], also for a copy. It is for looking, and for stopping what runs in `dir`.
+    /// Like [`LocalCluster::open`], also for a copy. It is for stopping what runs in `dir`.
     pub fn open_any(weir: impl AsRef<Path>, dir: &Path) -> Result<LocalCluster> {
         ensure!(LocalCluster::exists(dir), "there is no cluster in {0}: `weir up --dir {0}` makes one", dir.display());
-        let file = Config::load(&dir.join(CONFIG_FILE))?;
+        LocalCluster::described_by(Config::load(&dir.join(CONFIG_FILE))?, weir, dir)
+    }
+
+    fn described_by(file: Config, weir: impl AsRef<Path>, dir: &Path) -> Result<LocalCluster> {
         Ok(LocalCluster {
             weir: std::path::absolute(weir)?,
             dir: dir.canonicalize()?,

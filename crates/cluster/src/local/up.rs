@@ -22,15 +22,20 @@ impl LocalCluster {
     ///
     /// A job that awaits an import is not waited for.
     pub fn up(&self) -> Result<Status> {
+        self.up_checking(|_| Ok(()))
+    }
+
+    /// Like [`LocalCluster::up`]. It stops waiting if `check` finds fault with a status.
+    pub fn up_checking(&self, mut check: impl FnMut(&Status) -> Result<()>) -> Result<Status> {
         // Without them, machines that serve would seem to be down.
         self.config.operator_credentials()?;
         let started = self.start_missing()?;
-        self.wait_for_machines(&started, |status| status.unready_stores == 0)?;
+        self.wait_for_machines(&started, &mut check, |status| status.unready_stores == 0)?;
         if self.config.settings.job.is_none() {
             self.create_topics()?;
         }
-        self.wait_for_machines(&started, |status| {
-            self.config.workers() == 0 || status.awaits_import || status.epoch > Some(0)
+        self.wait_for_machines(&started, &mut check, |status| {
+            !status.is_copying && (self.config.workers() == 0 || status.awaits_import || status.epoch > Some(0))
         })
     }
 
@@ -80,12 +85,20 @@ impl LocalCluster {
         Ok(down)
     }
 
-    fn wait_for_machines(&self, machines: &[Machine], condition: impl Fn(&Status) -> bool) -> Result<Status> {
+    fn wait_for_machines(
+        &self,
+        machines: &[Machine],
+        mut check: impl FnMut(&Status) -> Result<()>,
+        condition: impl Fn(&Status) -> bool,
+    ) -> Result<Status> {
         let outcome = crate::wait_for(PATIENCE, || {
             if let Err(error) = self.check_not_ended(machines) {
                 return Some(Err(error));
             }
             let status = self.status();
+            if let Err(error) = check(&status) {
+                return Some(Err(error));
+            }
             if let Some(refusal) = lasting_refusal(&status) {
                 return Some(Err(anyhow!(
                     "the cluster is up, but its job {refusal}\nIt keeps trying: see `weir status`"

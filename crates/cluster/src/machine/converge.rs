@@ -59,7 +59,7 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
         let restart = plan.restart_due(&name).filter(|_| is_fresh);
         let newer = tokio::select! {
             newer = next_plan(&site.host, &site.voters, is_fresh.then_some(plan.revision)) => newer,
-            restart = take_turn(site, restart) => break Ending::Restart(restart),
+            restart = take_turn(site, launcher, restart) => break Ending::Restart(restart),
             () = site.host.sleep(QUORUM_PATIENCE), if !may_start => {
                 may_start = true;
                 continue;
@@ -78,7 +78,7 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
             break Ending::Unknown;
         }
         let roster = site.config().roster();
-        site.follow(launcher, &plan);
+        site.follow(&plan);
         if site.config().roster() != roster {
             // Its voter was started from a file that is wrong about the voters, so the others ignore it.
             running.remove(Role::Meta.name());

@@ -6,6 +6,7 @@ mod converge;
 mod disk;
 mod folder;
 mod gauge;
+mod moves;
 mod ownership;
 mod programs;
 mod restart;
@@ -29,12 +30,15 @@ use folder::Folder;
 pub(crate) use folder::{log_path, open_log};
 pub use gauge::Reading;
 use ownership::Owner;
+pub(crate) use ownership::is_folder;
 use programs::Programs;
-pub use programs::{ProgramReport, copy_of, digest_of};
-pub use site::{DISK_PATH, FILE_PATH, PROCESSES_PATH, PROGRAM_PATH, Site, USAGE_PATH};
+pub use programs::{PIECE_PATH, Piece, ProgramReport, copy_of, digest_of};
+pub use restart::own_command;
+pub use site::{DISK_PATH, FILE_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, Site, USAGE_PATH};
 use supervisor::{Code, Program};
 
 use crate::config::{remember_founding, remember_plan, remembered_plan};
+use crate::process::LOCAL_VARIABLE;
 use crate::{Config, Machine, Node, Role};
 
 const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(60);
@@ -47,15 +51,23 @@ const ADDED_PATIENCE: Duration = Duration::from_secs(5);
 /// that has lost its disk, and catches up from the others.
 ///
 /// Unless it `is_insecure`, it listens beyond loopback only with credentials. `console` serves the machine's console
-/// port. If that ends, so does the machine.
+/// port. If that ends, so does the machine. One that `is_temporary` is never started again with another `weir`.
 pub fn run(
     config_path: &Path,
     name: &str,
     dir: &Path,
     is_insecure: bool,
+    is_temporary: bool,
     console: impl AsyncFnOnce(Rc<Site>, TcpListener) -> Result<()>,
 ) -> Result<()> {
-    let file = Config::load(config_path)?;
+    let local_cluster = std::env::var_os(LOCAL_VARIABLE).map(|_| std::env::current_dir()).transpose()?;
+    // A local cluster's folder may be renamed while it runs. It is this process's working folder, which follows.
+    let lasting = |path: PathBuf| match local_cluster.as_ref().and_then(|dir| path.strip_prefix(dir).ok()) {
+        Some(inside) => Path::new(&format!("/proc/{}/cwd", std::process::id())).join(inside),
+        None => path,
+    };
+    let mut file = Config::load(config_path)?;
+    file.security.iter_mut().for_each(|security| security.credentials = lasting(security.credentials.clone()));
     crate::private::warn_if_readable(config_path);
     // Another's folder holds another's plan.
     Owner::new(file.id, name).check(dir)?;
@@ -70,8 +82,9 @@ pub fn run(
     if plan != remembered_plan(dir) {
         remember_plan(dir, &plan)?;
     }
-    let launcher = Launcher { weir: std::env::current_exe()?, file };
-    let config_path = config_path.canonicalize()?;
+    let config_path = lasting(config_path.canonicalize()?);
+    let launcher =
+        Launcher { weir: std::env::current_exe()?, command: own_command()?, local_cluster, is_temporary, file };
 
     // A store opens a file for each extent in use, and a worker a socket for each other worker.
     let most_files = getrlimit(Resource::Nofile).maximum;
@@ -83,11 +96,12 @@ pub fn run(
             format!("cannot listen on {address}: stop what uses that port, or change `host` or `ports.console`")
         })?;
         tracing::info!("machine {name} is starting {} processes; its console is on {address}", machine.nodes().count());
-        let site = Rc::new(Site::new(&host, &launcher, &plan, name, &folder.path, config_path));
+        let site = Rc::new(Site::new(&host, &launcher, &plan, name, folder.clone(), config_path)?);
         tokio::select! {
             outcome = console(site.clone(), listener) => outcome.map(|()| None),
             ending = converge::supervise(&site, &folder, &launcher, plan) => Ok(Some(ending)),
-            never = site.programs.follow(&site.voters) => match never {},
+            never = site.follow_programs() => match never {},
+            never = site.follow_moves() => match never {},
             () = trim_logs(&folder, &site) => Ok(None),
         }
     });
@@ -99,6 +113,22 @@ pub fn run(
         }
         None => Ok(()),
     }
+}
+
+/// Fails if [`run`] would, or if the machine could not take part in its cluster, which is running. It changes nothing.
+pub fn check(config_path: &Path, name: &str, dir: &Path, is_insecure: bool) -> Result<()> {
+    let file = Config::load(config_path)?;
+    Owner::new(file.id, name).check(dir)?;
+    let config = file.following(&first_plan(&file, name, dir)?);
+    let machine = config.machine(name)?;
+    if !is_insecure {
+        config.check_exposure(machine)?;
+    }
+    let answer = real::run_as(".".as_ref(), config.credentials(machine)?, async |host| {
+        let voters = Voters::new(&host, config.id, &config.addresses(Role::Meta));
+        host.timeout(ADDED_PATIENCE, converge::next_plan(&host, &voters, None)).await
+    });
+    answer.map(drop).ok().context("the voters do not answer this `weir`: it may have another format, or credentials")
 }
 
 /// The plan to start with. Only a machine that was added, and has not yet heard of itself, needs a quorum for that.
@@ -154,6 +184,11 @@ pub fn format(config: &Config, name: &str, dir: &Path) -> Result<()> {
 struct Launcher {
     /// Where its program lay.
     weir: PathBuf,
+    /// The path by which that was started.
+    command: PathBuf,
+    /// Where the folder of its cluster was, if that is a local one.
+    local_cluster: Option<PathBuf>,
+    is_temporary: bool,
     /// What `cluster.toml` held when this machine started.
     file: Config,
 }
@@ -161,13 +196,18 @@ struct Launcher {
 /// How `site` starts `node`.
 fn program(site: &Rc<Site>, node: Node) -> Program {
     let (config, machine) = (site.config(), site.machine());
-    let role = node.role.name().into();
+    let (role, redirections) = (node.role.name().into(), site.redirections.path());
     if matches!(node.role, Role::Coordinator | Role::Worker) {
         let code = Code::Job(site.clone(), Box::new(launch(&config, &machine, node)));
-        return Program { node, code, arguments: vec![role] };
+        return Program { node, code, arguments: vec![role], redirections };
     }
     let cluster = toml::to_string(&*config).expect("a description can always be written");
-    Program { node, code: Code::Weir(cluster), arguments: vec![role, "--name".into(), (&machine.name).into()] }
+    Program {
+        node,
+        code: Code::Weir(cluster),
+        arguments: vec![role, "--name".into(), (&machine.name).into()],
+        redirections,
+    }
 }
 
 fn launch(config: &Config, machine: &Machine, node: Node) -> weir::Launch {
@@ -178,7 +218,7 @@ fn launch(config: &Config, machine: &Machine, node: Node) -> weir::Launch {
 async fn trim_logs(folder: &Folder, site: &Site) {
     loop {
         for node in site.machine().nodes().chain([Role::Machine.into()]) {
-            if let Err(error) = folder::trim_log(&folder.path, &node.name()) {
+            if let Err(error) = folder::trim_log(&folder.present_path(), &node.name()) {
                 tracing::warn!("cannot set aside the log of {}: {error}", node.name());
             }
         }

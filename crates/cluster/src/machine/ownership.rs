@@ -102,6 +102,11 @@ impl Owner {
     }
 }
 
+/// Whether `dir` is some machine's folder.
+pub(crate) fn is_folder(dir: &Path) -> bool {
+    dir.join(OWNER_NOTE).is_file()
+}
+
 /// Whether `folder` has a voter's journal or a store's copies, of any version.
 pub(super) fn holds_data(folder: &Path) -> Result<bool> {
     Ok(names_in(folder)?.iter().any(|name| name.contains(".journal") || name.contains(".extent")))

@@ -1,27 +1,32 @@
 //! A machine's turn in a rolling restart.
 //!
-//! The supervisor replaces itself with a new run of its program, and so takes up new addresses or a new build of Weir.
+//! The supervisor replaces itself with a new run of its program, and so takes up a new build of Weir.
 
+use std::ffi::OsString;
 use std::future::pending;
 use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use anyhow::{Context, Result, ensure};
 use weir_catalog::plan::{Restarted, Revision};
 use weir_meta::{Identity, Meta};
 
 use super::{Launcher, Site};
-use crate::{Config, Role, Status};
+use crate::{Role, Status};
 
 /// Tells the new run which restart it comes of. A machine that crashes and so loses this just restarts once more.
 const RESTART_VARIABLE: &str = "WEIR_RESTARTED_FOR";
 /// Longer than the voters take to notice that a process is gone, so the old run cannot be taken for the new.
 const SETTLING: Duration = Duration::from_secs(1);
 const CHECK_PAUSE: Duration = Duration::from_millis(300);
-const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
+const COMPLAINT_PAUSE: Duration = Duration::from_secs(3);
+const REHEARSAL_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Returns when the machine should carry out `restart`. If it has done so, it passes the turn on instead.
-pub(super) async fn take_turn(site: &Site, restart: Option<Revision>) -> Revision {
+pub(super) async fn take_turn(site: &Site, launcher: &Launcher, restart: Option<Revision>) -> Revision {
+    site.restart_hindrance.take();
     let Some(restart) = restart else { return pending().await };
     if std::env::var(RESTART_VARIABLE).is_ok_and(|done| done == restart.0.to_string()) {
         site.host.sleep(SETTLING).await;
@@ -32,16 +37,20 @@ pub(super) async fn take_turn(site: &Site, restart: Option<Revision>) -> Revisio
         site.host.spawn(meta.leave()).detach();
         return pending().await;
     }
-    while let Err(error) = Config::load(&site.config_path) {
-        tracing::error!("this machine holds up a rolling restart, since it would not start again: {error:#}");
+    loop {
+        let Err(error) = prepare(site, launcher).await else { return restart };
+        let hindrance = format!("the rolling restart is held up, since the machine would not start again: {error:#}");
+        tracing::error!("{hindrance}");
+        site.restart_hindrance.replace(Some(hindrance));
         site.host.sleep(COMPLAINT_PAUSE).await;
     }
+}
+
+async fn prepare(site: &Site, launcher: &Launcher) -> Result<()> {
+    site.keep_own_image(&launcher.command).await.context("the job needs the `weir` that runs now")?;
     // A process of its own that does not run may be waiting for just this.
     until_whole(site, |_| true).await;
-    if let Err(error) = site.programs.keep_own_image().await {
-        tracing::warn!("if `weir` has been replaced, this machine will lack the job's program: {error:#}");
-    }
-    restart
+    rehearse(site, launcher).await
 }
 
 async fn until_whole(site: &Site, is_ready: impl Fn(&Status) -> bool) {
@@ -54,8 +63,43 @@ async fn until_whole(site: &Site, is_ready: impl Fn(&Status) -> bool) {
     }
 }
 
+/// Only the `weir` that is installed now knows which formats it reads, so it is asked.
+async fn rehearse(site: &Site, launcher: &Launcher) -> Result<()> {
+    let (mut command, shown) = (tokio::process::Command::new(&launcher.command), launcher.command.display());
+    command.arg("check-machine").args(launcher.arguments().skip(1)).stdin(Stdio::null()).kill_on_drop(true);
+    let output = site.host.timeout(REHEARSAL_PATIENCE, command.output()).await;
+    let output = output.with_context(|| format!("{shown} does not answer"))?;
+    let output = output.with_context(|| format!("cannot run {shown}"))?;
+    let said = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{shown} says: {:.1000}", Vec::from_iter(said.lines()).join(" "));
+    Ok(())
+}
+
 /// Becomes a new run of this program. It returns only if that fails.
 pub(super) fn start_again(launcher: &Launcher, restart: Revision) -> std::io::Error {
     tracing::info!("restarting, as the plan asks");
-    Command::new(&launcher.weir).args(std::env::args_os().skip(1)).env(RESTART_VARIABLE, restart.0.to_string()).exec()
+    Command::new(&launcher.command).args(launcher.arguments()).env(RESTART_VARIABLE, restart.0.to_string()).exec()
+}
+
+impl Launcher {
+    /// Those that it was started with, but for a local cluster's folder that has been renamed since.
+    fn arguments(&self) -> impl Iterator<Item = OsString> {
+        let folders = self.local_cluster.as_ref().zip(std::env::current_dir().ok());
+        std::env::args_os().skip(1).map(move |word| {
+            let moved =
+                folders.as_ref().and_then(|(old, new)| Some(new.join(Path::new(&word).strip_prefix(old).ok()?)));
+            moved.map_or(word, Into::into)
+        })
+    }
+}
+
+/// The path by which this process was started. A link on it may lead to another `weir` by the time of a restart.
+pub fn own_command() -> std::io::Result<PathBuf> {
+    let (file, word) = (std::env::current_exe()?, PathBuf::from(std::env::args_os().next().unwrap_or_default()));
+    let candidates = match word.components().count() {
+        1 => std::env::split_paths(&std::env::var_os("PATH").unwrap_or_default()).map(|dir| dir.join(&word)).collect(),
+        _ => vec![word],
+    };
+    let found = candidates.into_iter().find(|path| path.canonicalize().is_ok_and(|path| path == file));
+    std::path::absolute(found.unwrap_or(file))
 }

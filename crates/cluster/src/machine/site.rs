@@ -1,16 +1,19 @@
 //! What a running machine offers to its console.
 
 use std::cell::{Cell, RefCell};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::rc::Rc;
 
+use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use weir_catalog::ledger::{Head, SurveyWaiting, Waiting};
 use weir_catalog::plan::Plan;
 use weir_meta::Voters;
 use weir_runtime::Host;
+use weir_runtime::real::Redirections;
 
 use super::disk::{DiskGauge, DiskReading};
+use super::folder::Folder;
 use super::gauge::{Gauge, Reading};
 use super::{Launcher, ProgramReport, Programs};
 use crate::process::ProcessTable;
@@ -25,28 +28,45 @@ pub const USAGE_PATH: &str = "/usage.json";
 pub const DISK_PATH: &str = "/disk.json";
 /// Where it tells what its `cluster.toml` says in vain.
 pub const FILE_PATH: &str = "/file.json";
-/// Where it tells whether it has the job's program.
-pub const PROGRAM_PATH: &str = "/program.json";
+/// Where it tells whether it could start its processes again.
+pub const PROSPECTS_PATH: &str = "/prospects.json";
 const MOST_QUESTIONS: usize = 2;
+
+/// Whether a machine has what it needs to start its processes, now and after a restart.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prospects {
+    pub(crate) program: ProgramReport,
+    /// It has yet to make its first copy of the job's program, or to find that it cannot.
+    pub(crate) is_copying: bool,
+    /// What does no harm while its processes run, in words.
+    pub(crate) warnings: Vec<String>,
+    /// Why it does not take its turn in a rolling restart.
+    pub(crate) restart_hindrance: Option<String>,
+}
 
 /// The machine that this process supervises. It lives on the supervisor's thread, and works only when asked.
 pub struct Site {
     /// The supervisor's clock and sockets.
     pub host: Host,
-    /// The machine's folder.
-    pub dir: PathBuf,
+    folder: Rc<Folder>,
     /// The way to the catalog.
     pub voters: Voters,
     /// The way to other machines.
     pub peers: Peers,
     /// Where its `weir` lay when it started.
     pub(super) weir: PathBuf,
+    /// It ends with the test or the demo that started it.
+    pub(super) is_temporary: bool,
     pub(crate) programs: Programs,
+    pub(super) redirections: Redirections,
+    pub(super) restart_hindrance: RefCell<Option<String>>,
     /// Bounds the processes that check a change.
     pub(crate) checking: Semaphore,
     /// Bounds those that look up a key. Readers start these, so no change waits for them.
     pub(crate) looking: Semaphore,
     pub(super) config_path: PathBuf,
+    /// What that file held at the start, with the addresses that machines have moved to since.
+    file: RefCell<Config>,
     /// The last that it has heard of.
     plan: RefCell<Plan>,
     config: RefCell<Rc<Config>>,
@@ -65,17 +85,21 @@ impl Site {
         launcher: &Launcher,
         plan: &Plan,
         name: &str,
-        dir: &Path,
+        folder: Rc<Folder>,
         config_path: PathBuf,
-    ) -> Site {
+    ) -> std::io::Result<Site> {
         let config = launcher.file.following(plan);
-        Site {
+        Ok(Site {
             host: host.clone(),
-            dir: dir.to_owned(),
+            folder,
             voters: Voters::new(host, config.id, &config.addresses(Role::Meta)),
             peers: Peers::new(host, config.id.realm()),
             weir: launcher.weir.clone(),
-            programs: Programs::new(dir),
+            is_temporary: launcher.is_temporary,
+            programs: Programs::default(),
+            redirections: Redirections::new()?,
+            restart_hindrance: RefCell::default(),
+            file: RefCell::new(launcher.file.clone()),
             checking: Semaphore::new(MOST_QUESTIONS),
             looking: Semaphore::new(MOST_QUESTIONS),
             config_path,
@@ -86,7 +110,12 @@ impl Site {
             gauge: RefCell::new(Gauge::new()),
             disk: Rc::default(),
             covers_ms: Cell::new(None),
-        }
+        })
+    }
+
+    /// The machine's folder.
+    pub(crate) fn dir(&self) -> PathBuf {
+        self.folder.present_path()
     }
 
     /// The cluster's description, with the changes that this machine has heard of.
@@ -94,9 +123,19 @@ impl Site {
         self.config.borrow().clone()
     }
 
-    pub(super) fn follow(&self, launcher: &Launcher, plan: &Plan) {
-        self.config.replace(Rc::new(launcher.file.following(plan)));
+    pub(super) fn follow(&self, plan: &Plan) {
+        self.config.replace(Rc::new(self.file.borrow().following(plan)));
         self.plan.replace(plan.clone());
+    }
+
+    pub(super) fn note_address(&self, moved: Machine) {
+        let (mut file, plan) = (self.file.borrow().clone(), self.plan.borrow().clone());
+        match file.machines.iter_mut().find(|machine| machine.name == moved.name) {
+            Some(machine) => (machine.host, machine.ports) = (moved.host, moved.ports),
+            None => file.machines.push(moved),
+        }
+        self.file.replace(file);
+        self.follow(&plan);
     }
 
     pub(super) fn has_plan(&self) -> bool {
@@ -108,10 +147,19 @@ impl Site {
         Config::stale_parts(&self.config_path, &self.plan.borrow())
     }
 
-    /// Whether it has the job's program.
-    pub fn program_report(&self) -> ProgramReport {
+    /// Whether it could start its processes again.
+    pub fn prospects(&self) -> Prospects {
         let runs_job = self.machine().nodes().any(|node| matches!(node.role, Role::Coordinator | Role::Worker));
-        if runs_job { self.programs.report.borrow().clone() } else { ProgramReport::Sound }
+        let uncopied = self.programs.uncopied.borrow().clone();
+        let refusal = self.host.credentials().and_then(|credentials| credentials.refusal());
+        let refusal =
+            refusal.map(|cause| format!("no process could start again with the present credentials: {cause}"));
+        Prospects {
+            program: if runs_job { self.programs.report.borrow().clone() } else { ProgramReport::Sound },
+            is_copying: uncopied.is_none(),
+            warnings: uncopied.into_iter().flatten().chain(refusal).collect(),
+            restart_hindrance: self.restart_hindrance.borrow().clone(),
+        }
     }
 
     /// This machine's part of it.
@@ -135,11 +183,12 @@ impl Site {
 
     /// This machine's disk.
     pub async fn disk(&self) -> std::io::Result<DiskReading> {
-        self.disk.read(&self.host, &self.dir).await
+        self.disk.read(&self.host, &self.dir()).await
     }
 
-    /// The ledger's pre-committed transactions. Unknown without a quorum.
+    /// The ledger's pre-committed transactions. Unknown without a quorum, and if PostgreSQL has them.
     pub async fn waiting(&self) -> Option<Waiting> {
+        self.config().connections.postgres.is_none().then_some(())?;
         self.host.timeout(QUORUM_PATIENCE, self.voters.query(SurveyWaiting)).await.ok()?.ok()
     }
 
@@ -157,7 +206,7 @@ impl Site {
     /// This machine's processes, its own first.
     pub fn processes(&self) -> Vec<Process> {
         let machine = self.machine();
-        let family_in = |table: ProcessTable| table.family(std::process::id(), &machine, &self.dir);
+        let family_in = |table: ProcessTable| table.family(std::process::id(), &machine, &self.dir());
         let known = family_in(ProcessTable::of(&self.pids.borrow()));
         let family = if known.len() > machine.nodes().count() { known } else { family_in(ProcessTable::read()) };
         self.pids.replace(family.iter().map(|process| process.pid).collect());
@@ -166,6 +215,6 @@ impl Site {
 
     /// What they have used.
     pub fn usage(&self) -> Reading {
-        self.gauge.borrow_mut().read(&self.processes(), &self.dir)
+        self.gauge.borrow_mut().read(&self.processes(), &self.dir())
     }
 }

@@ -15,6 +15,7 @@ use tokio::process::Command;
 use weir::Launch;
 use weir::program::OWN_IMAGE;
 use weir_allocator::HEAP_TUNING;
+use weir_runtime::real::Redirections;
 
 use super::Site;
 use super::folder::{Folder, open_log};
@@ -31,6 +32,8 @@ pub(super) struct Program {
     pub node: Node,
     pub code: Code,
     pub arguments: Vec<OsString>,
+    /// Where it hears of voters that have moved.
+    pub redirections: String,
 }
 
 /// What it runs.
@@ -102,6 +105,7 @@ impl Program {
         let log = open_log(&folder.present_path(), &name)?;
 
         command.args(&self.arguments).current_dir(home).env(NODE_VARIABLE, &name).kill_on_drop(true);
+        command.env(Redirections::VARIABLE, &self.redirections);
         if std::env::var_os(HEAP_TUNING.0).is_none() {
             command.env(HEAP_TUNING.0, HEAP_TUNING.1);
         }

@@ -34,6 +34,9 @@ pub struct Overview {
     pub has_quorum: bool,
     /// Whether the cluster has workers at all.
     pub has_job: bool,
+    /// Whether the job reads the built-in log, and not Apache Kafka.
+    #[serde(skip)]
+    pub has_own_log: bool,
     /// See [`Status::awaits_import`].
     pub awaits_import: bool,
     /// See [`Status::epoch`].
@@ -95,6 +98,7 @@ impl Overview {
             promise: job.as_ref().map_or(config.settings.interval, |job| job.interval) * PROMISED_INTERVALS,
             has_quorum: status.stores.is_some(),
             has_job: config.workers() > 0,
+            has_own_log: config.connections.kafka.is_none(),
             awaits_import: status.awaits_import,
             epoch: status.epoch,
             missing_copies: status.missing_copies,

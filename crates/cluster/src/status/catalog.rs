@@ -35,6 +35,12 @@ impl Catalog {
         leading.map(|broker| &broker.address).collect()
     }
 
+    /// Where the name of `machine` is in use, if that is not on its own host.
+    pub(super) fn other_host_of(&self, machine: &Machine) -> Option<&str> {
+        let own = self.sessions.iter().filter(|session| session.is_up && session.node.machine == machine.name);
+        own.filter_map(|session| Some(session.address.as_ref()?.host.as_str())).find(|host| *host != machine.host)
+    }
+
     pub(super) fn has_joined(&self, machine: &Machine, node: Node) -> bool {
         self.sessions.iter().filter(|session| session.is_up).any(|Session { node: joined, .. }| {
             joined.machine == machine.name

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::UNSOUND_PROGRAM;
-use crate::machine::ProgramReport;
+use crate::machine::{ProgramReport, Prospects};
 
 /// One problem for each thing that files say in vain. `files` has what each machine says of its own.
 pub(super) fn stale_files(files: &BTreeMap<String, Vec<String>>) -> impl Iterator<Item = String> {
@@ -17,10 +17,10 @@ pub(super) fn stale_files(files: &BTreeMap<String, Vec<String>>) -> impl Iterato
 }
 
 /// One problem for each thing that machines say is amiss with the job's program.
-pub(super) fn unsound_programs(programs: &BTreeMap<String, ProgramReport>) -> impl Iterator<Item = String> {
+pub(super) fn unsound_programs(prospects: &BTreeMap<String, Prospects>) -> impl Iterator<Item = String> {
     let (mut lacks, mut builds) = (Vec::new(), Vec::new());
-    for (name, report) in programs {
-        match report {
+    for (name, Prospects { program, .. }) in prospects {
+        match program {
             ProgramReport::Sound => {}
             ProgramReport::Offered(digest) => builds.push((name, digest.clone())),
             ProgramReport::Lacking(advice) => lacks.push((name, advice.clone())),
@@ -37,6 +37,14 @@ pub(super) fn unsound_programs(programs: &BTreeMap<String, ProgramReport>) -> im
     with_machines(lacks)
         .map(|(advice, names)| format!("{UNSOUND_PROGRAM} is missing on {names}: {advice}."))
         .chain(mixture)
+}
+
+/// One problem for each thing that would keep machines from starting again.
+pub(super) fn warnings(prospects: &BTreeMap<String, Prospects>) -> impl Iterator<Item = String> {
+    let each = prospects.iter().flat_map(|(name, prospects)| {
+        prospects.warnings.iter().chain(&prospects.restart_hindrance).map(move |warning| (name, warning.clone()))
+    });
+    with_machines(each).map(|(warning, names)| format!("On {names}, {}.", warning.trim_end_matches('.')))
 }
 
 /// Each of the machines' `sayings` once, with the names of all that say it.

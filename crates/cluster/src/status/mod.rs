@@ -21,9 +21,11 @@ use weir_meta::{VoterStatus, Voters};
 use weir_runtime::{Address, Host};
 
 use self::catalog::read_catalog;
-use self::files::{stale_files, unsound_programs};
-use self::problems::{explain_no_quorum, explain_rejection, explain_unheard_leader, explain_waiting};
-use crate::machine::{DISK_PATH, DiskReading, FILE_PATH, PROCESSES_PATH, PROGRAM_PATH};
+use self::files::{stale_files, unsound_programs, warnings};
+use self::problems::{
+    explain_no_quorum, explain_out_of_reach, explain_rejection, explain_unheard_leader, explain_waiting,
+};
+use crate::machine::{DISK_PATH, DiskReading, FILE_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects};
 use crate::{Config, Diagnosis, Machine, Overview, Peers, Process, Role};
 
 /// How long a process may take to say how it is.
@@ -39,6 +41,8 @@ pub(crate) const VOTERS_REFUSE: &str = "Nothing can be written or read: ";
 pub(crate) const UNASKED: &str = "No machine can be asked: ";
 /// Begins the problem of a report that reaches most voters, but not their leader. The cluster may well be serving.
 pub(crate) const LEADER_UNHEARD: &str = "Most voters answer, but no leader does: ";
+/// Begins the problem of a report that reaches too few voters, and cannot tell whether the others run.
+pub(crate) const OUT_OF_REACH: &str = "Too few voters answer here: ";
 
 /// A report on a cluster. Its `Display` is a table, and its JSON is what `weir status --json` prints.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -88,6 +92,9 @@ pub struct Status {
     pub(crate) diary: Diary,
     #[serde(skip)]
     pub(crate) unready_stores: usize,
+    /// Whether a machine has yet to make its first copy of the job's program.
+    #[serde(skip)]
+    pub(crate) is_copying: bool,
 }
 
 impl Status {
@@ -139,10 +146,14 @@ impl Status {
         let (catalog, problem) = match answer {
             Some(Ok(catalog)) => (Some(catalog), None),
             Some(Err(rewound)) => (None, Some(format!("{VOTERS_REFUSE}{rewound}."))),
-            None if votes.iter().all(Option::is_none) && host.credentials().is_some() => {
-                (None, explain_rejection(host, &peers, config).await.or(Some(explain_no_quorum(&votes))))
+            None => {
+                let (rejection, out_of_reach) = tokio::join!(
+                    explain_rejection(host, &peers, config, &votes),
+                    explain_out_of_reach(host, config, &votes, &asked)
+                );
+                let doubt = rejection.or(explain_unheard_leader(config, &votes)).or(out_of_reach);
+                (None, Some(doubt.unwrap_or_else(|| explain_no_quorum(&votes))))
             }
-            None => (None, explain_unheard_leader(config, &votes).or(Some(explain_no_quorum(&votes)))),
         };
 
         let plan = catalog.as_ref().map(|catalog| &catalog.plan).or(plan.as_ref());
@@ -156,10 +167,10 @@ impl Status {
         .await;
         let is_awake = |list: &Vec<Process>| list.first().is_some_and(|process| !process.paused);
         let awake = Vec::from_iter(config.machines.iter().zip(&lists).filter(|(_, it)| is_awake(it)).map(|it| it.0));
-        let (files, disks, programs) = tokio::join!(
+        let (files, disks, prospects) = tokio::join!(
             ask_each(host, &peers, &awake, FILE_PATH),
             ask_each(host, &peers, &awake, DISK_PATH),
-            ask_each(host, &peers, &awake, PROGRAM_PATH)
+            ask_each::<Prospects>(host, &peers, &awake, PROSPECTS_PATH)
         );
         let job = job.and_then(|(machine, report)| Some((config.machine(&machine.name).ok()?, report)));
         let job = if job.is_none() && has_new_coordinator(config, &asked) {
@@ -207,7 +218,8 @@ impl Status {
             }
             status.examine_stores(&catalog.stores);
         }
-        status.problems.extend(unsound_programs(&programs));
+        status.problems.extend(unsound_programs(&prospects).chain(warnings(&prospects)));
+        status.is_copying = status.program.is_some() && prospects.values().any(|it| it.is_copying);
         status.problems.extend(stale_files(&files));
         if status.awaits_import {
             status.problems.extend(catalog.as_ref().map(|catalog| explain_waiting(&catalog.import)));

@@ -1,6 +1,11 @@
 //! What is amiss, in words.
 
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::net::IpAddr;
+
 use futures::future::join_all;
+use tokio::net::TcpStream;
 use weir_catalog::extents::Health;
 use weir_catalog::health::{Ailment, Verdict};
 use weir_catalog::job::ImportProgress;
@@ -10,8 +15,8 @@ use weir_meta::VoterStatus;
 use weir_runtime::Host;
 
 use super::catalog::Catalog;
-use super::{LEADER_UNHEARD, PROBE_PATIENCE, SLOW_CHECKPOINT, Status, UNASKED, VOTERS_REFUSE};
-use crate::{Config, Machine, Node, Peers, Role};
+use super::{LEADER_UNHEARD, OUT_OF_REACH, PROBE_PATIENCE, SLOW_CHECKPOINT, Status, UNASKED, VOTERS_REFUSE};
+use crate::{Config, Machine, Node, Peers, Process, Role};
 
 impl Status {
     pub(super) fn examine_shape(&mut self, shape: &Blueprint) {
@@ -39,7 +44,14 @@ impl Status {
             Some(_) => (!catalog?.has_joined(machine, node)).then_some("is not in touch with the voters"),
         };
         let problems = match own.first() {
-            None => vec![format!("Machine {name} is down.")],
+            None => vec![match catalog.and_then(|catalog| catalog.other_host_of(machine)) {
+                Some(host) => format!(
+                    "Machine {name} is down at {}, and a machine of that name runs at {host}. If it has moved, edit \
+                     cluster.toml.",
+                    machine.host
+                ),
+                None => format!("Machine {name} is down."),
+            }],
             Some(process) if process.paused => vec![format!("Machine {name} is paused.")],
             Some(_) => {
                 let describe = |node: Node| Some(format!("On {name}, {} {}.", node.name(), ailment(node)?));
@@ -99,7 +111,13 @@ pub(super) fn explain_waiting(import: &ImportProgress) -> String {
 }
 
 /// Machines that refuse this computer's certificate, or whose own it refuses, are not down.
-pub(super) async fn explain_rejection(host: &Host, peers: &Peers, config: &Config) -> Option<String> {
+pub(super) async fn explain_rejection(
+    host: &Host,
+    peers: &Peers,
+    config: &Config,
+    votes: &[Option<VoterStatus>],
+) -> Option<String> {
+    host.credentials().filter(|_| votes.iter().all(Option::is_none))?;
     let ask = async |machine: &Machine| {
         let cause = host.timeout(PROBE_PATIENCE, peers.rejection(machine)).await.ok()??;
         Some(format!("{UNASKED}{} runs, but its credentials and those here do not fit ({cause}).", machine.name))
@@ -115,6 +133,36 @@ pub(super) fn explain_unheard_leader(config: &Config, votes: &[Option<VoterStatu
     let is_waiting = votes.iter().flatten().any(|vote| vote.awaits_stores);
     (ready > votes.len() / 2 && !silent.is_empty() && !is_waiting)
         .then(|| format!("{LEADER_UNHEARD}the voter of {} is down, or out of reach from here.", silent.join(" and ")))
+}
+
+/// The voters that are silent may be cut off only from here, and have a quorum. `asked` has each machine's processes.
+pub(super) async fn explain_out_of_reach(
+    host: &Host,
+    config: &Config,
+    votes: &[Option<VoterStatus>],
+    asked: &BTreeMap<String, Vec<Process>>,
+) -> Option<String> {
+    let may_run = async |machine: &Machine| match &asked[&machine.name][..] {
+        [] => !is_closed_on_this_computer(host, machine).await,
+        processes => processes.iter().any(|process| process.role == Role::Meta && !process.paused),
+    };
+    let silent = config.machines_with(Role::Meta).zip(votes).filter(|(_, vote)| vote.is_none()).map(|it| it.0);
+    let silent = join_all(silent.map(async |machine| (machine.name.as_str(), may_run(machine).await))).await;
+    let unheard = silent.iter().filter(|(_, may_run)| *may_run).count();
+    let ready = votes.iter().flatten().filter(|vote| !vote.is_gated).count();
+    let is_waiting = votes.iter().flatten().any(|vote| vote.awaits_stores);
+    let names = Vec::from_iter(silent.iter().map(|(name, _)| *name)).join(", ");
+    (unheard > 0 && ready + unheard > votes.len() / 2 && !is_waiting).then(|| {
+        format!("{OUT_OF_REACH}each of {names} is down, or out of reach. If they are down, there is no quorum.")
+    })
+}
+
+/// On another computer, a firewall may refuse a connection to a voter that runs.
+async fn is_closed_on_this_computer(host: &Host, machine: &Machine) -> bool {
+    let Ok(address) = machine.host.parse::<IpAddr>() else { return false };
+    let connect = TcpStream::connect((address, machine.address(Role::Meta).port));
+    address.is_loopback()
+        && matches!(host.timeout(PROBE_PATIENCE, connect).await, Ok(Err(it)) if it.kind() == ErrorKind::ConnectionRefused)
 }
 
 pub(super) fn explain_no_quorum(votes: &[Option<VoterStatus>]) -> String {

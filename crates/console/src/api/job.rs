@@ -6,15 +6,17 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use weir_cluster::job::{self, Found, KEEP_PATH, Lookup, Program, Release, Savepoint, Upgrade, Upgraded};
+use weir_cluster::machine::{PIECE_PATH, Piece};
 
 use crate::guard::{Turn, User};
-use crate::{Body, Bridge, Reply, Routes};
+use crate::{Body, Bridge, Failure, Reply, Routes};
 
 pub(super) fn routes(routes: Routes) -> Routes {
     routes
         .read("/api/release", release)
         .change("/api/upgrade", upgrade)
         .change(KEEP_PATH, keep_program)
+        .change(PIECE_PATH, give_piece)
         .read("/api/savepoints", savepoints)
         .change("/api/savepoints/take", take_savepoint)
         .change("/api/savepoints/delete", delete_savepoint)
@@ -36,6 +38,10 @@ async fn upgrade(State(bridge): State<Bridge>, Body(upgrade): Body<Upgrade>) -> 
 
 async fn keep_program(State(bridge): State<Bridge>, Body(program): Body<Program>) -> Reply<Option<String>> {
     bridge.ask(async move |site| job::keep_program(&site, &program).await).await.map(Json)
+}
+
+async fn give_piece(State(bridge): State<Bridge>, Body(piece): Body<Piece>) -> Result<Vec<u8>, Failure> {
+    Ok(bridge.ask(async move |site| site.give_piece(piece).await).await??)
 }
 
 async fn savepoints(State(bridge): State<Bridge>) -> Reply<BTreeMap<String, Option<Savepoint>>> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use weir_cluster::machine::{FILE_PATH, PROCESSES_PATH, PROGRAM_PATH, ProgramReport, Reading, USAGE_PATH};
+use weir_cluster::machine::{FILE_PATH, PROCESSES_PATH, PROSPECTS_PATH, Prospects, Reading, USAGE_PATH};
 use weir_cluster::{Process, Status};
 
 use crate::recent::Recent;
@@ -21,7 +21,7 @@ pub(super) fn routes(routes: Routes) -> Routes {
         .read(PROCESSES_PATH, processes)
         .read(USAGE_PATH, usage)
         .read(FILE_PATH, file)
-        .read(PROGRAM_PATH, program)
+        .read(PROSPECTS_PATH, prospects)
 }
 
 async fn status(State(bridge): State<Bridge>) -> Result<Response, Failure> {
@@ -42,6 +42,6 @@ async fn file(State(bridge): State<Bridge>) -> Reply<Vec<String>> {
     bridge.ask(async |site| site.stale_parts()).await.map(Json)
 }
 
-async fn program(State(bridge): State<Bridge>) -> Reply<ProgramReport> {
-    bridge.ask(async |site| site.program_report()).await.map(Json)
+async fn prospects(State(bridge): State<Bridge>) -> Reply<Prospects> {
+    bridge.ask(async |site| site.prospects()).await.map(Json)
 }

@@ -32,6 +32,8 @@ struct Current {
     checked: Instant,
     /// The host that its holder is called by.
     host: Option<String>,
+    /// Why the files that are in the folder now were not taken up.
+    refusal: Option<String>,
 }
 
 type Stamps = [Option<SystemTime>; 3];
@@ -46,8 +48,13 @@ impl Credentials {
 
     /// Reads `folder`, and refuses a certificate that the cluster would refuse.
     pub fn load(folder: &Path) -> io::Result<Credentials> {
-        let current =
-            Current { stamps: stamps(folder), loaded: Loaded::read(folder)?, checked: Instant::now(), host: None };
+        let current = Current {
+            stamps: stamps(folder),
+            loaded: Loaded::read(folder)?,
+            checked: Instant::now(),
+            host: None,
+            refusal: None,
+        };
         Ok(Credentials(Arc::new(Shared { folder: folder.to_owned(), current: Mutex::new(current) })))
     }
 
@@ -77,6 +84,11 @@ impl Credentials {
         (days < WARNING_DAYS).then(warning)
     }
 
+    /// Why the files that are in the folder now are not in use, if they are not.
+    pub fn refusal(&self) -> Option<String> {
+        self.current().refusal.clone()
+    }
+
     /// The rules for one call to a port of the cluster, which show this certificate.
     pub fn client(&self) -> Arc<ClientConfig> {
         self.current().loaded.client.clone()
@@ -103,7 +115,7 @@ impl Credentials {
 impl Current {
     /// Files that are half copied, or wrong, must not take a running process off the network.
     fn refresh(&mut self, folder: &Path) {
-        self.checked = Instant::now();
+        (self.checked, self.refusal) = (Instant::now(), None);
         let stamps = stamps(folder);
         if stamps == self.stamps {
             return;
@@ -113,7 +125,10 @@ impl Current {
                 tracing::info!("took up the new certificate in {}", folder.display());
                 (self.loaded, self.stamps) = (loaded, stamps);
             }
-            Err(error) => tracing::warn!("keeping the certificate in use: {error}"),
+            Err(error) => {
+                tracing::warn!("keeping the certificate in use: {error}");
+                self.refusal = Some(error.to_string());
+            }
         }
     }
 

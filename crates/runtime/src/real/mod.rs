@@ -6,6 +6,7 @@ mod disk;
 mod file;
 pub mod injected;
 mod network;
+mod redirections;
 
 use std::io;
 use std::panic::AssertUnwindSafe;
@@ -23,6 +24,7 @@ use network::Guard;
 #[doc(hidden)]
 pub use network::frames_in;
 pub use network::secret;
+pub use redirections::Redirections;
 
 use crate::{Address, Connection, Credentials, Disk, Host, Listener, Moment, Platform, Realm, ThreadMain, Tls, faults};
 
@@ -146,6 +148,7 @@ impl Platform for OperatingSystem {
     }
 
     async fn connect(&self, address: &Address, largest_frame: usize, realm: Option<Realm>) -> io::Result<Connection> {
+        let address = &redirections::resolve(address);
         match (&self.credentials, realm) {
             (Some(credentials), _) => network::connect_as(address, largest_frame, credentials, None).await,
             (None, Some(realm)) => network::connect_within(address, largest_frame, realm).await,

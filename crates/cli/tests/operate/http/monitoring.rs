@@ -25,6 +25,15 @@ fn the_example_alerts_fire_when_they_should() {
 }
 
 #[test]
+fn the_transactions_that_wait_in_postgres_are_not_said_to_be_none() {
+    let server = weir_servers::postgres::Server::start("max_prepared_transactions = 3");
+    let cluster = crate::stale_files::three_machines(&crate::stale_files::postgres_section(&server));
+    let page = || send(request(&cluster, Method::GET, "/metrics")).body;
+    crate::upgrade::wait_until(|| page().contains("\nweir_missing_copies "));
+    assert!(!page().contains("\nweir_precommitted"));
+}
+
+#[test]
 fn metrics_and_logs_tell_of_a_stuck_commit_and_of_a_lost_quorum() {
     let settings = Settings { interval: Duration::from_secs(1), ..Settings::default() };
     let cluster = LocalCluster::create_temporary(WEIR, &Layout { workers: 1, settings, ..one_machine(true) }).unwrap();

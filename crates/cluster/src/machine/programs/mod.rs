@@ -1,22 +1,24 @@
 //! Which file a machine runs as the job's program.
 //!
 //! The catalog names a program by its digest. Each machine keeps a copy of its own in `programs/DIGEST/`, so whatever
-//! later happens to the original changes nothing. A machine that has neither runs no part of the job, and says so.
+//! later happens to the original changes nothing. A machine that can get none runs no part of the job, and says so.
 //!
-//! The billing job's program is `weir` itself. A machine that runs that very `weir` needs no copy.
+//! The billing job's program is `weir` itself. A machine that runs that very `weir` needs its copy only after a restart.
 //!
 //! The program that took a savepoint may be the only one that can read it, so its copy stays for as long as the savepoint.
+
+mod copies;
+mod upkeep;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::fs::{self, File};
-use std::io;
 use std::path::{Path, PathBuf};
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify, OnceCell, watch};
@@ -24,8 +26,8 @@ use weir::program::{Image, OWN_IMAGE, Vouched};
 use weir_catalog::job::{JobRelease, ListSavepoints, OfferFirstProgram, Program, Release, ReleaseId, Savepoint};
 use weir_meta::Voters;
 
+pub use self::copies::{PIECE_PATH, Piece, copy_of};
 use super::Site;
-use crate::job::QUORUM_PATIENCE;
 
 const FOLDER: &str = "programs";
 /// A catalog that has stopped stays so until it is restarted.
@@ -47,35 +49,30 @@ pub enum ProgramReport {
 }
 
 /// One machine's programs.
+#[derive(Default)]
 pub(crate) struct Programs {
-    /// The machine's folder.
-    dir: PathBuf,
     /// The running `weir`.
     own_image: OnceCell<Image>,
     /// How the last attempt to start one of the job's processes went.
     pub(super) report: RefCell<ProgramReport>,
+    /// The copies that it should have and cannot make, in words. Unknown until it has first tried.
+    pub(super) uncopied: RefCell<Option<Vec<String>>>,
     /// As last heard. Until then it is release 0, which the catalog fences if it is out of date.
     release: watch::Sender<Release>,
+    savepoints: RefCell<BTreeMap<String, Option<Savepoint>>>,
+    /// The release or the savepoints have changed.
+    changed: Notify,
     expected: Notify,
-    /// The file that was last hashed. The lock also keeps two copies from being made at once.
-    hashed: Arc<Mutex<Option<Image>>>,
+    /// The programs of the upgrades that this machine is carrying out.
+    held: RefCell<Vec<Weak<Program>>>,
+    /// The files that have been hashed.
+    hashed: Mutex<BTreeMap<PathBuf, Image>>,
+    /// Copies are made and removed one at a time.
+    writing: Mutex<()>,
+    finishing: Arc<Mutex<()>>,
 }
 
 impl Programs {
-    pub fn new(dir: &Path) -> Programs {
-        let (own_image, report, release, expected, hashed) = Default::default();
-        Programs { dir: dir.to_owned(), own_image, report, release, expected, hashed }
-    }
-
-    /// Follows the catalog, and removes the copies that it no longer names.
-    pub async fn follow(&self, voters: &Voters) -> Infallible {
-        tokio::select! {
-            never = self.watch(voters) => never,
-            never = self.watch_savepoints(voters) => never,
-            never = self.keep_watch_on_leader(voters) => never,
-        }
-    }
-
     /// Says that the release may change soon.
     pub fn expect_upgrade(&self) {
         self.expected.notify_one();
@@ -101,32 +98,20 @@ impl Programs {
                 continue;
             };
             self.release.send_replace(release);
-            self.tidy(voters, None).await;
+            self.changed.notify_one();
         }
     }
 
     async fn watch_savepoints(&self, voters: &Voters) -> Infallible {
-        let mut known = BTreeMap::new();
         loop {
+            let known = self.savepoints.borrow().clone();
             let Ok(savepoints) = voters.watch(ListSavepoints, &known).await else {
                 tokio::time::sleep(HALTED_PAUSE).await;
                 continue;
             };
-            let before = std::mem::replace(&mut known, savepoints);
-            for program in programs_of(&known) {
-                if let Err(error) = self.keep_own_or_other(program).await {
-                    tracing::warn!("this machine lacks the program of a savepoint: {error:#}");
-                }
-            }
-            if before.keys().any(|name| !known.contains_key(name)) {
-                self.tidy(voters, None).await;
-            }
+            self.savepoints.replace(savepoints);
+            self.changed.notify_one();
         }
-    }
-
-    async fn keep_own_or_other(&self, program: &Program) -> Result<Vouched> {
-        let is_own = self.own_image().await?.digest() == program.digest;
-        self.keep_from(if is_own { OWN_IMAGE } else { &program.path }.into(), program).await
     }
 
     /// The release that the job's processes should be of.
@@ -146,70 +131,63 @@ impl Programs {
     }
 
     async fn own_image(&self) -> Result<&Image> {
-        self.own_image.get_or_try_init(|| self.read(OWN_IMAGE.as_ref())).await
+        self.own_image.get_or_try_init(|| hash(OWN_IMAGE.into())).await
     }
 
-    /// Copies the running `weir` if it is the job's program, since the machine is about to become another.
-    pub async fn keep_own_image(&self) -> Result<()> {
-        let own = self.own_image().await?.digest();
-        let Some(program) = self.release().program.filter(|program| program.digest == own) else { return Ok(()) };
-        self.keep_own_or_other(&program).await.map(drop)
+    async fn is_own_image(&self, program: &Program) -> bool {
+        self.own_image().await.is_ok_and(|own| own.digest() == program.digest)
     }
 
-    /// This machine's copy of `program`, which is made if there is no sound one.
-    pub async fn keep(&self, program: &Program) -> Result<Vouched> {
-        self.keep_from(program.path.clone().into(), program).await
-    }
-
-    async fn keep_from(&self, original: PathBuf, program: &Program) -> Result<Vouched> {
-        let (copy, digest) = (copy_of(program, &self.dir)?, &program.digest);
-        let mut hashed = self.hashed.clone().lock_owned().await;
-        if !hash_if_changed(&mut hashed, &copy).await.is_ok_and(|found| found.digest() == digest) {
-            let (copy, program) = (copy.clone(), program.clone());
-            // The copying goes on if this is cancelled, so it must have the lock.
-            let make = move || copy_exactly(&original, &program, &copy).map(|()| hashed);
-            hashed = tokio::task::spawn_blocking(make).await??;
-        }
-        hash_if_changed(&mut hashed, &copy).await?.vouched_by(program)
-    }
-
+    /// Hashes the file, unless it is as it was the last time.
     pub async fn read(&self, path: &Path) -> Result<Image> {
-        hash_if_changed(&mut *self.hashed.lock().await, path).await
+        let mut hashed = self.hashed.lock().await;
+        if !hashed.get(path).is_some_and(|image| image.is_still_at(path)) {
+            hashed.insert(path.to_owned(), hash(path.to_owned()).await?);
+        }
+        Ok(hashed[path].clone())
     }
 
-    /// Removes every copy but those that the catalog names, and that of a `candidate`.
-    ///
-    /// It asks the catalog, since what this machine last heard may lack a program that is needed.
-    pub async fn tidy(&self, voters: &Voters, candidate: Option<&Program>) {
-        // In this order: a program that is no longer the job's can take no more savepoints.
-        let ask = async { anyhow::Ok((voters.query(JobRelease).await?, voters.query(ListSavepoints).await?)) };
-        let Ok(Ok((Release { program, next, .. }, savepoints))) = tokio::time::timeout(QUORUM_PATIENCE, ask).await
-        else {
-            return;
-        };
-        let needed = Vec::from_iter(program.iter().chain(&next).chain(candidate).chain(programs_of(&savepoints)));
-        let _turn = self.hashed.lock().await;
-        for copy in fs::read_dir(self.dir.join(FOLDER)).into_iter().flatten().flatten() {
-            if !needed.iter().any(|needed| copy.file_name() == needed.digest.as_str()) {
-                _ = fs::remove_dir_all(copy.path());
-            }
-        }
+    /// Keeps the copy of a program that the catalog does not name yet, until the result is dropped.
+    pub fn hold(&self, program: Program) -> Rc<Program> {
+        let (program, mut held) = (Rc::new(program), self.held.borrow_mut());
+        held.retain(|other| other.strong_count() > 0);
+        held.push(Rc::downgrade(&program));
+        program
+    }
+
+    fn held(&self) -> Vec<Program> {
+        self.held.borrow().iter().filter_map(Weak::upgrade).map(Rc::unwrap_or_clone).collect()
     }
 }
 
 impl Site {
+    /// Follows the catalog, and keeps the copies as it needs them.
+    pub(super) async fn follow_programs(&self) -> Infallible {
+        let Site { programs, voters, .. } = self;
+        tokio::select! {
+            never = programs.watch(voters) => never,
+            never = programs.watch_savepoints(voters) => never,
+            never = programs.keep_watch_on_leader(voters) => never,
+            never = self.look_after_copies() => never,
+        }
+    }
+
     /// The file to run for `release`.
     pub(crate) async fn find_program(&self, release: &Release) -> Result<Vouched> {
         let program = release.program.as_ref().context("the job has no program yet: see `weir status`")?;
         let Program { path, digest, .. } = program;
+        let own = async || self.programs.own_image().await?.vouched_by(program);
         if self.config().settings.job.is_none()
-            && let Ok(own) = self.programs.own_image().await?.vouched_by(program)
+            && let Ok(own) = own().await
         {
             return Ok(own);
         }
         let advice =
             || format!("put the file with the SHA-256 {digest} at {path}, or deploy another with `weir upgrade`");
-        self.programs.keep(program).await.with_context(advice)
+        match self.keep(program).await {
+            Err(error) => own().await.or(Err(error)).with_context(advice),
+            kept => kept,
+        }
     }
 
     /// Offers the catalog this machine's file as the job's first program, and again whenever the file changes.
@@ -241,7 +219,7 @@ impl Site {
             return Ok(program(&self.weir, self.programs.own_image().await?));
         };
         let program = program(path, &self.programs.read(path).await?);
-        self.programs.keep(&program).await.map(|_| program)
+        self.keep_from_path(&program).await.map(|_| program)
     }
 }
 
@@ -249,39 +227,11 @@ fn programs_of(savepoints: &BTreeMap<String, Option<Savepoint>>) -> impl Iterato
     savepoints.values().flatten().filter_map(|savepoint| savepoint.program.as_ref())
 }
 
-/// Where the machine with the folder `dir` keeps its copy of `program`.
-pub fn copy_of(Program { path, digest, .. }: &Program, dir: &Path) -> Result<PathBuf> {
-    ensure!(digest.len() == 64 && digest.bytes().all(|it| it.is_ascii_hexdigit()), "that is not a SHA-256");
-    Ok(dir.join(FOLDER).join(digest).join(Path::new(path).file_name().context("that is not a file's path")?))
-}
-
-async fn hash_if_changed(hashed: &mut Option<Image>, path: &Path) -> Result<Image> {
-    if let Some(image) = hashed.as_ref().filter(|image| image.is_still_at(path)) {
-        return Ok(image.clone());
-    }
-    let path = path.to_owned();
-    Ok(hashed.insert(tokio::task::spawn_blocking(move || Image::read(&path)).await??).clone())
+async fn hash(path: PathBuf) -> Result<Image> {
+    tokio::task::spawn_blocking(move || Image::read(&path)).await?
 }
 
 /// The SHA-256 of a program's file, as `sha256sum` prints it.
 pub fn digest_of(path: &Path) -> Result<String> {
     Ok(Image::read(path)?.digest().to_owned())
-}
-
-/// The copy is hashed too, since the original may be changing.
-fn copy_exactly(original: &Path, program: &Program, copy: &Path) -> Result<()> {
-    let check = |path: &Path| Image::read(path)?.vouched_by(program);
-    check(original)?;
-    let draft = copy.with_file_name(".draft");
-    let write = || -> io::Result<()> {
-        fs::create_dir_all(copy.parent().expect("it lies in a folder"))?;
-        _ = fs::remove_file(&draft);
-        fs::copy(original, &draft)?;
-        crate::private::restrict(&draft)?;
-        File::open(&draft)?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", draft.display()))?;
-    check(&draft)?;
-    fs::rename(&draft, copy)?;
-    Ok(copy.ancestors().take(3).try_for_each(crate::sync_parent)?)
 }

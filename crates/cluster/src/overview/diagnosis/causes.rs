@@ -6,7 +6,7 @@ use weir_catalog::health::Ailment;
 use weir_engine::report::RecoveryReport;
 
 use super::{Finding, Overview, list, show};
-use crate::status::{LEADER_UNHEARD, UNASKED};
+use crate::status::{LEADER_UNHEARD, OUT_OF_REACH, UNASKED};
 use crate::{MachineOverview, Role};
 
 /// For this long, a restart may be why the job is behind.
@@ -27,12 +27,19 @@ const CHECK_MEMORY: &str = "Nothing is lost or counted twice. If this lasts, see
     every worker keeps whole. If only one machine keeps dropping out, drain it.";
 const FREE_SPACE: &str =
     "Free some space, shorten `retention`, or add a machine. Delete nothing in a machine's folder.";
+const FREE_SPACE_AT_FIRST: &str = "Free some space, or add a machine. Delete nothing in a machine's folder. The log \
+    keeps all input until the job has first committed.";
 
 /// What keeps this report from the voters, and need not keep anybody else from them.
 pub(super) fn unknown(overview: &Overview) -> Option<Finding> {
     let problem = |start| overview.problems.iter().find(|it| it.starts_with(start)).map(|it| uncapitalized(it));
     if let Some(clause) = problem(UNASKED) {
         return Finding::new(clause, "Copy this cluster's `credentials/operator` here, renewed if it has expired.");
+    }
+    if let Some(clause) = problem(OUT_OF_REACH) {
+        let advice = "Start the machines that are down. No committed data is lost while they keep their disks. If they \
+                      run, ask on one of them, and look at the network.";
+        return Finding::new(clause, advice);
     }
     let advice = "An election takes a few seconds. If this lasts, ask from another machine, and look at the network.";
     Finding::new(problem(LEADER_UNHEARD).filter(|_| names(overview, is_full).is_empty())?, advice)
@@ -46,13 +53,14 @@ pub(super) fn no_quorum(overview: &Overview) -> Option<Finding> {
     }
     let away = names(overview, |machine| machine.roles.contains(&Role::Meta) && !machine.is_up);
     if !away.is_empty() {
-        let advice = "Start the machines that are down. No committed data is lost while they keep their disks. If they \
-                      run, this computer is cut off from them, and they may be serving others.";
-        return Finding::new(format!("the voters have no quorum: {}", are_down(&away)), advice);
+        return Finding::new(format!("the voters have no quorum: {}", are_down(&away)), START_MACHINES);
     }
     let full = names(overview, is_full);
     if !full.is_empty() {
-        return Finding::new(format!("the voters have no quorum: the disk is full on {}", list(&full)), FREE_SPACE);
+        return Finding::new(
+            format!("the voters have no quorum: the disk is full on {}", list(&full)),
+            free_space(overview),
+        );
     }
     let advice = if 2 * overview.catching_up > names(overview, |it| it.roles.contains(&Role::Meta)).len() {
         "Most voters are starting, or have lost their disks. If this lasts, see \"A lost majority\" in docs/runbook.md."
@@ -86,14 +94,14 @@ pub(super) fn full_disk(overview: &Overview) -> Option<Finding> {
         [] => match &names(overview, |machine| machine.is_up && machine.disk.is_none())[..] {
             [] => {
                 let clause = format!("{} of the stores lack room, or their folders", overview.full_stores);
-                Finding::new(clause, FREE_SPACE)
+                Finding::new(clause, free_space(overview))
             }
             lost => {
                 let advice = "Put the folder back, or restart the machine. With an empty folder it catches up.";
                 Finding::blaming(lost[0], format!("the folder of {} is gone, or cannot be read", list(lost)), advice)
             }
         },
-        full => Finding::blaming(full[0], format!("the disk is full on {}", list(full)), FREE_SPACE),
+        full => Finding::blaming(full[0], format!("the disk is full on {}", list(full)), free_space(overview)),
     }
 }
 
@@ -106,7 +114,7 @@ pub(super) fn filling_disk(overview: &Overview) -> Option<Finding> {
     let filling = names(overview, |machine| {
         machine.disk.is_some_and(|disk| disk.free_bytes as f64 <= LEAST_FREE_SHARE * disk.used_bytes as f64)
     });
-    Finding::blaming(filling.first()?, format!("the disk is nearly full on {}", list(&filling)), FREE_SPACE)
+    Finding::blaming(filling.first()?, format!("the disk is nearly full on {}", list(&filling)), free_space(overview))
 }
 
 /// A verdict outlasts its cause until the machine has passed its trial. So all suspects are named, after the machines that
@@ -215,9 +223,10 @@ pub(super) fn withheld_input(overview: &Overview) -> Option<Finding> {
     let is_committing = overview.at_ms - job.checkpoints.back()?.committed_at_ms <= overview.promise.as_millis() as i64;
     let is_idle = job.workers.iter().all(|worker| worker.backlog == Some(0));
     let records = Some(job.lag.uncommitted_records).filter(|records| *records > 0)?;
-    (is_committing && is_idle && overview.lag > Some(overview.promise)).then_some(())?;
-    let advice = "An open Kafka transaction holds back all that follows it. Find its producer with Kafka's tool \
-                  kafka-transactions.sh, and have it commit or abort.";
+    // Weir's own log has no transactions. There, such records have only just arrived.
+    (!overview.has_own_log && is_committing && is_idle && overview.lag > Some(overview.promise)).then_some(())?;
+    let advice = "If this lasts, an open Kafka transaction may hold back all that follows it. Find its producer with \
+                  Kafka's tool kafka-transactions.sh, and have it commit or abort.";
     Finding::new(format!("{records} records wait in the input, though every worker has read all that it may"), advice)
 }
 
@@ -274,7 +283,8 @@ pub(super) fn backlog(overview: &Overview) -> Finding {
     let records = overview.job.as_ref().map_or(0, |job| job.lag.uncommitted_records);
     Finding {
         clause: format!("{records} records wait to be committed, and no one worker or machine stands out"),
-        advice: "If the lag does not fall, look at the graph for the last stage that is held back: the next is slow.",
+        advice: "If the lag does not fall, look at the graph for the last stage that is held back: the next is slow. \
+                 If none is held back, look at the sink.",
         suspect: None,
     }
 }
@@ -296,6 +306,10 @@ fn has_caught_up_since(overview: &Overview, since_ms: i64) -> bool {
 
 pub(super) fn names(overview: &Overview, is_meant: impl Fn(&MachineOverview) -> bool) -> Vec<&str> {
     overview.machines.iter().filter(|machine| is_meant(machine)).map(|machine| machine.name.as_str()).collect()
+}
+
+fn free_space(overview: &Overview) -> &'static str {
+    if overview.has_job && overview.epoch == Some(0) { FREE_SPACE_AT_FIRST } else { FREE_SPACE }
 }
 
 fn is_full(machine: &MachineOverview) -> bool {

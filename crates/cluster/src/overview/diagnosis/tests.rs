@@ -380,3 +380,23 @@ fn input_that_no_worker_is_given_is_blamed_on_an_open_transaction() {
                     has read all that it may.";
     check(held_back, Level::Critical, None, sentence);
 }
+
+#[test]
+fn advice_names_nothing_that_cannot_apply() {
+    let advice = |change: fn(&mut Overview)| {
+        let mut overview = sound();
+        change(&mut overview);
+        Diagnosis::of(&overview).advice.unwrap()
+    };
+    assert!(advice(|it| (it.full_stores, it.epoch) = (1, Some(7))).contains("`retention`"));
+    assert!(!advice(|it| (it.full_stores, it.epoch) = (1, Some(0))).contains("`retention`"));
+
+    fn flood(overview: &mut Overview) -> &mut Overview {
+        let checkpoint = CheckpointReport { committed_at_ms: overview.at_ms, ..CheckpointReport::default() };
+        job(overview).checkpoints.push_back(checkpoint);
+        (job(overview).lag.uncommitted_records, overview.lag) = (1000, Some(Duration::from_secs(45)));
+        overview
+    }
+    assert!(advice(|it| _ = flood(it)).contains("Kafka transaction"));
+    assert!(!advice(|it| flood(it).has_own_log = true).contains("Kafka transaction"));
+}

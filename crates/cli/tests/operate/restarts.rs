@@ -1,0 +1,99 @@
+//! Machines that start again with another `weir`, another address, or other files.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+use std::time::Duration;
+
+use weir_cluster::{Layout, LocalCluster, Role, Status};
+use weir_console::Client;
+
+use crate::command::{WEIR, fail, succeed};
+use crate::compiled::compile;
+use crate::http::one_machine;
+use crate::upgrade::{goes_on, install, layout, wait_until};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+#[test]
+fn a_rolling_restart_follows_a_link_and_leaves_the_machines_up_if_that_weir_would_not_start() {
+    let folder = tempfile::tempdir().unwrap();
+    let (files, link, dir) = (folder.path(), folder.path().join("weir"), folder.path().join("data"));
+    let relink = |target: &str| {
+        _ = fs::remove_file(&link);
+        symlink(target, &link).unwrap();
+    };
+    relink(WEIR);
+    let cluster = LocalCluster::create(WEIR, &dir, &one_machine(false)).unwrap().stopping_on_drop().unwrap();
+    assert!(Command::new(&link).args(["up", "--dir"]).arg(&dir).status().unwrap().success());
+    let store = cluster.process("m1", Role::Store).unwrap();
+    let is_held_up_by = |cause: &str| {
+        fail(&dir, "restart --dir . --timeout 0s", "not done yet");
+        wait_until(|| succeed(&dir, "plan --dir .").contains(cause));
+        wait_until(|| cluster.status().problems.iter().any(|problem| problem.contains(cause)));
+        assert!(store.is_running());
+    };
+
+    compile(&files.join("broken"), r#"eprintln!("no such thing"); std::process::exit(1)"#);
+    relink("broken");
+    is_held_up_by("no such thing");
+
+    // To `weir`, that is the same as being of another format itself.
+    let (note, format) = (dir.join("m1/format"), fs::read(dir.join("m1/format")).unwrap());
+    fs::write(&note, "1\n").unwrap();
+    install(files, WEIR, "next", "another build");
+    relink("next");
+    is_held_up_by("the machine's folder has format 1");
+
+    fs::write(note, format).unwrap();
+    succeed(&dir, "restart --dir . --timeout 120s");
+    let store = cluster.process("m1", Role::Store).unwrap();
+    assert!(fs::read_link(format!("/proc/{}/exe", store.pid)).unwrap().ends_with("next"));
+}
+
+#[test]
+fn a_voter_of_three_moves_to_a_new_address_and_no_other_machine_restarts() {
+    let cluster = LocalCluster::temporary(WEIR, &layout(Layout { is_secure: true, ..Layout::default() })).unwrap();
+    let (dir, path) = (cluster.dir(), LocalCluster::config_path(cluster.dir()));
+    let give_m1 = |host: &str| {
+        let mut file: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        file["machine"][0]["host"] = host.into();
+        fs::write(dir.join("draft"), file.to_string()).unwrap();
+        fs::rename(dir.join("draft"), &path).unwrap();
+        LocalCluster::open_any(WEIR, dir).unwrap()
+    };
+    goes_on(&cluster);
+    let voters = ["m2", "m3"].map(|machine| cluster.process(machine, Role::Meta).unwrap());
+
+    cluster.wipe("m1").unwrap();
+    let moved = give_m1("127.0.0.2");
+    succeed(dir, "credentials issue --name m1 --dir .");
+    cluster.start("m1").unwrap();
+    goes_on(&moved);
+    // A command with the old file is told of the move, unless it now misses the leader.
+    let is_told = || Status::of(cluster.config()).problems.iter().any(|problem| problem.contains("runs at 127.0.0.2"));
+    wait_until(|| is_told() || moved.status().leader(Role::Meta).is_some_and(|leader| leader.machine == "m1"));
+    let mut others = moved.config().clone();
+    others.machines.remove(0);
+    let client = Client::new(&others, None).unwrap();
+    wait_until(|| client.get::<serde_json::Value>("/status.json").unwrap()["problems"] == serde_json::json!([]));
+    assert!(voters.iter().all(|voter| voter.is_running()));
+
+    // An old file leads nobody back, and the voter that has moved now has to make the quorum.
+    give_m1("127.0.0.1");
+    cluster.kill("m3").unwrap();
+    cluster.process("m2", Role::Store).unwrap().kill();
+    let has_joined = |status: &Status| status.epoch.is_some() && !status.problems.iter().any(|it| it.contains("On m2"));
+    moved.wait_until("serving without m3", PATIENCE, has_joined).unwrap();
+    crate::stale_files::await_commits(&moved);
+}
+
+#[test]
+fn the_status_warns_of_credentials_that_no_process_could_start_with() {
+    let cluster = LocalCluster::temporary(WEIR, &one_machine(true)).unwrap();
+    let is_told = || cluster.status().problems.iter().any(|it| it.starts_with("On m1, no process could start again"));
+    succeed(cluster.dir(), "credentials issue --name m1 --host 192.0.2.2 --dir .");
+    wait_until(is_told);
+    succeed(cluster.dir(), "credentials issue --name m1 --dir .");
+    cluster.wait_until_whole(PATIENCE).unwrap();
+}
