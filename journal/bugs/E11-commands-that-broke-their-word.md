@@ -13,3 +13,9 @@
 `docs/changing.md` no longer says that `max_prepared_transactions` goes unchecked.
 
 **Cost.** None.
+
+**Tried.** An upgrade that drops a sink which has never had an epoch waits only 15 s for it. If the sink is down for longer, it keeps what was pre-committed there, against promise 9.
+We took the limit out. Simulator seeds 264 and 483 then never committed again: an added sink had stopped working for good, and could not be dropped. A sink that is down for a while and one
+that is gone look the same, and only the old program can reach either. So the limit stays.
+
+**Left.** That. The log names the sink, and the transactions are never shown. `going_back_clears_such_a_sink_though_it_is_down_for_a_while` in `testing/tests/upgrades/sinks.rs` is expected to fail.

@@ -111,7 +111,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [E8](E8-order-after-key-by.md) | `key_by` promised an order that only the first exchange keeps | open: only the documents changed |
 | [E9](E9-chaos-without-a-voter.md) | `weir chaos` broke off with more than five machines | fixed |
 | [E10](E10-leader-out-of-reach.md) | the status said that nothing could be written, while writes succeeded | fixed |
-| [E11](E11-commands-that-broke-their-word.md) | an unfinished import was "Imported", `weir restart` ran the old `weir`, and lesser false reports | fixed |
+| [E11](E11-commands-that-broke-their-word.md) | an unfinished import was "Imported", `weir restart` ran the old `weir`, and lesser false reports | fixed in part |
 
 Also:
 

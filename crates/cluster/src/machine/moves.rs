@@ -16,10 +16,14 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 impl Site {
     pub(super) async fn follow_moves(&self) -> Infallible {
+        let (mut text, mut file) = (String::new(), None);
         loop {
             self.host.sleep(CHECK_PAUSE).await;
-            let path = self.config_path.clone();
-            let Ok(Ok(file)) = tokio::task::spawn_blocking(move || Config::load(&path)).await else { continue };
+            let Ok(newest) = tokio::fs::read_to_string(&self.config_path).await else { continue };
+            if newest != text {
+                (file, text) = (newest.parse::<Config>().ok(), newest);
+            }
+            let Some(file) = &file else { continue };
             let (config, own) = (self.config(), self.machine().name);
             let pairs = file.machines.iter().filter_map(|new| Some((config.machine(&new.name).ok()?, new)));
             let moved = pairs.filter(|(old, new)| old.name != own && (&old.host, old.ports) != (&new.host, new.ports));

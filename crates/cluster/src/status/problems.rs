@@ -152,9 +152,8 @@ pub(super) async fn explain_out_of_reach(
     let ready = votes.iter().flatten().filter(|vote| !vote.is_gated).count();
     let is_waiting = votes.iter().flatten().any(|vote| vote.awaits_stores);
     let names = Vec::from_iter(silent.iter().map(|(name, _)| *name)).join(", ");
-    (unheard > 0 && ready + unheard > votes.len() / 2 && !is_waiting).then(|| {
-        format!("{OUT_OF_REACH}each of {names} is down, or out of reach. If they are down, there is no quorum.")
-    })
+    (unheard > 0 && ready + unheard > votes.len() / 2 && !is_waiting)
+        .then(|| format!("{OUT_OF_REACH}{names} may be down, and then there is no quorum, or only out of reach."))
 }
 
 /// On another computer, a firewall may refuse a connection to a voter that runs.

@@ -4,8 +4,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use anyhow::{Result, bail, ensure};
+use async_trait::async_trait;
+use futures::future::LocalBoxFuture;
 use weir::ledger::Ledger;
-use weir::{Epoch, Pipeline};
+use weir::{Commit, Epoch, Generation, Pipeline, Sink, Transaction};
 use weir_catalog::job::JobRelease;
 use weir_catalog::ledger::ListPrepared;
 use weir_simulator::{Process, check_seeds};
@@ -112,6 +115,62 @@ fn going_back_clears_a_sink_that_never_got_an_epoch() {
         count_a_round(cluster).await;
         assert_eq!(rounds(cluster).await, [3]);
     });
+}
+
+// Expected to fail: known issue E11.
+#[test]
+#[should_panic(expected = "a transaction is left")]
+fn going_back_clears_such_a_sink_though_it_is_down_for_a_while() {
+    run(without_ledger, async |cluster| {
+        cluster.expect_failures();
+        let sink = Rc::new(Collapsing::default());
+        let added = sink.clone();
+        let with_sink = move |pipeline: &Pipeline| {
+            without_ledger(pipeline);
+            pipeline.sink("collapsing", added.clone());
+        };
+        cluster.upgrade(with_sink, &[]).await.unwrap();
+        cluster.simulation().until(60 * SECOND, "a pre-commit", || sink.is_down.get()).await;
+        cluster.upgrade(without_ledger, &[]).await.unwrap();
+        cluster.simulation().sleep(30 * SECOND).await;
+        sink.is_down.set(false);
+        count_a_round(cluster).await;
+        assert!(!sink.has_pending.get(), "a transaction is left");
+    });
+}
+
+/// Goes down as it takes a transaction.
+#[derive(Default)]
+struct Collapsing {
+    is_down: Cell<bool>,
+    has_pending: Cell<bool>,
+}
+
+#[async_trait(?Send)]
+impl Sink for Collapsing {
+    fn pre_commit(&self, _: Transaction) -> LocalBoxFuture<'static, Result<()>> {
+        self.has_pending.set(true);
+        self.is_down.set(true);
+        Box::pin(async { bail!("the connection was lost") })
+    }
+
+    fn buffered_bytes(&self) -> u64 {
+        0
+    }
+
+    async fn fence(&self, _: Generation) -> Result<()> {
+        ensure!(!self.is_down.get(), "connection refused");
+        Ok(())
+    }
+
+    async fn commit(&self, _: Commit<'_>) -> Result<()> {
+        unreachable!("no pre-commit has succeeded")
+    }
+
+    async fn abort_before(&self, _: Generation) -> Result<()> {
+        self.has_pending.set(false);
+        Ok(())
+    }
 }
 
 #[test]
