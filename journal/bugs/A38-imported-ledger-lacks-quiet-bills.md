@@ -1,9 +1,19 @@
-# A38: after a savepoint's import, the ledger lacks the bills that do not change again
+# A38: after a savepoint's import, the ledger lacked the bills that did not change again
 
 **How it showed.** Of two accounts in a savepoint, only the one that got another reading had a bill in the new cluster's ledger.
 
 **Cause.** An export holds the job's state and not its output, and a job writes a row only when it changes.
 
-**Not yet tried.** The first epoch after an import could treat every entry of a table as changed. That would bring back `bills`; `held` needs the job's help.
+**Fix.** An operator says with `restate` what each entry of a state stands for (`engine/src/pipeline/restating.rs`). A generation that starts from epoch 0 calls that for
+every key before it reads a record, so the first epoch has all such rows, once, whatever crashes. Billing restates `bills`, with nothing `posted`, and `held`. So does `jobs/stock` its table.
 
-**Test.** `bugs/shape/imported-ledger-lacks-quiet-bills.sh`, expected to fail.
+Making every key count as changed would need no help from a job. But it would bring all that has spilled into memory, and a job that passes changes on to a sum, or
+to a table without a key, would count them twice.
+
+**Test.** `a_cluster_that_starts_from_a_savepoint_lists_the_bills_and_held_readings_that_do_not_change_again` in `cli/tests/operate/upgrade.rs`, and
+`the_first_epoch_after_an_import_restates_each_key_once_though_most_have_spilled` in `testing/tests/upgrades/spilling.rs`. Both fail with the fix switched off. The first reproduction passes.
+
+**Cost.** The first epoch after an import holds all those rows in the workers' memory, whatever the budget, since no epoch may show only some bills.
+
+**Left.** The old `rejects` and `intervals` stay in the old ledger. They list the records of the old log, and the state does not have them all. Another job's tables
+start empty unless it calls `restate`: only the job knows which rows its state stands for.

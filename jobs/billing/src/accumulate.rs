@@ -28,7 +28,10 @@ impl HeapSize for Bill {
 
 impl Accumulate {
     pub fn new(setup: &mut Setup<Self>) -> Self {
-        Accumulate { bills: setup.spilling_state("bills") }
+        let bills = setup.spilling_state::<Bill>("bills");
+        // The cluster that took the savepoint has posted these totals.
+        bills.restate(setup, |key, bill, output| output.emit(key, row(*key, bill.total, 0)));
+        Accumulate { bills }
     }
 }
 
@@ -46,9 +49,12 @@ impl Operator for Accumulate {
 
     fn end_epoch(&mut self, output: &mut Output<Self>) -> weir::Result<()> {
         self.bills.for_each_changed(|key, bill| {
-            let (account, month) = *key;
-            output.emit(key, BillRow { account, month, total: bill.total, posted: std::mem::take(&mut bill.posted) });
+            output.emit(key, row(*key, bill.total, std::mem::take(&mut bill.posted)));
         });
         Ok(())
     }
+}
+
+fn row((account, month): BillKey, total: Charge, posted: i128) -> BillRow {
+    BillRow { account, month, total, posted }
 }

@@ -51,6 +51,8 @@ impl TariffJoin {
         setup.revisit(&held, &prices, |held: &Held, prices| {
             held.without_price.iter().any(|(&interval, &(contract, _))| new_price(prices, contract, interval).is_some())
         });
+        let restated = setup.emitter(rows);
+        held.restate(setup, move |meter, held, _| restated.emit(HeldRow { meter: *meter, usage: held.listed }));
         TariffJoin { contracts, prices, held, rows: setup.emitter(rows), rejects: setup.emitter(rejects) }
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir::ledger::ColumnType::{BigInt, Text};
 use weir::ledger::{Cells, Ledger, Row, TableSchema};
 use weir::log::Record;
-use weir::{Current, Emitter, Interrupt, Operator, Output, Pipeline, State};
+use weir::{Current, Emitter, Interrupt, Operator, Output, Pipeline, Setup, SideOutput, State};
 
 /// The longest name of an item, in bytes.
 const LONGEST_ITEM: usize = 200;
@@ -19,7 +19,7 @@ pub fn stock(pipeline: &Pipeline) {
     weir::log::read(pipeline, "movements", decode)
         .divert_errors(&refusals)
         .key_by(|pair| pair)
-        .process("shelves", |setup| Shelves { counts: setup.state("counts"), refusals: setup.emitter(&refusals) })
+        .process("shelves", |setup| Shelves::new(setup, &refusals))
         .into_stream()
         .map(|(item, count)| Stock { item, count })
         .write_to(ledger.table());
@@ -50,6 +50,15 @@ fn decode(Record { value, partition, offset, .. }: Record<'_>) -> Result<(String
 struct Shelves {
     counts: State<String, i64>,
     refusals: Emitter<Refusal>,
+}
+
+impl Shelves {
+    fn new(setup: &mut Setup<Self>, refusals: &SideOutput<Refusal>) -> Shelves {
+        let counts = setup.state::<i64>("counts");
+        // In a cluster that starts from a savepoint, the table must also list the items that do not move again.
+        counts.restate(setup, |item, count, output| output.emit(item, *count));
+        Shelves { counts, refusals: setup.emitter(refusals) }
+    }
 }
 
 impl Operator for Shelves {

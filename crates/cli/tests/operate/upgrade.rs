@@ -329,6 +329,31 @@ fn a_savepoint_can_be_looked_into_and_starts_another_cluster() {
 }
 
 #[test]
+fn a_cluster_that_starts_from_a_savepoint_lists_the_bills_and_held_readings_that_do_not_change_again() {
+    let old = cluster(Layout::default());
+    load(old.dir(), RECORDS);
+    load(old.dir(), r#"printf '0\treadings\t18\t9000000\t{"meter":18,"at":0,"milli_wh":30}\n'"#);
+    succeed(old.dir(), "savepoint take --dir . last");
+    succeed(old.dir(), "savepoint export --dir . last exported");
+    old.down().unwrap();
+
+    let new =
+        cluster(Layout { settings: Settings { awaits_import: true, ..Settings::default() }, ..Layout::default() });
+    succeed(new.dir(), &format!("import --dir . --new-input --savepoint {}", old.dir().join("exported").display()));
+    wait_until(|| new.status().epoch > Some(0));
+    let ask = |query: &str| {
+        let ledger = format!("postgresql://weir@{}/weir", new.ledger()[0]);
+        let output = Command::new("psql").args([&ledger, "-XAtF", " ", "-c", query]).output().unwrap();
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+    };
+    // A node may answer that it cannot be sure.
+    let rows = |query| (0..10).find_map(|_| ask(query)).expect("the ledger does not answer");
+    let bills = rows("SELECT account, readings, charge, posted, epoch FROM bills");
+    assert_eq!(bills, "5 4 0.000000002800 0.000000000000 1\n");
+    assert_eq!(rows("SELECT meter, readings, milli_wh, epoch FROM held"), "18 1 30 1\n");
+}
+
+#[test]
 fn a_folder_or_a_description_of_another_format_is_left_alone() {
     let dir = tempfile::tempdir().unwrap();
     let dir = dir.path();

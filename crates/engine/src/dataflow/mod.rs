@@ -16,6 +16,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use futures::future::LocalBoxFuture;
 use weir_catalog::job::Epoch;
 
 pub(crate) use self::chart::{Chart, Trace};
@@ -45,6 +46,8 @@ pub(crate) struct Dataflow {
     pub edges: Vec<Rc<dyn Edge>>,
     pub nodes: Vec<Placed>,
     pub states: States,
+    /// Each emits what an import has put in one state, if it is awaited.
+    pub restatements: Vec<LocalBoxFuture<'static, anyhow::Result<()>>>,
     pub outline: Outline,
     /// The columns of each destination that has any.
     pub tables: BTreeMap<String, String>,

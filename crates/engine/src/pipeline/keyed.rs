@@ -36,11 +36,12 @@ impl<K: Key, V: 'static> Keyed<K, V> {
         let mut setup = Setup::new(&pipeline, name.clone(), input.stage);
         let operator = build(&mut setup);
         let next = Stream { origin: name.clone(), ..input.follower(setup.stage.get()) };
-        let output = Output(Emitter { pipe: next.pipe.clone(), context: pipeline.context().clone() });
+        let output = || Output(Emitter { pipe: next.pipe.clone(), context: pipeline.context().clone() });
+        pipeline.dataflow().restatements.extend(setup.restatements.into_iter().map(|restate| restate(output())));
         let node = KeyedNode::new(
             pipeline.context(),
             operator,
-            output,
+            output(),
             setup.prefetches,
             setup.fetches,
             setup.timers,

@@ -3,6 +3,7 @@
 mod connector;
 mod keyed;
 mod operator;
+mod restating;
 mod spilling;
 mod state;
 mod stream;

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use weir_catalog::Key;
 use weir_state::Turn;
 
+use super::restating::Restate;
 use super::{Archive, Broadcast, Data, Emitter, Pipeline, Replica, SideOutput, State};
 use crate::dataflow::{Cold, Fetch, Hot, Node, Prefetch, Resident, Revisit};
 use crate::protocol::Stage;
@@ -137,6 +138,7 @@ pub struct Setup<O: Operator> {
     pub(crate) prefetches: Vec<Prefetch>,
     pub(super) fetches: Vec<Fetch>,
     pub(super) revisits: Vec<Revisit>,
+    pub(super) restatements: Vec<Restate<O>>,
     pub(crate) timers: Option<Rc<PendingTimers<O::Key>>>,
     /// They remove state that has expired, after the operator has ended each epoch.
     pub(crate) sweepers: Vec<Rc<dyn Node>>,
@@ -153,6 +155,7 @@ impl<O: Operator> Setup<O> {
             prefetches: Vec::new(),
             fetches: Vec::new(),
             revisits: Vec::new(),
+            restatements: Vec::new(),
             timers: None,
             sweepers: Vec::new(),
         }

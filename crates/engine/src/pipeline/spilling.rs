@@ -54,7 +54,7 @@ pub trait HeapSize {
 /// }
 /// ```
 pub struct Spilling<K, V> {
-    spill: Rc<Spill<K, V>>,
+    pub(super) spill: Rc<Spill<K, V>>,
     misses: Misses<K>,
 }
 

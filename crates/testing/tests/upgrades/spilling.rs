@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir::import::Import;
-use weir::ledger::Ledger;
-use weir::{Current, HeapSize, Interrupt, Job, Operator, Output, Pipeline, QueueBound, Settings, Spilling};
+use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
+use weir::{
+    Current, HeapSize, Interrupt, Job, Operator, Output, Pipeline, QueueBound, Settings, Setup, Spilling, Stream,
+};
 use weir_engine::import::{build_share, publish};
 use weir_engine::stored::{Entry, Export};
 use weir_testing::{TestCluster, run_with};
@@ -66,10 +68,14 @@ impl Operator for Counter {
 
 /// Counts each number on the worker that owns it, and again on every worker.
 fn job(pipeline: &Pipeline) {
+    let counts = counts(pipeline, |setup| Counter(setup.spilling_state("counts")));
+    counts.map(|(number, count)| Counted(number, count, [0; 2])).write_to(Ledger::new(pipeline).table());
+}
+
+fn counts(pipeline: &Pipeline, build: fn(&mut Setup<Counter>) -> Counter) -> Stream<(u64, i64)> {
     let numbers = |topic| weir::log::read(pipeline, topic, number).key_by(|number| (number, ()));
     _ = numbers("copies").spilling_broadcast("everywhere", |count: &mut Count, ()| count.0 += 1);
-    let counts = numbers("numbers").process("count", |setup| Counter(setup.spilling_state("counts")));
-    counts.into_stream().map(|(number, count)| Counted(number, count, [0; 2])).write_to(Ledger::new(pipeline).table());
+    numbers("numbers").process("count", build).into_stream()
 }
 
 fn settings(workers: usize) -> Settings {
@@ -116,9 +122,11 @@ fn most_keys_leave_memory_and_each_still_counts_once_through_a_crash() {
     });
 }
 
-#[test]
-fn an_upgrade_an_export_and_an_import_keep_what_has_spilled() {
-    const KEYS: u64 = 2000;
+const EXPORTED_KEYS: u64 = 2000;
+
+/// Runs `test` on a cluster of the job `new` that has imported a savepoint in which each key has the count 2.
+fn after_moving(new: fn(&Pipeline), test: impl AsyncFnOnce(&TestCluster) + 'static) {
+    const KEYS: u64 = EXPORTED_KEYS;
     let exported = Rc::new(RefCell::new(None));
     let slot = exported.clone();
     run_with(settings(3), job, async move |cluster| {
@@ -141,7 +149,7 @@ fn an_upgrade_an_export_and_an_import_keep_what_has_spilled() {
         assert_eq!(entries.len() as u64, 2 * KEYS);
         slot.replace(Some((export.origin(), entries)));
     });
-    run_with(Settings { awaits_import: true, ..settings(2) }, job, async move |cluster| {
+    run_with(Settings { awaits_import: true, ..settings(2) }, new, async move |cluster| {
         let (tool, (origin, entries)) = (cluster.tool(), exported.take().unwrap());
         let fill = async |import: &Import| {
             import.carry_on_from(&origin, true).await?;
@@ -149,15 +157,69 @@ fn an_upgrade_an_export_and_an_import_keep_what_has_spilled() {
         };
         let (mut shares, mut holds) = (Vec::new(), Vec::new());
         for share in 0..3 {
-            let built = build_share(&tool, &Job::new(job), (share, 3), |_| (), fill).await.unwrap();
+            let built = build_share(&tool, &Job::new(new), (share, 3), |_| (), fill).await.unwrap();
             shares.push(built.0);
             holds.push(built.1);
         }
         publish(&tool, shares).await.unwrap();
+        test(cluster).await;
+    });
+}
+
+#[test]
+fn an_upgrade_an_export_and_an_import_keep_what_has_spilled() {
+    const KEYS: u64 = EXPORTED_KEYS;
+    after_moving(job, async |cluster| {
         send(cluster, KEYS).await;
         let mut expected = Vec::from_iter((0..KEYS).map(|number| format!("{number} 3 0 0")));
         expected.sort();
         assert!(cluster.rows("counts").await == expected);
         expect_looked_up(cluster, KEYS, 3).await;
     });
+}
+
+/// A row of a table that has no key, so that one that is written twice shows twice.
+struct Written(u64, i64);
+
+impl Row for Written {
+    fn schema() -> TableSchema {
+        TableSchema::new("written").column("number", ColumnType::BigInt).column("count", ColumnType::BigInt)
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        cells.integer(self.0 as i64).integer(self.1);
+    }
+}
+
+/// The job, which also writes what it has imported, by way of another worker.
+fn restating(pipeline: &Pipeline) {
+    let counts = counts(pipeline, |setup| {
+        let counts = setup.spilling_state::<Count>("counts");
+        counts.restate(setup, |key, count, output| output.emit(key, count.0));
+        Counter(counts)
+    });
+    let ledger = Ledger::new(pipeline);
+    let (counts, copies) = counts.key_by(|(number, count)| (number + 1, count)).into_stream().tee();
+    counts.map(|(next, count)| Counted(next - 1, count, [0; 2])).write_to(ledger.table());
+    copies.map(|(next, count)| Written(next - 1, count)).write_to(ledger.table());
+}
+
+#[test]
+fn the_first_epoch_after_an_import_restates_each_key_once_though_most_have_spilled() {
+    for crash_point in ["worker-after-snapshot", "coordinator-after-decision"] {
+        after_moving(restating, async move |cluster| {
+            cluster.simulation().crash_at(crash_point);
+            let (now, _) = VALUES.get();
+            VALUES.set((now, now));
+            let mut expected = Vec::from_iter((0..EXPORTED_KEYS).map(|number| format!("{number} 2")));
+            expected.sort();
+            assert!(cluster.rows("written").await == expected, "the first epoch lacks imported keys");
+            assert!(VALUES.get().1 - now < EXPORTED_KEYS / 2, "the keys that had spilled came back");
+
+            cluster.crash_a_machine();
+            send(cluster, 1).await;
+            expected.insert(1, "0 3".into());
+            assert!(cluster.rows("written").await == expected);
+        });
+    }
 }

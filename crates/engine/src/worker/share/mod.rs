@@ -119,7 +119,10 @@ impl Share {
             &self.reporter,
             &self.waits.dialling,
         );
-        let restoring = self.waits.on_storage(restore(&self.context, &states, &deployment));
+        let restoring = self.waits.on_storage(async {
+            restore(&self.context, &states, &deployment).await?;
+            self.restate(deployment.epoch).await
+        });
         let (peers, ()) = futures::try_join!(connecting, restoring)?;
         let peers = self.peers.get_or_init(|| peers);
         drop(deployment);
@@ -130,6 +133,18 @@ impl Share {
             never = self.keep_flushing() => Ok(never),
             outcome = self.pump(peers) => outcome,
         }
+    }
+
+    /// Only an import leaves state in epoch 0. A generation that starts from it has yet to commit that state's rows.
+    async fn restate(&self, restored: Epoch) -> Result<(), Failure> {
+        let restatements = std::mem::take(&mut self.dataflow.borrow_mut().restatements);
+        // Later operators go first, so that what reaches them from earlier ones has the last word.
+        for restatement in restatements.into_iter().rev().filter(|_| restored == Epoch(0)) {
+            let outcome = restatement.await;
+            self.context.check()?;
+            outcome.map_err(|error| Failure::Other(format!("cannot read the imported state: {error:#}")))?;
+        }
+        Ok(())
     }
 
     async fn keep_flushing(&self) -> Infallible {
