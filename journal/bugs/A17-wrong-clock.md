@@ -17,9 +17,6 @@ had its morning twelve hours in the future; it now has its evening twelve hours 
 **Cost.** A worker whose clock is more than `most_ahead` slow can delay results, by as much. A job's own test cannot run its records' times from
 before the simulated time of day to hours past it without sleeping. The catalog keeps its first stamp (journal 4, `WME5`).
 
-**Left.** Wrong times that have passed by when they are read, or that the worker's clock agrees with: they are the same as a silence. A record less than `most_ahead`
-ahead is believed, as that setting says.
-
 **Attack.** Three more ways were found on the simulator, and mended. Their tests are in `clocks.rs`, and each failed before.
 
 - The fix had made results depend on a clock. On a worker whose clock was slow, a busy partition fell idle, and the others made its records late. Leaps that the
@@ -30,4 +27,26 @@ ahead is believed, as that setting says.
 
 That costs availability. Machines that have all been far behind since the founding give no results until they are set, and lose none: the test that expected results
 at once now expects that. A wrong clock that has a partition to itself, for as long as a leap takes, holds the watermark until it stops.
-What is left is shown by `a_clock_that_was_far_ahead_makes_no_record_late_though_its_times_have_passed_when_they_are_read`, which is expected to fail.
+
+## Wrong times that have passed by when they are read
+
+**How it showed.** A job that was down for longer than a producer's clock was ahead believed that producer, and so did a worker whose clock was as wrong.
+
+**Cause.** The only witness was the worker's clock at the time of reading. The log kept no time of its own.
+
+**Fix.** If a batch's timestamps are missing, or ahead of the broker's clock, the broker puts its own time in the header's field for the highest timestamp (`log/src/flusher.rs`). The records
+keep theirs (P21), and clients go by those. The job takes the earlier of that time and the worker's as the time of day. The log cannot refuse such records: `billing.md` accepts them.
+
+**Test.** `times_that_were_far_ahead_when_they_were_appended_are_not_believed_once_they_have_passed` in `clocks.rs`. It fails with the fix switched off.
+
+**Cost.** A second checksum for each such batch, whose header no longer says what Apache Kafka's would. A broker whose clock is more than `most_ahead` slow can delay results, as a worker's can.
+No version is raised, since an older batch only lacks the mark. `Record` and `Arrival` each have a new field.
+
+**Left, with no fix possible.** Take two runs. In one, a producer whose clock is three hours ahead writes for a minute, and then a punctual one goes on. In the other, nothing happens
+for three hours, a punctual producer writes for a minute, and then a straggler comes. The records are the same, and the first run needs the watermark to wait where the second needs it to move.
+Only a clock that saw the records before their time can part the two. There is none if they reach the log after it, or if the broker's clock and the worker's are as wrong.
+Apache Kafka keeps no such time unless its topic has `LogAppendTime`. Waiting in both runs would stop all windows after any silence, for good.
+`a_clock_that_was_far_ahead_makes_no_record_late_though_its_times_have_passed_when_they_are_read` shows this, and is expected to fail.
+
+A record less than `most_ahead` ahead is believed, as that setting says.
+No frozen promise is broken: each record is counted once or rejected once, and it takes at least two to make others late (P88).

@@ -22,7 +22,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A14](A14-lone-voter-file.md) | one file that named a single voter founded a catalog of its own | fixed in part |
 | [A15](A15-swapped-store-folders.md) | stores that were given each other's folders deleted every copy | fixed |
 | [A16](A16-acknowledged-on-two.md) | a record was acknowledged on two machines of five | fixed |
-| [A17](A17-wrong-clock.md) | two records from a wrong clock made all later records late | fixed in part |
+| [A17](A17-wrong-clock.md) | two records from a wrong clock made all later records late | fixed in part; no fix is possible for the rest |
 | [A18](A18-skipped-variant.md) | a saved variant was read as another | fixed |
 | [A19](A19-state-that-cannot-be-restored.md) | state was checkpointed that could never be restored | fixed |
 | [A20](A20-records-of-no-bytes.md) | records that encode to no bytes were dropped | fixed |

@@ -17,6 +17,8 @@ use crate::staging::Request;
 const LARGE_FLUSH_BYTES: usize = 128 << 10;
 /// A small flush that takes longer than this may have crossed a slow link.
 const SLOW_FLUSH: Duration = Duration::from_millis(50);
+/// Clocks that are kept set differ by less, so their batches are stored as they came.
+const CLOCK_TOLERANCE_MS: i64 = 1000;
 
 pub(crate) async fn run(broker: Rc<Broker>) {
     let Broker { host, staging, settings, .. } = &*broker;
@@ -66,7 +68,7 @@ async fn flush(
     pages: &[Page],
     urgency: Urgency,
 ) -> Vec<Page> {
-    let chunk = Chunk::assemble(&requests, pages);
+    let chunk = Chunk::assemble(&requests, pages, broker.host.wall_clock_ms());
     broker.load.add_bytes(chunk.bytes.len());
     // They came in once, and go out to two other machines.
     broker.meta.vitals().carry(3 * chunk.bytes.len());
@@ -80,7 +82,7 @@ async fn flush(
 }
 
 impl Chunk {
-    fn assemble(requests: &[Request], pages: &[Page]) -> Chunk {
+    fn assemble(requests: &[Request], pages: &[Page], now_ms: i64) -> Chunk {
         let mut batches: Vec<_> = requests.iter().flat_map(|request| &request.batches).enumerate().collect();
         // The sort is stable, so each partition's batches stay in order of arrival.
         batches.sort_by_key(|(_, batch)| batch.staged.partition);
@@ -88,7 +90,9 @@ impl Chunk {
         let pieces = batches.iter().map(|(_, batch)| &batch.bytes[..]).chain(encoded_pages.iter().map(Vec::as_slice));
         let (mut bytes, mut start) = (Vec::from_iter(pieces).concat(), 0);
         for (_, batch) in &batches {
-            Batch::note_footprint(&mut bytes[start..], batch.footprint);
+            let bytes = &mut bytes[start..start + batch.bytes.len()];
+            Batch::note_footprint(bytes, batch.footprint);
+            Batch::claim_max_timestamp(bytes, credible(batch.staged.max_timestamp, now_ms));
             start += batch.bytes.len();
         }
         Chunk {
@@ -98,6 +102,13 @@ impl Chunk {
             batches: batches.iter().map(|(_, batch)| batch.staged).collect(),
         }
     }
+}
+
+/// What a batch's header is to say of its highest `timestamp`: the time of day, if that is earlier or there is none.
+///
+/// Only so can a job that reads it much later tell that a record was ahead of its time.
+fn credible(timestamp: i64, now_ms: i64) -> i64 {
+    if timestamp > now_ms + CLOCK_TOLERANCE_MS || timestamp <= 0 { now_ms } else { timestamp }
 }
 
 async fn commit(broker: &Broker, appender: &Appender, chunk: &Chunk, urgency: Urgency) -> Appended {

@@ -30,6 +30,8 @@ pub struct Record<'a> {
     pub offset: i64,
     /// Its producer's timestamp, in milliseconds since 1970.
     pub timestamp_ms: i64,
+    /// When Weir's own log appended it, if it has no timestamp, or one that was ahead of the broker's clock.
+    pub appended_ms: Option<i64>,
     /// The key, unless it is null.
     pub key: Option<&'a [u8]>,
     /// The value, unless it is null.
@@ -115,6 +117,7 @@ pub fn read_timed<T: 'static, E: 'static>(
     let arrival = |record: Record<'_>| Arrival {
         partition: record.partition,
         timestamp_ms: Some(record.timestamp_ms).filter(|&it| it > 0),
+        appended_ms: record.appended_ms,
     };
     read(pipeline, topic, move |record| (arrival(record), decode(record))).with_watermarks(watermarks)
 }
@@ -206,12 +209,15 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
             if !stretch.is_begun {
                 self.batches.open(batch, *next_offset).with_context(unreadable)?;
             }
+            // Weir's log puts its own time of day here, if that is earlier. Apache Kafka sees to it that no record is later.
+            let credible = batch.max_timestamp();
             let progress = self.batches.step(|weir_kafka::Record { offset, timestamp, key, value }| {
                 self.latest_read.1.push(offset);
                 records.push((self.decode)(Record {
                     partition: *partition,
                     offset,
                     timestamp_ms: timestamp,
+                    appended_ms: (credible > 0 && !(1..=credible).contains(&timestamp)).then_some(credible),
                     key,
                     value,
                 }));

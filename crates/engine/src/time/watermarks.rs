@@ -71,12 +71,15 @@ pub struct Arrival {
     pub partition: u32,
     /// When it was written, in milliseconds since 1970. It must be the same whenever the record is read.
     pub timestamp_ms: Option<i64>,
+    /// When the source got it, by another clock than its producer's. This stands in for the time of day, so that a
+    /// record which was ahead of its time is known as such however late it is read.
+    pub appended_ms: Option<i64>,
 }
 
 /// A partition, for a source whose records have no timestamps.
 impl From<u32> for Arrival {
     fn from(partition: u32) -> Arrival {
-        Arrival { partition, timestamp_ms: None }
+        Arrival { partition, timestamp_ms: None, appended_ms: None }
     }
 }
 
@@ -128,7 +131,7 @@ impl<A: Into<Arrival> + 'static, T: 'static, E: 'static> Stream<(A, Result<(i64,
             // Records come in runs from one partition, which spares nearly all of them a look-up.
             let mut run: Option<(u32, Progress)> = None;
             output.extend(batch.drain(..).filter_map(|(arrival, record)| {
-                let Arrival { partition, timestamp_ms } = arrival.into();
+                let Arrival { partition, timestamp_ms, appended_ms } = arrival.into();
                 partitions.extend(run.take_if(|(current, _)| *current != partition));
                 let (_, progress) =
                     run.get_or_insert_with(|| (partition, partitions.get(&partition).copied().unwrap_or_default()));
@@ -139,7 +142,11 @@ impl<A: Into<Arrival> + 'static, T: 'static, E: 'static> Stream<(A, Result<(i64,
                         Rejected::Future(time, value)
                     }
                     Ok((time, value)) => {
-                        progress.note(time, timestamp(time), limits);
+                        progress.note(
+                            time,
+                            timestamp(time),
+                            appended_ms.map_or(limits, |then| times.as_of(then, limits)),
+                        );
                         return Some((time, value));
                     }
                     Err(error) => Rejected::Unreadable(error),
@@ -189,6 +196,12 @@ impl SourceTimes {
             most_ahead: milliseconds(most_ahead),
             confirmation: milliseconds(idle_after.min(most_ahead)),
         }
+    }
+
+    /// The `limits` for a record that was appended at `then_ms`.
+    fn as_of(&self, then_ms: i64, limits: Limits) -> Limits {
+        let horizon = then_ms.max(self.founded_at_ms.get()).saturating_add(limits.most_ahead);
+        Limits { horizon: limits.horizon.min(horizon), ..limits }
     }
 
     /// What the partitions offer, now that they stand at a barrier.

@@ -123,6 +123,16 @@ impl Batch {
         u32::from_be_bytes(field(&self.0, LEADER_EPOCH)) as usize
     }
 
+    /// Makes the header of the whole batch in `bytes` claim `timestamp` as its highest. The records keep their own.
+    pub fn claim_max_timestamp(bytes: &mut [u8], timestamp: i64) {
+        if field(bytes, MAX_TIMESTAMP) != timestamp.to_be_bytes()
+            && i16::from_be_bytes(field(bytes, ATTRIBUTES)) & APPEND_TIME == 0
+        {
+            bytes[MAX_TIMESTAMP..PRODUCER_ID].copy_from_slice(&timestamp.to_be_bytes());
+            builder::seal(bytes);
+        }
+    }
+
     /// Batches of the log as a consumer gets them: one after another, and with no leader's epoch.
     pub fn join_for_consumer(batches: &[Batch]) -> Bytes {
         let mut bytes = Vec::with_capacity(batches.iter().map(|batch| batch.0.len()).sum());

@@ -6,7 +6,7 @@ use weir::Watermarks;
 use weir_testing::{TestCluster, run_with};
 
 use crate::watermarks::{counting, counting_by, send_times};
-use crate::{SECOND, advance, settings};
+use crate::{SECOND, advance, rescale, settings};
 
 const HOUR_MS: i64 = 3_600_000;
 const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
@@ -248,6 +248,35 @@ fn one_slow_clock_does_not_make_a_busy_partition_idle() {
             }
             expect_none_late(cluster).await;
             assert_eq!(cluster.report().await.unwrap().watermark_ms, Some(start + 56_000));
+        });
+    }
+}
+
+#[test]
+fn times_that_were_far_ahead_when_they_were_appended_are_not_believed_once_they_have_passed() {
+    for (punctual, have_timestamps) in [(0, true), (2, true), (2, false)] {
+        run_with(settings(), counting(10 * SECOND), async move |cluster| {
+            cluster.commit().await;
+            rescale(cluster, 0);
+            let start = start_of(cluster);
+            for time in [0, 1000].into_iter().take(punctual).chain([3 * HOUR_MS, 3 * HOUR_MS + 60_000]) {
+                cluster.set_timestamp_ms(if have_timestamps { start + time } else { -1 });
+                send_times(cluster, &[(0, start + time)]).await;
+            }
+            // The job comes back a day later, or its workers' clocks say so.
+            cluster.machines().iter().for_each(|machine| machine.jump_clock(24 * HOUR_MS));
+            rescale(cluster, 5);
+            cluster.commit().await;
+            cluster.simulation().sleep(30 * SECOND).await;
+            send_at(cluster, start + 62_000).await;
+            expect_none_late(cluster).await;
+
+            // Those records still count, when their time has truly come.
+            for time in [24 * HOUR_MS, 24 * HOUR_MS + 600_000] {
+                send_at(cluster, start + time).await;
+            }
+            cluster.simulation().sleep(30 * SECOND).await;
+            assert!(cluster.rows("lines").await.contains(&format!("1 from {}", start + 3 * HOUR_MS)));
         });
     }
 }
