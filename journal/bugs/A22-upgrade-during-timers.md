@@ -12,7 +12,8 @@ reproduction passes. The clock's unit test of restaging asks the same by name, a
 
 **Cost.** The checkpoint has format 7.
 
-**Left.** If an upgrade leads timers that have not fired into a window that has, their results are late, as they must be.
+**Left.** Nothing, unasked. An upgrade that leads an operator into a window which has not had its results so far is [refused](A38-new-partition-is-late.md). With
+`--drop 'past of NAME'`, timers that fire after that window has are late, as they must be. Both tests below check the refusal first.
 
 **Attack.** That holds for an operator's timers (`a_window_that_has_fired_does_not_again_though_an_upgrade_leads_timers_into_it_while_they_fire`). But a window's results
 cannot be late. Led into a window that had fired, they opened it again, and it committed several results. Now the job fails before that, and says to go back to the

@@ -11,9 +11,28 @@ epoch up and starts again with them. A partition that is made after that questio
 
 **Cost.** One request to a broker in each such checkpoint. If no broker answers in ten seconds, the epoch is given up.
 
-**Left.** A broker of Apache Kafka may answer before it has heard of a new partition (only read). A source that an upgrade adds still has its past rejected,
-and a window that it adds lacks what was read before. Those windows' results are committed, and those records are gone, so no fix is possible without taking results back.
+**Left.** A broker of Apache Kafka may answer before it has heard of a new partition (only read).
+Nothing that a client is told shows that such an answer is old.
 
 **Attack.** At first the checkpoint went ahead after a second without an answer, or after an error, so the result rested on a timeout. Now it is given up.
-`it_waits_too_if_the_coordinator_cannot_ask_for_new_partitions` failed before. Two tests in `event_time/upgrades.rs` show what is left, and are expected to fail:
-`the_records_that_an_added_source_already_has_are_counted` and `a_window_that_is_added_gives_no_short_result`.
+`it_waits_too_if_the_coordinator_cannot_ask_for_new_partitions` failed before.
+
+## A source, a window or a join that an upgrade adds
+
+**How it showed.** An added source had its past rejected as `Late`. An added window counted one of its two records, and committed that as its result.
+
+**Cause.** The upgrade was accepted, though it could not give whole results. The windows that an added source's past belongs in are committed (P14), and
+the watermark may not go back (P88). The records that an added window lacks are in no checkpoint, and may have expired.
+
+**Fix.** Such an upgrade is refused before anything changes (`engine/src/time/past.rs`). A checkpoint lists what leads to each window and join, so the same check
+covers another size, and an input that is led into an old window. The error names a new cluster as the way to whole results, and `--drop 'past of NAME'` as the way to do without.
+
+Leaving out just the short results was considered. But one record that has leapt a year ahead would make all of that year's windows doubtful.
+
+**Test.** In `testing/tests/event_time/upgrades.rs`: `a_source_whose_past_would_be_late_is_not_added_unasked`, `a_window_or_a_join_that_would_give_short_results_is_not_added_unasked`,
+`nor_is_a_window_given_another_size_or_an_input_that_it_has_missed` and `nor_does_a_window_get_a_source_that_was_read_before_it_was_dropped`. All fail with the check switched off.
+They replace the two that were expected to fail, whose upgrades are now refused.
+
+**Cost.** Those refusals, also of a source that is empty: the old program takes one more checkpoint after the check. The checkpoint has format 8, and an exported savepoint 6.
+
+**Left.** After `--drop 'past of NAME'`, it is for the program to leave out the first results. An operator of the job's own starts empty, as any state does.

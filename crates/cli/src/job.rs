@@ -25,7 +25,7 @@ pub struct Upgrade {
     /// The new program. Every machine must have the same file at this path
     #[arg(long, value_name = "PATH")]
     job: PathBuf,
-    /// Let the new program do without this state, source, sink or table. A state is then lost for good
+    /// Let the new program do without this state, source, sink or table, or a `past of NAME`. A state is then lost for good
     #[arg(long, value_name = "NAME")]
     drop: Vec<String>,
     /// Only say whether it would be accepted

@@ -10,9 +10,9 @@ use weir_catalog::job::{Epoch, Generation};
 use weir_runtime::Format;
 
 use crate::Sink;
-use crate::layout::{Layout, expired_part, former_part, sink_part};
+use crate::layout::{Changes, Layout, Misfit, expired_part, former_part, sink_part};
 use crate::report::Counts;
-use crate::time::Position;
+use crate::time::{Past, Position};
 
 /// For each source by name, and each of its partitions, the first offset that has not been read.
 pub type Offsets = BTreeMap<String, BTreeMap<u32, i64>>;
@@ -90,7 +90,7 @@ pub(crate) struct WorkerSnapshot {
     pub counts: Counts,
 }
 
-const FORMAT: Format = Format { name: "the checkpoint", version: 7 };
+const FORMAT: Format = Format { name: "the checkpoint", version: 8 };
 /// An encoded manifest begins with a line of this, its own version, and that of the state which it lists.
 const HEADING: &str = "weir checkpoint ";
 
@@ -117,6 +117,11 @@ impl Manifest {
     /// The extents that must live for as long as this is the latest checkpoint.
     pub fn extents(&self) -> BTreeSet<ExtentId> {
         self.state.iter().flat_map(|part| &part.extents).copied().collect()
+    }
+
+    /// Refuses a program with the `new` layout that would misread this, or lose anything but what it `drops`.
+    pub fn admit(&self, new: &Layout, drops: &BTreeSet<String>) -> Result<Changes, Misfit> {
+        self.layout.admit(Past { clock: &self.clock, former_sources: &self.former_sources }, new, drops)
     }
 
     /// Leaves out the states that a program with the `new` layout lacks, and sets such sources and sinks aside.
@@ -215,6 +220,6 @@ mod tests {
         assert!(Manifest::decode(&Manifest::default().encode()).is_ok());
         let refusal = |bytes: &[u8]| Manifest::decode(bytes).unwrap_err().to_string();
         assert!(refusal(b"weir checkpoint 4 1\n").starts_with("the checkpoint has format 4,"));
-        assert!(refusal(b"weir checkpoint 7 9\n").starts_with("the job's saved state has format 9,"));
+        assert!(refusal(b"weir checkpoint 8 9\n").starts_with("the job's saved state has format 9,"));
     }
 }

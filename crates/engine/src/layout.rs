@@ -9,6 +9,7 @@ use weir_catalog::{Key, Tokenizer};
 use weir_state::{Shape, encode};
 
 use crate::protocol::Stage;
+use crate::time::Past;
 
 /// All of a job that outlives its program. Every checkpoint records the layout of the program that took it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,6 +23,8 @@ pub(crate) struct Layout {
     pub tables: BTreeMap<String, String>,
     /// Where each operator that has state stands. A clock that is behind refers to these.
     pub stages: BTreeMap<String, Stage>,
+    /// For the state of each window or join, its operator, and the sources and operators whose records reach that.
+    pub upstream: BTreeMap<String, (String, BTreeSet<String>)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -51,7 +54,7 @@ pub(crate) struct Misfit(Vec<String>);
 
 impl Layout {
     /// Refuses a program that would misread anything of this layout, or lose anything but what it `drops`.
-    pub fn admit(&self, new: &Layout, drops: &BTreeSet<String>) -> Result<Changes, Misfit> {
+    pub fn admit(&self, past: Past<'_>, new: &Layout, drops: &BTreeSet<String>) -> Result<Changes, Misfit> {
         let changes = Changes { added: new.names_beyond(self), dropped: self.names_beyond(new) };
         let lost = changes.dropped.difference(drops).map(|name| {
             let caveat = if name.starts_with(SINK) { ", and a sink cannot be dropped unasked" } else { "" };
@@ -65,7 +68,7 @@ impl Layout {
             Some(format!("`{name}` had ({old}) and now has ({new}): write the new rows to a table with a new name"))
         });
         let states = self.states.keys().filter_map(|name| self.check_state(new, name).err()).flat_map(|it| it.0);
-        let problems: Vec<_> = states.chain(tables).chain(lost).collect();
+        let problems: Vec<_> = states.chain(tables).chain(lost).chain(past.missed(self, new, drops)).collect();
         if problems.is_empty() { Ok(changes) } else { Err(Misfit(problems)) }
     }
 

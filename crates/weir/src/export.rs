@@ -20,7 +20,7 @@ use weir_runtime::Format;
 use crate::program::hexadecimal;
 
 /// It covers the encoding of the entries too, so it must rise with that of saved state.
-const FORMAT: Format = Format { name: "the exported savepoint", version: 5 };
+const FORMAT: Format = Format { name: "the exported savepoint", version: 6 };
 const INDEX: &str = "savepoint.json";
 const CHUNK_BYTES: usize = 256 << 10;
 

@@ -224,9 +224,9 @@ impl Committer {
 
     /// Refuses a program that would misread the checkpoint, or silently drop part of it. Says what it may drop.
     async fn check_fit(&self, manifest: &Manifest) -> anyhow::Result<BTreeSet<String>> {
-        let mut changes = manifest.layout.admit(&self.layout, &BTreeSet::new());
+        let mut changes = manifest.admit(&self.layout, &BTreeSet::new());
         if changes.is_err() {
-            changes = manifest.layout.admit(&self.layout, &self.drops().await);
+            changes = manifest.admit(&self.layout, &self.drops().await);
         }
         Ok(changes.with_context(|| misfit(manifest.epoch))?.dropped)
     }

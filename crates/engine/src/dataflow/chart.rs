@@ -47,6 +47,18 @@ impl Chart {
         self.parts.len() - 1
     }
 
+    /// The names of all sources and operators whose records lead to the part at `place`.
+    pub fn upstream(&self, place: usize) -> BTreeSet<String> {
+        let mut reached = BTreeSet::from([place]);
+        for (later, part) in self.parts[..=place].iter().enumerate().rev() {
+            if reached.contains(&later) {
+                reached.extend(&part.inputs);
+            }
+        }
+        let parts = reached.range(..place).map(|&earlier| &self.parts[earlier]);
+        parts.filter(|part| part.kind != PartKind::Exchange).map(|part| part.name.clone()).collect()
+    }
+
     pub fn records(&self) -> Vec<u64> {
         self.records.iter().map(|records| records.get()).collect()
     }

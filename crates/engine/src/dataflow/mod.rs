@@ -53,6 +53,8 @@ pub(crate) struct Dataflow {
     pub tables: BTreeMap<String, String>,
     /// The declared versions of states.
     pub versions: BTreeMap<String, u32>,
+    /// See [`Layout::upstream`].
+    pub upstream: BTreeMap<String, (String, BTreeSet<String>)>,
 }
 
 /// What the coordinator needs to know of a job.
@@ -134,6 +136,7 @@ impl Dataflow {
             sources: self.outline.sources.keys().cloned().collect(),
             sinks: self.outline.sinks.keys().cloned().collect(),
             tables: self.tables.clone(),
+            upstream: self.upstream.clone(),
         }
     }
 

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::Import;
 use crate::stored::{Entry, Origin};
+use crate::time::Past;
 
 impl Import {
     /// Refuses an export that the job would misread, and decides where each source carries on.
@@ -16,7 +17,10 @@ impl Import {
     pub async fn carry_on_from(&self, origin: &Origin, is_new_input: bool) -> Result<()> {
         let origin = &origin.apart_from(&self.context.environment.meta.cluster().log_id());
         let layout = self.dataflow.layout(&self.context.environment);
-        origin.layout.admit(&layout, &BTreeSet::new()).context("this program cannot carry on from the savepoint")?;
+        let past = Past { clock: &origin.clock, former_sources: &origin.former_sources };
+        origin.layout.admit(past, &layout, &BTreeSet::new()).context(
+            "this program cannot carry on from the savepoint, so import with the one that took it, and then upgrade",
+        )?;
         self.start.borrow_mut().clock = origin.clock.restaged(&origin.layout.stages, &layout.stages);
         // Only an identity can show that a source which comes back here is the one that was dropped there.
         let known = origin.former_sources.clone().into_iter().filter(|(_, former)| former.identity.is_some());

@@ -159,6 +159,13 @@ impl Pipeline {
         self.dataflow().nodes.push(Placed { name, stage, node, ended: Default::default() });
     }
 
+    /// Records what leads to the `operator` that was laid out last, whose `state` must not miss any of it.
+    pub(crate) fn note_upstream(&self, state: String, operator: &str) {
+        let mut dataflow = self.dataflow();
+        let upstream = dataflow.outline.chart.upstream(dataflow.outline.chart.newest());
+        dataflow.upstream.insert(state, (operator.to_owned(), upstream));
+    }
+
     fn require(&self, complaint: String, is_met: impl Fn(&Dataflow) -> bool + 'static) {
         self.0.requirements.borrow_mut().push((complaint, Box::new(is_met)));
     }

@@ -50,7 +50,7 @@ pub async fn check_fit(environment: &Environment, job: &Job, drops: &BTreeSet<St
     let fit = with_latest(environment, async |latest| {
         let Some((checkpoint, generation)) = latest else { return Ok(Default::default()) };
         let manifest = read(environment, checkpoint).await?;
-        let changes = manifest.layout.admit(&program.layout, drops).with_context(|| misfit(checkpoint.epoch))?;
+        let changes = manifest.admit(&program.layout, drops).with_context(|| misfit(checkpoint.epoch))?;
         Ok((Fit { generation: Some(generation), changes, ..Fit::default() }, manifest))
     });
     let (fit, mut manifest) = fit.await?;

@@ -68,6 +68,10 @@ impl Position {
         self.target
     }
 
+    pub fn has_moved(&self) -> bool {
+        self.target > -FURTHEST
+    }
+
     /// The same position, for a program whose operators are at the `new` stages in place of the `old`.
     ///
     /// One that has fired may now come after one that has not, so no stage parts the two kinds any more.

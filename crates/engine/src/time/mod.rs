@@ -8,6 +8,7 @@ mod clock;
 mod expiring;
 mod join;
 mod panes;
+mod past;
 mod progress;
 mod quiet;
 mod schedule;
@@ -21,6 +22,7 @@ use std::time::Duration;
 
 pub(crate) use self::clock::{Clock, Position, Reading};
 pub use self::expiring::Expiring;
+pub(crate) use self::past::Past;
 pub use self::timed::Timed;
 pub(crate) use self::timers::PendingTimers;
 pub use self::timers::Timers;

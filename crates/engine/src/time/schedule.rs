@@ -139,7 +139,9 @@ pub(super) fn apply<Placed: Key, V: 'static, K: Key, R: Rule<K>>(
     let (name, input) = keyed.lead_to(name);
     let pipeline = input.pipeline.clone();
     let next = crate::Stream { origin: name.clone(), ..input.follower(input.stage) };
-    let schedule = Schedule::new(&pipeline, &format!("{name}/{shape}"));
+    let state = format!("{name}/{shape}");
+    let schedule = Schedule::new(&pipeline, &state);
+    pipeline.note_upstream(state, &name);
     let (context, successors) = (pipeline.context().clone(), Rc::default());
     let node = Rc::new(Ruled { rule, schedule, output: next.pipe.clone(), context, successors });
     next.pipe.trace.list_successors(node.successors.clone());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir::{Current, Interrupt, Operator, Output, Pipeline, Settings, Timers, Watermarks, Windows};
+use weir::{Current, Interrupt, Operator, Output, Pipeline, Settings, Timed, Timers, Watermarks, Windows};
 use weir_testing::{TestCluster, run_with};
 
 use crate::{Event, SECOND, advance, read, send, settings, write};
@@ -14,7 +14,7 @@ fn counting(topics: &'static [&str]) -> impl Fn(&Pipeline) {
     move |pipeline| {
         let watermarks = Watermarks::with_lateness(Duration::ZERO).idle_after(Duration::MAX);
         let (events, rejected): (Vec<_>, Vec<_>) = topics.iter().map(|it| read(pipeline, it, watermarks)).unzip();
-        let events = events.into_iter().reduce(weir::Timed::merge).unwrap().filter(|event| event.key >= 0);
+        let events = events.into_iter().reduce(Timed::merge).unwrap().filter(|event| event.key >= 0);
         let counts = events.window("counts", Windows::tumbling(SECOND), |it| (it.key, 1), |sum, more| *sum += more);
         let counts = counts.into_stream().map(|(_, (_, window, count))| format!("{count} from {}", window.start));
         write(pipeline, rejected.into_iter().chain([counts]));
@@ -50,7 +50,7 @@ async fn expect_it_to_stay_closed(cluster: &TestCluster) {
 fn the_watermark_stays_when_its_only_source_is_replaced() {
     run_with(settings(), counting(&["old"]), async |cluster| {
         close_the_first_window(cluster).await;
-        upgrade(cluster, counting(&["new"]), &["old", "old/watermarks"]).await;
+        upgrade(cluster, counting(&["new"]), &["old", "old/watermarks", "past of new"]).await;
         expect_it_to_stay_closed(cluster).await;
     });
 }
@@ -60,7 +60,8 @@ fn it_outlasts_a_program_without_event_time() {
     run_with(settings(), counting(&["old"]), async |cluster| {
         close_the_first_window(cluster).await;
         upgrade(cluster, without_event_time, &["old", "old/watermarks", COUNTS]).await;
-        upgrade(cluster, counting(&["new"]), &["plain"]).await;
+        refuse(cluster, counting(&["new"]), &["plain"], "new").await;
+        upgrade(cluster, counting(&["new"]), &["plain", "past of new"]).await;
         expect_it_to_stay_closed(cluster).await;
     });
 }
@@ -69,41 +70,90 @@ fn it_outlasts_a_program_without_event_time() {
 fn a_source_that_is_added_has_its_past_rejected_and_holds_the_watermark_from_then_on() {
     run_with(settings(), counting(&["old"]), async |cluster| {
         close_the_first_window(cluster).await;
-        upgrade(cluster, counting(&["old", "new"]), &[]).await;
+        upgrade(cluster, counting(&["old", "new"]), &["past of new"]).await;
         advance(cluster, "old", 60_000).await;
         cluster.commit().await;
         expect_it_to_stay_closed(cluster).await;
     });
 }
 
-// Expected to fail: known issue A38.
+/// Expects `program` to be refused, because `part` would miss its past.
+async fn refuse(cluster: &TestCluster, program: impl Fn(&Pipeline) + 'static, drops: &[&str], part: &str) {
+    let refusal = format!("{:#}", cluster.upgrade(program, drops).await.expect_err("the upgrade was accepted"));
+    assert!(refusal.contains(&format!("--drop 'past of {part}'")) && refusal.contains("a new cluster"), "{refusal}");
+}
+
 #[test]
-#[should_panic(expected = "the past of an added source was late")]
-fn the_records_that_an_added_source_already_has_are_counted() {
+fn a_source_whose_past_would_be_late_is_not_added_unasked() {
     run_with(settings(), counting(&["old"]), async |cluster| {
+        // The watermark has not moved, but it may with the checkpoint that the upgrade takes.
+        cluster.commit().await;
+        refuse(cluster, counting(&["old", "new"]), &[], "new").await;
         close_the_first_window(cluster).await;
         send_times(cluster, "new", &[1300]).await;
-        upgrade(cluster, counting(&["old", "new"]), &[]).await;
-        advance(cluster, "new", 50_000).await;
-        assert!(cluster.rows("lines").await == ["1 from 1000", "2 from 0"], "the past of an added source was late");
+        refuse(cluster, counting(&["old", "new"]), &[], "new").await;
+        refuse(cluster, counting(&["old", "new"]), &["past of old", "past of counts"], "new").await;
     });
 }
 
-// Expected to fail: known issue A38.
 #[test]
-#[should_panic(expected = "an added window was short")]
-fn a_window_that_is_added_gives_no_short_result() {
-    let without_window = |pipeline: &Pipeline| {
+fn a_jobs_first_timed_source_is_added_with_all_of_its_past() {
+    run_with(settings(), without_event_time, async |cluster| {
+        cluster.commit().await;
+        send_times(cluster, "new", &[100, 200]).await;
+        upgrade(cluster, counting(&["new"]), &["plain"]).await;
+        advance(cluster, "new", 50_000).await;
+        assert_eq!(cluster.rows("lines").await, ["2 from 0"]);
+    });
+}
+
+/// Reads both topics, and gives their events to `work`.
+fn reading_both(work: fn(Timed<Event>, Timed<Event>)) -> impl Fn(&Pipeline) {
+    move |pipeline| {
         let watermarks = Watermarks::with_lateness(Duration::ZERO).idle_after(Duration::MAX);
-        write(pipeline, [read(pipeline, "old", watermarks).1]);
-    };
-    run_with(settings(), without_window, async |cluster| {
+        let [(old, old_rejects), (new, new_rejects)] = ["old", "new"].map(|topic| read(pipeline, topic, watermarks));
+        work(old, new);
+        write(pipeline, [old_rejects, new_rejects]);
+    }
+}
+
+fn count(events: Timed<Event>, windows: Windows) {
+    drop(events.window("counts", windows, |it| (it.key, 1), |sum, more| *sum += more));
+}
+
+#[test]
+fn a_window_or_a_join_that_would_give_short_results_is_not_added_unasked() {
+    run_with(settings(), reading_both(|_, _| ()), async |cluster| {
         send_times(cluster, "old", &[100]).await;
         cluster.commit().await;
-        upgrade(cluster, counting(&["old"]), &[]).await;
-        send_times(cluster, "old", &[200]).await;
-        advance(cluster, "old", 50_000).await;
-        assert!(cluster.rows("lines").await != ["1 from 0"], "an added window was short");
+        refuse(cluster, reading_both(|old, _| count(old, Windows::tumbling(SECOND))), &[], "counts").await;
+        refuse(cluster, reading_both(|old, _| count(old, Windows::sessions(SECOND))), &[], "counts").await;
+        let join = |old: Timed<Event>, new| {
+            drop(old.interval_join("pairs", new, 0..=1000, |it| (it.key, ()), |it: Event| (it.key, ()), |(), ()| ()));
+        };
+        refuse(cluster, reading_both(join), &[], "pairs").await;
+        upgrade(cluster, reading_both(join), &["past of pairs"]).await;
+        cluster.commit().await;
+    });
+}
+
+#[test]
+fn nor_is_a_window_given_another_size_or_an_input_that_it_has_missed() {
+    run_with(settings(), reading_both(|old, _| count(old, Windows::tumbling(SECOND))), async |cluster| {
+        cluster.commit().await;
+        refuse(cluster, reading_both(|old, _| count(old, Windows::tumbling(2 * SECOND))), &[COUNTS], "counts").await;
+        refuse(cluster, reading_both(|old, new| count(old.merge(new), Windows::tumbling(SECOND))), &[], "counts").await;
+    });
+}
+
+#[test]
+fn nor_does_a_window_get_a_source_that_was_read_before_it_was_dropped() {
+    let untimed = |pipeline: &Pipeline| write(pipeline, [weir::log::read(pipeline, "old", |_| String::new())]);
+    run_with(settings(), untimed, async |cluster| {
+        send_times(cluster, "old", &[100]).await;
+        cluster.commit().await;
+        upgrade(cluster, without_event_time, &["old"]).await;
+        refuse(cluster, counting(&["old"]), &["plain"], "counts").await;
     });
 }
 
@@ -204,7 +254,8 @@ fn a_window_that_has_fired_does_not_again_though_an_upgrade_leads_timers_into_it
         send(cluster, "events", (0..REMINDERS).map(|key| (0, Event { id: key, time: 0, key }))).await;
         advance(cluster, "events", 60_000).await;
         simulation.until(60 * SECOND, "timers are left behind", || times_left() > 0).await;
-        cluster.upgrade(rewired(true), &[]).await.unwrap();
+        refuse(cluster, rewired(true), &[], "all").await;
+        cluster.upgrade(rewired(true), &["past of all"]).await.unwrap();
         simulation.sleep(60 * SECOND).await;
 
         let mut lines = cluster.rows("lines").await;
@@ -235,12 +286,13 @@ fn nor_does_it_though_an_upgrade_leads_another_window_into_it() {
         send(cluster, "events", (0..REMINDERS).map(|key| (0, Event { id: key, time: 0, key }))).await;
         advance(cluster, "events", 60_000).await;
         simulation.until(60 * SECOND, "timers are left behind", || times_left() > 0).await;
+        refuse(cluster, rewired_windows(true), &[], "all").await;
         cluster.expect_failures();
-        upgrade(cluster, rewired_windows(true), &[]).await;
+        upgrade(cluster, rewired_windows(true), &["past of all"]).await;
         let problem = cluster.report().await.unwrap().problem.unwrap_or_default();
         upgrade(cluster, rewired_windows(false), &[]).await;
         simulation.sleep(60 * SECOND).await;
-        upgrade(cluster, rewired_windows(true), &[]).await;
+        upgrade(cluster, rewired_windows(true), &["past of all"]).await;
 
         let mut totals = cluster.rows("lines").await;
         totals.retain(|line| line.ends_with("in all"));
