@@ -4,13 +4,14 @@
 
 **Cause.** Records that one key has dealt out to many workers come back by many channels.
 
-**Fix.** The example's window has its own name. The order is **not** kept: the sentence now says what holds. To keep it, every record would have to carry its place in
-its source through any operator, which may merge or hold records, and every later exchange would have to sort a whole epoch.
+**Fix.** `key_by` makes its original promise again, and a job in which it could not keep it is refused as it is laid out, before it reads anything. The error names the two ways on:
+use first the key whose order matters, or use `key_by_unordered`, which promises none. The example's window has its own name.
 
-**Test.** `records_of_one_key_keep_their_partitions_order_through_the_first_exchange` in `testing/tests/engine.rs` holds the job to what is promised now, and passed before too.
-The first reproduction still fails, and says to delete it if the sentence is narrowed.
+No engine can keep that order for every job. Let the operator between two exchanges keep the first of two records in its state, and pass on the second. In one run it emits the first an hour later, and
+in another it never does. To keep the order in the first run, the second record must wait for that hour. In the other it would then wait for good, while each epoch must have the effect of all the records
+that it covers (P1), within two intervals (P51). The engine cannot see into an operator to tell the two apart, or to know that it holds nothing back.
 
-**Cost.** A narrower promise.
+**Test.** `a_second_key_by_is_refused_since_it_could_not_keep_that_order` in `testing/tests/engine.rs`. It replaces the test that was expected to fail, whose job used to be accepted, and is now refused.
+So is that of the first reproduction. `records_of_one_key_keep_their_partitions_order_through_the_first_exchange` holds `key_by` to its promise.
 
-**Attack.** A narrower promise is no fix, so this is open. `records_of_one_key_keep_their_partitions_order_through_a_second_exchange` in `testing/tests/engine.rs`
-shows it, and is expected to fail.
+**Cost.** A job with a second `key_by` must rename it, even if both have the same key. Its checkpoints still fit. `combine_by`, windows and joins never promised an order, and are as they were.

@@ -108,7 +108,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [E5](E5-false-causes.md) | the status gave false causes | fixed |
 | [E6](E6-dropped-views-and-sweep-period.md) | dropped views went unnoticed, and sweeps kept an old interval | fixed in part |
 | [E7](E7-lag-without-a-fault.md) | lag passed two intervals in a new partition, and at the shortest intervals | fixed |
-| [E8](E8-order-after-key-by.md) | `key_by` promised an order that only the first exchange keeps | open: only the documents changed |
+| [E8](E8-order-after-key-by.md) | `key_by` promised an order that only the first exchange keeps | fixed, by refusing a second `key_by` |
 | [E9](E9-chaos-without-a-voter.md) | `weir chaos` broke off with more than five machines | fixed |
 | [E10](E10-leader-out-of-reach.md) | the status said that nothing could be written, while writes succeeded | fixed |
 | [E11](E11-commands-that-broke-their-word.md) | an unfinished import was "Imported", `weir restart` ran the old `weir`, and lesser false reports | fixed in part |

@@ -278,25 +278,23 @@ fn records_of_one_key_keep_their_partitions_order_through_the_first_exchange() {
     });
 }
 
-// Expected to fail: known issue E8.
 #[test]
-#[should_panic(expected = "came out of order")]
-fn records_of_one_key_keep_their_partitions_order_through_a_second_exchange() {
-    let job = |pipeline: &Pipeline| {
-        let mut places = 0..;
-        weir::log::read(pipeline, "numbers", |record| record.offset)
-            .key_by(|offset| (offset, ()))
-            .into_stream()
-            .key_by(|(offset, ())| (1u64, offset))
-            .into_stream()
-            .map(move |(_, offset)| Counted(places.next().unwrap(), offset))
-            .write_to(Ledger::new(pipeline).table());
+fn a_second_key_by_is_refused_since_it_could_not_keep_that_order() {
+    let job = |is_order_asked_for: bool| {
+        move |pipeline: &Pipeline| {
+            let offsets = weir::log::read(pipeline, "numbers", |record| record.offset);
+            let parted = offsets.key_by(|offset| (offset, ())).into_stream();
+            let split = |(offset, ())| (1u64, offset);
+            let joined = if is_order_asked_for { parted.key_by(split) } else { parted.key_by_unordered(split) };
+            let rows = joined.into_stream().map(|(_, offset)| Counted(offset as u64, 1));
+            rows.write_to(Ledger::new(pipeline).table());
+        }
     };
-    run(job, async |cluster| {
+    run(job(false), async move |cluster| {
         cluster.send_all("numbers", (0..100).map(|_| ("a key", ""))).await;
-        let rows = cluster.rows("counts").await;
-        let misplaced = (0..100).filter(|place| !rows.contains(&format!("{place} {place}"))).count();
-        assert!(misplaced == 0, "{misplaced} of 100 records came out of order");
+        assert_eq!(cluster.rows("counts").await.len(), 100);
+        let refusal = format!("{:#}", cluster.upgrade(job(true), &[]).await.expect_err("the job was accepted"));
+        assert!(refusal.contains("cannot keep the order") && refusal.contains("`key_by_unordered`"), "{refusal}");
     });
 }
 

@@ -62,7 +62,7 @@ fn lay_out(pipeline: &Pipeline, plan: &Plan, is_victim: bool) {
     let split = |(_meter, (account, total))| (account, (total, Ballast::default()));
     let charges = match plan.design {
         Design::Combined => charges.combine_by(split, |(total, _), (more, _)| total.add(&more)),
-        _ => charges.key_by(split),
+        _ => charges.key_by_unordered(split),
     };
     charges
         .process("accounts", |setup| Accounts { totals: setup.state("totals"), effort: operator_effort() })

@@ -73,9 +73,7 @@ impl<T: 'static> Stream<T> {
 
     /// Splits each record into a key and a value, and sends it to the worker that owns the key.
     ///
-    /// Records of one key keep the order in which one worker sent them. So they keep the order that they had in one
-    /// partition of a source, for as long as they have had the same key as each other at every exchange. Records that an
-    /// earlier key has parted arrive in any order: carry their offset along if it matters.
+    /// Records of one key keep the order that they had in one partition of a source.
     ///
     /// ```
     /// # use weir_engine::*;
@@ -84,7 +82,29 @@ impl<T: 'static> Stream<T> {
     ///     payments.key_by(|payment| (payment.account, payment.cents))
     /// }
     /// ```
-    pub fn key_by<K: Key, V: Data>(self, mut split: impl FnMut(T) -> (K, V) + 'static) -> Keyed<K, V> {
+    ///
+    /// # Panics
+    /// If the records have changed workers before, and so have lost that order. Use [`Stream::key_by_unordered`] then.
+    pub fn key_by<K: Key, V: Data>(self, split: impl FnMut(T) -> (K, V) + 'static) -> Keyed<K, V> {
+        assert!(
+            self.stage == Stage::SOURCES,
+            "`key_by` after `{}` cannot keep the order of the source, since the records have been keyed before. If the \
+             order matters, use this key first. If it does not, use `key_by_unordered`",
+            self.origin
+        );
+        self.key_by_unordered(split)
+    }
+
+    /// Like [`Stream::key_by`], for records that have been keyed before. Those that an earlier key has parted arrive in
+    /// any order within their epoch. Those that one worker sends keep theirs.
+    ///
+    /// ```
+    /// # use weir_engine::*;
+    /// fn by_account(charges_by_meter: Keyed<i64, (i64, u64)>) -> Keyed<i64, u64> {
+    ///     charges_by_meter.into_stream().key_by_unordered(|(_meter, (account, cents))| (account, cents))
+    /// }
+    /// ```
+    pub fn key_by_unordered<K: Key, V: Data>(self, mut split: impl FnMut(T) -> (K, V) + 'static) -> Keyed<K, V> {
         let (shuffle, keyed) = Keyed::shuffled(&self);
         self.feed("key_by", move |batch| shuffle.route(batch.drain(..).map(&mut split)));
         keyed

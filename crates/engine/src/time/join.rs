@@ -43,7 +43,7 @@ impl<L: 'static> Timed<L> {
     ) -> Timed<(K, O)> {
         assert!(!within.is_empty(), "`{name}` joins within {within:?}, which is empty; put the lower bound first");
         let [least, most] = [*within.start(), *within.end()].map(|bound| bound.clamp(-2 * FURTHEST, 2 * FURTHEST));
-        let both = self.key_by(split_left).connect(right.key_by(split_right));
+        let both = self.key_by_unordered(split_left).connect(right.key_by_unordered(split_right));
         let rule = Join { least, most, join, joins: PhantomData };
         schedule::apply(both, (name, &format!("records within {within:?} ms")), |record| record, |key| key, rule)
     }

@@ -54,16 +54,25 @@ impl<T: 'static> Timed<T> {
     }
 
     /// Like [`Stream::key_by`], with each value's time beside it, for an operator with [`Timers`](super::Timers).
-    pub fn key_by<K: Key, V: Data>(self, mut split: impl FnMut(T) -> (K, V) + 'static) -> Keyed<K, (i64, V)> {
-        self.0.key_by(move |(time, record)| {
-            let (key, value) = split(record);
-            (key, (time, value))
-        })
+    pub fn key_by<K: Key, V: Data>(self, split: impl FnMut(T) -> (K, V) + 'static) -> Keyed<K, (i64, V)> {
+        self.0.key_by(keeping_time(split))
+    }
+
+    /// Like [`Stream::key_by_unordered`], with each value's time beside it.
+    pub fn key_by_unordered<K: Key, V: Data>(self, split: impl FnMut(T) -> (K, V) + 'static) -> Keyed<K, (i64, V)> {
+        self.0.key_by_unordered(keeping_time(split))
     }
 
     /// The pairs of time and record, as a plain stream.
     pub fn into_stream(self) -> Stream<(i64, T)> {
         self.0
+    }
+}
+
+fn keeping_time<T, K, V>(mut split: impl FnMut(T) -> (K, V)) -> impl FnMut((i64, T)) -> (K, (i64, V)) {
+    move |(time, record)| {
+        let (key, value) = split(record);
+        (key, (time, value))
     }
 }
 

@@ -117,7 +117,7 @@ fn job(pipeline: &Pipeline, seen: &Rc<Seen>) {
     (events.filter(|event| event.key >= 0).key_by(|event| (event.key, ())))
         .process("storm", |setup| Storm { timers: setup.timers(), host, burst: Rc::default(), seen: seen.clone() })
         .into_stream()
-        .key_by(|(_, number)| (0u8, number))
+        .key_by_unordered(|(_, number)| (0u8, number))
         .into_stream()
         .map(|(_, number)| number)
         .write_to(numbers);

@@ -188,7 +188,7 @@ fn reminding(exchanges: usize) -> impl Fn(&Pipeline) {
         let (reminders, late) = reminders.timed(|(_, time)| *time);
         let mut lines = vec![rejected, listed.map(|_| "a reminder".into()), late.map(|_| "late".into())];
         for _ in 0..exchanges {
-            let moved = copies.key_by(|event| (event.key, event.id)).into_stream();
+            let moved = copies.key_by_unordered(|event| (event.key, event.id)).into_stream();
             let (moved, late) = moved.map(|(key, (time, id))| Event { id, time, key }).timed(|event| event.time);
             lines.push(late.map(|_| "late".into()));
             copies = moved;
@@ -231,7 +231,8 @@ fn rewired(is_merged: bool) -> impl Fn(&Pipeline) {
     move |pipeline| {
         let (events, rejected) = read(pipeline, "events", Watermarks::with_lateness(Duration::ZERO));
         let (events, copies) = events.filter(|event| event.key >= 0).tee();
-        let moved = events.key_by(|event| (event.key + 1, ())).into_stream().key_by(|(key, time)| (key - 1, time));
+        let moved =
+            events.key_by(|event| (event.key + 1, ())).into_stream().key_by_unordered(|(key, time)| (key - 1, time));
         let (reminders, listed) = moved.process("remind", |setup| Remind(setup.timers())).into_stream().tee();
         let mut lines = vec![rejected, listed.map(|_| "a reminder".into())];
         let mut counted = copies.map(drop);

@@ -27,7 +27,7 @@ pub fn lay_out(pipeline: &Pipeline, records_a_second: i64) {
         .key_by(move |random| (random % keys, "x".repeat(RECORD_BYTES)))
         .process("first", |setup| Count { hot: setup.state("hot"), cold: Some(setup.archive("cold", None)) })
         .into_stream()
-        .key_by(move |(key, _)| (key + keys, "x".repeat(RECORD_BYTES / 4)))
+        .key_by_unordered(move |(key, _)| (key + keys, "x".repeat(RECORD_BYTES / 4)))
         .process("second", |setup| Count { hot: setup.state("hot"), cold: None })
         .into_stream()
         .map(|(key, count)| Counted(key, count))

@@ -78,8 +78,9 @@ pub fn count(numbers: Stream<u64>) -> Keyed<u64, i64> {
 pub fn version(version: i64) -> impl Fn(&Pipeline) {
     move |pipeline| {
         let counts = (0..version).fold(counts(pipeline), |it, added| note::<u8, _>(it, &format!("added {added}")));
-        let moved =
-            counts.into_stream().key_by(move |(number, count)| (number + count as u64, (number, count, version)));
+        let moved = counts
+            .into_stream()
+            .key_by_unordered(move |(number, count)| (number + count as u64, (number, count, version)));
         let rows =
             moved.into_stream().map(move |(_, (number, count, counter))| Counted(number, count, [counter, version]));
         rows.write_to(Ledger::new(pipeline).table());

@@ -57,10 +57,10 @@ fn placed<const PLACEMENT: u8>(version: Option<u32>) -> impl Fn(&Pipeline) {
     with(move |pipeline, counts| {
         version.inspect(|&version| pipeline.declare_version("meters/seen", version));
         let meter = |number| Meter::<PLACEMENT> { account: 70 * number, number, serial: format!("acme/{number}") };
-        (counts.into_stream().key_by(move |counted| (meter(counted.0), counted)))
+        (counts.into_stream().key_by_unordered(move |counted| (meter(counted.0), counted)))
             .process("meters", |setup| Seen(setup.state("seen"), PhantomData))
             .into_stream()
-            .key_by(|(_, counted)| counted)
+            .key_by_unordered(|(_, counted)| counted)
     })
 }
 
@@ -126,8 +126,12 @@ fn archiving<const PLACEMENT: u8>() -> impl Fn(&Pipeline) {
         let (counts, copies) = counts.into_stream().tee();
         let meter = |number, part| Meter::<PLACEMENT> { account: 70, number, serial: format!("acme/{number}/{part}") };
         let meters = copies.flat_map(move |(number, _)| (0..1000).map(move |part| meter(number, part)));
-        drop(meters.key_by(|meter| (meter, ())).process("meters", |setup| Archived(setup.archive("seen", None))));
-        counts.key_by(|counted| counted)
+        drop(
+            meters
+                .key_by_unordered(|meter| (meter, ()))
+                .process("meters", |setup| Archived(setup.archive("seen", None))),
+        );
+        counts.key_by_unordered(|counted| counted)
     })
 }
 

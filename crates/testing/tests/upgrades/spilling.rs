@@ -199,7 +199,7 @@ fn restating(pipeline: &Pipeline) {
         Counter(counts)
     });
     let ledger = Ledger::new(pipeline);
-    let (counts, copies) = counts.key_by(|(number, count)| (number + 1, count)).into_stream().tee();
+    let (counts, copies) = counts.key_by_unordered(|(number, count)| (number + 1, count)).into_stream().tee();
     counts.map(|(next, count)| Counted(next - 1, count, [0; 2])).write_to(ledger.table());
     copies.map(|(next, count)| Written(next - 1, count)).write_to(ledger.table());
 }

@@ -128,8 +128,8 @@ fn in_archive<V: Data + Default>() -> impl Fn(&Pipeline) {
 
 fn in_exchange<V: Data + Default>() -> impl Fn(&Pipeline) {
     with(|_, counts| {
-        let moved = counts.into_stream().key_by(|counted| (counted.0 + 1, (counted, V::default())));
-        moved.into_stream().key_by(|(_, (counted, _))| counted)
+        let moved = counts.into_stream().key_by_unordered(|counted| (counted.0 + 1, (counted, V::default())));
+        moved.into_stream().key_by_unordered(|(_, (counted, _))| counted)
     })
 }
 
@@ -257,10 +257,10 @@ impl Operator for CountAll {
 #[test]
 fn records_and_entries_of_no_bytes_count_like_any_other() {
     let job = with(|_, counts| {
-        (counts.into_stream().key_by(|_| (Everything, ())))
+        (counts.into_stream().key_by_unordered(|_| (Everything, ())))
             .process("all", |setup| CountAll(setup.state("count"), setup.state("seen")))
             .into_stream()
-            .key_by(|(_, counted)| counted)
+            .key_by_unordered(|(_, counted)| counted)
     });
     run(job, async |cluster| {
         send_round(cluster).await;
