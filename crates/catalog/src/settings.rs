@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
-use crate::job::Generation;
+use crate::job::{Epoch, Generation};
 use crate::log::{LogLimits, LogPolicy};
 use crate::plan::{Plan, PlannedMachine};
 use crate::{Catalog, Command, Context, Query, ledger};
@@ -74,6 +74,8 @@ pub struct ChangeSettings {
     pub to: Settings,
     /// The generation that had completed the latest checkpoint when they were checked, if there was a checkpoint.
     pub fits: Option<Generation>,
+    /// If they may lead to a copy of a system, which gets no later epochs: the newest that it is known to have.
+    pub copied: Option<Epoch>,
 }
 
 /// Why the settings were not changed.
@@ -95,9 +97,10 @@ impl Command for ChangeSettings {
     type Reply = Result<(), Refusal>;
 
     fn apply(self, catalog: &mut Catalog, _: &Context) -> Self::Reply {
-        let ChangeSettings { from, to, fits } = self;
+        let ChangeSettings { from, to, fits, copied } = self;
         let (changes_job, ends_waiting) = (from.job != to.job, from.awaits_import && !to.awaits_import);
-        if catalog.plan.settings != Some(from) || changes_job && !catalog.job.was_completed_by(fits) {
+        let is_copy_behind = copied.zip(catalog.job.latest).is_some_and(|(copied, latest)| copied < latest.epoch);
+        if catalog.plan.settings != Some(from) || changes_job && !catalog.job.was_completed_by(fits) || is_copy_behind {
             reached("settings-were-checked-too-early");
             return Err(Refusal::Overtaken);
         }

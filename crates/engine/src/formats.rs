@@ -18,14 +18,14 @@ fn mark<T: DeserializeOwned>() -> u16 {
 #[test]
 fn a_format_that_changes_gets_a_new_version() {
     let formats = [
-        ("the voter's journal 4, the machine's folder 4, WME5", vec![mark::<Catalog>(), mark::<AnyCommand>()]),
-        ("WME5", vec![mark::<AnyQuery>()]),
+        ("the voter's journal 5, the machine's folder 5, WME6", vec![mark::<Catalog>(), mark::<AnyCommand>()]),
+        ("WME6", vec![mark::<AnyQuery>()]),
         ("the checkpoint 8", vec![mark::<Manifest>()]),
         ("the exported savepoint 6", vec![mark::<Origin>()]),
         ("WEN5", vec![mark::<Hello>(), mark::<Order>(), mark::<Notice>(), mark::<PeerMessage>()]),
         ("WJR5", vec![mark::<JobReport>()]),
     ];
-    let known: [&[u16]; 6] = [&[58385, 34564], &[61195], &[59977], &[5185], &[46447, 25937, 50342, 36532], &[46968]];
+    let known: [&[u16]; 6] = [&[61980, 37937], &[61195], &[59977], &[5185], &[46447, 25937, 50342, 36532], &[46968]];
     let changed = Vec::from_iter(formats.iter().zip(known).filter(|((_, marks), known)| marks != known).map(|it| it.0));
     assert!(changed.is_empty(), "raise these versions, and then note the new marks here: {changed:?}");
 }

@@ -150,6 +150,7 @@ impl Catalog {
         let Some(program) = job.release.next.take_if(|_| is_free) else { return };
         let reason = program.as_reason();
         job.release = Release { id: ReleaseId(job.release.id.0 + 1), program: Some(program), next: None };
+        job.sinks.is_inherited = true;
         self.depose_coordinator(reason);
     }
 

@@ -16,11 +16,18 @@ pub(super) struct Sinks {
     open: BTreeSet<String>,
     /// The generation that said so.
     opened_by: Generation,
+    /// Whether another program has taken over since.
+    pub is_inherited: bool,
     /// Those of the program that waits to take over.
     pub next: BTreeSet<String>,
 }
 
 impl Job {
+    /// Whether the open sinks were opened by an earlier program. The present one's may never have worked.
+    pub fn has_inherited_sinks(&self) -> bool {
+        self.sinks.is_inherited
+    }
+
     /// The open sinks that keep a waiting program from taking over.
     pub(super) fn sinks_to_close(&self) -> BTreeSet<String> {
         let waits = self.awaits_upgrade() && !planted("upgrade-abandons-dropped-sink");
@@ -40,7 +47,7 @@ impl Command for OpenSinks {
         if generation != job.generation {
             return Err(Refusal::Fenced(generation));
         }
-        (job.sinks.open, job.sinks.opened_by) = (sinks, generation);
+        (job.sinks.open, job.sinks.opened_by, job.sinks.is_inherited) = (sinks, generation, false);
         Ok(())
     }
 }

@@ -120,7 +120,7 @@ fn the_job_goes_on_waiting_until_the_session_of_every_import_has_ended() {
     let [operator, first, second] = [0, 1, 2].map(|machine| fixture.register(machine, machine, Role::Tool, 0));
     let waiting = Settings { awaits_import: true, ..Settings::default() };
     fixture.catalog.plan.settings = Some(waiting.clone());
-    let stop_waiting = ChangeSettings { from: waiting, to: Settings::default(), fits: None };
+    let stop_waiting = ChangeSettings { from: waiting, to: Settings::default(), fits: None, copied: None };
     assert_eq!([first, second].map(|importer| fixture.execute(importer, BeginImport(None))), [Ok(()), Ok(())]);
     for importer in [second, first] {
         fixture.change(Change::MarkDown(importer));

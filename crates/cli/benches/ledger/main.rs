@@ -128,7 +128,9 @@ impl<'a> Run<'a> {
     async fn write_until(&mut self, last: u64, interval: Duration) -> Result<Totals> {
         let from = self.meta.query(ReadSettings).await.expect("a cluster that is up has been founded");
         let ledger = Retention { epochs: Some(self.options.keep), ..Retention::default() };
-        self.meta.execute(ChangeSettings { to: Settings { ledger, ..from.clone() }, from, fits: None }).await?;
+        self.meta
+            .execute(ChangeSettings { to: Settings { ledger, ..from.clone() }, from, fits: None, copied: None })
+            .await?;
         let mut totals = Totals::default();
         while self.epoch < last {
             self.host.sleep_until(self.next_due).await;

@@ -29,7 +29,7 @@ fn java_carries_on_when_the_log_has_forgotten_it() {
         let meta = Meta::join(&host, Identity::tool(config.id, config.addresses(Role::Meta))).await;
         let from = meta.query(ReadSettings).await.unwrap();
         let to = Settings { log: LogPolicy { producer_idle_ms: 500, ..from.log }, ..from.clone() };
-        meta.execute(ChangeSettings { from, to, fits: None }).await.unwrap();
+        meta.execute(ChangeSettings { from, to, fits: None, copied: None }).await.unwrap();
     });
     run_java(&cluster, "IdleProducer");
 }

@@ -11,8 +11,8 @@ use std::time::Duration;
 use anyhow::Context;
 use weir_catalog::extents::ExtentId;
 use weir_catalog::job::{
-    BeginGeneration, Checkpoint, CloseSinks, CompleteCheckpoint, Epoch, Generation, JobRelease, LastOpened, OpenSinks,
-    SinksToClose,
+    BeginGeneration, Checkpoint, CloseSinks, CompleteCheckpoint, Epoch, Generation, JobRelease, JobState, LastOpened,
+    OpenSinks, SinksToClose,
 };
 use weir_catalog::log::NarrowJobHold;
 use weir_catalog::plan::AssignmentOf;
@@ -28,7 +28,7 @@ use crate::layout::Layout;
 use crate::stored::misfit;
 use crate::{Commit, Environment, Recovery, Sink, Skip};
 
-/// For how long an upgrade waits for a sink that it drops, if that is owed no epoch.
+/// For how long an upgrade waits for a sink that it drops, if that is owed no epoch and never worked in this program.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(15);
 
 pub(super) struct Committer {
@@ -140,10 +140,10 @@ impl Committer {
                 commit_to(name, &**sink, manifest).await?;
                 sink.abort_before(generation).await
             };
-            if manifest.transactions.contains_key(name) {
-                close.await.with_context(|| format!("the upgrade waits until the sink `{name}` has its last epoch"))?;
+            if manifest.transactions.contains_key(name) || !meta.query(JobState).await.has_inherited_sinks() {
+                close.await.with_context(|| format!("the upgrade waits until the sink `{name}` is closed"))?;
             } else if !matches!(host.timeout(CLOSING_PATIENCE, close).await, Ok(Ok(()))) {
-                // That it never worked may be just why it is dropped.
+                // This program's code for it may be broken, and going back must not depend on that.
                 tracing::warn!("the sink `{name}` may be left with pre-committed transactions: abort them by hand");
             }
         }

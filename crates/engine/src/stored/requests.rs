@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use weir_catalog::job::{
-    Generation, LatestCheckpoint, ListSavepoints, Program, Refusal, ReleaseId, Savepoint, TakeSavepoint, Upgrade,
+    Epoch, Generation, LatestCheckpoint, ListSavepoints, Program, Refusal, ReleaseId, Savepoint, TakeSavepoint, Upgrade,
 };
 use weir_catalog::settings::{self, ChangeSettings, ReadSettings, Settings};
 use weir_meta::Meta;
@@ -44,17 +44,25 @@ pub async fn change_settings(
     edit: impl Fn(&Settings) -> Result<Settings>,
     check: impl AsyncFn(&Settings, Systems) -> Result<Option<Generation>>,
 ) -> Result<(Settings, Settings)> {
+    let mut first_seen = None;
     for _ in 0..ATTEMPTS {
         let from = settings(meta).await;
         let to = edit(&from).context("nothing was changed")?;
         let [old, new] = [&from, &to].map(|settings| crate::Settings::from_catalog(settings).1);
         let systems =
             Systems { sources: old.kafka != new.kafka, sinks: old.postgres != new.postgres, bucket: old.s3 != new.s3 };
+        let mut copied = None;
+        if systems.sinks || systems.bucket {
+            let latest = meta.query(LatestCheckpoint).await.map_or(Epoch(0), |(checkpoint, _)| checkpoint.epoch);
+            // A copy may have the epoch that was under way at first. What passes with a later one is the system itself,
+            // and must not be refused because a check takes longer than an epoch.
+            copied = (latest <= first_seen.get_or_insert(latest).next()).then_some(latest);
+        }
         let fits = match systems == Systems::default() {
             true => meta.query(LatestCheckpoint).await.map(|(_, generation)| generation),
             false => check(&to, systems).await.context("nothing was changed")?,
         };
-        match meta.execute(ChangeSettings { from: from.clone(), to: to.clone(), fits }).await {
+        match meta.execute(ChangeSettings { from: from.clone(), to: to.clone(), fits, copied }).await {
             Err(settings::Refusal::Overtaken) => {}
             outcome => return Ok(outcome.map(|()| (from, to))?),
         }

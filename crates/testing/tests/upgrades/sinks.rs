@@ -117,11 +117,21 @@ fn going_back_clears_a_sink_that_never_got_an_epoch() {
     });
 }
 
-// Expected to fail: known issue E11.
+#[test]
+fn going_back_clears_such_a_sink_though_it_is_down_for_a_while() {
+    go_back_during_an_outage(1);
+}
+
+// Expected to fail: known issue E11. The second program's sink may just as well be broken for good.
 #[test]
 #[should_panic(expected = "a transaction is left")]
-fn going_back_clears_such_a_sink_though_it_is_down_for_a_while() {
-    run(without_ledger, async |cluster| {
+fn going_back_clears_such_a_sink_though_a_second_program_has_never_reached_it() {
+    go_back_during_an_outage(2);
+}
+
+/// So many `programs` in turn have a sink that goes down in its first epoch.
+fn go_back_during_an_outage(programs: usize) {
+    run(without_ledger, async move |cluster| {
         cluster.expect_failures();
         let sink = Rc::new(Collapsing::default());
         let added = sink.clone();
@@ -129,8 +139,10 @@ fn going_back_clears_such_a_sink_though_it_is_down_for_a_while() {
             without_ledger(pipeline);
             pipeline.sink("collapsing", added.clone());
         };
-        cluster.upgrade(with_sink, &[]).await.unwrap();
-        cluster.simulation().until(60 * SECOND, "a pre-commit", || sink.is_down.get()).await;
+        for _ in 0..programs {
+            cluster.upgrade(with_sink.clone(), &[]).await.unwrap();
+            cluster.simulation().until(60 * SECOND, "a pre-commit", || sink.is_down.get()).await;
+        }
         cluster.upgrade(without_ledger, &[]).await.unwrap();
         cluster.simulation().sleep(30 * SECOND).await;
         sink.is_down.set(false);

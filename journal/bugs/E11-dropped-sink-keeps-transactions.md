@@ -1,0 +1,15 @@
+# E11: a dropped sink was left with transactions to abort by hand
+
+**How it showed.** It was only read, and the test reproduced it. A sink took the transactions of its first epoch and went down. An upgrade dropped it after 15 s, and they stayed for good.
+
+**Cause.** A sink that had never had an epoch was waited for only 15 s, since it might never have worked.
+
+**Fix.** If the running program has opened the sink, it has worked, and is now waited for without a limit (`engine/src/coordinator/commit.rs`). The catalog notes whether another program has taken over since the sinks were opened.
+
+**Test.** `crates/testing/tests/upgrades/sinks.rs`, `going_back_clears_such_a_sink_though_it_is_down_for_a_while`. Seen to fail first.
+
+**Cost.** The upgrade and the job wait for such a sink as for any other. docs/changing.md has the way on if it is gone for good.
+
+**Left.** The limit stays if one program opened the sink, a second took over before any epoch and never reached it, and a third drops it. Removing the limit altogether was tried. The simulator's seed 264 then stalled for good,
+since the second program's sink was broken, and going back from a broken program has to work. A broken sink and one that is down give the same errors.
+`going_back_clears_such_a_sink_though_a_second_program_has_never_reached_it` is expected to fail.
