@@ -11,7 +11,23 @@ or of a generation that this catalog never let write. The catalog now keeps that
 
 **Cost.** One more connection and two queries of the catalog for each recovery. The voter's journal has format 4.
 
-**Left.** A snapshot of running voters, taken during the very epoch that is prepared, cannot be told from a crash before that decision: both see the same catalog and the same transactions.
+**Attack.** `settle` was only read, and nothing was found in it. But a snapshot of running voters, taken during the very epoch that is prepared, still rolled that epoch back.
+If the real cluster had committed some of its transactions, neither could go on.
 
-**Attack.** `settle` was only read, for a sound cluster that it would refuse and for a replaced coordinator that would roll back a decided epoch. Nothing was found.
-What is left was reproduced: `a_snapshot_of_running_voters_leaves_the_epoch_alone_during_which_it_was_taken` in `recovery.rs` is expected to fail. The right disks then stop, and say why.
+## The snapshot of running voters
+
+**Cause.** To the snapshot this is a crash before the decision: both see the same catalog and the same transactions. And a rollback cannot be undone.
+
+**Fix.** Recovery no longer rolls back what its last generation prepared. It commits that, which readers do not see, and then takes the rows out (`postgres/src/undecided.sql`).
+Just before each decision the coordinator notes in PostgreSQL that it *offers* the epoch. The rows of an offered epoch are set aside, and a cluster that has decided it puts them back.
+Before publishing, it notes that the epoch is decided. From then on a snapshot stops and changes nothing.
+
+**Test.** In `recovery.rs`: `a_snapshot_of_running_voters_leaves_the_epoch_alone_during_which_it_was_taken` and `a_snapshot_of_running_voters_changes_nothing_once_the_commit_has_begun`, both seen to fail first,
+and `an_epoch_that_was_never_decided_is_never_shown_and_takes_no_room_for_long`.
+
+**Cost.** Two more synced statements for each epoch. A recovery deletes the unfinished epoch's rows, where it rolled them back. So a table without a key now also needs
+a replica identity if it is in a publication, or the job stops before it prepares anything. The private tables changed, along with the voter's journal.
+
+**Left, and why no fix is possible.** If the snapshot runs on, it offers an epoch of its own and is the job from then on. The database holds a prefix of *its* log, and the right disks stop and say so.
+Take a cluster that loses power just before its decision, and a snapshot of it from that moment. They have the same disks and meet the same database, and the first must go on (P85). So the snapshot does too.
+A witness in PostgreSQL before the decision only moves that moment. `the_right_disks_go_on_after_a_snapshot_has_published_an_epoch_of_its_own` is expected to fail: it makes the same calls as the test of a plain crash.

@@ -12,7 +12,15 @@ A table in a new place must match. NaN is written in the one form that a dump ke
 **Cost.** The server hashes each copied row once in the worker's session, and a keyed row up to three times more while publishing, with one more lookup. Checking a copy hashes all of it. This was not measured.
 The private tables changed; a schema belongs to one cluster, and clusters of the older format do not start.
 
-**Left.** What the owner of `SCHEMA_weir` edits in place, or in a copy of the server's files, is found only at the next move by a dump.
-
 **Attack.** Odd text, times, floats and numerics went through a dump between servers that print them differently, and kept their digests: `odd_values_keep_their_digests_in_a_dump` in `copies.rs`.
-What is left was reproduced: `values_that_were_edited_in_place_are_noticed` is expected to fail. No fix was tried; it would mean reading all tables again and again.
+But values that were edited in place, or in a copy of the server's files, were found only at the next move by a dump.
+
+## Edits in place
+
+**Fix.** The coordinator scrubs the tables on a connection of its own (`postgres/src/scrub.rs`). One that differs from its digest is marked as unchecked, so the next epoch counts it and is refused.
+A trigger would tell sooner, but sees neither files nor a user who disables it.
+
+**Test.** `values_that_were_edited_in_place_are_noticed` in `copies.rs`. Seen to fail first. It now waits for the scrub, where it expected the very next epoch to be refused.
+
+**Cost.** One connection, and at most a twentieth of one of the server's processors. While a table is read, vacuum is held back, and `VACUUM FULL` of it waits, with the job behind it.
+An edit is found within 10 s, or within 20 times as long as reading all tables takes. Until then readers see it. Who edits on purpose must run `recount()`.

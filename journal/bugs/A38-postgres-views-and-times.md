@@ -10,6 +10,7 @@
 
 **Cost.** One byte for each row of such a table.
 
-**Left.** Readers still see `-infinity`: PostgreSQL has no such time.
+**Left.** Readers still see `-infinity`, as docs/postgres.md says. No fix is possible: a view has the ledger's column types, and no `timestamptz` is such a time. Refusing the row would stop the job for good
+on one record. No row is lost, and it still sorts before every time that PostgreSQL has.
 
 **Attack.** Keys with the earliest and the latest time were written, deleted and dumped in the test under [A36](A36-edited-copy.md). The views were only read. Nothing was found.

@@ -10,6 +10,13 @@
 
 **Cost.** One more query for each commit.
 
-**Left.** Such a user can still use up `max_prepared_transactions`, or the server's connections, and can cost a recovery by taking a name that is about to be used.
+**Attack.** Such a user could still use up `max_prepared_transactions`, or take a name that was about to be used. PostgreSQL has no right or quota for preparing.
 
-**Attack.** What is left was reproduced: `a_stranger_who_prepares_many_transactions_does_not_stop_the_job` in `roles.rs` is expected to fail. PostgreSQL has no right or quota for preparing. The rest was only read.
+## No room to prepare
+
+**Fix.** A worker whose `PREPARE TRANSACTION` is refused for either reason writes its rows again, and commits them (`postgres/src/writing.rs`). The views hide them until the head moves,
+and recovery takes them out as it does for [A25](A25-old-copy-rolls-back-epoch.md).
+
+**Test.** `a_stranger_who_prepares_many_transactions_does_not_stop_the_job` in `roles.rs`. Seen to fail first. `postgres_conforms_without_room_to_prepare`, which is run by hand, puts both ways under the suite's faults.
+
+**Cost.** Rows are copied twice while there is no room, and a worker keeps all of its buffers until it has prepared. The server's connections can still be used up, but for that PostgreSQL has `CONNECTION LIMIT`.

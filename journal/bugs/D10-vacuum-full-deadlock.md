@@ -11,6 +11,12 @@ it reads any table. The guard of [A25](A25-old-copy-rolls-back-epoch.md) needs o
 
 **Cost.** None.
 
-**Left.** A statement that wants `receipts` or a table of changes between two workers' writes still costs the lock timeout of 30 s, and one recovery.
+**Attack.** Only read, for a step between preparing and committing that would wait behind such a statement. One that came between two workers' writes still cost the lock timeout of 30 s, and a recovery.
 
-**Attack.** Only read, for a step between preparing and committing that would wait behind such a statement. Nothing was found.
+## Between two workers
+
+**Fix.** A call that has taken 2 s looks whether anybody waits for a prepared transaction. If so, it commits those of its epoch, which readers do not see (`making_way` in `postgres/src/recovery.rs`).
+
+**Test.** `a_statement_that_comes_between_two_workers_costs_no_recovery` in `recovery.rs`. Seen to fail first.
+
+**Cost.** One more short connection every 2 s of a slow call.

@@ -11,7 +11,8 @@ Seen to fail first. Both first reproductions now find nothing.
 
 **Cost.** Four small queries before each decision.
 
-**Left.** Grants on single columns, the right to grant, and a grant that was made since the last epoch do not come back. The first reproduction makes such a late one.
+**Attack.** Grants on single columns and the right to grant did not come back. They do now: `a_view_comes_back_with_its_grants_on_columns_and_its_rights_to_grant` in `views.rs`, seen to fail first.
 
-**Attack.** The late grant was reproduced: `a_view_comes_back_with_a_grant_that_was_made_just_before_it_was_dropped` in `views.rs` is expected to fail. Likewise, a right that was revoked since the last epoch
-would come back with the view. That and the rest were only read.
+**Left, and why no fix is possible.** A view comes back with its grants as of the last epoch, so a later `GRANT` or `REVOKE` is undone. The first reproduction makes such a late grant.
+`GRANT …; DROP VIEW …` in one transaction leaves the same database as `DROP VIEW …` alone, and no other session sees anything in between. Only an event trigger would, and that takes a superuser, which the job's role need not be.
+`a_view_comes_back_with_a_grant_that_was_made_just_before_it_was_dropped` in `views.rs` is expected to fail.

@@ -30,7 +30,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A22](A22-upgrade-during-timers.md) | an upgrade while timers were behind committed short windows | fixed |
 | [A23](A23-upgrade-loses-broadcast.md) | an upgrade lost a broadcast table without `--drop` | fixed |
 | [A24](A24-batch-hides-records.md) | one odd batch in Apache Kafka hid other producers' records | fixed |
-| [A25](A25-old-copy-rolls-back-epoch.md) | an old copy of the cluster rolled back a decided epoch in PostgreSQL | fixed in part |
+| [A25](A25-old-copy-rolls-back-epoch.md) | an old copy of the cluster rolled back a decided epoch in PostgreSQL | fixed in part; for the rest no fix is possible |
 | [A26](A26-sweep-with-old-disks.md) | with old disks, the sweep deleted what the right disks need | fixed |
 | [A27](A27-worker-on-old-server.md) | checkpoints completed though a worker wrote to the bucket's old server | fixed in part |
 | [A28](A28-impostor-broker.md) | the job believed whoever listened on a broker's port | fixed |
@@ -41,7 +41,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A33](A33-clock-jumps-and-stopped-time.md) | jumps of the clock, and stopped time, counted towards expiry | fixed |
 | [A34](A34-fetch-gives-old-end.md) | a fetch gave an old end of a partition | fixed |
 | [A35](A35-restore-of-kafka.md) | a restore of Apache Kafka that was not noticed skipped records | fixed in part |
-| [A36](A36-edited-copy.md) | a copy of PostgreSQL with edited values was accepted | fixed in part |
+| [A36](A36-edited-copy.md) | a copy of PostgreSQL with edited values was accepted | fixed |
 | [A37](A37-verify-calls-a-right-ledger-wrong.md) | `weir verify` called a right ledger wrong | fixed |
 | [A38](A38-damaged-extent-name.md) | an extent's damaged name kept its store from starting | fixed |
 | [A38](A38-format-of-a-wiped-voter.md) | formatting voters that had lost their disks lost records | fixed |
@@ -70,7 +70,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [C9](C9-batch-stops-job.md) | one batch that Apache Kafka accepts stopped the job | fixed |
 | [C10](C10-output-over-a-limit.md) | output over a message's or a transaction's limit failed at every replay | fixed in part |
 | [C11](C11-long-key.md) | a long key left a decided epoch that PostgreSQL could not publish | fixed |
-| [C12](C12-stranger-in-postgres.md) | any login to PostgreSQL stopped the job with one statement | fixed in part |
+| [C12](C12-stranger-in-postgres.md) | any login to PostgreSQL stopped the job with one statement | fixed |
 | [C13](C13-reader-moves-anothers-group.md) | a reader could move or delete another's group | fixed |
 | [C14](C14-all-users-memory.md) | a few users, each within its share, aborted a broker | fixed |
 | [C15](C15-nexmark-poison-record.md) | one record stopped an example job for good | fixed |
@@ -99,6 +99,8 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D18](D18-slow-disk-and-slow-worker.md) | one slow disk of three, or one slow worker process, makes output late | open, not yet tried |
 | [D19](D19-all-slow-alike.md) | machines that were all slow alike were convicted | fixed in part |
 | [D20](D20-two-machines-of-one-name.md) | two machines of one name caused recoveries without end | fixed |
+| [D21](D21-postgres-refuses-a-decided-epoch.md) | a trigger or a full disk in PostgreSQL was said to wedge a decided epoch | not a bug; triggers that change rows are now refused |
+| [D21](D21-set-postgres-races-with-an-epoch.md) | `weir set postgres` led the job to a copy that an epoch had just overtaken | fixed |
 | [D21](D21-restarts-and-supervisors.md) | a rolling restart onto another format stuck, and other halts of commands and supervisors | fixed |
 | [D22](D22-failing-disk-during-drains.md) | a broker kept choosing its own failed store while other machines were drained | open, not yet tried |
 | [E1](E1-changes-that-never-return.md) | changes waited for machines that were down, and for an import | fixed |
@@ -106,12 +108,14 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [E3](E3-drained-before-it-joined.md) | a machine that was drained before it joined left files short of copies | fixed |
 | [E4](E4-moved-folder-and-killed-up.md) | `weir down` stopped nothing in a renamed folder, and a killed `weir up` blocked its folder | fixed |
 | [E5](E5-false-causes.md) | the status gave false causes | fixed |
-| [E6](E6-dropped-views-and-sweep-period.md) | dropped views went unnoticed, and sweeps kept an old interval | fixed in part |
+| [E6](E6-dropped-views-and-sweep-period.md) | dropped views went unnoticed, and sweeps kept an old interval | fixed in part; for the rest no fix is possible |
 | [E7](E7-lag-without-a-fault.md) | lag passed two intervals in a new partition, and at the shortest intervals | fixed |
 | [E8](E8-order-after-key-by.md) | `key_by` promised an order that only the first exchange keeps | fixed, by refusing a second `key_by` |
 | [E9](E9-chaos-without-a-voter.md) | `weir chaos` broke off with more than five machines | fixed |
 | [E10](E10-leader-out-of-reach.md) | the status said that nothing could be written, while writes succeeded | fixed |
-| [E11](E11-commands-that-broke-their-word.md) | an unfinished import was "Imported", `weir restart` ran the old `weir`, and lesser false reports | fixed in part |
+| [E11](E11-commands-that-broke-their-word.md) | an unfinished import was "Imported", `weir restart` ran the old `weir`, and lesser false reports | fixed |
+| [E11](E11-dropped-sink-keeps-transactions.md) | a dropped sink was left with transactions to abort by hand | fixed in part; the rest was tried and failed |
+| [E11](E11-precommitted-metric.md) | `weir_precommitted_transactions` was 0 with PostgreSQL | fixed |
 
 Also:
 
@@ -119,6 +123,7 @@ Also:
 - [Tests that were changed, as checked by somebody else](review-of-changed-tests.md)
 - [The windows that old disks leave](old-disks-windows.md)
 - [Two copies of the job's program were made at once](two-copies-of-a-program-at-once.md)
+- [A test of two PostgreSQL servers failed now and then](two-servers-test-was-flaky.md)
 - [What the fixes cost the standard run](what-the-fixes-cost.md)
 
 ## Not reached
@@ -127,5 +132,5 @@ These were mostly only read in the code, and have no test yet.
 
 - **C18:** a stranger's handshakes slow a voter. On an open cluster any client can take all connections, or place a hold that fills the disks. Guessing of
   passwords has no limit. Very many headers stall some clients. Users' shares of the catalog add up. `weir` has no random address.
-- **D21:** a trigger or a full disk in PostgreSQL wedges a decided epoch. `weir set postgres` races with an epoch, and `weir set s3` with an import. A query waits for a paused backend.
+- **D21:** `weir set s3` races with an import. A query waits for a paused backend.
   No command lets the job go on after its input is lost.

@@ -21,10 +21,10 @@ const MINUS_INFINITY: i64 = i64::MIN;
 /// A row's `_order` is its writer, above its place among that writer's rows.
 const PLACE_BITS: u32 = 40;
 
-/// Copies each buffer into its table, and frees it.
-pub(crate) async fn send(host: &Host, session: &Session, transaction: Transaction, all: Vec<RowBuffer>) -> Result<()> {
+/// Copies each buffer into its table.
+pub(crate) async fn send(host: &Host, session: &Session, transaction: Transaction, all: &[RowBuffer]) -> Result<()> {
     let mut encoder = Encoder { epoch: transaction.epoch.0 as i64, order: i64::from(transaction.writer) << PLACE_BITS };
-    for buffer in all.into_iter().filter(|buffer| buffer.rows() > 0) {
+    for buffer in all.iter().filter(|buffer| buffer.rows() > 0) {
         let table = buffer.schema();
         let kinds = table.columns.iter().map(|column| column.kind).chain(table.deletes.then_some(ColumnType::Boolean));
         let kinds: Vec<_> = kinds.collect();

@@ -10,11 +10,15 @@ mod copy;
 mod names;
 mod readiness;
 mod recovery;
+mod scrub;
 mod session;
 mod setup;
 mod tables;
+mod waiting;
+mod writing;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
+use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -25,11 +29,12 @@ use weir_engine::connections::Postgres;
 use weir_engine::{Commit, Recovery, Settings, Sink, Skip, Transaction};
 use weir_ledger::{Epoch, Generation, RowBuffer, TableSchema};
 use weir_runtime::rpc::Realm;
-use weir_runtime::{Host, faults};
+use weir_runtime::{Host, Task, faults};
 
 use crate::names::{Owner, array, quote};
-use crate::recovery::{finish, list_prepared};
+use crate::recovery::{finish, list_prepared, making_way};
 use crate::session::{Server, Session};
+pub use crate::waiting::survey_waiting;
 
 /// Writes the rows of some [`RowBuffer`]s, one for each table, to PostgreSQL.
 pub struct PostgresSink {
@@ -38,6 +43,10 @@ pub struct PostgresSink {
     settings: Settings,
     /// As last heard. A rescale does not restart the coordinator.
     workers: Cell<usize>,
+    /// One of the latest checkpoint's transactions, as the last recovery found it.
+    decided: Cell<Option<Transaction>>,
+    /// Runs on a coordinator, from its first epoch on.
+    scrub: OnceCell<Task<Infallible>>,
     buffers: Rc<RefCell<Vec<RowBuffer>>>,
 }
 
@@ -52,7 +61,8 @@ impl PostgresSink {
     ) -> PostgresSink {
         let server = Rc::new(Server { host: host.clone(), connection: connection.clone() });
         let (owner, workers) = (Owner::new(realm, &connection.schema), Cell::new(settings.workers));
-        PostgresSink { server, owner, settings: settings.clone(), workers, buffers }
+        let (decided, scrub) = Default::default();
+        PostgresSink { server, owner, settings: settings.clone(), workers, decided, scrub, buffers }
     }
 
     fn schemas(&self) -> Vec<Arc<TableSchema>> {
@@ -79,34 +89,12 @@ impl Sink for PostgresSink {
     fn pre_commit(&self, transaction: Transaction) -> LocalBoxFuture<'static, Result<()>> {
         let take = |buffer: &mut RowBuffer| std::mem::replace(buffer, RowBuffer::new(buffer.schema().clone()));
         let written: Vec<_> = self.buffers.borrow_mut().iter_mut().map(take).collect();
-        let (server, owner, schemas) = (self.server.clone(), self.owner.clone(), self.schemas());
+        let (server, owner) = (self.server.clone(), self.owner.clone());
         Box::pin(async move {
-            let Transaction { generation, epoch, writer } = transaction;
-            let prepare = async |session: &Session| {
-                let names = || written.iter().map(|rows| format!("'{}_changes'", rows.schema().name));
-                let receipt = format!(
-                    "INSERT INTO receipts VALUES ({}, {}, {writer}, {}, {}, {})",
-                    generation.0,
-                    epoch.0,
-                    array("text", names()),
-                    array("bigint", written.iter().map(RowBuffer::rows)),
-                    array("numeric", names().map(|name| format!("digest_copied({name}, {})", epoch.0))),
-                );
-                // The prepared transaction must keep no lock on `job`, which every other call needs.
-                let admission = format!("SELECT admit('{owner}', {}, {})", generation.0, epoch.0);
-                session.run(&format!("BEGIN; SAVEPOINT look; {admission}; ROLLBACK TO look; RELEASE look")).await?;
-                // No epoch is decided without this writer. The database may have been replaced since the last.
-                if writer == 0 {
-                    readiness::rehearse_epoch(session, transaction, &schemas).await?;
-                }
-                copy::send(&server.host, session, transaction, written).await?;
-                session.run(&receipt).await?;
-                faults::crash_point("postgres-before-prepare");
-                session.run(&format!("PREPARE TRANSACTION '{}'", owner.transaction(transaction))).await?;
-                faults::crash_point("postgres-after-prepare");
-                Ok(())
+            let write = async |session: &Session| {
+                writing::pre_commit(&server.host, session, &owner, transaction, &written).await
             };
-            server.call(&owner.writer(generation), prepare).await
+            making_way(&server, &owner, transaction, server.call(&owner.writer(transaction.generation), write)).await
         })
     }
 
@@ -135,15 +123,19 @@ impl Sink for PostgresSink {
     }
 
     async fn check_prepared(&self, transactions: &[Transaction]) -> Result<()> {
+        let (PostgresSink { server, owner, .. }, Some(&first)) = (self, transactions.first()) else { return Ok(()) };
+        self.scrub.get_or_init(|| server.host.spawn(scrub::scrub(server.clone())));
         let check = async |session: &Session| {
-            readiness::check_prepared(session, &self.owner, transactions).await?;
-            setup::restore_views(session, &self.server.connection.schema, &self.schemas()).await
+            readiness::check_prepared(session, owner, transactions).await?;
+            setup::restore_views(session, &server.connection.schema, &self.schemas()).await?;
+            session.run(&format!("SELECT offer('{owner}', {}, {})", first.generation.0, first.epoch.0)).await.map(drop)
         };
-        self.server.call(&self.owner.coordinator(), check).await
+        making_way(server, owner, first, server.call(&owner.coordinator(), check)).await
     }
 
     async fn settle(&self, recovery: Recovery<'_>) -> Result<()> {
         self.workers.set(recovery.workers);
+        self.decided.set(recovery.transactions.first().copied());
         let schema = &self.server.connection.schema;
         let settle = async |session: &Session| recovery::settle(session, schema, &self.owner, recovery).await;
         self.server.call(&self.owner.coordinator(), settle).await
@@ -156,6 +148,9 @@ impl Sink for PostgresSink {
             setup::claim_schema(session, schema, &self.owner).await?;
             session.run(&format!("SELECT fence('{}', {})", self.owner, generation.0)).await?;
             recovery::evict_writers(&self.server.host, session, &self.owner, generation).await?;
+            if let Some(decided) = self.decided.get() {
+                recovery::take_back(session, &self.owner, generation, decided).await?;
+            }
             setup::restore_views(session, schema, &schemas).await?;
             setup::declare(session, schema, &schemas).await
         };
@@ -169,20 +164,18 @@ impl Sink for PostgresSink {
                 finish(session, "COMMIT", &self.owner, transaction).await?;
                 faults::crash_point("sink-between-commits");
             }
+            // Publishing may take long, or fail. A copy of the cluster that knows of no decision stops from here on.
+            if let Some(Transaction { generation, epoch, .. }) = commit.transactions.first() {
+                let offer = format!("offered = {} AND head + 1 = {}", generation.0, epoch.0);
+                session.run(&format!("UPDATE job SET is_decided = true WHERE {offer}")).await?;
+            }
             session.run(&self.publication(commit)).await.map(drop)
         };
         self.server.call(&self.owner.coordinator(), publish).await
     }
 
     async fn abort_before(&self, generation: Generation) -> Result<()> {
-        let abort = async |session: &Session| {
-            for transaction in list_prepared(session, &self.owner).await? {
-                if transaction.generation < generation {
-                    finish(session, "ROLLBACK", &self.owner, transaction).await?;
-                }
-            }
-            Ok(())
-        };
+        let abort = async |session: &Session| recovery::abort(session, &self.owner, generation).await;
         self.server.call(&self.owner.coordinator(), abort).await
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use weir_engine::Transaction;
-use weir_ledger::{Epoch, TableSchema};
+use weir_ledger::{Epoch, Generation, TableSchema};
 
 use crate::names::{Owner, list};
 use crate::recovery::list_prepared;
@@ -47,14 +47,11 @@ pub(crate) async fn check_holds(
         setup::is_claimed(session, schema).await?,
         "the schema `{schema}` has none of the job's output, so this is not the job's database"
     );
-    let receipts = session.run(&format!("SELECT generation, writer FROM receipts WHERE epoch = {}", latest.0)).await?;
+    let committed = list_committed(session).await?;
     let job = session.run("SELECT head FROM job").await?.pop().context("the sink's table `job` is empty")?;
     let visible = Epoch(job[0].parse()?);
 
-    let is_there = |transaction: &Transaction| {
-        receipts.contains(&vec![transaction.generation.0.to_string(), transaction.writer.to_string()])
-            || prepared.contains(transaction)
-    };
+    let is_there = |transaction| committed.contains(transaction) || prepared.contains(transaction);
     ensure!(
         visible >= latest || visible.next() == latest && !transactions.is_empty() && transactions.iter().all(is_there),
         "the job is at {latest}, and this database only at {visible}, without the prepared transactions of the rest"
@@ -67,11 +64,31 @@ pub(crate) async fn check_holds(
 /// Each call finds the server anew by its name, which may have come to mean another, or not the same on all machines.
 pub(crate) async fn check_prepared(session: &Session, owner: &Owner, transactions: &[Transaction]) -> Result<()> {
     let prepared = list_prepared(session, owner).await?;
-    let absent = transactions.iter().filter(|transaction| !prepared.contains(transaction));
-    let writers = list(absent.map(|transaction| transaction.writer));
+    if let Some(left) = prepared.iter().find(|it| transactions.iter().all(|own| own.generation != it.generation)) {
+        bail!("it still has a prepared transaction of {}. Has its name led to another server since?", left.generation);
+    }
+    let mut absent = Vec::from_iter(transactions.iter().filter(|transaction| !prepared.contains(transaction)));
+    if !absent.is_empty() {
+        let committed = list_committed(session).await?;
+        absent.retain(|transaction| !committed.contains(transaction));
+    }
+    let writers = list(absent.iter().map(|transaction| transaction.writer));
     ensure!(
         writers.is_empty(),
         "it lacks what writers {{{writers}}} have prepared. Does its name lead to the same server on every machine?"
     );
     session.run("SELECT admit_copy()").await.map(drop)
+}
+
+/// The transactions that are committed, and not published.
+async fn list_committed(session: &Session) -> Result<Vec<Transaction>> {
+    let receipts = session.run("SELECT generation, epoch, writer FROM receipts").await?;
+    let read = |row: &Vec<String>| {
+        Ok(Transaction {
+            generation: Generation(row[0].parse()?),
+            epoch: Epoch(row[1].parse()?),
+            writer: row[2].parse()?,
+        })
+    };
+    receipts.iter().map(read).collect()
 }

@@ -1,5 +1,8 @@
 //! Finishing prepared transactions, and ending sessions. Neither needs the lock of any table.
 //!
+//! Readers see nothing beyond the head. So a transaction of the next epoch may be committed before it is decided, or
+//! though it never is: `undecided.sql` takes its rows out again. Rolling one back is the step that cannot be undone.
+//!
 //! Any user can give a transaction or a session any name. So one is the job's only if its role may write `receipts`.
 
 use std::time::Duration;
@@ -11,11 +14,13 @@ use weir_ledger::{Epoch, Generation};
 use weir_runtime::Host;
 
 use crate::names::{Owner, list, quote};
-use crate::session::Session;
+use crate::session::{Server, Session, has_code};
 use crate::setup;
 
 const EVICTION_POLL: Duration = Duration::from_millis(20);
 const EVICTION_PATIENCE: Duration = Duration::from_secs(30);
+
+const BLOCKING_POLL: Duration = Duration::from_secs(2);
 
 const NEWER: &str = "so it is newer than this cluster, which has old disks or is a copy. Nothing was changed in it. Put \
                      the right disks back, or restore the database to the same time";
@@ -30,20 +35,86 @@ pub(crate) async fn settle(session: &Session, schema: &str, owner: &Owner, recov
         bail!("it has a prepared transaction of {} by {}, {NEWER}", later.epoch, later.generation);
     }
     for transaction in prepared {
-        if transactions.contains(&transaction) {
+        let is_over = transaction.epoch > epoch && transaction.generation < generation;
+        // If this cluster is a snapshot of the real one, that may have decided what its last generation wrote.
+        if transactions.contains(&transaction) || is_over && transaction.generation == last_opened {
             finish(session, "COMMIT", owner, transaction).await?;
-        } else if transaction.epoch > epoch && transaction.generation < generation {
+        } else if is_over {
             finish(session, "ROLLBACK", owner, transaction).await?;
         }
     }
-    if setup::is_claimed(session, schema).await? {
-        // Another cluster's schema is refused by the fence, in better words.
-        let later = format!("SELECT head FROM job WHERE owner = '{owner}' AND head > {}", epoch.0);
-        if let Some(row) = session.run(&later).await?.pop() {
-            bail!("it is at {} and the job only at {epoch}, {NEWER}", Epoch(row[0].parse()?));
-        }
+    if !setup::is_claimed(session, schema).await? {
+        return Ok(());
+    }
+    // Another cluster's schema is refused by the fence, in better words.
+    let reached = format!("SELECT head + is_decided::int, coalesce(offered, 0) FROM job WHERE owner = '{owner}'");
+    if let Some(row) = session.run(&reached).await?.pop() {
+        let (decided, offered) = (Epoch(row[0].parse()?), Generation(row[1].parse()?));
+        ensure!(decided <= epoch, "it is at {decided} and the job only at {epoch}, {NEWER}");
+        ensure!(offered <= last_opened, "it has an epoch that {offered} has written, {NEWER}");
     }
     Ok(())
+}
+
+/// After the fence of `own`: puts the `decided` epoch back, if a snapshot of this cluster has set it aside.
+pub(crate) async fn take_back(session: &Session, owner: &Owner, own: Generation, decided: Transaction) -> Result<()> {
+    // The snapshot's workers may have prepared that epoch anew, just before the fence.
+    for transaction in list_prepared(session, owner).await? {
+        if transaction.epoch == decided.epoch
+            && decided.generation < transaction.generation
+            && transaction.generation < own
+        {
+            finish(session, "ROLLBACK", owner, transaction).await?;
+        }
+    }
+    let take_back = format!("SELECT take_back('{owner}', {}, {}, {})", own.0, decided.generation.0, decided.epoch.0);
+    session.run(&take_back).await.map(drop)
+}
+
+/// After the fence and the commit: removes all that generations `before` have written, and that is not published.
+pub(crate) async fn abort(session: &Session, owner: &Owner, before: Generation) -> Result<()> {
+    let offered = session.run("SELECT offered, head + 1 FROM job").await?;
+    for transaction in list_prepared(session, owner).await?.into_iter().filter(|it| it.generation < before) {
+        let is_offered = offered.contains(&vec![transaction.generation.0.to_string(), transaction.epoch.0.to_string()]);
+        finish(session, if is_offered { "COMMIT" } else { "ROLLBACK" }, owner, transaction).await?;
+    }
+    session.run(&format!("SELECT discard('{owner}', {})", before.0)).await.map(drop)
+}
+
+/// Runs `call` for the epoch of `own`. If somebody waits for that epoch's prepared transactions meanwhile, commits them.
+///
+/// Otherwise `call` could wait behind a `VACUUM FULL`, which waits for them, while they wait for `call`.
+pub(crate) async fn making_way<T>(
+    server: &Server,
+    owner: &Owner,
+    own: Transaction,
+    call: impl Future<Output = T>,
+) -> T {
+    let make_way = async |session: &Session| {
+        // A prepared transaction has no process.
+        let waiting = "SELECT FROM pg_locks WHERE CASE WHEN NOT granted THEN 0 = ANY (pg_blocking_pids(pid)) END";
+        if session.run(waiting).await?.is_empty() {
+            return Ok(());
+        }
+        for transaction in list_prepared(session, owner).await? {
+            if (transaction.generation, transaction.epoch) == (own.generation, own.epoch) {
+                finish(session, "COMMIT", owner, transaction).await?;
+            }
+        }
+        Ok(())
+    };
+    let watch = async {
+        loop {
+            server.host.sleep(BLOCKING_POLL).await;
+            // Another worker may be doing the same. A server that fails also fails `call`.
+            _ = server.call("weir:watch", &make_way).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = call => outcome,
+        never = watch => never,
+    }
 }
 
 /// The job's prepared transactions. Fails if this user could not finish one.
@@ -68,11 +139,7 @@ pub(crate) async fn list_prepared(session: &Session, owner: &Owner) -> Result<Ve
 /// A transaction that is gone was finished before, or lost. Only `publish` needs to know which, and finds out.
 pub(crate) async fn finish(session: &Session, verb: &str, owner: &Owner, transaction: Transaction) -> Result<()> {
     match session.run(&format!("{verb} PREPARED {}", quote(&owner.transaction(transaction)))).await {
-        Err(error)
-            if error.downcast_ref().and_then(tokio_postgres::Error::code) == Some(&SqlState::UNDEFINED_OBJECT) =>
-        {
-            Ok(())
-        }
+        Err(error) if has_code(&error, &SqlState::UNDEFINED_OBJECT) => Ok(()),
         outcome => outcome.map(drop),
     }
 }

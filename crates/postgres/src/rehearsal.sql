@@ -22,6 +22,19 @@ BEGIN
         END IF;
     END LOOP;
 
+    -- These would not fail. They would show other rows than the job wrote.
+    FOR found_name IN SELECT relation FROM counted WHERE relation NOT IN ('epochs', 'epoch_offsets') LOOP
+        IF EXISTS (
+            SELECT FROM pg_class WHERE oid = quote_ident(found_name)::regclass AND (
+                row_security_active(oid) OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = pg_class.oid)
+                -- The type's lowest bits mean FOR EACH ROW, and BEFORE.
+                OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = pg_class.oid AND tgtype & 3 = 3)
+            )
+        ) THEN
+            RAISE 'a rule, row security or a trigger BEFORE each row was added to `%`, and could change or drop rows: remove it', found_name;
+        END IF;
+    END LOOP;
+
     FOR found_name IN SELECT name FROM tables WHERE is_keyed LOOP
         EXECUTE format('SELECT %I(-1, 0, 0)', found_name || '_merge');
         -- Whether these refuse an epoch depends on its rows.
@@ -37,7 +50,9 @@ BEGIN
     END LOOP;
 
     PERFORM add_to_count('', 0, digest_of(job)), (SELECT count(*) FROM unpublished) FROM job;
-    DELETE FROM receipts WHERE false;
+    FOR found_name IN TABLE written UNION ALL SELECT 'aside' LOOP
+        EXECUTE format('DELETE FROM %I WHERE false', found_name);
+    END LOOP;
     INSERT INTO epochs SELECT 0, now(), 0 WHERE false;
     INSERT INTO epoch_offsets SELECT 0, '', 0, 0 WHERE false;
     UPDATE job SET head = head, trimmed = trimmed WHERE false;

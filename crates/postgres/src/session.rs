@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tokio::sync::oneshot;
 use tokio_postgres::config::SslMode;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config, Error, NoTls, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use weir_engine::connections::Postgres;
@@ -145,6 +146,11 @@ impl Session {
     pub fn note_progress(&self) {
         self.has_progressed.set(true);
     }
+}
+
+/// Whether the server has refused with `code`.
+pub(crate) fn has_code(error: &anyhow::Error, code: &SqlState) -> bool {
+    error.downcast_ref().and_then(Error::code) == Some(code)
 }
 
 fn configure(connection: &Postgres) -> Result<(Config, Option<Tls>)> {

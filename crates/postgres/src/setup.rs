@@ -44,7 +44,12 @@ async fn missing_claim(session: &Session, schema: &str, owner: &Owner) -> Result
     // `IF NOT EXISTS` would need the right to create schemas, even if an administrator has made both.
     let missing = [schema, &private].into_iter().zip(&found[1..]).filter(|(_, found)| found.is_empty());
     let schemas: String = missing.map(|(name, _)| format!("CREATE SCHEMA \"{name}\";")).collect();
-    let setup = concat!(include_str!("setup.sql"), include_str!("counts.sql"), include_str!("grants.sql"));
+    let setup = concat!(
+        include_str!("setup.sql"),
+        include_str!("undecided.sql"),
+        include_str!("counts.sql"),
+        include_str!("grants.sql")
+    );
     let setup = setup.replace("{schema}", schema).replace("{owner}", &owner.to_string());
     let views: String = View::of_epochs().iter().map(|view| view.create(schema)).collect();
     Ok(found[0].is_empty().then(|| schemas + &setup + &views))

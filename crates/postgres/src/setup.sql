@@ -1,7 +1,11 @@
 -- The sink's own tables and functions. They go into the private schema, which is the session's search path.
 
 -- One row. `head` is the newest epoch that is shown or skipped, and the changes of those up to `trimmed` are gone.
-CREATE TABLE job (owner text NOT NULL, fence bigint NOT NULL, head bigint NOT NULL, trimmed bigint NOT NULL);
+-- `offered` is the generation whose next epoch may have been decided. With `is_decided`, it has been.
+CREATE TABLE job (
+    owner text NOT NULL, fence bigint NOT NULL, head bigint NOT NULL, trimmed bigint NOT NULL,
+    offered bigint, is_decided boolean NOT NULL DEFAULT false
+);
 INSERT INTO job VALUES ('{owner}', 0, 0, 0);
 
 CREATE TABLE tables (name text PRIMARY KEY, definition text NOT NULL, is_keyed boolean NOT NULL);
@@ -10,7 +14,7 @@ CREATE TABLE tables (name text PRIMARY KEY, definition text NOT NULL, is_keyed b
 -- It says how many rows the transaction has for each table, and the sum of their digests.
 CREATE TABLE receipts (
     generation bigint NOT NULL, epoch bigint NOT NULL, writer bigint NOT NULL,
-    relations text[], totals bigint[], digests numeric[]
+    relations text[], totals bigint[], digests numeric[], written_at timestamptz DEFAULT clock_timestamp()
 );
 
 CREATE TABLE epochs (epoch bigint PRIMARY KEY, committed_at timestamptz NOT NULL, generation bigint);
@@ -62,6 +66,8 @@ BEGIN
     PERFORM check_fence(job, caller, generation) FROM job;
     IF epoch <= (SELECT head FROM job) THEN
         RAISE 'epoch % is visible already, so nothing can be added to it', epoch;
+    ELSIF (SELECT offered FROM job) IS NOT NULL THEN
+        RAISE 'an epoch is about to be published, so nothing can be added to epoch %', epoch;
     END IF;
     -- An epoch that was decided in an older database could be published neither there nor in the right one.
     PERFORM check_head(job, epoch) FROM job;
@@ -115,5 +121,5 @@ BEGIN
     INSERT INTO epoch_offsets SELECT new_epoch, * FROM unnest(topics, partitions, offsets);
     PERFORM add_to_count('epochs', 1, digest_of(_row)) FROM epochs AS _row WHERE epoch = new_epoch;
     PERFORM add_to_count('epoch_offsets', count(*), sum(digest_of(_row))) FROM epoch_offsets AS _row WHERE epoch = new_epoch;
-    UPDATE job SET head = new_epoch, trimmed = expired;
+    UPDATE job SET head = new_epoch, trimmed = expired, offered = NULL, is_decided = false;
 END $$;

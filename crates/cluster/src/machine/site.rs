@@ -186,9 +186,14 @@ impl Site {
         self.disk.read(&self.host, &self.dir()).await
     }
 
-    /// The ledger's pre-committed transactions. Unknown without a quorum, and if PostgreSQL has them.
+    /// The pre-committed transactions of the ledger, or of the PostgreSQL server that stands in for it, if that answers.
     pub async fn waiting(&self) -> Option<Waiting> {
-        self.config().connections.postgres.is_none().then_some(())?;
+        let config = self.config();
+        if let Some(postgres) = &config.connections.postgres {
+            let survey = weir_postgres::survey_waiting(&self.host, config.id.realm(), postgres);
+            let (transactions, longest) = self.host.timeout(QUORUM_PATIENCE, survey).await.ok()?.ok()?;
+            return Some(Waiting { transactions, longest });
+        }
         self.host.timeout(QUORUM_PATIENCE, self.voters.query(SurveyWaiting)).await.ok()?.ok()
     }
 

@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 
 use reqwest::Method;
 use serde_json::Value;
-use weir_cluster::{Layout, LocalCluster, Role, Settings};
+use weir_cluster::{Config, Layout, LocalCluster, Role, Settings};
+use weir_servers::postgres::Server;
 
 use super::{PATIENCE, one_machine, request, send};
 use crate::command::WEIR;
 use crate::password;
+use crate::stale_files::postgres_section;
 
 const JSON_LOGS: (&str, &str) = ("WEIR_LOG_FORMAT", "json");
 /// Each coordinator dies between the decision and the commit.
@@ -22,15 +24,6 @@ fn the_example_alerts_fire_when_they_should() {
     promtool(Command::new(promtool_path()).args(["check", "rules"]).arg(in_repository("deploy/alerts.yml")));
     let cases = in_repository("crates/cli/tests/operate/http/alerts-test.yml");
     promtool(Command::new(promtool_path()).args(["test", "rules"]).arg(cases));
-}
-
-#[test]
-fn the_transactions_that_wait_in_postgres_are_not_said_to_be_none() {
-    let server = weir_servers::postgres::Server::start("max_prepared_transactions = 3");
-    let cluster = crate::stale_files::three_machines(&crate::stale_files::postgres_section(&server));
-    let page = || send(request(&cluster, Method::GET, "/metrics")).body;
-    crate::upgrade::wait_until(|| page().contains("\nweir_missing_copies "));
-    assert!(!page().contains("\nweir_precommitted"));
 }
 
 #[test]
@@ -66,6 +59,24 @@ fn metrics_and_logs_tell_of_a_stuck_commit_and_of_a_lost_quorum() {
 
     cluster.down().unwrap();
     check_logs(&cluster.dir().join("m1/logs"));
+}
+
+#[test]
+fn metrics_tell_of_a_stuck_commit_in_postgres() {
+    let (mut server, file) = (Server::start("max_prepared_transactions = 3"), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&file, postgres_section(&server)).unwrap();
+    let connections = Config::load_connections(file.path()).unwrap();
+    let settings = Settings { interval: Duration::from_secs(1), ..Settings::default() };
+    let layout = Layout { workers: 1, settings, connections, ..one_machine(true) };
+    let cluster = LocalCluster::temporary(WEIR, &layout).unwrap();
+
+    server.query("ALTER TABLE public_weir.epochs ADD CONSTRAINT halt CHECK (false) NOT VALID");
+    let stuck = until(&cluster, |now| now.get("weir_precommitted_age_seconds").is_some_and(|&age| age > 3.0));
+    assert_eq!(stuck["weir_precommitted_transactions"], 1.0);
+    server.query("ALTER TABLE public_weir.epochs DROP CONSTRAINT halt");
+    until(&cluster, |now| now.get("weir_precommitted_transactions") == Some(&0.0));
+    server.kill();
+    until(&cluster, |now| !now.contains_key("weir_precommitted_transactions"));
 }
 
 /// Prometheus accepts it, it has all that the alerts use, and all of it is documented.

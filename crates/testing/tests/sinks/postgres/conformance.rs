@@ -6,7 +6,18 @@ use super::*;
 
 #[test]
 fn postgres_conforms() {
-    let server = Server::start(SETTINGS);
+    conform(Server::start(SETTINGS));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn postgres_conforms_without_room_to_prepare() {
+    let server = Server::start("max_prepared_transactions = 5");
+    (0..4).for_each(|name| _ = server.query(&format!("BEGIN; PREPARE TRANSACTION '{name}'")));
+    conform(server);
+}
+
+fn conform(server: Server) {
     on_real_host(async |host| {
         let reader = RefCell::new(reader(&host, server.port).await);
         let store = Database { host, connection: connection(&server), server: RefCell::new(server), reader };
@@ -47,7 +58,8 @@ impl Store for Database {
     }
 
     async fn pending(&self) -> Result<usize> {
-        Ok(self.numbers("SELECT count(*) FROM pg_prepared_xacts").await?[0] as usize)
+        let prepared = "SELECT count(*) FROM pg_prepared_xacts WHERE gid LIKE 'weir:%'";
+        Ok(self.numbers(&format!("SELECT ({prepared}) + count(*) FROM public_weir.receipts")).await?[0] as usize)
     }
 
     async fn crash(&self) {

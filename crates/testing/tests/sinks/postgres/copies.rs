@@ -70,17 +70,30 @@ fn a_faulty_copy_is_refused_whether_the_job_is_led_to_it_by_a_setting_or_by_its_
     });
 }
 
-// Expected to fail: known issue A36. A copy of the server's files looks just the same.
+// An edited copy of the server's files looks just the same.
 #[test]
-#[should_panic(expected = "the edit went unnoticed")]
 fn values_that_were_edited_in_place_are_noticed() {
     let server = Server::start(SETTINGS);
     on_real_host(async |host| {
         let job = process(&host, &server, "weir");
         three_epochs(&job).await;
+        job.offer(transaction(4, 0), |rows| churn(rows, 4)).await.unwrap();
+        job.commit(4, 1).await.unwrap();
         server.query("UPDATE public_weir.stock_rows SET found = -found");
-        job.prepare(4, 0, |_| ()).await.unwrap();
-        assert!(job.sink.check_prepared(&[transaction(4, 0)]).await.is_err(), "the edit went unnoticed");
+
+        let (began, mut epoch) = (host.now(), 5);
+        let refusal = loop {
+            if let Err(refusal) = job.offer(transaction(epoch, 0), |rows| churn(rows, epoch as i64)).await {
+                break Err(refusal);
+            }
+            job.commit(epoch, 1).await.unwrap();
+            assert!(host.now() - began < Duration::from_secs(120), "the edit went unnoticed");
+            host.sleep(Duration::from_millis(200)).await;
+            epoch += 1;
+        };
+        assert_fails(refusal, "`stock_rows` has other values");
+        server.query("SELECT public_weir.recount()");
+        job.sink.check_prepared(&[transaction(epoch, 0)]).await.unwrap();
     });
 }
 

@@ -19,12 +19,6 @@ fn too_few_prepared_transactions_are_refused_by_the_name_of_the_setting() {
         server.kill();
         server.restart();
         assert_fails(job.fence(1).await, "max_prepared_transactions is 2, and the job needs one for each worker");
-
-        // Others may have taken them.
-        let job = Process::new(&host, &connection(&server), numbers());
-        job.fence(1).await.unwrap();
-        ["a", "b"].iter().for_each(|name| _ = server.query(&format!("BEGIN; PREPARE TRANSACTION '{name}'")));
-        assert_fails(job.prepare(1, 0, one_row).await, "max_prepared_transactions");
     });
 }
 

@@ -6,6 +6,7 @@ mod failures;
 mod hazards;
 mod readiness;
 mod recovery;
+mod refusals;
 mod roles;
 mod tables;
 mod views;
@@ -80,6 +81,13 @@ impl Process {
         let transactions: Vec<_> = (0..writers).map(|writer| transaction(epoch, writer)).collect();
         let offsets = Offsets::from([("it's a \\topic".to_owned(), [(7, epoch as i64)].into())]);
         self.sink.commit(Commit { epoch: Epoch(epoch), transactions: &transactions, offsets: &offsets }).await
+    }
+
+    /// Takes an epoch of one worker as far as its decision.
+    async fn offer(&self, transaction: Transaction, fill: impl FnOnce(&mut RowBuffer)) -> Result<()> {
+        fill(&mut self.buffers.borrow_mut()[0]);
+        self.sink.pre_commit(transaction).await?;
+        self.sink.check_prepared(&[transaction]).await
     }
 
     async fn write_epoch(&self, epoch: u64, fill: impl FnOnce(&mut RowBuffer)) {

@@ -24,6 +24,15 @@ fn nothing_is_prepared_that_could_not_be_published() {
         ("ALTER TABLE numbers_rows ADD CHECK (number < 5)", "could refuse rows"),
         ("CREATE UNIQUE INDEX ON numbers_rows (epoch)", "could refuse rows"),
         ("CREATE TABLE notes (number bigint REFERENCES numbers_rows (number))", "could refuse rows"),
+        (
+            "CREATE TRIGGER sieve BEFORE UPDATE ON numbers_rows FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()",
+            "could change or drop rows",
+        ),
+        ("CREATE RULE sieve AS ON INSERT TO numbers_changes DO INSTEAD NOTHING", "could change or drop rows"),
+        (
+            "ALTER TABLE numbers_changes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+            "could change or drop rows",
+        ),
         ("DROP TABLE numbers_rows CASCADE", "does not exist"),
         ("DROP FUNCTION numbers_merge", "does not exist"),
         ("DROP FUNCTION publish", "does not exist"),

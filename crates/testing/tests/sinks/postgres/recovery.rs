@@ -31,19 +31,105 @@ fn a_cluster_with_old_disks_changes_nothing_however_high_its_generation_climbs()
     });
 }
 
-// Expected to fail: known issue A25. To the copy, this looks like a crash before the decision.
+// To the snapshot, this looks like a crash before the decision.
 #[test]
-#[should_panic(expected = "were lost: rolled back")]
 fn a_snapshot_of_running_voters_leaves_the_epoch_alone_during_which_it_was_taken() {
+    let printing = "timezone = 'Asia/Kathmandu'\ndatestyle = 'SQL, DMY'\nextra_float_digits = -5";
+    let server = Server::start(&format!("{SETTINGS}\n{printing}"));
+    let table = TableSchema::new("odd").key("name", ColumnType::Text).key("at", ColumnType::Timestamp);
+    let table = table.column("float", ColumnType::Double).with_deletes();
+    let fill = |rows: &mut RowBuffer| {
+        let odd = [("", i64::MIN, -0.0), ("(\",\\\0", -62_135_596_800_000_001, 0.1 + 0.2), (" ", i64::MAX, f64::NAN)];
+        odd.into_iter().for_each(|(name, at, it)| rows.upsert().text(name).timestamp(at).double(it).finish().unwrap());
+        rows.delete().text("none").timestamp(0).finish().unwrap();
+    };
+    on_real_host(async |host| {
+        let [job, snapshot] = [(); 2].map(|()| Process::new(&host, &connection(&server), table.clone()));
+        job.fence(1).await.unwrap();
+        job.write_epoch(1, |_| ()).await;
+        // The snapshot is taken, and then epoch 2 is decided. The snapshot is started first, and then the right disks.
+        job.offer(transaction(2, 0), fill).await.unwrap();
+        snapshot.recover(2, 1, 1).await.unwrap();
+        snapshot.recover(3, 2, 1).await.unwrap();
+        job.recover(4, 1, 2).await.unwrap();
+        assert_fails(snapshot.recover(5, 3, 1).await, "is newer than this cluster");
+    });
+    let shown = "UPDATE public_weir.counts SET place = NULL; SELECT count(*) FROM odd, public_weir.admit_copy()";
+    assert_eq!(server.query(shown), "3");
+}
+
+#[test]
+fn a_snapshot_of_running_voters_changes_nothing_once_the_commit_has_begun() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let [job, snapshot] = [(); 2].map(|()| Process::new(&host, &connection(&server), numbers()));
+        job.fence(1).await.unwrap();
+        job.write_epoch(1, one_row).await;
+        job.offer(transaction(2, 0), one_row).await.unwrap();
+        server.query("ALTER TABLE public_weir.epochs ADD CONSTRAINT halt CHECK (epoch < 2)");
+        assert_fails(job.commit(2, 1).await, "halt");
+        server.query("ALTER TABLE public_weir.epochs DROP CONSTRAINT halt");
+
+        assert_fails(snapshot.recover(2, 1, 1).await, "is newer than this cluster");
+        job.recover(2, 1, 2).await.unwrap();
+        assert_eq!(server.query("SELECT epoch FROM numbers ORDER BY 1"), "1\n2");
+    });
+}
+
+/// Epoch 2 is about to be decided. A cluster that knows of no decision then writes it anew.
+async fn write_the_second_epoch_twice(job: &Process) {
+    job.fence(1).await.unwrap();
+    job.write_epoch(1, one_row).await;
+    job.offer(transaction(2, 0), one_row).await.unwrap();
+    job.recover(2, 1, 1).await.unwrap();
+    let again = Transaction { generation: Generation(2), ..transaction(2, 0) };
+    job.offer(again, |rows| rows.upsert().integer(7).finish().unwrap()).await.unwrap();
+    job.sink.commit(Commit { epoch: Epoch(2), transactions: &[again], offsets: &Offsets::new() }).await.unwrap();
+}
+
+#[test]
+fn an_epoch_that_was_never_decided_is_never_shown_and_takes_no_room_for_long() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        write_the_second_epoch_twice(&Process::new(&host, &connection(&server), numbers())).await
+    });
+    assert_eq!(server.query("SELECT * FROM numbers ORDER BY epoch; TABLE public_weir.aside"), "1|1\n7|2");
+}
+
+// Expected to fail: known issue A25. The test above has the very same calls, from a cluster that must go on.
+#[test]
+#[should_panic(expected = "with other contents than its checkpoint has")]
+fn the_right_disks_go_on_after_a_snapshot_has_published_an_epoch_of_its_own() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let [job, snapshot] = [(); 2].map(|()| Process::new(&host, &connection(&server), numbers()));
+        write_the_second_epoch_twice(&snapshot).await;
+        job.recover(3, 1, 2).await.unwrap();
+    });
+}
+
+#[test]
+fn a_statement_that_comes_between_two_workers_costs_no_recovery() {
     let server = Server::start(SETTINGS);
     on_real_host(async |host| {
         let job = Process::new(&host, &connection(&server), numbers());
         job.fence(1).await.unwrap();
-        job.write_epoch(1, one_row).await;
-        // The snapshot is taken, and then epoch 2 is decided. The snapshot is started first, and then the right disks.
-        job.prepare(2, 0, one_row).await.unwrap();
-        _ = job.recover(2, 1, 1).await;
-        job.recover(3, 1, 2).await.unwrap();
+        let upkeep = async |statement| {
+            let upkeep = meanwhile(&server, "postgres", "upkeep", statement);
+            until(&host, &server, "pg_locks WHERE NOT granted").await;
+            upkeep
+        };
+        job.prepare(1, 0, one_row).await.unwrap();
+        let mut vacuum = upkeep("VACUUM FULL public_weir.numbers_changes").await;
+        job.prepare(1, 1, one_row).await.unwrap();
+        assert!(vacuum.wait().unwrap().success());
+
+        let mut lock = upkeep("SET search_path = public_weir; LOCK job, tables, receipts").await;
+        job.sink.check_prepared(&[transaction(1, 0), transaction(1, 1)]).await.unwrap();
+        assert!(lock.wait().unwrap().success());
+        assert_eq!(server.query("SELECT count(*) FROM numbers"), "0");
+        job.commit(1, 2).await.unwrap();
+        assert_eq!(server.query("SELECT count(*) FROM numbers"), "2");
     });
 }
 

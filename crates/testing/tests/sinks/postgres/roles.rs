@@ -27,17 +27,28 @@ fn a_stranger_who_uses_the_names_of_the_job_does_not_stop_it() {
     });
 }
 
-// Expected to fail: known issue C12. PostgreSQL lets every user prepare, and keeps no room for any.
 #[test]
-#[should_panic(expected = "maximum number of prepared transactions reached")]
 fn a_stranger_who_prepares_many_transactions_does_not_stop_the_job() {
     let server = Server::start("max_prepared_transactions = 16");
     on_real_host(async |host| {
         let job = Process::new(&host, &connection(&server), numbers());
         job.fence(1).await.unwrap();
-        server.query("CREATE ROLE nobody");
-        (0..16).for_each(|name| _ = server.query(&format!("SET ROLE nobody; BEGIN; PREPARE TRANSACTION '{name}'")));
-        job.write_epoch(1, one_row).await;
+        let owner = server.query("CREATE ROLE nobody; SELECT owner FROM public_weir.job");
+        for name in (1..16).map(|name| name.to_string()).chain([format!("{owner}:1:2:0")]) {
+            server.query(&format!("SET ROLE nobody; BEGIN; PREPARE TRANSACTION '{name}'"));
+        }
+        for epoch in 1..=2 {
+            job.offer(transaction(epoch, 0), one_row).await.unwrap();
+            assert_eq!(server.query("SELECT count(*) FROM numbers"), (epoch - 1).to_string());
+            job.commit(epoch, 1).await.unwrap();
+        }
+
+        job.prepare(3, 0, one_row).await.unwrap();
+        job.recover(2, 1, 2).await.unwrap();
+        let again = Transaction { generation: Generation(2), ..transaction(3, 0) };
+        job.offer(again, one_row).await.unwrap();
+        job.sink.commit(Commit { epoch: Epoch(3), transactions: &[again], offsets: &Offsets::new() }).await.unwrap();
+        assert_eq!(server.query("SELECT epoch FROM numbers ORDER BY 1"), "1\n2\n3");
     });
 }
 

@@ -85,7 +85,27 @@ fn views_that_were_dropped_come_back_with_the_next_epoch_and_with_their_grants()
     });
 }
 
-// Expected to fail: known issue E6. Grants are noted only before each epoch.
+#[test]
+fn a_view_comes_back_with_its_grants_on_columns_and_its_rights_to_grant() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        job.fence(1).await.unwrap();
+        server.query(
+            "CREATE ROLE clerk; GRANT SELECT (number) ON numbers TO clerk;
+             CREATE ROLE chief; GRANT SELECT ON numbers TO chief WITH GRANT OPTION",
+        );
+        job.offer(transaction(1, 0), one_row).await.unwrap();
+        server.query("DROP VIEW numbers");
+        job.fence(2).await.unwrap();
+    });
+    let rights = "SELECT has_column_privilege('clerk', 'numbers', 'number', 'SELECT'),
+        has_column_privilege('clerk', 'numbers', 'epoch', 'SELECT'),
+        has_table_privilege('chief', 'numbers', 'SELECT WITH GRANT OPTION')";
+    assert_eq!(server.query(rights), "t|f|t");
+}
+
+// Expected to fail: known issue E6. The server keeps no trace of such a grant.
 #[test]
 #[should_panic(expected = "the grant is gone")]
 fn a_view_comes_back_with_a_grant_that_was_made_just_before_it_was_dropped() {
