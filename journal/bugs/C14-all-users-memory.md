@@ -10,6 +10,6 @@
 
 **Cost.** With more than two greedy users, each gets less than its 512 MiB.
 
-**Left.** The smaller shares still add up: 64 MiB for each user's members of groups, 128 MiB while its reads are at the stores, and its room in the catalog.
+**Left.** The smaller shares still add up: 64 MiB for each user's members of groups, and 128 MiB while its reads are at the stores. [C18](C18-suspected-from-reading.md) judges these, and bounded the room in the catalog.
 
 **Attack.** Only read, apart from that. Nothing was found.

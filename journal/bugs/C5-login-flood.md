@@ -17,6 +17,6 @@ the caller has to join the line. The first reproduction now finds the bug gone.
 has only P-384 is refused.
 
 **Left.** In a flood of more than 4,096 callers at once, an honest login may be dropped, and must try again. Whoever can read
-`cluster.toml` can skip the line, though not the login. The internal ports have no such line.
+`cluster.toml` can skip the line, though not the login. [C18](C18-suspected-from-reading.md) judges these, and gave the internal ports a line too.
 
 **Attack.** Only read. Nothing new was found.

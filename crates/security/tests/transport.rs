@@ -122,10 +122,22 @@ fn a_caller_refuses_a_server_of_another_cluster_or_host_and_an_operator_as_a_ser
 
 #[test]
 fn the_clusters_own_caller_does_not_wait_behind_a_flood_of_handshakes() {
+    check_flood(true);
+}
+
+#[test]
+fn nor_does_it_at_an_internal_port() {
+    check_flood(false);
+}
+
+fn check_flood(is_public: bool) {
     const FLOOD: usize = 2000;
     check(async |host, folders| {
         let address = free_address();
-        let port = host.listen_publicly(REALM, &address, LARGEST_FRAME).await.unwrap();
+        let port = match is_public {
+            true => host.listen_publicly(REALM, &address, LARGEST_FRAME).await.unwrap(),
+            false => host.listen_within(REALM, &address, LARGEST_FRAME).await.unwrap(),
+        };
         let (name, mut hello) = ("127.0.0.1".try_into().unwrap(), Vec::new());
         let mut client = rustls::ClientConnection::new(caller(&folders.own, None).config().into(), name).unwrap();
         client.write_tls(&mut hello).unwrap();
@@ -138,12 +150,16 @@ fn the_clusters_own_caller_does_not_wait_behind_a_flood_of_handshakes() {
         let flood = Vec::from_iter((0..FLOOD).map(say_hello));
         let _greeting = host.spawn(greet(port));
 
-        let mut own = host.connect_as_member(REALM, &address, LARGEST_FRAME).await.unwrap();
+        let mut own = match is_public {
+            true => host.connect_as_member(REALM, &address, LARGEST_FRAME).await.unwrap(),
+            false => host.connect_within(REALM, &address, LARGEST_FRAME).await.unwrap(),
+        };
         assert_eq!(own.receiver.receive().await.unwrap(), "Trusted");
         let answered = flood.iter().filter(|stream| stream.peek(&mut [0]).is_ok()).count();
         assert!(answered < FLOOD, "it waited for all the others");
-        // A user waits, and gets in.
-        assert_eq!(standing(&host, &address, &caller(&folders.own, None)).await, Some(Standing::Stranger));
+        // A user waits, and gets in if the port is public.
+        let user = standing(&host, &address, &caller(&folders.own, None)).await;
+        assert_eq!(user, is_public.then_some(Standing::Stranger));
     });
 }
 

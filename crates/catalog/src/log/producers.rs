@@ -22,6 +22,9 @@ const SLOW_START_MS: u64 = 350;
 /// How many such starts a user can save up, so that a producer of many partitions need not wait.
 const SAVED_STARTS: u64 = 10_000;
 const MOST_STREAMS: usize = 2 * MANY_STREAMS;
+/// For all users together, since a large catalog holds the voters up. Beyond it, each has only [`SURE_STREAMS`].
+const MOST_STREAMS_OF_ALL: usize = 3 * MANY_STREAMS;
+const SURE_STREAMS: usize = 10_000;
 /// How often idle producers are looked for, in the time for which they are remembered.
 const SWEEPS: u64 = 144;
 
@@ -95,6 +98,11 @@ impl Producers {
         }
         let mut stream = Stream { has_lost_others, ..Stream::default() };
         stream.admit(sequence, batch.records, offset, clock_ms)?;
+        let all = self.users.values().map(|user| user.streams.len()).sum::<usize>();
+        let user = self.users.entry(sequence.user).or_default();
+        if all >= MOST_STREAMS_OF_ALL && user.streams.len() >= SURE_STREAMS {
+            return Err(Fate::TooManyProducers);
+        }
         user.take_room(clock_ms)?;
         user.streams.insert(key, stream);
         Ok(())

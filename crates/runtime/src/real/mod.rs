@@ -127,8 +127,8 @@ impl Platform for OperatingSystem {
         largest_frame: usize,
         realm: Option<Realm>,
     ) -> io::Result<Box<dyn Listener>> {
-        network::listen(address, largest_frame, self.credentials().map(Guard::Internal).or(realm.map(Guard::Secret)))
-            .await
+        let secured = self.credentials().map(|credentials| Guard::Internal(realm, credentials));
+        network::listen(address, largest_frame, secured.or(realm.map(Guard::Secret))).await
     }
 
     async fn listen_publicly(
@@ -150,7 +150,7 @@ impl Platform for OperatingSystem {
     async fn connect(&self, address: &Address, largest_frame: usize, realm: Option<Realm>) -> io::Result<Connection> {
         let address = &redirections::resolve(address);
         match (&self.credentials, realm) {
-            (Some(credentials), _) => network::connect_as(address, largest_frame, credentials, None).await,
+            (Some(credentials), _) => network::connect_as(address, largest_frame, credentials, realm).await,
             (None, Some(realm)) => network::connect_within(address, largest_frame, realm).await,
             (None, None) => network::connect(address, largest_frame).await,
         }

@@ -55,6 +55,18 @@ fn a_flood_of_producers_slows_only_its_own_user_and_lets_no_retry_in_twice() {
 }
 
 #[test]
+fn the_shares_of_many_users_do_not_add_up_and_a_newcomer_still_has_room() {
+    let mut log = Fixture::new(1000);
+    let users = ["a", "b", "c", "d", "e"];
+    let producers = users.map(|user| (0..).find(|_| !start(&mut log, user, 1000)).unwrap());
+    assert_eq!(producers, [250, 250, 250, 10, 10]);
+    let groups = users.map(|user| flood(&mut log, user, user));
+    assert!(groups[2] > 250 && groups[3] < 50, "{groups:?}");
+    assert!(start(&mut log, "ada", 1000));
+    assert_eq!(log.apply(commit("ada", "hers", 0)), Ok(()));
+}
+
+#[test]
 fn a_user_with_many_producers_begins_one_every_350_ms_and_saves_up_only_so_many() {
     let mut log = Fixture::new(1000);
     let mut begin_all_at = |clock_ms| {

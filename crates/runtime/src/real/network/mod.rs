@@ -55,17 +55,19 @@ pub(super) async fn connect(address: &Address, largest_frame: usize) -> io::Resu
 /// Connects to another process of an open cluster. Callers only retry, so a refusal is logged here.
 pub(super) async fn connect_within(address: &Address, largest_frame: usize, realm: Realm) -> io::Result<Connection> {
     let mut stream = dial(address).await?;
-    secret::call(&mut stream, realm).await.inspect_err(|error| {
-        if error.kind() == io::ErrorKind::InvalidData && complaints::is_due() {
-            tracing::error!("{address} is not trusted: {error}");
-        }
-    })?;
+    secret::call(&mut stream, realm).await.inspect_err(|error| note_wrong_proof(address, error))?;
     Ok(frames::connection(stream.into_split(), largest_frame, None))
+}
+
+fn note_wrong_proof(address: &Address, error: &io::Error) {
+    if error.kind() == io::ErrorKind::InvalidData && complaints::is_due() {
+        tracing::error!("{address} is not trusted: {error}");
+    }
 }
 
 /// Connects to another process of a secured cluster. Callers only retry, so a refusal is logged here.
 ///
-/// At a public port, it first shows that it is a `member`, so as not to wait in line.
+/// It first shows that it is a `member`, so as not to wait in line.
 pub(super) async fn connect_as(
     address: &Address,
     largest: usize,
@@ -74,7 +76,9 @@ pub(super) async fn connect_as(
 ) -> io::Result<Connection> {
     let mut stream = dial(address).await?;
     if let Some(realm) = member {
-        secret::call_between(secret::ANY_ENDS, &mut stream, realm).await?;
+        secret::call_between(secret::ANY_ENDS, &mut stream, realm)
+            .await
+            .inspect_err(|error| note_wrong_proof(address, error))?;
     }
     encrypt(stream, address, largest, own.client()).await.inspect_err(|error| {
         if Tls::is_rejection(error) && complaints::is_due() {

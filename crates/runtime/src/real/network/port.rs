@@ -24,13 +24,13 @@ const MOST_CONNECTIONS: usize = 16_384;
 /// Every process of a large cluster may call at once. One more ends the oldest, so idle callers cannot shut a port.
 const MOST_HANDSHAKES: usize = 2048;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
-/// A caller at a public port who has said nothing for this long is taken for one of the public.
+/// A caller who has said nothing for this long is taken for none of the cluster's processes.
 const SILENCE: Duration = Duration::from_secs(8);
 
 /// Whom a port lets in.
 pub(in crate::real) enum Guard {
-    /// Only holders of the cluster's certificates.
-    Internal(Credentials),
+    /// Only holders of the cluster's certificates. If there is a secret, those who do not know it wait in line.
+    Internal(Option<Realm>, Credentials),
     /// Also callers without any certificate. Those who know the secret get the port's proof, and do not wait in line.
     Public(Realm, Option<Credentials>),
     /// Only those who know the secret of a cluster that has no certificates.
@@ -48,7 +48,7 @@ pub(super) struct Port {
     seats: Seat,
     /// The handshakes that callers begin with.
     first: Handshakes,
-    /// At a secured public port, the TLS handshakes of the cluster's processes, and those of everybody else.
+    /// At a secured port, the TLS handshakes of the cluster's processes, and those of everybody else.
     members: Handshakes,
     others: Handshakes,
     line: Line<(TcpStream, SocketAddr, u64)>,
@@ -73,7 +73,7 @@ impl Listener for Port {
                 Some(step) = self.first.next() => step,
                 Some(step) = self.others.next() => step,
                 (stream, caller, stamp) = self.line.next() => {
-                    let handshake = self.line.charge(secure(self.public_acceptor(), stream));
+                    let handshake = self.line.charge(secure(self.acceptor(), stream));
                     self.others.begin(stamp, shake_hands(handshake.boxed_local(), caller));
                     None
                 }
@@ -95,7 +95,7 @@ impl Listener for Port {
                     }
                 }
                 Some((Step::SecureNow(stream, caller), stamp)) => {
-                    let handshake = secure(self.public_acceptor(), stream).boxed_local();
+                    let handshake = secure(self.acceptor(), stream).boxed_local();
                     self.members.begin(stamp, shake_hands(handshake, caller));
                 }
                 Some((Step::SecureInTurn(stream, caller), stamp)) => self.line.join((stream, caller, stamp)),
@@ -115,7 +115,8 @@ impl Port {
     fn answer(&mut self, (stream, caller): (TcpStream, SocketAddr), stamp: u64) -> io::Result<Option<Stamped>> {
         stream.set_nodelay(true)?;
         let handshake = match &self.guard {
-            Some(Guard::Internal(credentials)) => secure(credentials.internal_server().into(), stream).boxed_local(),
+            Some(Guard::Internal(None, _)) => secure(self.acceptor(), stream).boxed_local(),
+            Some(Guard::Internal(Some(realm), _)) => sort(*realm, true, stream, caller).boxed_local(),
             Some(Guard::Public(realm, credentials)) => {
                 sort(*realm, credentials.is_some(), stream, caller).boxed_local()
             }
@@ -126,11 +127,12 @@ impl Port {
         Ok(None)
     }
 
-    fn public_acceptor(&self) -> TlsAcceptor {
-        let Some(Guard::Public(_, Some(credentials))) = &self.guard else {
-            unreachable!("only a secured public port has a second handshake")
-        };
-        credentials.public_server().into()
+    fn acceptor(&self) -> TlsAcceptor {
+        match &self.guard {
+            Some(Guard::Internal(_, credentials)) => credentials.internal_server().into(),
+            Some(Guard::Public(_, Some(credentials))) => credentials.public_server().into(),
+            _ => unreachable!("only a secured port speaks TLS"),
+        }
     }
 
     fn seat(&self) -> Option<Seat> {
@@ -211,7 +213,7 @@ async fn challenge(realm: Realm, mut stream: TcpStream) -> io::Result<Step> {
     Ok(Step::Admit(Admitted::Bare(stream)))
 }
 
-/// Tells the cluster's processes from a public port's other callers, which costs next to nothing.
+/// Tells the cluster's processes from a port's other callers, which costs next to nothing.
 async fn sort(realm: Realm, is_secured: bool, mut stream: TcpStream, caller: SocketAddr) -> io::Result<Step> {
     let is_member = tokio::time::timeout(SILENCE, secret::is_greeting(&stream)).await.unwrap_or(Ok(false))?;
     match (is_member, is_secured) {
