@@ -255,6 +255,36 @@ fn a_backend_that_dies_is_an_error_and_none_outlives_its_node() {
     }
 }
 
+#[test]
+fn no_query_waits_for_a_paused_backend() {
+    let fixture = Fixture::small();
+    let pause_all = || {
+        for pid in fixture.backends() {
+            // One that is ending is no longer there to be paused.
+            let _ = kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::STOP);
+            let runs = |stat: String| !stat.contains(") T") && !stat.contains(") Z");
+            while std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(runs) {
+                std::thread::sleep(Duration::from_millis(5));
+            }
+        }
+    };
+    let mut client = fixture.client();
+    client.rows("SET statement_timeout = '30s'; SELECT count(*) FROM bills");
+    pause_all();
+    assert_eq!(client.row("SELECT count(*) FROM held"), "1000");
+
+    client.rows("BEGIN");
+    client.send('P', b"\0SELECT max(value) FROM generate_series(1, 9000000000000) value\0\0\0");
+    client.send('B', b"\0\0\0\0\0\0\0\0");
+    client.send('S', b"");
+    assert_eq!(client.answer().messages, "12Z");
+    pause_all();
+    client.send('E', b"\0\0\0\0\0");
+    client.send('S', b"");
+    let (_, message) = client.answer().error.unwrap();
+    assert!(message.contains("paused"), "{message}");
+}
+
 /// Otherwise a reader with many short queries takes nearly all of a machine's CPU from the job.
 #[test]
 fn a_query_gives_way_to_the_job_however_short_it_is_if_its_user_runs_several() {

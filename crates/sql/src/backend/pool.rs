@@ -44,6 +44,8 @@ pub(super) struct Watched {
     quota: Rc<Quota>,
     /// What the backend had used when the watchdog first saw this query.
     earlier_cpu_time: OnceCell<Duration>,
+    /// Counted in the watchdog's looks, so that a pause of the whole machine adds nothing.
+    paused_for: Cell<Duration>,
     pub is_planning: Cell<bool>,
     pub has_low_priority: Cell<bool>,
     stop: (Notify, OnceCell<SqlError>),
@@ -62,7 +64,7 @@ impl Pool {
             let latest = spares.iter().rposition(|spare| spare.has_low_priority == has_low_priority)?;
             Some(spares.remove(latest))
         });
-        let spare = spares.find_map(|mut spare| spare.backend.is_alive().then_some(spare.backend));
+        let spare = spares.find_map(|mut spare| spare.backend.can_work().then_some(spare.backend));
         let backend = spare.map_or_else(|| Backend::start(&self.settings), Ok).map_err(|error| {
             SqlState::UNAVAILABLE.error(format!("this node cannot start a process ({error}); try another node"))
         })?;
@@ -73,6 +75,7 @@ impl Pool {
             backend: backend.id,
             quota,
             earlier_cpu_time: OnceCell::new(),
+            paused_for: Cell::default(),
             is_planning: Cell::new(true),
             has_low_priority: Cell::new(has_low_priority),
             stop: Default::default(),
@@ -142,7 +145,9 @@ impl Watched {
 
     fn usage(&self) -> Usage<*const Quota> {
         let cpu_time = self.backend.cpu_time();
+        self.paused_for.update(|time| if self.backend.is_paused() { time + WATCH_PERIOD } else { Duration::ZERO });
         Usage {
+            paused_for: self.paused_for.get(),
             user: Rc::as_ptr(&self.quota),
             memory_bytes: self.backend.memory_bytes(),
             cpu_time: cpu_time.saturating_sub(*self.earlier_cpu_time.get_or_init(|| cpu_time)),

@@ -51,8 +51,8 @@ impl Backend {
         Ok(Self { id, socket: UnixStream::from_std(socket)?, child })
     }
 
-    pub fn is_alive(&mut self) -> bool {
-        matches!(self.child.try_wait(), Ok(None))
+    pub fn can_work(&mut self) -> bool {
+        matches!(self.child.try_wait(), Ok(None)) && !self.id.is_paused()
     }
 
     /// What to tell the client of a backend that has closed its socket.
@@ -78,11 +78,14 @@ impl BackendId {
         pages(1).saturating_sub(pages(2)) * rustix::param::page_size()
     }
 
+    /// Whether a signal has stopped it.
+    pub fn is_paused(self) -> bool {
+        self.status().starts_with('T')
+    }
+
     /// The user and system time of all its threads.
     pub fn cpu_time(self) -> Duration {
-        let text = std::fs::read_to_string(self.path("stat")).unwrap_or_default();
-        let after_name = text.rsplit(") ").next().unwrap_or_default();
-        let ticks: u64 = after_name.split(' ').skip(11).take(2).flat_map(str::parse::<u64>).sum();
+        let ticks: u64 = self.status().split(' ').skip(11).take(2).flat_map(str::parse::<u64>).sum();
         Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second())
     }
 
@@ -96,6 +99,12 @@ impl BackendId {
         let limit = Some(getrlimit(resource).current.map_or(wanted, |inherited| inherited.min(wanted)));
         prlimit(Some(self.0), resource, Rlimit { current: limit, maximum: limit })?;
         Ok(())
+    }
+
+    /// The fields of its `stat` that follow its name.
+    fn status(self) -> String {
+        let text = std::fs::read_to_string(self.path("stat")).unwrap_or_default();
+        text.rsplit(") ").next().unwrap_or_default().into()
     }
 
     fn path(self, file: &str) -> String {

@@ -8,6 +8,8 @@ use crate::error::{SqlError, SqlState};
 
 /// A query that has used this much CPU time is a long one.
 const LONG: Duration = Duration::from_secs(1);
+/// A backend that stays paused for longer, while its node runs, is given up.
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// One query at one moment.
 #[derive(Clone, Copy, Debug)]
@@ -15,6 +17,7 @@ pub(super) struct Usage<User> {
     pub user: User,
     pub memory_bytes: usize,
     pub cpu_time: Duration,
+    pub paused_for: Duration,
     /// It has not yet asked for any data, or said what its columns are.
     pub is_planning: bool,
     pub has_low_priority: bool,
@@ -49,6 +52,8 @@ fn judge_one<User: PartialEq>(queries: &[Usage<User>], index: usize, limits: &Se
     let competes = |other: &Usage<User>| other.user == query.user && other.cpu_time > LONG && !other.has_low_priority;
     if query.memory_bytes > limits.memory_bytes_per_query {
         Verdict::Stop(too_much_memory())
+    } else if query.paused_for > LONGEST_PAUSE {
+        Verdict::Stop(SqlState::UNAVAILABLE.error("something has paused the query's process; try again"))
     } else if query.is_planning && query.cpu_time > limits.planning_limit {
         let message = format!("the statement takes over {:?} to plan; simplify or split it", limits.planning_limit);
         Verdict::Stop(SqlState::TOO_COMPLEX.error(message))
@@ -74,6 +79,7 @@ mod tests {
             user,
             memory_bytes: mib << 20,
             cpu_time: Duration::from_secs(seconds),
+            paused_for: Duration::ZERO,
             is_planning,
             has_low_priority: false,
         };
