@@ -188,13 +188,13 @@ fn a_long_text_in_many_rows_is_refused_without_a_panic() {
     assert_eq!(String::from_utf8_lossy(&found.unwrap().stdout), "");
 }
 
-// Expected to fail: known issue C16. The client gets the right error, but only because the panic is caught.
 #[test]
-#[should_panic(expected = "the query panicked")]
-fn a_long_text_that_a_join_repeats_is_refused_without_a_panic() {
+fn a_long_text_that_a_join_repeats_is_refused_and_not_logged_as_a_bug() {
     let fixture = Fixture::small();
-    let rows = "(SELECT repeat('x', 30000000) AS x) AS long, generate_series(1, 200)";
-    fixture.client().fails(&format!("SELECT length(max(x)) FROM {rows}"), "54000");
+    let (mut client, long) = (fixture.client(), "repeat('x', 30000000)");
+    client.fails(&format!("SELECT length(max(x)) FROM (SELECT {long} AS x) AS long, generate_series(1, 200)"), "54000");
+    client.fails(&format!("SELECT (SELECT {long}) FROM bills"), "54000");
+    assert_eq!(client.row("SELECT count(*) FROM bills"), "1000");
     // The log is written by another process, and may lag.
     for _ in 0..100 {
         let found = std::process::Command::new("grep").args(["-rqI", "panicked"]).arg(fixture.cluster.dir()).status();

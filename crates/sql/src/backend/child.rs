@@ -42,15 +42,21 @@ pub fn run_backend(threads: usize) -> io::Result<()> {
         let tables = Tables { now: contents.now, schema: Arc::new(LedgerTables::new(contents, node.clone())) };
         let outcome = block_on(perform(&engine, work, tables, &node)).map_err(explain_long_texts);
         let is_idle = soon(|| engine.is_idle() && lock(&node.errands).awaited.is_empty());
-        node.send(&Report::End { outcome, is_idle, panic: FIRST_PANIC.get().cloned() });
+        let panic = FIRST_PANIC.get();
+        let is_idle = is_idle && panic.is_none();
+        node.send(&Report::End { outcome, is_idle, panic: panic.filter(|it| !is_too_much_text(it)).cloned() });
     }
     Ok(())
 }
 
 /// Arrow holds 2 GiB of text in one column of a batch of rows. Beyond that, some of its kernels fail and others panic.
+/// That is a limit and no bug, so it ends the query and its backend as a want of memory does.
+fn is_too_much_text(cause: &str) -> bool {
+    cause.to_lowercase().contains("offset overflow")
+}
+
 fn explain_long_texts(error: SqlError) -> SqlError {
-    let cause = FIRST_PANIC.get().unwrap_or(&error.message);
-    if error.state != SqlState::INTERNAL || !cause.to_lowercase().contains("offset overflow") {
+    if error.state != SqlState::INTERNAL || !is_too_much_text(FIRST_PANIC.get().unwrap_or(&error.message)) {
         return error;
     }
     SqlState::LIMIT_EXCEEDED.error("a few thousand rows have over 2 GiB of text in one column; use shorter texts")

@@ -32,7 +32,7 @@ pub(super) enum Report {
     /// The work's last event, or its error.
     End {
         outcome: Result<Event>,
-        /// Whether all of the work's tasks have ended, and all of its errands were answered.
+        /// Whether all of the work's tasks have ended, none by a panic, and all of its errands were answered.
         is_idle: bool,
         panic: Option<String>,
     },
