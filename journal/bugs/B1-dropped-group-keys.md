@@ -24,7 +24,8 @@ Without `LimitPushdown`, a filter would gather a full batch below a `LIMIT`, so 
 
 **Cost.** A second shuffle where a group follows a join on the same key, and joins that carry their keys one step further. Not measured.
 
-**Left.** Drawn queries are compared with PostgreSQL, and not also with a plan that has no optional rules.
+**Without the optional rules.** `drawn_queries_get_the_same_answer_without_the_optional_rules` runs the same 1,400 draws with only the six rules that a plan
+cannot run without, and compares them with PostgreSQL too. A rule that is added later counts as optional there.
 
 **Attack.** About 40 queries by hand against PostgreSQL 15, aimed at `columns.rs`: no column wanted of a union, window, limit, outer join,
 kept `WITH` or recursion. All agreed, and so did 2,500 drawn nestings of groups, joins, sets, limits, windows and subqueries. The three physical rules that were not read again were not read this time either.

@@ -16,11 +16,15 @@ code. The first reproductions now agree or are refused.
 **Cost.** The library's other tables and functions, many of them empty or placeholders, are now errors: `pg_settings`, `pg_index`,
 `pg_constraint`, `pg_roles`, `pg_backend_pid` and `quote_ident` among them. So are arrays as values.
 
-**Left.** An `oid` computes as an `integer`, so `oid + 1` is answered where PostgreSQL refuses. Two names with the same hash, one pair in two
-billion, could still change numbers in an upgrade.
+**What was left.** An `oid` was held as an `integer`, so a negative number beside it did not wrap, and `oid + 1` was answered. It is now a type of its own
+(`dialect/src/integer.rs`), so the drawn tests compare it with PostgreSQL as they do every type. A `"char"` or a `name` stays one through choices, windows and subqueries.
+A number that two tables' names would get goes to neither, so that `\d` in the middle of an upgrade finds no table, and not another. The tests are
+`a_negative_number_beside_an_oid_wraps`, which was an expected failure, four more lines of `a_query_of_the_catalog_computes_as_postgresql_does`, which was seen to fail with them, and
+`a_new_table_whose_name_has_the_same_hash_does_not_take_over_a_number` in `engine/tests.rs`, which was not run on the old code.
+As in PostgreSQL, the number of a table that is gone can be given to another.
 
 **Attack.** About 45 queries aimed at `idioms.rs` changed no meaning. `oid > -1` and `relkind = 'rabbit'` gave wrong answers, since PostgreSQL wraps and cuts such
 constants. They are now refused, and are in `a_query_of_the_catalog_computes_as_postgresql_does`. The fault was seen with the old program, but those lines were not run on it.
-A negative number that meets an `oid` in a `UNION`, or that is not a constant, still stays negative: `a_negative_number_beside_an_oid_wraps` is expected to fail.
+A negative number that met an `oid` in a `UNION`, or that was not a constant, still stayed negative: see above.
 `pg_attribute` lists no system columns, since the ledger has none. Of 63 cases of other people's clients, all 34 that passed before still pass.
 `\di`, `\dx`, `information_schema.views` and `pg_backend_pid()` gave an empty or made-up answer before, and are now errors.

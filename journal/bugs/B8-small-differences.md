@@ -11,27 +11,31 @@
 | Preparing a statement picked the transaction's epoch | it is described with a view that is not held |
 | A nested subquery, or one under a shared `LIMIT` or in `ON`, ruled out no expired epoch | `prepare` runs them innermost first, for kept rows too |
 | A subquery that a `CASE` did not choose failed the query | its error is raised only if a row needs the value |
+| An error among the rows of an `IN`, an `EXISTS` or a correlated subquery was raised though a `CASE` did not choose it | it is computed only for the rows that choose it, and not at all if none does (`binder/choice.rs`) |
+| A `timestamptz` was written with `+00` in any zone | it is written in the place that the client names |
 | An endless recursion under a filter and a `LIMIT` never ended | filters pass rows on at once |
 | A recursive reference in a subquery gave `XX000` | refused |
 | `random()` was drawn once for several rows or calls | refused |
 | `IN` took an aggregate or an outer column for a column of the query | as in PostgreSQL |
 | A bad or unknown setting, or another encoding, was ignored at the start | the connection is refused |
 | `SHOW` hid an equivalent value; `TZ` gave `UTC` in `GMT` | shown; refused |
-| `int 1`, `substr(s FROM 1)`, `1::int array`, `$1 IS NULL`, another database's table | refused |
+| `int 1`, `substr(s FROM 1)`, `1::int array`, `$1 IS NULL`, another database's table, a subquery without an alias | refused |
 | A text with a zero byte was sent | `22021`, which names `convert_to` |
 
 **Test.** In `crates/cli/tests/sql`: `preparing_a_statement_picks_no_epoch`, `no_setting_is_ignored_in_silence`,
 `a_text_with_a_zero_byte_is_sent_only_as_bytes`, three more conditions in `epochs.rs`; and lines of `traps.sql`. Each was seen to fail, but for
-the endless recursion, which would not end.
+the endless recursion, which would not end. Also `a_moment_is_written_in_the_place_that_the_client_names`, and
+`a_case_skips_the_rows_of_a_subquery_that_it_does_not_choose` in `crates/dialect/tests/postgres/queries.rs`, which was an expected failure.
 
 **Cost.** The refusals above. One text with a zero byte fails every query that selects it as text. A subquery under a `CASE` now runs while the
 query is planned, so one that reads no table has the 5 s of planning.
+If such a subquery has rows and could fail, the outer rows are read once more to find those that choose it. A `LIMIT`, or a condition of an enclosing query, does not
+narrow that reading, so it can meet expired changes (`72000`). One `CASE` with a dozen such `IN`s took 3.5 s to plan, on a busy computer.
+Choosing such a subquery by `random()` is refused. A subquery in `FROM` needs an alias, as in PostgreSQL 15.
 
-**Left.** Two first reproductions still differ, in spelling only: a `timestamptz` is written with `+00` in any zone, and a subquery needs no alias, as
-the documents promise. An error among the rows of an `IN`, `EXISTS` or correlated subquery is raised even if a `CASE` does not choose it.
-An endless recursion under a join or a group runs until it is cancelled.
+**Not a bug.** An endless recursion under a join, a group or a sort runs until its timeout, its memory or the hour's limit ends it with an error. It gives no other answer.
+PostgreSQL does the same under a group or a sort, and under a join it depends on the plan, as its manual warns. Nobody can tell an endless recursion from a long one,
+so a limit on the rounds would only refuse right answers.
 
 **Attack.** About 35 queries with failing, empty and nested subqueries in conditions and choices lost no error and gave no wrong value.
-But docs/sql.md had weakened its promise about `CASE` to fit what is left. It now calls that a known issue, and
-`a_case_skips_the_rows_of_a_subquery_that_it_does_not_choose` in `crates/dialect/tests/postgres/queries.rs` is expected to fail. No fix was tried: it would have to
-join the choice's condition to the subquery's. No driver at its defaults is refused when it connects. A client that names `lc_time`, `role` or `temp_buffers` now is.
+But docs/sql.md had weakened its promise about `CASE` to fit what is left. The promise is back, and kept. No driver at its defaults is refused when it connects. A client that names `lc_time`, `role` or `temp_buffers` now is.

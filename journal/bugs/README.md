@@ -56,8 +56,8 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [B4](B4-described-scale.md) | JDBC rounded an amount to an earlier parameter's scale | fixed |
 | [B5](B5-rollup-subtotals.md) | subtotals of ROLLUP had wrong values | fixed |
 | [B6](B6-parameters-and-frames.md) | types of parameters, DISTINCT ON, RANGE, and two readers of one WITH | fixed |
-| [B7](B7-catalog-queries.md) | queries of the catalog gave wrong answers, and `\d` could show another table (A38) | fixed in part |
-| [B8](B8-small-differences.md) | the small differences from PostgreSQL | fixed in part |
+| [B7](B7-catalog-queries.md) | queries of the catalog gave wrong answers, and `\d` could show another table (A38) | fixed |
+| [B8](B8-small-differences.md) | the small differences from PostgreSQL | fixed |
 | [C1](C1-strangers-console.md) | commands believed whoever listened on a console's port | fixed |
 | [C2](C2-removed-user-kafka.md) | a removed user kept its rights through requests that it had queued | fixed |
 | [C2](C2-removed-user-sql.md) | a removed user went on querying the ledger | fixed |
@@ -75,9 +75,10 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [C14](C14-all-users-memory.md) | a few users, each within its share, aborted a broker | fixed |
 | [C15](C15-nexmark-poison-record.md) | one record stopped an example job for good | fixed |
 | [C16](C16-deep-setting-name.md) | a deep setting's name ended supervisors | fixed |
-| [C16](C16-long-text-panic.md) | a long text panicked its query's process | fixed in part |
+| [C16](C16-long-text-panic.md) | a long text panicked its query's process | fixed |
 | [C16](C16-long-topic-names.md) | long names of topics reached the voters, and long keys stalled `FindCoordinator` | fixed |
 | [C17](C17-timers-in-one-slot.md) | timers at their key's own time took quadratic time | fixed |
+| [C18](C18-suspected-from-reading.md) | handshakes slowed a voter, and users' shares of the catalog added up | fixed |
 | [D1](D1-machine-reaches-no-store.md) | one machine that reached no other store stopped all commits | fixed in part |
 | [D2](D2-machine-reaches-no-broker.md) | one machine that could not reach a broker left partitions unbilled | fixed in part |
 | [D3](D3-sound-machines-were-blamed.md) | A firewall or a wrong MTU on one machine got the sound ones convicted | fixed |
@@ -102,6 +103,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D21](D21-postgres-refuses-a-decided-epoch.md) | a trigger or a full disk in PostgreSQL was said to wedge a decided epoch | not a bug; triggers that change rows are now refused |
 | [D21](D21-set-postgres-races-with-an-epoch.md) | `weir set postgres` led the job to a copy that an epoch had just overtaken | fixed |
 | [D21](D21-restarts-and-supervisors.md) | a rolling restart onto another format stuck, and other halts of commands and supervisors | fixed |
+| [D21](D21-paused-backend.md) | a query waited for a paused backend | fixed |
 | [D22](D22-failing-disk-during-drains.md) | a broker kept choosing its own failed store while other machines were drained | open, not yet tried |
 | [E1](E1-changes-that-never-return.md) | changes waited for machines that were down, and for an import | fixed |
 | [E2](E2-a-new-address.md) | the recipe for a new address took the quorum away | fixed |
@@ -130,7 +132,5 @@ Also:
 
 These were mostly only read in the code, and have no test yet.
 
-- **C18:** a stranger's handshakes slow a voter. On an open cluster any client can take all connections, or place a hold that fills the disks. Guessing of
-  passwords has no limit. Very many headers stall some clients. Users' shares of the catalog add up. `weir` has no random address.
-- **D21:** `weir set s3` races with an import. A query waits for a paused backend.
+- **D21:** `weir set s3` races with an import.
   No command lets the job go on after its input is lost.

@@ -1,4 +1,4 @@
-//! `smallint`, `integer` and `bigint`. A result that does not fit is an error.
+//! `smallint`, `integer` and `bigint`. A result that does not fit is an error. Also the catalog's `oid`.
 
 use std::num::IntErrorKind::{NegOverflow, PosOverflow};
 
@@ -49,6 +49,16 @@ pub(crate) fn register(table: &mut Signatures) {
     table.cast(Explicit, |a: i32| fits(i16::try_from(a).ok()));
     table.cast(Explicit, |a: i64| fits(i16::try_from(a).ok()));
     table.cast(Explicit, |a: i64| fits(i32::try_from(a).ok()));
+
+    // An `oid` has no sign and no arithmetic. As in PostgreSQL, a negative `integer` wraps.
+    table.cast(Implicit, |a: i16| Ok(a as u32));
+    table.cast(Implicit, |a: i32| Ok(a as u32));
+    table.cast(Implicit, |a: i64| fits(u32::try_from(a).ok()));
+    table.cast(Explicit, |a: u32| Ok(a as i32));
+    table.cast(Explicit, |a: u32| Ok(i64::from(a)));
+    table.cast(Explicit, |a: u32| Ok(a.to_string()));
+    let parse_oid = |text: &str| parse::<u32>(text).or_else(|_| parse::<i32>(text).map(|a| a as u32));
+    table.cast(Explicit, parse_oid).samples(0, &["12", " -7 ", "+3", "1.5", "4294967295", "4294967296", "-2147483649"]);
 }
 
 pub(crate) fn fits<T: Output>(value: Option<T>) -> Result<T> {

@@ -10,7 +10,7 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder, BooleanA
 use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
-    IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
+    IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType, UInt32Type,
 };
 
 use crate::error::{Result, SqlState, unsupported};
@@ -161,6 +161,7 @@ macro_rules! primitive {
 primitive!(i16, SmallInt, Int16Type);
 primitive!(i32, Integer, Int32Type);
 primitive!(i64, BigInt, Int64Type);
+primitive!(u32, Oid, UInt32Type);
 primitive!(f32, Real, Float32Type);
 primitive!(f64, Double, Float64Type);
 primitive!(Date, Date, Date32Type, Date, |date| Ok(date.0));

@@ -31,5 +31,6 @@ pub use self::numeric::Numeric;
 pub use self::optimizer::{prepare, session};
 pub use self::parse::parse;
 pub use self::signatures::{Coercion, Form, Signature, Signatures};
+pub use self::time::writer_in_zone;
 pub use self::typed::to_text;
 pub use self::types::{Date, Declared, Interval, Time, Timestamp, TimestampTz, Type};

@@ -19,6 +19,8 @@ use crate::session_zone;
 use crate::signatures::{Coercion, Form, Implementation, Signature, Signatures};
 use crate::types::{Declared, Type};
 
+const NAME_BYTES: usize = 63;
+
 /// An expression that DataFusion can evaluate as it is, with no casts of its own.
 #[derive(Clone, Debug)]
 pub(crate) struct Typed {
@@ -27,7 +29,7 @@ pub(crate) struct Typed {
     pub data_type: DataType,
     /// Where a parameter notes the type that it is given.
     pub inferred: Option<Rc<Cell<Option<Type>>>>,
-    /// Only a table's column, a cast or a fact has one. Whatever is computed from them has none.
+    /// A table's column, a cast or a fact has one, and so has what only picks among them. What is computed has none.
     pub declared: Option<Declared>,
     /// How it was written, if it is no bare column, and the query has grouping sets.
     pub spelling: Option<Rc<str>>,
@@ -182,16 +184,30 @@ impl Typed {
     /// Gives `values` one Arrow type, as the branches of a `CASE` or a `UNION` need.
     pub fn unify(values: Vec<Typed>) -> Result<Vec<Typed>> {
         let kind = common_type(values.iter().map(Typed::kind))?;
+        let declared = common_declaration(&values)?;
         let values = values.into_iter().map(|value| value.coerce(kind)).collect::<Result<Vec<_>>>()?;
         let mut types = values.iter().filter(|value| !value.is_null()).map(|value| &value.data_type);
         let shared = types.next().filter(|first| types.all(|other| other == *first)).cloned();
         let target = shared.unwrap_or_else(|| kind.data_type());
         let convert = |value: Typed| match value {
             _ if value.is_null() => Self::null(&target),
+            _ if declared == Some(Declared::Name) && value.declared != declared => value.cut_to_name(),
             _ if value.data_type == target => value,
             _ => value.with_own_scale(),
         };
-        Ok(values.into_iter().map(convert).collect())
+        Ok(values.into_iter().map(|value| convert(value).declared_as(declared)).collect())
+    }
+
+    fn cut_to_name(self) -> Typed {
+        Self::compute("name", |text: &str| Ok(text[..text.floor_char_boundary(NAME_BYTES)].to_owned()), vec![self])
+    }
+
+    /// If this is one of the catalog's `"char"`s, PostgreSQL would cut a `constant` beside it to one byte.
+    pub fn refuse_cutting(&self, constant: &Typed) -> Result<()> {
+        match self.declared == Some(Declared::Char) && constant.text().is_some_and(|text| text.len() > 1) {
+            true => Err(unsupported("a \"char\" of several bytes")),
+            false => Ok(()),
+        }
     }
 
     /// Holds a `numeric` in the general way.
@@ -212,7 +228,8 @@ impl Typed {
         if branches.is_empty() {
             return Ok(otherwise);
         }
-        Ok(Self::new(Expr::Case(Case::new(None, branches, Some(otherwise.expr.into()))), otherwise.data_type))
+        let choice = Expr::Case(Case::new(None, branches, Some(otherwise.expr.into())));
+        Ok(Self::new(choice, otherwise.data_type).declared_as(otherwise.declared))
     }
 
     /// Itself where `condition` is true, and else `NULL`.
@@ -232,6 +249,22 @@ impl Typed {
     pub fn copy(&self) -> Result<Typed> {
         if self.expr.is_volatile() { Err(unsupported("random() in this place")) } else { Ok(self.clone()) }
     }
+}
+
+/// What PostgreSQL declares of a choice among `values`. The first kind of text wins, unless a `name` follows a `varchar`.
+fn common_declaration(values: &[Typed]) -> Result<Option<Declared>> {
+    let known = || values.iter().filter(|value| value.kind().is_some()).map(|value| value.declared);
+    if let Some(one) = values.iter().find(|value| value.declared == Some(Declared::Char)) {
+        if known().any(|declared| declared != one.declared) {
+            return Err(SqlState::TYPE_MISMATCH.error("types \"char\" and text cannot be matched"));
+        }
+        values.iter().try_for_each(|other| one.refuse_cutting(other))?;
+    }
+    Ok(match known().next().flatten() {
+        first if values.iter().all(|value| value.declared == first) => first,
+        Some(Declared::Varchar(_)) if known().any(|other| other == Some(Declared::Name)) => Some(Declared::Name),
+        first => first.and_then(Declared::without_modifier),
+    })
 }
 
 impl From<Fixed> for Typed {

@@ -25,6 +25,7 @@ pub enum Type {
     Timestamp,
     TimestampTz,
     Interval,
+    Oid,
 }
 
 /// What PostgreSQL tells a client about a result's column, beyond its [`Type`].
@@ -41,8 +42,6 @@ pub enum Declared {
     Name,
     /// The catalog's `"char"`, which is held as text.
     Char,
-    /// The catalog's `oid`, which is held as an `integer`.
-    Oid,
 }
 
 impl Declared {
@@ -50,6 +49,15 @@ impl Declared {
     pub fn of_column(data_type: &DataType) -> Option<Self> {
         let DataType::Decimal128(precision, scale) = *data_type else { return None };
         Some(Self::Numeric(precision.into(), scale.into()))
+    }
+
+    /// What is left of it where PostgreSQL keeps the type, but not its digits or its length.
+    pub(crate) fn without_modifier(self) -> Option<Self> {
+        match self {
+            Self::Numeric(..) => None,
+            Self::Varchar(_) => Some(Self::Varchar(None)),
+            Self::Name | Self::Char => Some(self),
+        }
     }
 }
 
@@ -66,7 +74,7 @@ pub(crate) enum Category {
 
 impl Type {
     /// Every type.
-    pub const ALL: [Type; 14] = {
+    pub const ALL: [Type; 15] = {
         use Type::*;
         [
             Boolean,
@@ -83,6 +91,7 @@ impl Type {
             Timestamp,
             TimestampTz,
             Interval,
+            Oid,
         ]
     };
 
@@ -111,6 +120,7 @@ impl Type {
             Type::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
             Type::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into())),
             Type::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
+            Type::Oid => DataType::UInt32,
         }
     }
 
@@ -135,13 +145,14 @@ impl Type {
             Type::Timestamp => ("timestamp", "timestamp without time zone"),
             Type::TimestampTz => ("timestamptz", "timestamp with time zone"),
             Type::Interval => ("interval", "interval"),
+            Type::Oid => ("oid", "oid"),
         }
     }
 
     pub(crate) fn category(self) -> Category {
         match self {
             Type::Boolean => Category::Boolean,
-            Type::SmallInt | Type::Integer | Type::BigInt | Type::Numeric | Type::Real | Type::Double => {
+            Type::SmallInt | Type::Integer | Type::BigInt | Type::Numeric | Type::Real | Type::Double | Type::Oid => {
                 Category::Number
             }
             Type::Text => Category::Text,

@@ -28,8 +28,8 @@ fn arithmetic_never_wraps() {
     for sql in [
         "SELECT sum(account) FROM bills",
         "SELECT sum(DISTINCT account) FROM bills_changes",
-        "SELECT min(total) FROM (SELECT sum(account) OVER () AS total FROM bills)",
-        "SELECT sum(total) FROM (SELECT sum(account) AS total FROM bills GROUP BY readings)",
+        "SELECT min(total) FROM (SELECT sum(account) OVER () AS total FROM bills) totals",
+        "SELECT sum(total) FROM (SELECT sum(account) AS total FROM bills GROUP BY readings) totals",
     ] {
         assert_eq!(client.row(sql), sum_of_ids.to_string(), "{sql}");
     }

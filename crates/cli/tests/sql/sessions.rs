@@ -107,7 +107,10 @@ fn what_depends_on_a_time_zone_other_than_utc_is_refused() {
         IN_ANY_ZONE.iter().for_each(|columns| assert_alike(&mut clients, &of_moments(columns)));
         BY_THE_ZONE.iter().for_each(|columns| assert_refused(&mut clients, &of_moments(columns), "SET TIME ZONE"));
         assert_alike(&mut clients, "SHOW timezone");
-        assert_eq!(clients[0].rows(&of_moments("t"))[0], "2027-03-27 23:30:00+00");
+        match settings.contains('/') {
+            true => assert_alike(&mut clients, &of_moments("t")),
+            false => assert_eq!(clients[0].rows(&of_moments("t"))[0], "2027-03-27 23:30:00+00"),
+        }
 
         let days = of_moments("t::date");
         for undo in ["RESET timezone", "SET TIME ZONE DEFAULT", "DISCARD ALL"] {
@@ -129,6 +132,16 @@ fn what_depends_on_a_time_zone_other_than_utc_is_refused() {
         assert_eq!((row.get(0), row.get(1)), (true, moment));
         assert!(client.query_one("SELECT $1::timestamptz::date", &[&moment]).await.is_err());
     });
+}
+
+#[test]
+fn a_moment_is_written_in_the_place_that_the_client_names() {
+    let pair = Pair::start();
+    for zone in ["America/St_Johns", "Asia/Kolkata", "Africa/Monrovia", "Etc/GMT-10", "Etc/UTC"] {
+        let mut clients = pair.connect(&format!("TimeZone\0{zone}"));
+        assert_alike(&mut clients, &of_moments("t, to_timestamp(1000000.25), NULL::timestamptz"));
+        assert_eq!(clients[0].row("SELECT to_timestamp(-864000)"), "1969-12-22 00:00:00+00");
+    }
 }
 
 #[test]
@@ -198,6 +211,10 @@ fn a_query_of_the_catalog_computes_as_postgresql_does() {
         "quote_ident('A')",
         "'pg_class'::regclass",
         "oid > -1",
+        "(SELECT relkind FROM pg_class WHERE relname = 'pg_class') = 'rabbit'",
+        "(SELECT coalesce(nullif(relkind, 'r'), 'rabbit') FROM pg_class WHERE relname = 'pg_class')",
+        "(SELECT first_value(relkind) OVER () = 'rabbit' FROM pg_class WHERE relname = 'pg_class')",
+        "CASE WHEN oid > 0 THEN repeat('é', 40) ELSE nspname END",
         "(SELECT relkind IN ('rabbit', 'x') FROM pg_class WHERE relname = 'pg_class')",
         "9223372036854775807 + 1",
         "(SELECT x + 1 FROM (SELECT '9223372036854775807'::bigint AS x FROM pg_namespace LIMIT 1) s)",
@@ -232,6 +249,16 @@ fn columns_are_described_as_postgresql_describes_them() {
         "SELECT DISTINCT * FROM (SELECT charge, readings * 0.5, posted::numeric(40, 2) FROM bills GROUP BY 1, 2, 3) b",
         "SELECT charge, charge, charge FROM bills UNION SELECT posted, 1.5, posted::numeric(20, 12) FROM bills",
         "SELECT * FROM (VALUES (1.5)) v",
+        "SELECT * FROM (VALUES (1::numeric(5, 2), 1::numeric(5, 2), 'a'::varchar(2)), (2::numeric(5, 2), 2, 'b')) v",
+        "SELECT coalesce(charge, posted), coalesce(charge, 0), nullif(charge, 0), nullif(charge, 0::float8),
+         greatest(charge, posted), CASE WHEN readings > 0 THEN charge ELSE posted END,
+         CASE WHEN readings > 0 THEN charge END, lag(charge) OVER (ORDER BY readings) FROM bills",
+        "SELECT (SELECT charge FROM bills LIMIT 1), (SELECT posted FROM bills b WHERE b.readings = a.readings),
+         (SELECT sum(b.posted)::numeric(9, 1) FROM bills b WHERE b.readings = a.readings HAVING true) FROM bills a",
+        "SELECT charge, posted::numeric(20, 2), readings::varchar(3) FROM bills GROUP BY ROLLUP (1, 2, 3)",
+        "SELECT coalesce(v, v), coalesce(v, 'a'), coalesce(v, t), coalesce(t, v), coalesce(v, n), coalesce(n, t),
+         coalesce(t, n), nullif(v, 'a'), nullif(n, 'a'), CASE WHEN t = v THEN t ELSE v END, lag(v) OVER (ORDER BY t)
+         FROM (SELECT 'a'::varchar(2) v, 'b'::text t, current_user n OFFSET 0) q",
         "SELECT current_user, current_schema, current_database(), version(), 'abc'::varchar(2), 'a'::varchar",
     ] {
         assert_eq!(ledger.query(sql).columns, postgres.query(sql).columns, "{sql}");
@@ -318,12 +345,19 @@ fn the_catalog_describes_a_table_as_postgresql_does() {
     }
 }
 
-// Expected to fail: known issue B7. An `oid` is held as an `integer`.
 #[test]
-#[should_panic(expected = "an oid was negative")]
 fn a_negative_number_beside_an_oid_wraps() {
     let pair = Pair::start();
-    let sql = "SELECT oid FROM pg_namespace WHERE false UNION ALL SELECT -1";
-    let [ours, theirs] = pair.connect("application_name\0test").map(|mut client| client.query(sql));
-    assert!(ours.state() == "0A000" || ours.rows == theirs.rows, "an oid was negative: {ours:?}");
+    let mut clients = pair.connect("application_name\0test");
+    for sql in [
+        "SELECT oid FROM pg_namespace WHERE false UNION ALL SELECT -1",
+        "SELECT oid > x, greatest(oid, x), (SELECT min(oid) FROM pg_am) > x FROM pg_am, (SELECT -1 x) q WHERE oid = 2",
+        "SELECT oid + 1 FROM pg_am",
+    ] {
+        let [ours, theirs] = clients.each_mut().map(|client| client.query(sql));
+        assert_eq!((ours.state(), &ours.columns, &ours.rows), (theirs.state(), &theirs.columns, &theirs.rows), "{sql}");
+    }
+    for kind in [0, 26] {
+        assert_eq!(clients[0].query_with("SELECT amname FROM pg_am WHERE oid < $1", kind, "-1").rows, ["heap"]);
+    }
 }

@@ -36,11 +36,19 @@ pub(super) enum Aggregator {
     Grouping,
 }
 
+impl AggregateCall {
+    pub fn counts(&self) -> bool {
+        matches!(&self.function, Aggregator::Function { function, .. } if function.name() == "count")
+    }
+}
+
 impl Binder<'_> {
     pub(super) fn aggregate_call(&mut self, call: &Call) -> Result<Typed> {
         let (function, arguments, result) = self.allowing_only_scalars(|binder| binder.aggregate(call))?;
         refuse_same_draw(&arguments, self.level.aggregates.iter().flat_map(|known| &known.arguments))?;
-        Ok(self.note_aggregate(&call.name, function, arguments, &result))
+        let picked = arguments.first().filter(|_| !call.within_group.is_empty());
+        let declared = picked.and_then(|value| value.declared?.without_modifier());
+        Ok(self.note_aggregate(&call.name, function, arguments, &result).declared_as(declared))
     }
 
     pub(super) fn grouping(&mut self, keys: &[&Expr]) -> Result<Typed> {
@@ -120,7 +128,8 @@ impl Binder<'_> {
         }
         if let Some(filter) = call.filter {
             let filter = Typed::boolean(self.condition(filter)?);
-            arguments = arguments.into_iter().map(|it| it.only_if(filter.copy()?.expr)).collect::<Result<_>>()?;
+            let filtered = arguments.into_iter().map(|it| self.skipping_subqueries(it.only_if(filter.copy()?.expr)?));
+            arguments = filtered.collect::<Result<_>>()?;
         }
         let function = reducer.into_function(signature.name, result.clone(), arrangement);
         Ok((Aggregator::Function { function, distinct, needs_order }, arguments, result))

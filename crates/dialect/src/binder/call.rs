@@ -79,7 +79,7 @@ impl Binder<'_> {
         }
         let mut arguments = self.expressions(call.arguments.iter().copied())?;
         match (call.name.as_str(), &arguments[..]) {
-            ("coalesce", _) => Typed::coalesce(arguments),
+            ("coalesce", _) => self.skipping_subqueries(Typed::coalesce(arguments)?),
             ("nullif", [value, other]) => null_if(value, other),
             ("greatest", [_, ..]) => extreme(">", arguments),
             ("least", [_, ..]) => extreme("<", arguments),
@@ -162,8 +162,10 @@ fn null_if(value: &Typed, other: &Typed) -> Result<Typed> {
         }
         _ => sides[0].clone(),
     };
+    // A `varchar` has no `=` of its own.
+    let declared = result.declared.filter(|declared| !matches!(declared, Declared::Varchar(_)));
     let equal = test("=", sides.remove(0), sides.remove(0))?;
-    Typed::choose(vec![(equal, Typed::unknown(None))], result)
+    Ok(Typed::choose(vec![(equal, Typed::unknown(None))], result)?.declared_as(declared))
 }
 
 /// The first value that no other beats by `comparison`. `NULL`s are ignored.

@@ -10,10 +10,10 @@ use datafusion::common::{Column, JoinType, NullEquality};
 use datafusion::logical_expr::logical_plan::Aggregate;
 use datafusion::logical_expr::{Expr as Planned, ExprSchemable, LogicalPlan};
 
-use super::aggregate::{AggregateCall, Aggregator};
+use super::aggregate::AggregateCall;
 use super::condition::equality;
 use super::plan::{columns_of, join, join_by_keys, named, projection};
-use super::shared::share;
+use super::shared::{keep, share};
 use super::{Binder, refuse_if};
 use crate::error::{Result, SqlError, unsupported};
 use crate::typed::Typed;
@@ -27,6 +27,8 @@ pub(super) struct Dependent {
     pub input: LogicalPlan,
     pub conditions: Vec<Planned>,
     pub calls: Vec<AggregateCall>,
+    /// The outer rows for which a `CASE` or a `coalesce` comes to it, if it could fail for the others. See `choice.rs`.
+    pub is_chosen: Option<Planned>,
 }
 
 impl Dependent {
@@ -79,18 +81,29 @@ impl Binder<'_> {
     fn attach(&mut self, outer: LogicalPlan, dependent: &Dependent) -> Result<LogicalPlan> {
         let mut calls = dependent.calls.clone();
         calls.iter_mut().for_each(|call| call.output = self.new_column("", &call.output.data_type));
+        let mut is_needed = None;
         let (outer, inner, keys, nulls) = match self.split_equalities(dependent) {
-            Some((keys, conditions)) => {
+            Some((keys, conditions)) if dependent.is_chosen.is_none() => {
                 let outer = self.provide(outer, keys.iter().map(|(outer_key, _)| outer_key))?;
                 (outer, self.filter(dependent.input.clone(), conditions)?, keys, NullEquality::NullEqualsNothing)
             }
-            None => {
-                let outer = share(outer)?;
-                let columns: Vec<_> = self.outer_columns(dependent).into_iter().map(Planned::Column).collect();
+            _ => {
+                let mut is_chosen = dependent.is_chosen.clone().map(Typed::boolean);
+                let outer = share(self.extend(outer, &mut is_chosen)?)?;
+                let is_chosen = is_chosen.map(|column| column.expr);
+                let columns = self.outer_columns(dependent).into_iter().map(Planned::Column);
+                let columns: Vec<_> = columns.chain(is_chosen.clone()).collect();
                 let distinct = self.provide(outer.clone(), &columns)?;
+                let distinct = self.filter(distinct, is_chosen.clone())?;
                 let distinct = self.without_negative_zeros(distinct, &columns)?;
-                let distinct = Aggregate::try_new(distinct.into(), columns.clone(), Vec::new());
-                let pairs = join(LogicalPlan::Aggregate(distinct?), dependent.input.clone(), JoinType::Inner, None)?;
+                let mut distinct =
+                    LogicalPlan::Aggregate(Aggregate::try_new(distinct.into(), columns.clone(), Vec::new())?);
+                if is_chosen.is_some() {
+                    // Nor can the subquery's conditions then be moved to the rows that were not chosen.
+                    distinct = keep(distinct)?;
+                    is_needed = Some(self.has_rows(distinct.clone())?);
+                }
+                let pairs = join(distinct, dependent.input.clone(), JoinType::Inner, None)?;
                 let keys = columns.into_iter().map(|column| (column.clone(), column)).collect();
                 (outer, self.filter(pairs, dependent.conditions.clone())?, keys, NullEquality::NullEqualsNull)
             }
@@ -102,6 +115,7 @@ impl Binder<'_> {
         let renamed: Vec<_> = keys.iter().map(|key| self.new_column("", &key.data_type)).collect();
         let columns = keys.into_iter().zip(&renamed).map(|(key, column)| named(key.expr, column));
         let inner = projection(inner, columns.chain(calls.iter().map(|call| call.output.expr.clone())).collect())?;
+        let inner = self.filter(inner, is_needed)?;
 
         let kept = columns_of(&outer);
         let kind = if outer_keys.is_empty() { JoinType::Inner } else { JoinType::Left };
@@ -109,9 +123,8 @@ impl Binder<'_> {
         let joined = join_by_keys(outer, inner, kind, keys, None, nulls)?;
         // An outer row that no inner row meets has no group, but its count is 0.
         let results = calls.into_iter().zip(&dependent.calls).map(|(call, wanted)| {
-            let is_count =
-                matches!(&call.function, Aggregator::Function { function, .. } if function.name() == "count");
-            let value = if is_count { Typed::coalesce(vec![call.output, Typed::constant(0i64)])? } else { call.output };
+            let value =
+                if call.counts() { Typed::coalesce(vec![call.output, Typed::constant(0i64)])? } else { call.output };
             Ok(named(value.expr, &wanted.output))
         });
         projection(joined, kept.map(Ok).chain(results).collect::<Result<_>>()?)

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::condition::{Quantifier, is_distinct};
 use super::constant::{TypeName, number, signed_number};
 use super::names::{identifier, trim_function};
-use super::{Binder, precedence, refuse_if};
+use super::{Binder, precedence};
 use crate::error::{Result, SqlState, unsupported};
 use crate::signatures::Form;
 use crate::typed::Typed;
@@ -205,7 +205,8 @@ impl Binder<'_> {
             Ok((condition, self.expression(&branch.result)?))
         });
         let branches = branches.collect::<Result<_>>()?;
-        Typed::choose(branches, otherwise.map_or(Ok(Typed::unknown(None)), |it| self.expression(it))?)
+        let otherwise = otherwise.map_or(Ok(Typed::unknown(None)), |it| self.expression(it))?;
+        self.skipping_subqueries(Typed::choose(branches, otherwise)?)
     }
 }
 
@@ -218,20 +219,8 @@ pub(super) fn operator(name: &str, mut operands: Vec<Typed>) -> Result<Typed> {
         operands = operands.into_iter().map(|operand| operand.cast(Type::Text)).collect::<Result<_>>()?;
     }
     if let ([left, right], true) = (&operands[..], name != "||") {
-        refuse_if(
-            is_misread(left, right) || is_misread(right, left),
-            "a negative oid, or a \"char\" of several bytes,",
-        )?;
+        left.refuse_cutting(right)?;
+        right.refuse_cutting(left)?;
     }
     Typed::call(name, Form::Operator, operands)
-}
-
-/// Whether PostgreSQL would wrap or cut `constant` to compare it with a `column` of the catalog.
-fn is_misread(column: &Typed, constant: &Typed) -> bool {
-    let text = || constant.expr.as_literal().filter(|value| !value.is_null()).map(ToString::to_string);
-    match column.declared {
-        Some(Declared::Oid) => text().is_some_and(|text| text.trim_start().starts_with('-')),
-        Some(Declared::Char) => text().is_some_and(|text| text.len() > 1),
-        _ => false,
-    }
 }

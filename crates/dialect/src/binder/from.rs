@@ -5,6 +5,7 @@ use std::sync::Arc;
 use datafusion::catalog::TableProvider;
 use datafusion::common::JoinType;
 use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Expr as Planned, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{
     self, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor, TableWithJoins,
@@ -90,7 +91,10 @@ impl Binder<'_> {
             conditions.push(self.within(scope.clone(), |binder| binder.condition(condition))?);
         }
         let plan = match conditions.into_iter().reduce(Planned::and) {
-            condition if kind == JoinType::Inner => self.filter(join(left_plan, right_plan, kind, None)?, condition)?,
+            condition if kind == JoinType::Inner => {
+                let conditions = condition.into_iter().flat_map(split_conjunction_owned);
+                self.filter(join(left_plan, right_plan, kind, None)?, conditions)?
+            }
             condition => {
                 let columns = condition.iter().flat_map(Planned::column_refs);
                 let is_local = columns
@@ -123,6 +127,9 @@ impl Binder<'_> {
                     Some(call) => self.series(&name_in("pg_catalog", name)?, &call.args, alias.as_ref())?,
                 };
                 (relation, name.0.last().and_then(|part| part.as_ident()), alias)
+            }
+            TableFactor::Derived { alias: None, .. } => {
+                return Err(SqlState::SYNTAX.error("subquery in FROM must have an alias, as in FROM (SELECT …) AS q"));
             }
             TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
                 let relation = self.query(subquery)?;

@@ -153,14 +153,22 @@ impl Binder<'_> {
     /// Puts the groups' columns in the place of `keys`. No other column of `input` may be left.
     fn regroup(&mut self, expression: &mut Planned, keys: &[(&Planned, &Planned)], input: &LogicalPlan) -> Result<()> {
         let mut failure = Ok(());
+        let restate = |part: Planned| match keys.iter().find(|(key, column)| **key == part || **column == part) {
+            Some((_, column)) => Ok(Transformed::new((*column).clone(), true, TreeNodeRecursion::Jump)),
+            None => Ok(Transformed::no(part)),
+        };
         let restated = std::mem::take(expression).transform_down(|part| {
-            if let Some((_, column)) = keys.iter().find(|(key, column)| **key == part || **column == part) {
-                return Ok(Transformed::new((*column).clone(), true, TreeNodeRecursion::Jump));
-            }
+            let part = match restate(part)? {
+                key if key.transformed => return Ok(key),
+                other => other.data,
+            };
             match part.try_as_col() {
                 Some(column) if let Some(index) = self.dependent_of(column) => {
                     let mut dependent = (*self.dependents[index]).clone();
                     dependent.expressions().try_for_each(|part| self.regroup(part, keys, input))?;
+                    // The choice around it has all of these parts too, and they are checked there.
+                    dependent.is_chosen =
+                        dependent.is_chosen.map(|it| it.transform_down(restate)).transpose()?.map(|it| it.data);
                     self.dependents[index] = Rc::new(dependent);
                 }
                 Some(column) if input.schema().has_column(column) => {

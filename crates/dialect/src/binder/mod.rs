@@ -6,6 +6,7 @@
 mod aggregate;
 mod array;
 mod call;
+mod choice;
 mod condition;
 mod constant;
 mod dependent;

@@ -83,9 +83,13 @@ impl Binder<'_> {
         plan: LogicalPlan,
         conditions: impl IntoIterator<Item = Expr>,
     ) -> Result<LogicalPlan> {
-        let Some(condition) = conditions.into_iter().reduce(Expr::and) else { return Ok(plan) };
-        let plan = self.provide(plan, [&condition])?;
-        Ok(LogicalPlan::Filter(Filter::try_new(condition, plan.into())?))
+        // The rows that choose a subquery are found apart from the rest of the plan, so other conditions go first.
+        let (choosing, others): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|it| self.chooses_subquery(it));
+        let mut groups = [others, choosing].into_iter().filter_map(|group| group.into_iter().reduce(Expr::and));
+        groups.try_fold(plan, |plan, condition| {
+            let plan = self.provide(plan, [&condition])?;
+            Ok(LogicalPlan::Filter(Filter::try_new(condition, plan.into())?))
+        })
     }
 
     pub(super) fn sort(&mut self, plan: LogicalPlan, order: &[Ordered]) -> Result<LogicalPlan> {

@@ -221,7 +221,10 @@ impl Binder<'_> {
         let columns = columns.collect::<Result<Vec<_>>>()?;
         let types: Vec<_> = columns.iter().map(|column| column[0].data_type.clone()).collect();
         let rows = (0..rows.len()).map(|index| columns.iter().map(|column| column[index].clone()).collect());
-        self.constant_rows((1..=types.len()).map(|number| format!("column{number}")).collect(), &types, rows.collect())
+        let names = (1..=types.len()).map(|number| format!("column{number}")).collect();
+        let mut relation = self.constant_rows(names, &types, rows.collect())?;
+        relation.values.iter_mut().zip(&columns).for_each(|(value, column)| value.declared = column[0].declared);
+        Ok(relation)
     }
 }
 

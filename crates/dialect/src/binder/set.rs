@@ -58,10 +58,8 @@ impl Binder<'_> {
                     .extend([0, 1].map(|mark| Typed::constant(ScalarValue::Boolean((mark == index).then_some(true)))));
             }
         }
-        let column = |(left, right): (&Typed, &Typed)| {
-            self.new_column("", &left.data_type).declared_as(left.declared.filter(|_| left.declared == right.declared))
-        };
-        let mut columns: Vec<_> = left.values.iter().zip(&right.values).map(column).collect();
+        let column = |value: &Typed| self.new_column("", &value.data_type).declared_as(value.declared);
+        let mut columns: Vec<_> = left.values.iter().map(column).collect();
         let sides = [left, right].map(|side| self.project(side.plan, &side.values, &columns));
         let plan = union(sides.into_iter().collect::<Result<_>>()?)?;
         let (plan, mut values) = match operator {

@@ -17,6 +17,9 @@ use super::plan::{columns_of, projection};
 use crate::error::Result;
 use crate::optimizer::prepare;
 
+/// The name of the table that stands for a plan whose rows are kept.
+pub(super) const KEPT: &str = "kept";
+
 /// A plan whose copies all give the same rows.
 ///
 /// Most plans do. One that could break a tie or draw a number differently each time is run once, and its rows are kept.
@@ -31,8 +34,13 @@ pub(super) fn share(plan: LogicalPlan) -> Result<LogicalPlan> {
     if plan.apply_with_subqueries(visit)? != TreeNodeRecursion::Stop {
         return Ok(plan);
     }
+    keep(plan)
+}
+
+/// A plan that is run once, when the query is prepared. The optimizer moves nothing into it.
+pub(super) fn keep(plan: LogicalPlan) -> Result<LogicalPlan> {
     let table = provider_as_source(Arc::new(Kept { plan, rows: Mutex::new(None) }));
-    let scan = LogicalPlanBuilder::scan("kept", table, None)?.build()?;
+    let scan = LogicalPlanBuilder::scan(KEPT, table, None)?.build()?;
     let columns = columns_of(&scan).zip(scan.schema().fields()).map(|(column, field)| column.alias(field.name()));
     projection(scan.clone(), columns.collect())
 }

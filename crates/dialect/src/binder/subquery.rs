@@ -38,10 +38,12 @@ impl Binder<'_> {
             Body::Select(ref block) if self.is_correlated(block) => {
                 refuse_if(block.distinct, "DISTINCT in a correlated subquery that gives one value")?;
                 let Rows { input, conditions, values } = self.rows(query)?;
-                let calls = vec![self.any_of(only(values)?.settled()?), self.count(Typed::constant(1i64))];
+                let value = only(values)?.settled()?;
+                let declared = value.declared;
+                let calls = vec![self.any_of(value), self.count(Typed::constant(1i64))];
                 let [value, count] = self.depend(input, conditions, calls);
                 let is_single = |count: i64| if count > 1 { Err(too_many_rows()) } else { Ok(true) };
-                value.only_if(Typed::compute("is_single", is_single, vec![count]).expr)
+                Ok(value.only_if(Typed::compute("is_single", is_single, vec![count]).expr)?.declared_as(declared))
             }
             _ => {
                 let relation = self.close_query(query)?;
@@ -51,12 +53,13 @@ impl Binder<'_> {
     }
 
     /// The value of a subquery that stands alone. DataFusion runs it once, before the query.
-    fn only_value(&mut self, relation: Relation) -> Result<Typed> {
+    pub(super) fn only_value(&mut self, relation: Relation) -> Result<Typed> {
         let Relation { plan, values, .. } = self.finish(relation)?;
         // It is NULL if there is no row, but DataFusion would believe a column that is never NULL.
         let value = only(values)?;
         let nullable = named(try_cast(value.expr.clone(), value.data_type.clone()), &value);
-        Ok(Typed::new(scalar_subquery(projection(plan, vec![nullable])?.into()), value.data_type))
+        let subquery = scalar_subquery(projection(plan, vec![nullable])?.into());
+        Ok(Typed::new(subquery, value.data_type).declared_as(value.declared))
     }
 
     /// `(SELECT sum(…) FROM … WHERE …)`, which has one row unless `HAVING` takes it away.
@@ -65,7 +68,8 @@ impl Binder<'_> {
         let is_total = block.grouping.is_some_and(|grouping| grouping.keys.is_empty() && grouping.sets.len() == 1);
         refuse_if(!is_total || !block.windows.is_empty(), "GROUP BY or OVER in a correlated subquery")?;
         let value = only(block.values)?.settled()?;
-        let value = block.having.map_or(Ok(value.clone()), |having| value.only_if(having))?;
+        let declared = value.declared;
+        let value = block.having.map_or(Ok(value.clone()), |having| value.only_if(having))?.declared_as(declared);
         if value.expr.column_refs().iter().any(|column| block.input.schema().has_column(column)) {
             return Err(SqlState::GROUPING
                 .error("a column must appear in the GROUP BY clause or be used in an aggregate function"));
@@ -80,6 +84,7 @@ impl Binder<'_> {
             input: block.input,
             conditions: block.conditions,
             calls: block.aggregates,
+            is_chosen: None,
         }));
         Ok(value)
     }
@@ -192,7 +197,7 @@ impl Binder<'_> {
         calls: Vec<AggregateCall>,
     ) -> [Typed; N] {
         let outputs = std::array::from_fn(|index| calls[index].output.clone());
-        self.dependents.push(Rc::new(Dependent { input, conditions, calls }));
+        self.dependents.push(Rc::new(Dependent { input, conditions, calls, is_chosen: None }));
         outputs
     }
 }

@@ -93,11 +93,13 @@ impl Binder<'_> {
             known.sorts_like(&call)
                 && (&known.function, &known.arguments, &known.frame) == (&call.function, &call.arguments, &call.frame)
         };
+        let picks = matches!(call.function, WindowFunctionDefinition::WindowUDF(_));
+        let declared = call.arguments.first().filter(|_| picks).and_then(|value| value.declared?.without_modifier());
         let output = match self.level.windows.iter().find(is_same) {
             Some(known) => known.output.clone(),
             None => self.level.windows.push_mut(call).output.clone(),
         };
-        Ok(signed(output, result))
+        Ok(signed(output, result).declared_as(declared))
     }
 
     fn window_function(&mut self, call: &Call) -> Result<(WindowFunctionDefinition, Vec<Typed>, DataType)> {

@@ -11,7 +11,7 @@ use datafusion::catalog::Session;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::TaskContext;
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use datafusion::physical_plan::{ExecutionPlan, collect};
 
 use crate::call::{failure, fold_constants};
@@ -71,7 +71,19 @@ fn with_values(plan: LogicalPlan, values: &Values) -> Result<LogicalPlan> {
         replaced if replaced.transformed => Ok(replaced.update_data(fold_constants)),
         same => Ok(same),
     };
-    Ok(plan.transform_down_with_subqueries(|node| node.map_expressions(in_expression))?.data)
+    Ok(plan
+        .transform_down_with_subqueries(|node| Ok(node.map_expressions(in_expression)?.update_data(unless_false)))?
+        .data)
+}
+
+/// What no row can come of is not run, so it cannot fail.
+fn unless_false(plan: LogicalPlan) -> LogicalPlan {
+    match &plan {
+        LogicalPlan::Filter(filter) if filter.predicate == lit(false) => {
+            LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema: plan.schema().clone() })
+        }
+        _ => plan,
+    }
 }
 
 async fn only_value(

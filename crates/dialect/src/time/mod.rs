@@ -15,6 +15,7 @@ use regex::{Captures, Regex};
 use self::template::Subject;
 use self::unit::{Field, Unit};
 use self::zone::Zone;
+pub use self::zone::writer_in_zone;
 use crate::error::{Result, SqlError, SqlState, unsupported};
 use crate::signatures::Coercion::{Explicit, Implicit};
 use crate::signatures::{Signature, Signatures};

@@ -19,6 +19,20 @@ const ABBREVIATIONS: [(&str, i64); 19] = [
     ("PST", -8), ("PDT", -7),
 ];
 
+/// Writes a `timestamptz` as PostgreSQL does in a session whose zone is `name`, if that is a place such as `Europe/Berlin`.
+///
+/// Where the place's rules are not known, it writes the same moment in UTC.
+pub fn writer_in_zone(name: &str) -> Option<impl Fn(TimestampTz) -> String + use<>> {
+    let zone = Zone::find(name).filter(|zone| matches!(zone, Zone::Named(_)))?;
+    Some(move |moment: TimestampTz| {
+        let Ok(clock) = zone.clock_at(moment) else { return moment.to_string() };
+        let east = (clock.0 - moment.0) / SECOND;
+        let (sign, seconds) = (if east < 0 { '-' } else { '+' }, east.abs());
+        let offset = format!("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+        format!("{clock}{sign}{}{}", &offset[..2], offset[2..].trim_end_matches(":00"))
+    })
+}
+
 #[derive(Clone, Debug)]
 pub(super) enum Zone {
     /// So many seconds east of UTC.

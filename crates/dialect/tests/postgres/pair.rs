@@ -20,10 +20,23 @@ use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 use weir_dialect::{Bound, Context, Result, SqlError, SqlState, TimestampTz, Type};
 use weir_servers::postgres::Server;
 
+/// `OutputRequirements` runs twice.
+const NEEDED_RULES: [&str; 7] = [
+    "eliminate_limit",
+    "guard_calls",
+    "OutputRequirements",
+    "hide_facts",
+    "EnsureRequirements",
+    "OutputRequirements",
+    "SanityCheckPlan",
+];
+
 pub struct Pair {
     runtime: Runtime,
     client: Client,
     session: SessionState,
+    /// With only those of the optimizer's rules that a plan cannot run without.
+    bare_session: SessionState,
     tables: MemorySchemaProvider,
     _server: Server,
 }
@@ -62,14 +75,22 @@ impl Pair {
             .set_usize("datafusion.optimizer.hash_join_single_partition_threshold", 300)
             .set_usize("datafusion.optimizer.hash_join_single_partition_threshold_rows", 3)
             .set_usize("datafusion.execution.skip_partial_aggregation_probe_rows_threshold", 3);
-        let session = weir_dialect::session(config).build();
-        Pair { runtime, client, session, tables: MemorySchemaProvider::new(), _server: server }
+        let session = weir_dialect::session(config.clone()).build();
+        let logical = session.optimizers().iter().filter(|rule| NEEDED_RULES.contains(&rule.name()));
+        let physical = session.physical_optimizers().iter().filter(|rule| NEEDED_RULES.contains(&rule.name()));
+        // Otherwise a rule would have to choose each join's method.
+        let bare_session = weir_dialect::session(config.with_repartition_joins(false))
+            .with_optimizer_rules(logical.cloned().collect())
+            .with_physical_optimizer_rules(physical.cloned().collect())
+            .build();
+        assert_eq!(bare_session.optimizers().len() + bare_session.physical_optimizers().len(), NEEDED_RULES.len());
+        Pair { runtime, client, session, bare_session, tables: MemorySchemaProvider::new(), _server: server }
     }
 
     /// Makes a table of the rows of `query` in both. Weir reads it in two partitions.
     pub fn add_table(&self, name: &str, query: &str) {
         assert_eq!(self.compare(query), Verdict::Same, "{query}");
-        self.add_rows(name, query, self.run(self.bind(query).unwrap()).unwrap());
+        self.add_rows(name, query, self.run(self.bind(query).unwrap(), &self.session).unwrap());
     }
 
     /// The same, where Weir cannot compute the rows of `query`, but could find them in a table.
@@ -84,7 +105,15 @@ impl Pair {
 
     /// The order of the rows counts if `sql` ends with `-- ordered`. Floats may differ in their last digits if it has `/* inexact */`.
     pub fn compare(&self, sql: &str) -> Verdict {
-        let ours = catch_unwind(AssertUnwindSafe(|| self.ours(sql)))
+        self.compare_in(sql, &self.session)
+    }
+
+    pub fn compare_without_optional_rules(&self, sql: &str) -> Verdict {
+        self.compare_in(sql, &self.bare_session)
+    }
+
+    fn compare_in(&self, sql: &str, session: &SessionState) -> Verdict {
+        let ours = catch_unwind(AssertUnwindSafe(|| self.ours(sql, session)))
             .unwrap_or_else(|_| Err(SqlState::INTERNAL.error("a panic")));
         match (ours, self.theirs(sql)) {
             (Err(error), _) if error.state == SqlState::INTERNAL => Verdict::Wrong(error.message),
@@ -103,17 +132,17 @@ impl Pair {
         weir_dialect::bind(query, &Context { tables: &self.tables, catalog: None, now: TimestampTz(0), facts: &[] })
     }
 
-    fn run(&self, bound: Bound) -> Result<RecordBatch> {
-        let context = self.session.task_ctx();
-        let plan = self.runtime.block_on(weir_dialect::prepare(bound.plan.clone(), &self.session, &context))?;
+    fn run(&self, bound: Bound, session: &SessionState) -> Result<RecordBatch> {
+        let context = session.task_ctx();
+        let plan = self.runtime.block_on(weir_dialect::prepare(bound.plan.clone(), session, &context))?;
         let batches = self.runtime.block_on(collect(plan, context))?;
         let fields = bound.names.iter().zip(bound.plan.schema().fields());
         let fields: Vec<_> = fields.map(|(name, field)| Field::new(name, field.data_type().clone(), true)).collect();
         Ok(concat_batches(&Schema::new(fields).into(), &batches)?)
     }
 
-    fn ours(&self, sql: &str) -> Result<Answer> {
-        let batch = self.run(self.bind(sql)?)?;
+    fn ours(&self, sql: &str, session: &SessionState) -> Result<Answer> {
+        let batch = self.run(self.bind(sql)?, session)?;
         let texts = batch.columns().iter().map(weir_dialect::to_text).collect::<Result<Vec<_>>>()?;
         let texts: Vec<Vec<_>> = texts.iter().map(|column| column.as_string::<i32>().iter().collect()).collect();
         let column =

@@ -60,6 +60,15 @@ fn drawn_groupings_of_groupings_get_the_same_answer() {
     compare_drawn(&pair_with_tables(), include_str!("groupings.grammar"), 400, 7);
 }
 
+/// The same draws as above. So a fault that only one of the two finds is that of a rule, or one that a rule hides.
+#[test]
+fn drawn_queries_get_the_same_answer_without_the_optional_rules() {
+    let pair = pair_with_tables();
+    for (grammar, count) in [(include_str!("queries.grammar"), 1000), (include_str!("groupings.grammar"), 400)] {
+        judge_drawn(grammar, count, 7, |sql| pair.compare_without_optional_rules(sql));
+    }
+}
+
 #[test]
 fn drawn_operators_bind_as_they_do_in_postgresql() {
     compare_drawn(&Pair::start(), include_str!("operators.grammar"), 2000, 6);
@@ -71,10 +80,14 @@ fn drawn_patterns_get_the_same_answer() {
 }
 
 fn compare_drawn(pair: &Pair, grammar: &'static str, count: usize, most_depth: usize) {
+    judge_drawn(grammar, count, most_depth, |sql| pair.compare(sql));
+}
+
+fn judge_drawn(grammar: &'static str, count: usize, most_depth: usize, compare: impl Fn(&str) -> Verdict) {
     let (grammar, mut random, mut tally) = (Grammar::parse(grammar), random(), Tally::default());
     for round in 0..rounds(count) {
         let sql = grammar.expand("query", most_depth - round % 3, &mut random);
-        tally.note("drawn", &sql, pair.compare(&sql));
+        tally.note("drawn", &sql, compare(&sql));
     }
     tally.finish();
 }
@@ -90,17 +103,39 @@ fn two_readers_of_a_with_query_share_what_depends_on_order() {
     }
 }
 
-// Expected to fail: known issue B8. These subqueries are computed for all rows before the `CASE` chooses.
 #[test]
-#[should_panic(expected = "an unchosen subquery failed its query")]
 fn a_case_skips_the_rows_of_a_subquery_that_it_does_not_choose() {
     let pair = pair_with_tables();
     for value in [
         "CASE WHEN k <> 0 THEN (SELECT sum(c.id / a.k) FROM c) END",
         "CASE WHEN id < 0 THEN EXISTS (SELECT 1 FROM c WHERE 1 / (c.id - 1) > 5) END",
         "CASE WHEN id < 0 THEN id IN (SELECT 1 / c.k FROM c) END",
+        "CASE WHEN k <> 0 THEN 6 / k IN (SELECT id FROM c) END",
+        "CASE WHEN k <> 0 AND 6 / k > 1 THEN (SELECT count(*) FROM c WHERE 6 / a.k > 2) END",
+        "CASE k WHEN 0 THEN 0 ELSE (SELECT sum(6 / c.k) FROM c WHERE c.k = a.k) END",
+        "CASE WHEN k = 0 THEN 0 WHEN EXISTS (SELECT 1 FROM c WHERE c.id = 2 / a.k) THEN 1 END",
+        "CASE WHEN k <> 0 THEN CASE WHEN k <> 1 THEN (SELECT max(c.id / a.k / (a.k - 1)) FROM c) END END",
+        "CASE WHEN id < 0 THEN (SELECT c.id FROM c WHERE c.k = a.k AND c.id + a.id IN (SELECT 1 / k FROM c)) END",
+        "CASE WHEN k IN (SELECT k FROM c WHERE k > 0) THEN (SELECT max(c.id / a.k) FROM c) END",
+        "coalesce(CASE k WHEN 0 THEN 7 END, (SELECT max(c.id / a.k) FROM c))",
+        "sum((SELECT max(c.id / a.k) FROM c)) FILTER (WHERE k <> 0)",
+        "coalesce(id, (SELECT max(c.id / a.k) FROM c))",
+        "sum(CASE WHEN k <> 0 THEN (SELECT max(c.id / a.k) FROM c) END)",
+        "(SELECT sum(CASE WHEN a.k <> c.k THEN (SELECT max(d.id / (a.k - c.k)) FROM c d) END) FROM c)",
+        "CASE WHEN row_number() OVER (ORDER BY id) <> 4 THEN (SELECT max(c.id / a.k) FROM c) END",
     ] {
         let sql = format!("SELECT {value} FROM a");
         assert_eq!(pair.compare(&sql), Verdict::Same, "an unchosen subquery failed its query: {sql}");
     }
+    for sql in [
+        "SELECT k, CASE WHEN k <> 0 AND count(*) > 0 THEN (SELECT max(c.id / a.k) FROM c) END FROM a GROUP BY k",
+        "SELECT k, CASE WHEN k <> 0 THEN (SELECT max(c.id / a.k) FROM c) END FROM a GROUP BY ROLLUP (k)",
+        "SELECT CASE WHEN k <> 0 THEN (SELECT max(c.id / a.k) FROM c) END, count(*) FROM a GROUP BY 1",
+        "SELECT id FROM a WHERE id > 1 AND CASE WHEN k <> 0 THEN 6 / k IN (SELECT id FROM c) ELSE true END",
+        "SELECT a.id FROM a JOIN c ON a.id = c.id AND CASE WHEN a.k <> 0 THEN 6 / a.k IN (SELECT id FROM c) END",
+    ] {
+        assert_eq!(pair.compare(sql), Verdict::Same, "an unchosen subquery failed its query: {sql}");
+    }
+    let chosen = "SELECT CASE WHEN k = 0 THEN (SELECT sum(c.id / a.k) FROM c) END FROM a";
+    assert_eq!(pair.compare(chosen), Verdict::BothFail);
 }

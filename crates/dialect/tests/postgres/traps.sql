@@ -728,3 +728,4 @@ SELECT s, count(*) FROM a GROUP BY GROUPING SETS (s, s::varchar) -- refused
 SELECT coalesce(id) AS x, count(*) FROM a GROUP BY GROUPING SETS (x, id) -- refused
 SELECT (a.id / 3), ABS(id), count(*) FROM a GROUP BY ROLLUP (id / 3, abs("id"), id)
 SELECT id / 3 AS x, s::text, (SELECT s), count(*) FROM a GROUP BY GROUPING SETS ((x), (1, s), (a.id / 3, (s), id))
+SELECT count(*) FROM (SELECT 1)

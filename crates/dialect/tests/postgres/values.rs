@@ -42,6 +42,7 @@ pub fn edges(kind: Type) -> Vec<&'static str> {
             "1 day|2 hours 30 minutes|3 days 04:05:06.789|15 minutes|0|24 hours|1 mon|30 days|1 year 2 mons|-1 day|\
              1 mon -1 day|-00:00:00.000001|100000 hours|2147483647 days|178000000 years"
         }
+        Type::Oid => "2|1|7|3|0|2147483647|2147483648|4294967295|-7",
     };
     all.split('|').collect()
 }

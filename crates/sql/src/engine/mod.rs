@@ -106,7 +106,7 @@ impl Engine {
         let planner = self.planner.clone();
         let task = self.threads().spawn(async move {
             let query = planner.start(&request, tables);
-            if let Err(error) = async { answer(query.await?, &request.formats, &sender).await }.await {
+            if let Err(error) = async { answer(query.await?, &request, &sender).await }.await {
                 // The connection may have gone.
                 let _ = sender.send(Err(error)).await;
             }
@@ -146,14 +146,15 @@ impl Drop for Engine {
     }
 }
 
-async fn answer(mut query: Query, formats: &[Format], events: &mpsc::Sender<Result<Event>>) -> Result<()> {
+async fn answer(mut query: Query, request: &Request, events: &mpsc::Sender<Result<Event>>) -> Result<()> {
+    let formats = &request.formats;
     let send = async |event| events.send(Ok(event)).await.map_err(|_| SqlState::CANCELLED.error("the client has gone"));
     Format::check_count(formats, query.columns.len())?;
     send(Event::Planned { columns: query.columns.into(), repeatable: query.repeatable }).await?;
 
     let (mut piece, mut count) = (Vec::new(), 0);
     while let Some(batch) = query.batches.next().await.transpose()? {
-        let encoder = RowEncoder::new(&batch, formats)?;
+        let encoder = RowEncoder::new(&batch, formats, request.zone.as_deref())?;
         for row in 0..batch.num_rows() {
             encoder.put(&mut piece, row);
             count += 1;

@@ -120,3 +120,20 @@ async fn a_table_keeps_its_number_when_others_come() {
     }
     assert_eq!(answers[0], answers[1]);
 }
+
+#[tokio::test]
+async fn a_new_table_whose_name_has_the_same_hash_does_not_take_over_a_number() {
+    for (names, expected) in [(&["t80762"][..], 1), (&["t502249", "t80762"], 0)] {
+        let tables = MemorySchemaProvider::new();
+        for name in names {
+            let schema = Arc::new(Schema::new(vec![Field::new("n", DataType::Int64, false)]));
+            tables.register_table(name.to_string(), Arc::new(EmptyTable::new(schema))).unwrap();
+        }
+        let (engine, tables) = (Engine::new(1), Tables { schema: Arc::new(tables), now: SystemTime::now() });
+        let text = "SELECT relname FROM pg_class WHERE oid = 604671532";
+        let mut running = engine.run(Request { text: text.into(), ..Request::default() }, tables);
+        running.next().await.unwrap();
+        let Event::Rows { rows, last: true } = running.next().await.unwrap() else { panic!("the answer is short") };
+        assert_eq!(rows.count, expected);
+    }
+}

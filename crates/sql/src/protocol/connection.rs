@@ -167,7 +167,7 @@ impl Connection {
         let value = StringArray::from(vec![self.session.variables().get(name)?]);
         let mut message = Vec::new();
         let batch = RecordBatch::try_from_iter([(name, Arc::new(value) as _)])?;
-        RowEncoder::new(&batch, formats)?.put(&mut message, 0);
+        RowEncoder::new(&batch, formats, None)?.put(&mut message, 0);
         let rows = Rows { messages: message.into(), count: 1 };
         Ok(Cursor::over(Answer { columns: [Column::new(name, &DataType::Utf8)].into(), rows }))
     }

@@ -63,7 +63,6 @@ impl Column {
             Some(Declared::Varchar(length)) => (Type::VARCHAR, length.map_or(-1, |length| length + 4)),
             Some(Declared::Name) => (Type::NAME, -1),
             Some(Declared::Char) => (Type::CHAR, -1),
-            Some(Declared::Oid) => (Type::OID, -1),
         };
         Self { kind, modifier, ..self }
     }
@@ -103,7 +102,8 @@ pub(crate) fn postgres_type(data_type: &DataType) -> Type {
         DataType::Boolean => Type::BOOL,
         DataType::Int8 | DataType::UInt8 | DataType::Int16 => Type::INT2,
         DataType::UInt16 | DataType::Int32 => Type::INT4,
-        DataType::UInt32 | DataType::Int64 | DataType::UInt64 => Type::INT8,
+        DataType::UInt32 => Type::OID,
+        DataType::Int64 | DataType::UInt64 => Type::INT8,
         DataType::Float16 | DataType::Float32 => Type::FLOAT4,
         DataType::Float64 => Type::FLOAT8,
         DataType::Decimal32(..)

@@ -4,7 +4,7 @@
 
 use bytes::Buf;
 use datafusion::arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
-use datafusion::sql::sqlparser::ast::{Array, CastKind, DataType, ExactNumberInfo, Expr, TimezoneInfo, Value};
+use datafusion::sql::sqlparser::ast::{Array, CastKind, DataType, ExactNumberInfo, Expr, Ident, TimezoneInfo, Value};
 use pgwire::api::Type;
 use serde::{Deserialize, Serialize};
 use weir_dialect::{Time, split_array};
@@ -45,7 +45,8 @@ impl Parameter {
 }
 
 /// The arrays that can be parameters, with their elements.
-const ARRAYS: [(Type, Type); 6] = [
+const ARRAYS: [(Type, Type); 7] = [
+    (Type::OID_ARRAY, Type::OID),
     (Type::INT2_ARRAY, Type::INT2),
     (Type::INT4_ARRAY, Type::INT4),
     (Type::INT8_ARRAY, Type::INT8),
@@ -94,7 +95,8 @@ fn sql_type(kind: &Type) -> Result<DataType> {
     Ok(match *kind {
         Type::BOOL => DataType::Boolean,
         Type::INT2 => DataType::SmallInt(None),
-        Type::INT4 | Type::OID => DataType::Int(None),
+        Type::INT4 => DataType::Int(None),
+        Type::OID => DataType::Custom(vec![Ident::new("oid")].into(), Vec::new()),
         Type::INT8 => DataType::BigInt(None),
         Type::FLOAT4 => DataType::Real,
         Type::FLOAT8 => DataType::DoublePrecision,

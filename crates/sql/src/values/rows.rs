@@ -10,11 +10,12 @@ use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type,
     Int64Type, IntervalMonthDayNanoType, IntervalUnit, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
+    UInt32Type,
 };
 
 use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
 use pgwire::api::Type;
-use weir_dialect::to_text;
+use weir_dialect::{TimestampTz, to_text, writer_in_zone};
 
 use super::{DAYS_FROM_1970_TO_2000, Format, MICROS_FROM_1970_TO_2000, numeric, postgres_type};
 use crate::error::{Result, SqlState};
@@ -28,12 +29,13 @@ pub(crate) struct RowEncoder {
 }
 
 impl RowEncoder {
-    pub fn new(batch: &RecordBatch, formats: &[Format]) -> Result<Self> {
+    /// `zone` is the session's, unless that is UTC.
+    pub fn new(batch: &RecordBatch, formats: &[Format], zone: Option<&str>) -> Result<Self> {
         let columns = batch.columns().iter().enumerate().map(|(index, array)| {
             let array = normalise(array)?;
             refuse_zero_bytes(&array)?;
             let writer = match Format::of(formats, index) {
-                Format::Text => text_writer(&array)?,
+                Format::Text => text_writer(&array, zone)?,
                 Format::Binary => binary_writer(&array)?,
             };
             Ok((array.nulls().cloned(), writer))
@@ -82,7 +84,7 @@ fn normalise(array: &ArrayRef) -> Result<ArrayRef> {
     let cast = |target| Ok(cast_with_options(array, &target, &CastOptions { safe: false, ..Default::default() })?);
     match (postgres_type(array.data_type()), array.data_type()) {
         (_, DataType::Dictionary(_, values)) => normalise(&cast((**values).clone())?),
-        (Type::BOOL, _) | (_, DataType::LargeBinary | DataType::Decimal128(38, 0..)) => Ok(array.clone()),
+        (Type::BOOL | Type::OID, _) | (_, DataType::LargeBinary | DataType::Decimal128(38, 0..)) => Ok(array.clone()),
         (
             _,
             DataType::Decimal32(_, scale)
@@ -125,7 +127,7 @@ fn each<T: ArrowPrimitiveType>(
     Box::new(move |output, row| write(output, values[row]))
 }
 
-fn text_writer(array: &ArrayRef) -> Result<Writer> {
+fn text_writer(array: &ArrayRef, zone: Option<&str>) -> Result<Writer> {
     Ok(match *array.data_type() {
         DataType::Boolean => {
             let array = array.as_boolean().clone();
@@ -148,6 +150,9 @@ fn text_writer(array: &ArrayRef) -> Result<Writer> {
                 array.value(row).iter().for_each(|byte| put(output, format_args!("{byte:02x}")));
             })
         }
+        DataType::Timestamp(_, Some(_)) if let Some(write) = zone.and_then(writer_in_zone) => {
+            each::<TimestampMicrosecondType>(array, move |output, micros| put(output, write(TimestampTz(micros))))
+        }
         _ => string_writer(&to_text(array)?),
     })
 }
@@ -161,6 +166,7 @@ fn binary_writer(array: &ArrayRef) -> Result<Writer> {
         DataType::Int16 => each::<Int16Type>(array, BufMut::put_i16),
         DataType::Int32 => each::<Int32Type>(array, BufMut::put_i32),
         DataType::Int64 => each::<Int64Type>(array, BufMut::put_i64),
+        DataType::UInt32 => each::<UInt32Type>(array, BufMut::put_u32),
         DataType::Float32 => each::<Float32Type>(array, BufMut::put_f32),
         DataType::Float64 => each::<Float64Type>(array, BufMut::put_f64),
         DataType::Decimal128(..) | DataType::LargeBinary => {

@@ -18,8 +18,8 @@ pub(super) fn find(
     // The columns on which these are called are always NULL: the ledger has no defaults, and no lists of rights.
     let of_nothing = || Err::<String, _>(unsure("this value"));
     let (name, (parameters, result, kernel)) = match (name, arguments) {
-        ("pg_get_expr", 2) => ("pg_get_expr", (move |_: &str, _: i32| of_nothing()).into_kernel()),
-        ("pg_get_expr", 3) => ("pg_get_expr", (move |_: &str, _: i32, _: bool| of_nothing()).into_kernel()),
+        ("pg_get_expr", 2) => ("pg_get_expr", (move |_: &str, _: u32| of_nothing()).into_kernel()),
+        ("pg_get_expr", 3) => ("pg_get_expr", (move |_: &str, _: u32, _: bool| of_nothing()).into_kernel()),
         ("array_to_string", 2) => ("array_to_string", (move |_: &str, _: &str| of_nothing()).into_kernel()),
         ("format_type", 2) => ("format_type", format_type.into_kernel()),
         ("pg_get_userbyid", 1) => ("pg_get_userbyid", user_name.into_kernel()),
@@ -38,7 +38,7 @@ pub(super) fn find(
         }
         ("pg_table_is_visible", 1) => {
             let all = relations();
-            let is_visible = move |oid: i32| Ok(all.iter().find(|it| it.oid == oid).map(Relation::is_visible));
+            let is_visible = move |oid: u32| Ok(all.iter().find(|it| it.oid as u32 == oid).map(Relation::is_visible));
             ("pg_table_is_visible", is_visible.into_kernel())
         }
         _ => return None,
@@ -46,13 +46,13 @@ pub(super) fn find(
     Some((name, parameters, result, kernel))
 }
 
-fn format_type(oid: i32, modifier: Option<i32>) -> Result<String> {
-    let name = if oid == 0 { Some("-".into()) } else { types::formatted(oid as u32, modifier) };
+fn format_type(oid: u32, modifier: Option<i32>) -> Result<String> {
+    let name = if oid == 0 { Some("-".into()) } else { types::formatted(oid, modifier) };
     name.ok_or_else(|| unsure("this type"))
 }
 
-fn user_name(oid: i32) -> Result<String> {
-    if oid == OWNER { Ok(USER.into()) } else { Err(unsure("this user")) }
+fn user_name(oid: u32) -> Result<String> {
+    if oid == OWNER as u32 { Ok(USER.into()) } else { Err(unsure("this user")) }
 }
 
 fn encoding_name(number: i32) -> Result<String> {

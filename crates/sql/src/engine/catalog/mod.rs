@@ -48,8 +48,11 @@ impl Catalog {
 
     fn relations(&self) -> &Arc<[Relation]> {
         self.relations.get_or_init(|| {
-            let (mut names, mut taken) = (self.ledger.table_names(), HashSet::new());
+            let (mut names, mut seen) = (self.ledger.table_names(), HashSet::new());
             names.sort();
+            // A number that two names would get goes to neither, so a new table never takes over an old one's.
+            let mut taken: HashSet<_> =
+                names.iter().map(|name| oid_of(name, 0)).filter(|oid| !seen.insert(*oid)).collect();
             let ledger = names.into_iter().filter_map(|name| {
                 let table =
                     self.ledger.table(&name).now_or_never().expect("looking up a table does not wait").ok()??;

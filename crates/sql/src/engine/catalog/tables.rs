@@ -125,7 +125,7 @@ impl Table {
         self.columns.split(", ").map(|column| {
             let words: Vec<_> = column.split(' ').collect();
             let (data_type, declared) = match words[1] {
-                "oid" => (DataType::Int32, Some(Declared::Oid)),
+                "oid" => (DataType::UInt32, None),
                 "name" => (DataType::Utf8, Some(Declared::Name)),
                 "char" => (DataType::Utf8, Some(Declared::Char)),
                 "varchar" => (DataType::Utf8, Some(Declared::Varchar(None))),
