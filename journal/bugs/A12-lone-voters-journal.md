@@ -10,10 +10,10 @@ nothing, unless the operator accepts the loss. It seals each write before it ack
 **Test.** `a_lone_voter_leaves_a_damaged_journal_as_it_is_and_gives_no_old_answer` and `a_voter_that_has_others_to_catch_up_from_keeps_its_damaged_journal_aside` in
 `meta/tests/stories.rs` failed without the fix. The first reproduction now says `gone`.
 
-**Cost.** About 19 bytes in each write, and for a lone voter a second write, which is not synced.
+**Cost.** About 19 bytes in each write, and for a lone voter a second write and a second sync.
 
-**Left.** A lone voter's last seal is not synced. If a power cut takes it, and that very write is also damaged, it passes for torn. A journal that is cut short, or
-loses its end with all seals in it, is an old disk, which only the bookmark tells.
+**The last seal** was not synced at first. If a power cut took it, and that very write was also damaged, it passed for torn. It is now synced before the acknowledgement.
+`a_lone_voter_does_not_take_damage_to_its_last_write_for_a_tear_after_a_power_cut` failed without that.
 
 **Attack.** The seals were only read. Accepting the loss left the machine's store unable to start, which is [mended](A11-damaged-bookmark.md). A
-journal that is cut short within two seconds of a power cut is a case of [A9](A9-three-old-disks.md) that stays open.
+journal that is cut short, or loses its end with all seals in it, is an old disk. The store's bookmark tells that, [however little is lost](A9-three-old-disks.md#the-last-moment).

@@ -10,6 +10,8 @@
 
 **Cost.** At most 1 MiB a second of reading for each voter.
 
-**Left.** Like the stores' scrubbing, it reads through the page cache, so rot beneath a cached page shows only once the page is dropped.
+**The page cache** at first hid rot beneath it until the next power cut, from the stores' scrubbing too. Both now drop a file's cached pages before they read it (`File::drop_cache`), at the cost of reading them from the disk again.
+`a_journal_that_rots_beneath_the_page_cache_is_written_again`, and `scrubbing_finds_rot_beneath_the_page_cache` in `store/tests/stories/damage.rs`, failed without that. They run on the simulator.
+The real call is `posix_fadvise`, on Linux only, and does not reach a cache in the device.
 
 **Attack.** Only read, and run in the seeds of [A9](A9-three-old-disks.md).

@@ -14,7 +14,9 @@ a small cluster's, so a voter that is alone does not answer a process that knows
 **Cost.** The voters' protocol is `WME5`. If the file of a cluster with one voter is edited to name three, commands that use it find no quorum.
 
 **Left.** A machine that is formatted from a file which lists only itself is a cluster of one, and serves the producers that name it until it hears
-from the others. Before that, nothing tells it from a cluster that was meant to be one.
+from the others. No fix is possible. Take two runs: in one the operator wants a cluster of one, and in the other four more machines have a longer file with the same id, but are not yet started or cannot reach this one.
+Its file, its commands and its messages are the same in both. The first must acknowledge records, so the second does. To draw the id on the machine would not help, since producers name only an address. The records stay in its folder.
+`a_voter_that_was_formatted_alone_acknowledges_nothing_before_it_hears_of_the_others` is expected to fail.
 
 **Attack.** Such a machine went on acknowledging for ever, beside the real cluster. Now a lone voter that hears from a voter with a catalog of the
 same id answers nobody until it is restarted. The test above demands that too, and was seen to fail without it. The cost: a real cluster of one also

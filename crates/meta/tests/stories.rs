@@ -180,6 +180,22 @@ fn a_lone_voter_leaves_a_damaged_journal_as_it_is_and_gives_no_old_answer() {
 }
 
 #[test]
+fn a_lone_voter_does_not_take_damage_to_its_last_write_for_a_tear_after_a_power_cut() {
+    check_seeds(0..20, async |simulation| {
+        let (machines, voters, meta) = start(&simulation, 1).await;
+        let disk = voters.processes()[0].disk();
+        let place = disk.contents("voter.journal").unwrap().len();
+        meta.execute(Increment).await;
+        drop(meta);
+        machines[0].cut_power();
+        disk.damage("voter.journal", |bytes| bytes[place] ^= 1);
+        machines[0].start();
+        let count = simulation.host().timeout(seconds(30), voters.observer().query(Count)).await;
+        assert!(count.is_err(), "it went on, with {count:?}");
+    });
+}
+
+#[test]
 fn a_lone_voter_goes_on_from_what_comes_before_the_damage_once_the_loss_is_accepted() {
     check_seeds(0..5, async |simulation| {
         let (machines, voters, meta) = start(&simulation, 1).await;
@@ -223,6 +239,19 @@ fn journals_that_rot_under_running_voters_are_written_again() {
         }
         machines.iter().for_each(Machine::cut_power);
         machines.iter().for_each(Machine::start);
+        assert_eq!(simulation.within(seconds(30), "an answer", meta.query(Count)).await, 1);
+    });
+}
+
+#[test]
+fn a_journal_that_rots_beneath_the_page_cache_is_written_again() {
+    check_seeds(0..5, async |simulation| {
+        let (machines, voters, meta) = start(&simulation, 1).await;
+        meta.execute(Increment).await;
+        voters.processes()[0].disk().flip_bit_beneath_cache("voter.journal", 20);
+        simulation.sleep(seconds(25)).await;
+        machines[0].cut_power();
+        machines[0].start();
         assert_eq!(simulation.within(seconds(30), "an answer", meta.query(Count)).await, 1);
     });
 }
@@ -329,6 +358,27 @@ fn a_voter_that_takes_itself_for_the_only_one_is_not_followed() {
         simulation.heal();
         simulation.sleep(seconds(20)).await;
         assert!(simulation.host().timeout(seconds(30), of_loner.query(Count)).await.is_err());
+    });
+}
+
+// Expected to fail: known issue A14.
+#[test]
+#[should_panic(expected = "an acknowledged command is gone")]
+fn a_voter_that_was_formatted_alone_acknowledges_nothing_before_it_hears_of_the_others() {
+    check_seeds(0..1, async |simulation| {
+        let (machines, voters, meta) = start(&simulation, 5).await;
+        voters.processes()[0].stop();
+        machines[1..].iter().for_each(|other| simulation.cut_one_way(other, &machines[0]));
+        let alone = weir_meta::Identity::tool(meta.cluster(), voters.tool().voters[..1].into());
+        let settings = weir_meta::Settings::new(alone.cluster, alone.voters.clone(), 0);
+        machines[0].run("loner", async move |host| {
+            weir_meta::format(&host, &settings).await.unwrap();
+            weir_meta::serve(&host, settings.clone()).await
+        });
+        let host = simulation.host();
+        let command = async { Meta::join(&host, alone).await.execute(Increment).await };
+        let is_acknowledged = host.timeout(seconds(60), command).await.is_ok();
+        assert!(!is_acknowledged || meta.query(Count).await == 1, "an acknowledged command is gone");
     });
 }
 

@@ -45,6 +45,9 @@ pub trait File {
 
     /// The bytes of each range. A range that passes the end of the file is an error.
     async fn read(&self, ranges: Vec<Range<u64>>) -> io::Result<Vec<Bytes>>;
+
+    /// Has later reads come from the disk itself, as they would after a power cut. A cached page hides rot beneath it.
+    async fn drop_cache(&self);
 }
 
 /// What an append promises by the time it returns.

@@ -72,6 +72,7 @@ impl Journal {
     pub async fn has_rotted(&self) -> bool {
         let Some(file) = self.file() else { return false };
         let written = std::iter::once(0..file.length()).collect();
+        file.drop_cache().await;
         let bytes = async { self.disk.open(NAME).await?.read(written).await }.await;
         let is_sound = bytes.is_ok_and(|bytes| Condition::of(self.owner, &bytes[0]) == Condition::Sound);
         !is_sound && self.file().is_some_and(|present| Rc::ptr_eq(&present, &file))
@@ -101,7 +102,7 @@ impl Journal {
         // Damage to the last write looks like a tear until a seal follows it. Only a lone voter cannot wait for the next.
         if self.owner.voters == 1 {
             file.append(vec![bytes], durability).await?;
-            file.append(vec![seal(self.owner)], Durability::Unsynced).await?;
+            file.append(vec![seal(self.owner)], durability).await?;
         } else {
             file.append(vec![seal(self.owner), bytes], durability).await?;
         }

@@ -86,6 +86,12 @@ impl File for OpenFile {
         }
         Ok(reads.into_iter().map(|read| read.bytes.into()).collect())
     }
+
+    async fn drop_cache(&self) {
+        let handles = self.handles.clone();
+        // A file system that refuses is still read.
+        let _ = off_thread(move || system::drop_cache(&handles.cached)).await;
+    }
 }
 
 impl Handles {
@@ -183,7 +189,7 @@ mod system {
     use std::io::IoSliceMut;
     use std::path::Path;
 
-    use rustix::fs::{Mode, OFlags};
+    use rustix::fs::{Advice, Mode, OFlags};
     use rustix::io::{ReadWriteFlags, preadv2};
 
     pub(super) fn open_direct(path: &Path) -> Option<File> {
@@ -193,6 +199,10 @@ mod system {
     /// How many bytes could be had without waiting.
     pub(super) fn read_cached(file: &File, buffer: &mut [u8], position: u64) -> std::io::Result<usize> {
         Ok(preadv2(file, &mut [IoSliceMut::new(buffer)], position, ReadWriteFlags::NOWAIT)?)
+    }
+
+    pub(super) fn drop_cache(file: &File) -> std::io::Result<()> {
+        Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
     }
 }
 
@@ -205,6 +215,10 @@ mod system {
     }
 
     pub(super) fn read_cached(_file: &File, _buffer: &mut [u8], _position: u64) -> std::io::Result<usize> {
+        Err(std::io::ErrorKind::Unsupported.into())
+    }
+
+    pub(super) fn drop_cache(_file: &File) -> std::io::Result<()> {
         Err(std::io::ErrorKind::Unsupported.into())
     }
 }

@@ -180,11 +180,19 @@ impl File for OpenFile {
         let inode = self.inode.clone();
         let read = move |range: Range<u64>| {
             let contents = inode.borrow();
-            let bytes = contents.bytes.get(range.start.min(range.end) as usize..range.end as usize);
-            Ok(Bytes::copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?))
+            let range = range.start.min(range.end) as usize..range.end as usize;
+            let mut bytes = contents.bytes.get(range.clone()).ok_or(ErrorKind::UnexpectedEof)?.to_vec();
+            if let Some((place, byte)) = contents.cached_byte.filter(|(place, _)| range.contains(place)) {
+                bytes[place - range.start] = byte;
+            }
+            Ok(bytes.into())
         };
         let bytes = ranges.iter().map(|range| range.end.saturating_sub(range.start)).sum();
         let cost = DiskWork { bytes, operations: ranges.len() as u64 };
         self.folder.begin(self.folder.latency(CACHED), cost, move |_| ranges.into_iter().map(read).collect()).await
+    }
+
+    async fn drop_cache(&self) {
+        self.inode.borrow_mut().cached_byte = None;
     }
 }

@@ -57,6 +57,8 @@ struct Contents {
     /// How far the process has written, and how much of that it has synced. Damage changes neither.
     written_by_process: usize,
     synced_by_process: usize,
+    /// A place that has rotted, and what the page cache still has there.
+    cached_byte: Option<(usize, u8)>,
 }
 
 /// A creation, a removal or, with both names, a renaming.
@@ -98,6 +100,14 @@ impl SimulatedDisk {
                 bytes[self.world.up_to(last)] ^= 1 << self.world.up_to(7);
             }
         });
+    }
+
+    /// Flips a bit of the byte at `place`, which reads notice only after a power cut or once the cache is dropped.
+    pub fn flip_bit_beneath_cache(&self, name: &str, place: usize) {
+        self.damage(name, |bytes| bytes[place] ^= 1);
+        let inode = self.state.find(name).expect("it was just damaged");
+        let contents = &mut *inode.borrow_mut();
+        contents.cached_byte = Some((place, contents.bytes[place] ^ 1));
     }
 
     /// Flips a random bit of a file's name, which a power cut may undo. The name stays ASCII, and no other file is replaced.
@@ -240,6 +250,7 @@ impl Contents {
 
     /// Keeps none, some or all of the unsynced tail, perhaps with sectors of it never written.
     fn tear(&mut self, world: &World) {
+        self.cached_byte = None;
         let unsynced = self.bytes.len() - self.synced_length;
         if unsynced == 0 {
             return;

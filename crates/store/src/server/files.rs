@@ -184,6 +184,13 @@ impl Files {
         file.read(ranges.map(|blocks| stored_bytes(blocks.start)..stored_bytes(blocks.end)).collect()).await
     }
 
+    /// Makes the next reads come from the disk. If the file cannot be opened, they will tell.
+    pub(super) async fn drop_cache(&self, copy: CopyId) {
+        if let Ok(file) = self.disk.open(&file_name(&self.mark, copy)).await {
+            file.drop_cache().await;
+        }
+    }
+
     /// Makes the next read of a closed copy open it by name, and so notice if its file was removed or replaced.
     pub(super) fn forget_handle(&self, copy: CopyId) {
         if let Some(entry) = self.entry(copy).filter(|entry| !entry.is_writable.get()) {

@@ -64,6 +64,7 @@ impl Server {
     async fn scrub_copy(&self, copy: CopyId, bytes_per_second: u64) {
         let end = self.blocks_due(copy);
         self.files.forget_handle(copy);
+        self.files.drop_cache(copy).await;
         for piece in blocks::pieces(0..end) {
             let cost = blocks::stored_bytes(piece.end - piece.start).max(LEAST_COST_BYTES);
             self.host.sleep(Duration::from_secs_f64(cost as f64 / bytes_per_second as f64)).await;

@@ -92,6 +92,20 @@ fn scrubbing_finds_rot_that_nobody_reads() {
 }
 
 #[test]
+fn scrubbing_finds_rot_beneath_the_page_cache() {
+    check_seeds(0..5, async |simulation| {
+        let settings = Settings { scrub_pause: 5 * SECOND, ..Settings::new(5, 5) };
+        let cluster = SimulatedCluster::start_with(&simulation, settings).await;
+        let written = write_alone(&cluster.store, pattern(1, 9000)).await;
+        let victim = simulation.pick(&replicas(&cluster, written.span.extent).await);
+        let disk = simulation.machine(&victim.machine).process("store").disk();
+        disk.flip_bit_beneath_cache(&file_of(&cluster, &victim), 100);
+        simulation.sleep(20 * SECOND).await;
+        assert_copies_alike(&simulation, &cluster, &written).await;
+    });
+}
+
+#[test]
 fn a_block_lost_everywhere_is_reported_and_harms_nothing_else() {
     check_seeds(0..10, async |simulation| {
         let cluster = SimulatedCluster::start(&simulation, 5).await;

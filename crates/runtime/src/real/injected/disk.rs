@@ -80,4 +80,8 @@ impl File for Ailing<dyn File> {
         self.transfer(pieces.iter().map(Bytes::len).sum()).await;
         Ok(pieces)
     }
+
+    async fn drop_cache(&self) {
+        self.sound.drop_cache().await;
+    }
 }
