@@ -1,12 +1,14 @@
 //! Writing.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{Mutex, oneshot};
 use weir_catalog::extents::{AllocateExtent, BLOCK_BYTES, ConfirmSpan, ExtentId, Span, StoreId, TooFewStores};
+use weir_health::timeouts::PING;
 use weir_runtime::faults::{crash_point, planted, reached};
 use weir_runtime::{Backoff, Task};
 
@@ -92,13 +94,15 @@ impl Appender {
     async fn keep_trying(&self, parts: &[Bytes]) -> Written {
         let _turn = self.turn.lock().await;
         let mut retries = RETRIES;
+        // A store that fails at once is avoided for no longer than a pause, so the write keeps a list of its own.
+        let mut failed = BTreeSet::new();
         loop {
-            let open = self.open.take().filter(|open| !open.peers().any(|peer| peer.is_demoted_since(open.chosen_at)));
+            let open = self.open.take().filter(|open| !open.has_demoted_copy());
             let extent = match open {
                 Some(extent) => extent,
-                None => self.allocate().await,
+                None => self.allocate(&mut failed).await,
             };
-            let id = extent.hold.extent();
+            let (id, began) = (extent.hold.extent(), self.store.host.now());
             match self.append(extent, parts, &[]).await {
                 Ok((extent, written)) => {
                     self.keep_unless_done(extent);
@@ -107,6 +111,12 @@ impl Appender {
                 Err(failure) => tracing::warn!("leaving {id} for a new extent: {failure}"),
             }
             reached("append-failed");
+            if self.store.host.now() - began < PING {
+                failed.extend(self.store.directory.stores_where(Peer::is_avoided));
+            } else {
+                // By now they may be the best that there are.
+                failed.clear();
+            }
             self.store.host.sleep(retries.next_pause()).await;
         }
     }
@@ -121,11 +131,17 @@ impl Appender {
         let (copies, (sender, laggard)) = (extent.peers().count(), oneshot::channel());
         let elsewhere = async |laggard: Rc<Peer>| {
             let laggards = [laggards, &[laggard.store]].concat();
-            let other = self.try_allocate(laggards.clone()).await.ok()?;
-            if other.peers().filter(|peer| peer.is_preferred()).count() < copies {
-                return None;
+            loop {
+                let other = self.try_allocate(laggards.clone()).await.ok()?;
+                if other.peers().filter(|peer| peer.is_preferred()).count() < copies && !other.has_demoted_copy() {
+                    return None;
+                }
+                match Box::pin(self.append(other, parts, &laggards)).await {
+                    // Another write has found a second laggard, which the next extent will do without.
+                    Err(Failure::Demoted(_)) => {}
+                    outcome => return outcome.ok(),
+                }
             }
-            Box::pin(self.append(other, parts, &laggards)).await.ok()
         };
         let first = extent.append(&self.store, parts, sender);
         self.store.hedges.race(first, async { laggard.await.ok() }, elsewhere).await
@@ -145,12 +161,14 @@ impl Appender {
         }
     }
 
-    async fn allocate(&self) -> OpenExtent {
+    /// Does without the stores that have `failed` this write, and forgets them if that leaves too few.
+    async fn allocate(&self, failed: &mut BTreeSet<StoreId>) -> OpenExtent {
         let mut retries = RETRIES;
         let mut complaint = None;
         let mut is_choosy = true;
         loop {
-            match self.try_allocate(self.store.directory.stores_where(|peer| is_choosy && peer.is_avoided())).await {
+            let is_shunned = |peer: &Peer| is_choosy && (peer.is_avoided() || failed.contains(&peer.store));
+            match self.try_allocate(self.store.directory.stores_where(is_shunned)).await {
                 Ok(extent) => return extent,
                 Err(problem) if !is_choosy && complaint.replace(problem) != Some(problem) => {
                     tracing::warn!("{problem}")
@@ -160,6 +178,7 @@ impl Appender {
             reached("too-few-stores");
             // Stores that have failed are better than nothing.
             is_choosy = !is_choosy;
+            failed.clear();
             self.store.host.sleep(retries.next_pause()).await;
         }
     }

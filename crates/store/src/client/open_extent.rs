@@ -40,6 +40,10 @@ impl OpenExtent {
         self.copies.sources.iter().map(|source| &source.peer)
     }
 
+    pub(super) fn has_demoted_copy(&self) -> bool {
+        self.peers().any(|peer| peer.is_demoted_since(self.chosen_at))
+    }
+
     /// Syncs `parts` on every copy. Meanwhile it may name a `laggard`.
     pub(super) async fn append(
         mut self,

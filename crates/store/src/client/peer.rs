@@ -73,7 +73,8 @@ impl Peer {
             disliked_until: Cell::default(),
             avoided_until: Cell::default(),
             longer_limit: Cell::default(),
-            demoted_at: Cell::default(),
+            // The catalog may have chosen it before the verdict, in a reply that came after.
+            demoted_at: Cell::new(if fitness == Fitness::Fit { Moment::default() } else { host.now() }),
             on_demotion: Notify::new(),
             reads: Semaphore::new(MOST_READS),
         }

@@ -1,8 +1,10 @@
 //! Keeping a slow store off the path of writes and reads, without making a busy cluster busier.
 
 use weir_catalog::health::ListSuspects;
+use weir_catalog::plan::{Duty, PlannedMachine};
+use weir_catalog::settings::Found;
 use weir_health::timeouts::UNANSWERED;
-use weir_simulator::{Limp, check_seeds};
+use weir_simulator::{DiskFaults, Limp, check_seeds};
 use weir_store::Settings;
 
 use super::*;
@@ -170,4 +172,34 @@ fn a_reader_whose_other_copies_have_moved_does_not_wait_for_a_silent_store() {
         simulation.sleep(5 * SECOND).await;
         simulation.within(SECOND / 4, "the read", cluster.store.read(written.span)).await.unwrap();
     });
+}
+
+/// The catalog would rather use a store that has failed than one that is being drained, or than go a copy short.
+#[test]
+fn a_write_that_has_been_failing_for_long_gets_past_the_stores_that_still_fail() {
+    for (size, drained, failed) in [(3, 0, 1), (5, 2, 1), (6, 2, 2)] {
+        check_seeds(0..5, async move |simulation| {
+            let cluster = SimulatedCluster::start(&simulation, size).await;
+            let planned = |(number, machine): (usize, &Machine)| PlannedMachine {
+                name: machine.name().to_owned(),
+                zone: machine.name().to_owned(),
+                roles: [Role::Store].into(),
+                duty: if number < size - drained { Duty::Serving } else { Duty::Draining },
+                ..PlannedMachine::default()
+            };
+            let machines = cluster.machines.iter().enumerate().map(planned).collect();
+            cluster.meta.execute(Found { machines, settings: Default::default() }).await;
+            let set_errors = |machines: &[Machine], errors| {
+                let faults = DiskFaults { errors, ..DiskFaults::default() };
+                machines.iter().for_each(|machine| machine.process("store").disk().set_faults(faults));
+            };
+            set_errors(&cluster.machines, 1.0);
+            let mend = async {
+                simulation.sleep(10 * SECOND).await;
+                set_errors(&cluster.machines[failed..], 0.0);
+            };
+            let write = write_alone(&cluster.store, pattern(0, 100));
+            futures::join!(simulation.within(30 * SECOND, "a write", write), mend);
+        });
+    }
 }
