@@ -11,6 +11,8 @@ first repeats the check: it deletes nothing, and reports, while the bucket has a
 
 **Cost.** One more LIST for each sweep. The voter's journal has format 4.
 
-**Left.** Two copies of a cluster that start from the same state and run at once still name the same objects.
+**Left.** Two copies of a cluster that start from the same state and run at once still name the same objects, and overwrite each other's. The documents forbid that, but nothing stops it.
+A copy is bit for bit a restart, so only the bucket can tell. It would take conditional uploads, which Weir does not ask of a server now, and a comparison of the bytes after each upload that is repeated. That was not tried.
+`what_a_running_copy_of_the_cluster_has_written_is_not_overwritten` is expected to fail.
 
 **Attack.** Only read. Nothing was found.

@@ -270,6 +270,21 @@ fn nothing_is_swept_from_a_bucket_that_knows_more_than_the_voters() {
     });
 }
 
+// Expected to fail: known issue A26. The simulated bucket notices.
+#[test]
+#[should_panic(expected = "was used twice")]
+fn what_a_running_copy_of_the_cluster_has_written_is_not_overwritten() {
+    weir_simulator::simulate(0, async |simulation| {
+        let trial = running(&simulation, false).await;
+        let (host, objects) = (simulation.host(), &trial.cluster.bucket);
+        let meta = Meta::join(&host, trial.cluster.tool()).await;
+        let bucket = Bucket::new(host.clone(), meta.clone(), Store::new(host.clone(), meta), Rc::new(objects.clone()));
+        let next = bucket.name_of(ExtentId(bucket.write_parts(&[]).await.span.extent.0 + 1));
+        objects.with_contents(|contents| contents.insert(next, Bytes::new()));
+        let _ = host.timeout(SECOND * 30, bucket.write_parts(&[Bytes::from_static(b"state")])).await;
+    });
+}
+
 /// The trial's watcher fails if the latest checkpoint ever needs an object that the bucket lacks.
 #[test]
 fn no_checkpoint_completes_while_workers_write_to_another_server() {
