@@ -23,6 +23,7 @@ exactly like a sound cluster at an earlier time. No protocol can do better than 
 | No epoch is shown, and no record acknowledged, until stores have noted it | everything | a third sync in series for every record |
 
 We took the second, and did not build the others. An old disk is a backup or a snapshot, and so older than two seconds.
+(A disk that lies about syncs is not, so [the third was built later](bugs/A9-three-old-disks.md#the-last-moment).)
 
 - **A position is an index and a timeline**, as in PostgreSQL. A new timeline begins whenever a voter has restarted, and is named
   by the voters' random incarnations. So a late witness is believed however long the new log has grown.

@@ -15,6 +15,7 @@ while the others are down.
 **Cost.** One more exchange when a cluster is founded, and one restart of a voter that comes late to it.
 
 **Left.** If all voters but one have lost their disks and are formatted, and that one is down, they are a new cluster as far as any voter can tell.
-The stores' bookmarks then stop it.
+The stores' bookmarks then stop it before it gives an answer, so nothing is lost in silence. If the stores are gone too, it is bit for bit a new cluster with one machine late, which must start.
+That is "all disks that know more are in one silent zone" of [the windows](old-disks-windows.md), for which no fix is possible.
 
 **Attack.** Only read. A founding journal is still the same bytes every time with seals and reaches in it, and the test passes with both changes.

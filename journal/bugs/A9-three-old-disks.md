@@ -19,9 +19,30 @@ reproduction now says `gone`.
 Three old disks of five, or two of three, now stop the cluster even if another voter happens to have everything. If the newest disks are
 gone, the operator must [accept the loss](../../docs/guarantees.md#accepting-a-loss).
 
-**Left.** Disks that lack only the last half second or so: see [the windows](old-disks-windows.md).
-
 **Attack.** The voters' storm (`meta/tests/seeds.rs`) now also demands that no sound disk is ever taken for an old one. 12,000 seeds of crashes, power
-cuts of all and one old, empty or damaged disk found no such verdict. What is left has two tests in `store/tests/stories/old_disks.rs` that are
-expected to fail: `three_voters_that_lose_only_their_last_moment_give_no_old_answer` and
-`voters_that_all_lose_only_their_last_moment_give_no_old_answer`.
+cuts of all and one old, empty or damaged disk found no such verdict.
+
+## The last moment
+
+**How it showed.** Three voters lost only their last half second, or all of them two seconds, in a power cut. The cluster went on without an acknowledged command.
+
+**Cause.** A command was acknowledged once three voters had it. The other voters and the stores heard of it later.
+
+**Fix.** `meta/src/server/witnesses.rs`. The leader holds every reply to a command, a query or a watch until the stores of all zones but one have synced the change in
+their bookmarks. The vouching that follows a restart then finds the loss, and stops the cluster. If stores in several zones are away, the wait ends after 0.3 s, and
+they are left out until they keep up again. So commits go on wherever they did. Opening, confirming and sealing an extent need no witnesses, since only a later command makes its bytes count.
+
+We did not wait for the other two *voters*. That needs a gate which waits for every report, and does nothing for five voters that go back, or a lone one. The stores cover all of these, and the gate is unchanged.
+
+**Test.** In `store/tests/stories/old_disks.rs`, all seen to fail first: `three_voters_that_lose_only_their_last_moment_give_no_old_answer`, `voters_that_all_lose_only_their_last_moment_give_no_old_answer`,
+`stores_in_any_two_zones_remember_the_last_moment_even_if_a_third_was_down` and `what_only_a_reader_was_told_is_remembered_too`. `commands_wait_for_no_single_store_and_for_several_only_once` guards the cost.
+
+**Cost.** A third sync in series for each record: a rename and a sync of the folder on every store, shared by all replies that wait together. The slowest zone is not waited for, but the second slowest is, for up to 0.3 s.
+In the simulator that about doubles the time of a command, to 12 ms. The leader exchanges a message with each store in each round, which was not measured on a large cluster. The voters' protocol is `WME6`.
+
+Some tests of time then failed, and each changed the system. With a wait of half a second, a cluster whose round trips all take 300 ms could not keep up, so the wait is shorter, and late stores are spared the rounds. **So
+where the stores of two zones need over 0.2 s for a round, the window of a second or so is back.** A recovery repeated a finished commit batch by batch, and now stops at the first answer that it is visible
+(`a_crowd_restores_at_once_after_the_voters_leader_falls_silent`). And [two races in the stores' client](verdict-before-first-contact.md) showed.
+
+**Left.** Most voters go back, and so does every store that had heard of the change. [No fix is possible](old-disks-windows.md).
+`a_last_moment_is_remembered_though_every_zone_that_took_part_in_it_loses_it` is expected to fail.

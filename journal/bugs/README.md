@@ -14,12 +14,12 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A6](A6-refounded-cluster-skips-input.md) | a cluster that was founded again skipped the start of its new log | fixed |
 | [A7](A7-verify-compared-no-bill.md) | `weir verify` passed bills that it had never compared | fixed |
 | [A8](A8-offset-goes-back.md) | a group's acknowledged offset was overwritten by an older one | fixed in part |
-| [A9](A9-three-old-disks.md) | three old disks lost acknowledged records while two machines ran on | fixed in part |
+| [A9](A9-three-old-disks.md) | three old disks lost acknowledged records while two machines ran on | fixed in part; for the rest no fix is possible |
 | [A10](A10-newest-disks-overwritten.md) | putting the newest disks back overwrote them | fixed |
 | [A11](A11-damaged-bookmark.md) | one flipped bit in a bookmark halted the cluster for good | fixed |
 | [A12](A12-lone-voters-journal.md) | a lone voter took damage for a torn tail | fixed |
 | [A13](A13-journals-never-scrubbed.md) | journals were never scrubbed | fixed |
-| [A14](A14-lone-voter-file.md) | one file that named a single voter founded a catalog of its own | fixed in part |
+| [A14](A14-lone-voter-file.md) | one file that named a single voter founded a catalog of its own | fixed in part; for the rest no fix is possible |
 | [A15](A15-swapped-store-folders.md) | stores that were given each other's folders deleted every copy | fixed |
 | [A16](A16-acknowledged-on-two.md) | a record was acknowledged on two machines of five | fixed |
 | [A17](A17-wrong-clock.md) | two records from a wrong clock made all later records late | fixed in part; no fix is possible for the rest |
@@ -31,7 +31,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A23](A23-upgrade-loses-broadcast.md) | an upgrade lost a broadcast table without `--drop` | fixed |
 | [A24](A24-batch-hides-records.md) | one odd batch in Apache Kafka hid other producers' records | fixed |
 | [A25](A25-old-copy-rolls-back-epoch.md) | an old copy of the cluster rolled back a decided epoch in PostgreSQL | fixed in part; for the rest no fix is possible |
-| [A26](A26-sweep-with-old-disks.md) | with old disks, the sweep deleted what the right disks need | fixed |
+| [A26](A26-sweep-with-old-disks.md) | with old disks, the sweep deleted what the right disks need | fixed in part |
 | [A27](A27-worker-on-old-server.md) | checkpoints completed though a worker wrote to the bucket's old server | fixed in part |
 | [A28](A28-impostor-broker.md) | the job believed whoever listened on a broker's port | fixed |
 | [A29](A29-import-mixes-exports.md) | an import took a file of another export | fixed |
@@ -104,7 +104,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D21](D21-set-postgres-races-with-an-epoch.md) | `weir set postgres` led the job to a copy that an epoch had just overtaken | fixed |
 | [D21](D21-restarts-and-supervisors.md) | a rolling restart onto another format stuck, and other halts of commands and supervisors | fixed |
 | [D21](D21-paused-backend.md) | a query waited for a paused backend | fixed |
-| [D22](D22-failing-disk-during-drains.md) | a broker kept choosing its own failed store while other machines were drained | open, not yet tried |
+| [D22](D22-failing-disk-during-drains.md) | a broker kept choosing its own failed store while other machines were drained | fixed |
 | [E1](E1-changes-that-never-return.md) | changes waited for machines that were down, and for an import | fixed |
 | [E2](E2-a-new-address.md) | the recipe for a new address took the quorum away | fixed |
 | [E3](E3-drained-before-it-joined.md) | a machine that was drained before it joined left files short of copies | fixed |
@@ -124,6 +124,7 @@ Also:
 - [A leader with very slow links never convicted itself](slow-leader-questions-no-witness.md)
 - [Tests that were changed, as checked by somebody else](review-of-changed-tests.md)
 - [The windows that old disks leave](old-disks-windows.md)
+- [A writer kept a slow store whose verdict came while it was opening its first extent](verdict-before-first-contact.md)
 - [Two copies of the job's program were made at once](two-copies-of-a-program-at-once.md)
 - [A test of two PostgreSQL servers failed now and then](two-servers-test-was-flaky.md)
 - [What the fixes cost the standard run](what-the-fixes-cost.md)

@@ -14,10 +14,11 @@ at about 12 bytes for each restart. `a_store_that_comes_late_stops_the_cluster_h
 
 **Several voters went back, others did not, and the cluster went on with a catalog that lacked the last commits.** Closed by [A9](A9-three-old-disks.md), but for what follows.
 
-**The disks lost only their last moments.** Narrowed, and not closed. A command is acknowledged once three voters have it. The other two hear how far those three have got within
-about half a second, and the stores within two. If just the three go back, and by less than that, nothing that survives knows of the command.
+**The disks lost only their last moments, and stores in two zones did not.** Closed: [replies wait for the stores' bookmarks](A9-three-old-disks.md#the-last-moment).
 
-Every protocol has such a window for the very disks that an acknowledgement waits for. But one that waited for all zones but one, instead of for three, would
-shrink it to the second case above. That was not built. It takes a commit quorum of four, so that two voters that are down or slow stop all commits; a gate that waits for
-every report for a while and takes the highest, with a new model; and the same for stores, a third sync in series for every record, to cover all five voters going back.
-It takes three zones' disks that all lose their last half second, such as disks that report syncs which they have not made.
+**Every disk that had heard of a change lost it, and the others were away or behind when it was acknowledged.** No protocol can. Take two runs in which one zone is silent for a time. In the first, nothing is
+sent, and then all lose power. In the second a record is sent, and must be acknowledged, since commits go on with a zone away. Then all lose power, and the other zones' disks lose the record. Every disk is now the same in both runs. The first must
+go on, so the second does. The same holds for two machines of five, as long as commits go on without them.
+
+A zone that is only slow cannot be told from one that is away, except by waiting. Any limit on that wait leaves this case as it is, for a zone that is slower than the limit, and lets one slow
+machine set the pace of every command. So the last zone is not waited for at all.

@@ -3,6 +3,7 @@
 //! The note is the name of an empty file. A rename cannot be torn, and needs no room on the disk.
 
 use std::io;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use weir_runtime::{Disk, Host};
 use crate::{CheckedNames, Vitals, is_of_another_store, mark_of_store};
 
 const NAMES: CheckedNames = CheckedNames::BOOKMARKS;
-/// How often the bookmark is moved, if the catalog has changed.
+/// How often the bookmark is moved, if the catalog has changed and the leader does not ask for it.
 const PERIOD: Duration = Duration::from_secs(1);
 
 /// Whether a file in a store's folder is its bookmark, and not a copy.
@@ -28,6 +29,8 @@ pub(crate) struct Bookmark {
     mark: String,
     /// `None` while there is no file.
     pub position: Option<Position>,
+    /// What this process has synced. A name that it has only found may not be durable.
+    synced: Position,
 }
 
 impl Bookmark {
@@ -35,17 +38,28 @@ impl Bookmark {
     /// also waits while the folder is another store's, whose copies this one would delete.
     pub async fn open(host: &Host, cluster: ClusterId, machine: &str) -> Bookmark {
         let mark = mark_of_store(cluster, machine);
-        let mut bookmark = Bookmark { host: host.clone(), disk: host.disk(), mark, position: None };
+        let mut bookmark =
+            Bookmark { host: host.clone(), disk: host.disk(), mark, position: None, synced: Position::default() };
         bookmark.find().await;
         bookmark
     }
 
     /// Keeps the bookmark at `latest`. That also shows how quick the disk of an idle store is.
-    pub async fn follow(mut self, vitals: &Vitals, latest: impl Fn() -> Position) {
+    ///
+    /// `witness` tells the leader the index that is synced, and returns when the leader needs a later one.
+    pub async fn follow(mut self, vitals: &Vitals, latest: impl Fn() -> Position, witness: impl AsyncFn(u64)) {
         loop {
-            if self.position != Some(latest()) && vitals.on_disk(0, self.move_to(latest())).await.is_err() {
-                self.find().await;
+            self.catch_up(vitals, &latest).await;
+            let mut needed = pin!(witness(self.synced.index));
+            while self.host.timeout(PERIOD, &mut needed).await.is_err() {
+                self.catch_up(vitals, &latest).await;
             }
+        }
+    }
+
+    async fn catch_up(&mut self, vitals: &Vitals, latest: impl Fn() -> Position) {
+        while self.synced != latest() && vitals.on_disk(0, self.move_to(latest())).await.is_err() {
+            self.find().await;
             self.host.sleep(PERIOD).await;
         }
     }
@@ -75,11 +89,14 @@ impl Bookmark {
 
     async fn move_to(&mut self, position: Position) -> io::Result<()> {
         match self.position {
+            Some(old) if old == position => {}
             Some(old) => self.disk.rename(&self.name(old), &self.name(position)).await?,
             None => drop(self.disk.create(&self.name(position)).await?),
         }
         self.position = Some(position);
-        self.disk.sync_names().await
+        self.disk.sync_names().await?;
+        self.synced = position;
+        Ok(())
     }
 
     fn name(&self, Position { index, timeline }: Position) -> String {

@@ -262,7 +262,8 @@ impl Shared {
     }
 
     async fn keep_in_touch(self: Rc<Self>, bookmark: Option<Bookmark>) {
-        let keep_bookmark = bookmark.map(|bookmark| bookmark.follow(&self.vitals, || self.voters.seen.get()));
+        let witness = async |index| drop(self.ask(Ask::Witness { index }, Bytes::new()).await);
+        let keep_bookmark = bookmark.map(|bookmark| bookmark.follow(&self.vitals, || self.voters.seen.get(), witness));
         futures::future::join(self.beat(), OptionFuture::from(keep_bookmark)).await;
     }
 

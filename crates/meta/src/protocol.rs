@@ -64,6 +64,15 @@ pub(crate) enum Ask {
     Query,
     /// The payload is a query, to be answered once the answer has another digest.
     Watch { unlike: u128 },
+    /// A store has synced its bookmark at this index. It is answered when the leader needs a later one.
+    Witness { index: u64 },
+}
+
+impl Ask {
+    /// Whether the leader may hold it for as long as [`LONGEST_WATCH`].
+    pub fn is_slow(self) -> bool {
+        matches!(self, Ask::Watch { .. } | Ask::Witness { .. })
+    }
 }
 
 /// How soon a command is wanted.

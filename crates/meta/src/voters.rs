@@ -111,7 +111,7 @@ impl Voters {
             biased;
             outcome = self.ask_in_turn(session, ask, payload) => outcome,
             // A watch is slow by design. It follows when its session's beats find a new leader.
-            never = self.keep_searching(), if !matches!(ask, Ask::Watch { .. }) => match never {},
+            never = self.keep_searching(), if !ask.is_slow() => match never {},
         }
     }
 
@@ -123,7 +123,7 @@ impl Voters {
         let most_patience = if self.clients.len() == 1 { 20_000 } else { 3000 };
         let mut patience = Backoff::new(stretched(1000), stretched(most_patience));
         let mut limit = patience.next_pause();
-        let held = if matches!(ask, Ask::Watch { .. }) { 2 * LONGEST_WATCH } else { Duration::ZERO };
+        let held = if ask.is_slow() { 2 * LONGEST_WATCH } else { Duration::ZERO };
         let began = self.host.now();
         loop {
             let (slot, started) = (self.guess.get(), self.host.now());

@@ -231,6 +231,10 @@ impl Sink for Tables {
                 _ => self.ledger.commit_more(epoch, some).await?,
             };
             faults::crash_point("sink-between-commits");
+            // A recovery usually repeats a commit that was finished.
+            if progress == Progress::Visible {
+                break;
+            }
         }
         ensure!(progress == Progress::Visible, "the ledger lacks the epoch before it; is this another job's ledger?");
         Ok(())

@@ -1,6 +1,6 @@
 //! The stores, and how far their copies are trusted.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
@@ -80,15 +80,15 @@ impl Extents {
         !self.stores.is_empty()
     }
 
-    /// The machines, apart from `machines`, whose stores the cluster counts on, and in how many zones they lie.
-    pub fn stores_other_than(&self, machines: &BTreeSet<String>) -> (Vec<&str>, usize) {
+    /// The machines, apart from those that are `done`, whose stores the cluster counts on, and whether one zone has all.
+    pub fn stores_other_than(&self, done: impl Fn(&str) -> bool) -> (Vec<&str>, bool) {
         // A machine may be switched off as soon as it is drained.
         let has_left =
             |store: &Store| store.duty == Duty::Removed || store.duty == Duty::Draining && store.copies.is_empty();
         let counted = self.each_store().filter(|(_, store)| !store.is_given_up && !has_left(store));
-        let others: Vec<_> = counted.filter(|(_, store)| !machines.contains(&store.machine)).collect();
-        let zones = self.independent(others.iter(), |(id, _)| *id).len();
-        (others.iter().map(|(_, store)| store.machine.as_str()).collect(), zones)
+        let others: Vec<_> = counted.filter(|(_, store)| !done(&store.machine)).collect();
+        let is_one_zone = others.iter().all(|(id, _)| !self.adds_to(*id, std::iter::once(others[0].0)));
+        (others.iter().map(|(_, store)| store.machine.as_str()).collect(), is_one_zone)
     }
 
     pub(super) fn store_of(&self, session: SessionId) -> Option<StoreId> {

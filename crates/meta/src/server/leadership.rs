@@ -11,13 +11,14 @@ use weir_health::{ConnectionId, Judge, timeouts};
 use weir_runtime::faults::{planted, reached};
 
 use super::Settings;
-use super::voter::{Call, Responder, State};
+use super::voter::{Call, Responder, State, respond};
 use super::vouching::Vouching;
+use super::witnesses::Witnesses;
 use crate::protocol::{Ask, LONGEST_WATCH, Reply, Urgency, digest, encode};
 
 /// How often the catalog is told that time passes.
 const CATALOG_TICKS: u64 = 20;
-const WATCH_TICKS: u64 = (LONGEST_WATCH.as_millis() / TICK.as_millis()) as u64;
+pub(super) const WATCH_TICKS: u64 = (LONGEST_WATCH.as_millis() / TICK.as_millis()) as u64;
 /// A suspect that was elected all the same may be the only voter that can lead, so it makes way no sooner than this.
 const NEEDED_SUSPECT_TICKS: u64 = 600;
 /// A leader that has found itself slow tries for this long to have that committed, so that its successor knows at once.
@@ -45,6 +46,7 @@ pub(super) struct Leadership {
     self_judged_at_ms: Option<i64>,
     /// While there is one, only what it takes to start the stores is answered.
     vouching: Option<Vouching>,
+    witnesses: Witnesses,
     /// Those of the timeline that was last begun.
     runs: VoterRuns,
     /// It has proposed a halt, and answers nobody until that is committed.
@@ -89,6 +91,7 @@ impl Leadership {
             ticked_at_ms: now_ms,
             self_judged_at_ms: None,
             vouching: Vouching::begin(catalog, &state.runs(), settings.founding_stores),
+            witnesses: Witnesses::new(state.position()),
             runs: catalog.history.timelines.runs().clone(),
             is_halting: false,
         };
@@ -143,6 +146,11 @@ impl Leadership {
                 let report = postcard::from_bytes(&payload).unwrap_or_default();
                 let orders = self.judge.take_report(&state.catalog, caller.session.unwrap_or_default(), &report);
                 respond(responder, state.position(), Outcome::Replied(encode(&orders)));
+            }
+            Ask::Witness { index } => {
+                if let Some(session) = caller.session.and_then(|session| state.catalog.sessions.get(session)) {
+                    self.witnesses.hear(&session.node.machine, index, responder, state.position());
+                }
             }
             // An entry that cannot be read would stop every voter.
             Ask::Change(_) if postcard::from_bytes::<Change>(&payload).is_err() => {}
@@ -208,6 +216,7 @@ impl Leadership {
         if let Some(vouching) = &mut self.vouching {
             return vouching.tick(&state.catalog);
         }
+        self.witnesses.tick(state.position());
         // Only a serving leader's ticks count, so neither a stop nor a wall clock can make anything expire early.
         state.running_ms = state.running_ms.max(state.catalog.history.running_ms()) + TICK.as_millis() as u64;
         let time_passes = self.ticks.is_multiple_of(CATALOG_TICKS).then_some(Change::Tick);
@@ -237,8 +246,21 @@ impl Leadership {
         (is_suspect || is_stuck) && (!was_suspect || self.ticks >= NEEDED_SUSPECT_TICKS)
     }
 
-    pub fn applied(&mut self, id: LogId, position: Position, outcome: Outcome) {
+    pub fn applied(&mut self, id: LogId, position: Position, outcome: Outcome, needs_witnesses: bool) {
+        if needs_witnesses {
+            self.witnesses.needed = position.index;
+        }
         if let Some(responder) = self.proposals.remove(&id) {
+            self.tell(responder, position, outcome);
+        }
+    }
+
+    /// Every reply to a command, a query or a watch passes here.
+    fn tell(&mut self, responder: Responder, position: Position, outcome: Outcome) {
+        // A store needs a session before it can witness, and the plan before it can start.
+        if matches!(outcome, Outcome::Replied(_)) && self.vouching.is_none() {
+            self.witnesses.hold(responder, position, outcome);
+        } else {
             respond(responder, position, outcome);
         }
     }
@@ -268,10 +290,13 @@ impl Leadership {
             let may_have_changed = watch.checked_at_index < state.applied && watch.check_from_tick <= self.ticks;
             may_have_changed || watch.expires_at_tick <= self.ticks
         };
+        let mut answers = Vec::new();
         for watches in self.watches.values_mut().filter(|watches| watches.iter().any(is_due)) {
-            let check = |watch| if is_due(&watch) { watch.check(state, self.ticks) } else { Some(watch) };
+            let check = |watch| if is_due(&watch) { watch.check(state, self.ticks, &mut answers) } else { Some(watch) };
             *watches = std::mem::take(watches).into_iter().filter_map(check).collect();
         }
+        answers.into_iter().for_each(|(responder, outcome)| self.tell(responder, state.position(), outcome));
+        self.witnesses.settle(&state.catalog, state.position());
     }
 
     fn answer_reads(&mut self, state: &mut State) {
@@ -280,7 +305,7 @@ impl Leadership {
         for read in round.reads {
             match read {
                 Read::Query(query, responder) => {
-                    respond(responder, state.position(), Outcome::Replied(query.answer(&state.catalog).into()));
+                    self.tell(responder, state.position(), Outcome::Replied(query.answer(&state.catalog).into()));
                 }
                 // The caller asks again.
                 Read::Doubt(seen, _responder) => {
@@ -294,13 +319,13 @@ impl Leadership {
 }
 
 impl Watch {
-    /// Answers the watch, or gives it back.
-    fn check(self, state: &State, tick: u64) -> Option<Watch> {
+    /// Adds to `answers`, or gives the watch back.
+    fn check(self, state: &State, tick: u64, answers: &mut Vec<(Responder, Outcome)>) -> Option<Watch> {
         let answer = self.query.answer(&state.catalog);
         if digest(&answer) != self.unlike {
-            respond(self.responder, state.position(), Outcome::Replied(answer.into()));
+            answers.push((self.responder, Outcome::Replied(answer.into())));
         } else if self.expires_at_tick <= tick {
-            respond(self.responder, state.position(), Outcome::Done);
+            answers.push((self.responder, Outcome::Done));
         } else {
             // A new watch hears of the first change at once.
             let check_from_tick = if self.checked_at_index == 0 { tick } else { tick + 1 };
@@ -308,9 +333,4 @@ impl Watch {
         }
         None
     }
-}
-
-fn respond(responder: Responder, position: Position, outcome: Outcome) {
-    // The caller may have gone.
-    let _ = responder.send(Reply::Outcome(position, outcome));
 }

@@ -5,6 +5,7 @@ mod journal;
 mod leadership;
 mod voter;
 mod vouching;
+mod witnesses;
 
 use std::cell::{Cell, RefCell};
 use std::io;

@@ -1,13 +1,14 @@
 use bytes::{Buf, Bytes};
 use tokio::sync::oneshot;
 use weir_catalog::Catalog;
-use weir_catalog::changes::Change;
+use weir_catalog::changes::{Change, Outcome};
 use weir_catalog::timelines::{Position, VoterRuns};
 use weir_consensus::{Envelope, Event, LogId, Replica, Write};
 use weir_health::ConnectionId;
 
 use super::Settings;
 use super::leadership::Leadership;
+use super::witnesses::needs_witnesses;
 use crate::VoterStatus;
 use crate::protocol::{Ask, Caller, Reply, encode};
 
@@ -42,6 +43,11 @@ pub(super) struct Call {
 
 /// Dropping it tells the caller to ask again.
 pub(super) type Responder = oneshot::Sender<Reply>;
+
+pub(super) fn respond(responder: Responder, position: Position, outcome: Outcome) {
+    // The caller may have gone.
+    let _ = responder.send(Reply::Outcome(position, outcome));
+}
 
 impl Voter {
     pub fn new(replica: Replica, settings: Settings) -> Voter {
@@ -199,9 +205,11 @@ impl Voter {
         self.state.applied = id.index;
         let (Ok(stamp_ms), Ok(running_ms)) = (entry.try_get_i64_le(), entry.try_get_u64_le()) else { return };
         self.state.catalog.pass_time_to(running_ms);
-        let outcome = self.state.catalog.apply(id.index, stamp_ms, postcard::from_bytes(entry).expect(FOREIGN));
+        let change = postcard::from_bytes(entry).expect(FOREIGN);
+        let needs_witnesses = needs_witnesses(&change);
+        let outcome = self.state.catalog.apply(id.index, stamp_ms, change);
         if let Some(leadership) = &mut self.leadership {
-            leadership.applied(id, self.state.position(), outcome);
+            leadership.applied(id, self.state.position(), outcome, needs_witnesses);
         }
     }
 }

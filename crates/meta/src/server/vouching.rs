@@ -53,17 +53,17 @@ impl Vouching {
     pub fn tick(&mut self, catalog: &Catalog) {
         self.ticks += 1;
         if self.ticks.is_multiple_of(COMPLAINT_TICKS) {
-            let (awaited, _) = catalog.extents.stores_other_than(&self.vouched);
+            let (awaited, _) = catalog.extents.stores_other_than(|machine| self.vouched.contains(machine));
             let count = self.vouched.len();
             tracing::warn!("waiting for stores to vouch for the catalog: {count} have, but not those of {awaited:?}");
         }
     }
 
     pub fn is_done(&self, catalog: &Catalog) -> bool {
-        let (awaited, zones) = catalog.extents.stores_other_than(&self.vouched);
+        let (awaited, is_one_zone) = catalog.extents.stores_other_than(|machine| self.vouched.contains(machine));
         let count = self.vouched.len();
         let have_all = awaited.is_empty() && count >= self.founding_stores;
-        let have_enough = zones <= 1 && count > 0 && count + 1 >= self.founding_stores;
+        let have_enough = is_one_zone && count > 0 && count + 1 >= self.founding_stores;
         have_all || have_enough && self.ticks >= PATIENCE_TICKS
     }
 }

@@ -1,12 +1,14 @@
 //! More voters come back with old disks than the boot gate can make up for. The stores remember what they forgot.
 
 use std::ops::Range;
+use std::time::Duration;
 
+use futures::FutureExt;
 use weir_catalog::counter::{Count, Increment};
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::sessions::Role;
 use weir_meta::{Identity, Meta, Voters};
-use weir_simulator::{DiskImage, Machine, Simulation, check_seeds};
+use weir_simulator::{DiskImage, Machine, Process, Simulation, check_seeds};
 use weir_store::{SimulatedCluster, Store};
 
 use crate::{MINUTE, SECOND, delete_bookmark, pattern, write_alone};
@@ -272,34 +274,127 @@ fn once_a_loss_is_accepted_four_voters_go_on_from_the_newest_of_their_disks() {
     });
 }
 
-/// The leader and then the next `lost` - 1 voters lose the last command, in a power cut that follows its reply.
-async fn lose_the_last_moment(simulation: Simulation, lost: usize) {
-    let SimulatedCluster { machines, voters, meta, .. } = SimulatedCluster::start(&simulation, 5).await;
-    let victims = Vec::from_iter(voters.processes().iter().cycle().skip(voters.whole().await).take(lost));
-    let images = Vec::from_iter(victims.iter().map(|voter| voter.disk().image()));
+/// A cluster that is about to lose its last moment, in a power cut that follows a reply.
+struct LastMoment {
+    simulation: Simulation,
+    cluster: SimulatedCluster,
+    /// The voters' machines from the leader's on, and then the others.
+    machines: Vec<Machine>,
+    /// The disks that will go back, and to what.
+    images: Vec<(Process, DiskImage)>,
+}
+
+impl LastMoment {
+    async fn of(simulation: &Simulation, size: usize) -> LastMoment {
+        let cluster = SimulatedCluster::start(simulation, size).await;
+        let mut machines = cluster.machines.clone();
+        machines[..cluster.voters.processes().len()].rotate_left(cluster.voters.whole().await);
+        LastMoment { simulation: simulation.clone(), cluster, machines, images: Vec::new() }
+    }
+
+    /// The first `count` machines will lose what their `role` writes from now on.
+    fn will_lose(&mut self, role: &str, count: usize) {
+        let processes = self.machines[..count].iter().map(|machine| machine.process(role));
+        self.images.extend(processes.map(|process| (process.clone(), process.disk().image())));
+    }
+
+    /// Cuts the power as soon as `last` has given a count. The cluster may then stop, but not give a lower one.
+    async fn end_after(self, last: impl AsyncFnOnce(&Meta) -> u64) {
+        let SimulatedCluster { voters, meta, store, .. } = self.cluster;
+        let told = last(&meta).await;
+        drop((meta, store));
+        self.machines.iter().for_each(Machine::cut_power);
+        self.images.iter().for_each(|(process, image)| process.disk().restore(image));
+        self.machines.iter().for_each(Machine::start);
+        let (host, Identity { cluster, voters, .. }) = (self.simulation.host(), voters.tool());
+        let count = host.timeout(MINUTE, Voters::new(&host, cluster, &voters).query(Count)).await;
+        assert!(!matches!(count, Ok(Ok(count)) if count < told), "an acknowledged command is gone");
+    }
+}
+
+async fn count_once(meta: &Meta) -> u64 {
     meta.execute(Increment).await;
-    drop(meta);
-    machines.iter().for_each(Machine::cut_power);
-    victims.iter().zip(&images).for_each(|(voter, image)| voter.disk().restore(image));
-    machines.iter().for_each(Machine::start);
-    let Identity { cluster, voters, .. } = voters.tool();
-    let host = simulation.host();
-    let count = host.timeout(MINUTE, Voters::new(&host, cluster, &voters).query(Count)).await;
-    assert!(!matches!(count, Ok(Ok(0))), "an acknowledged command is gone");
+    1
 }
 
-// Expected to fail: known issue A9.
 #[test]
-#[should_panic(expected = "an acknowledged command is gone")]
 fn three_voters_that_lose_only_their_last_moment_give_no_old_answer() {
-    check_seeds(0..40, async |simulation| lose_the_last_moment(simulation, 3).await);
+    check_seeds(0..40, async |simulation| {
+        let mut moment = LastMoment::of(&simulation, 5).await;
+        moment.will_lose("meta", 3);
+        moment.end_after(count_once).await;
+    });
+}
+
+#[test]
+fn voters_that_all_lose_only_their_last_moment_give_no_old_answer() {
+    for size in [1, 3, 5] {
+        check_seeds(0..5, async move |simulation| {
+            let mut moment = LastMoment::of(&simulation, size).await;
+            moment.will_lose("meta", size);
+            moment.end_after(count_once).await;
+        });
+    }
+}
+
+#[test]
+fn stores_in_any_two_zones_remember_the_last_moment_even_if_a_third_was_down() {
+    check_seeds(0..60, async |simulation| {
+        let size = simulation.pick(&[5, 7]);
+        let mut moment = LastMoment::of(&simulation, size).await;
+        moment.will_lose("meta", 5);
+        simulation.shuffle(&mut moment.machines);
+        moment.will_lose("store", size - 2);
+        if simulation.chance(0.5) {
+            simulation.pick(&moment.machines).cut_power();
+            simulation.sleep(simulation.duration(Duration::ZERO..3 * SECOND)).await;
+        }
+        moment.end_after(count_once).await;
+    });
+}
+
+#[test]
+fn what_only_a_reader_was_told_is_remembered_too() {
+    check_seeds(0..20, async |simulation| {
+        let mut moment = LastMoment::of(&simulation, 5).await;
+        moment.will_lose("meta", 5);
+        let watch = async |meta: &Meta| {
+            tokio::select! {
+                biased;
+                count = meta.watch(Count, &0) => count,
+                _ = meta.execute(Increment).then(|_| std::future::pending::<()>()) => unreachable!(),
+            }
+        };
+        moment.end_after(watch).await;
+    });
 }
 
 // Expected to fail: known issue A9.
 #[test]
 #[should_panic(expected = "an acknowledged command is gone")]
-fn voters_that_all_lose_only_their_last_moment_give_no_old_answer() {
-    check_seeds(0..5, async |simulation| lose_the_last_moment(simulation, 5).await);
+fn a_last_moment_is_remembered_though_every_zone_that_took_part_in_it_loses_it() {
+    check_seeds(0..1, async |simulation| {
+        let mut moment = LastMoment::of(&simulation, 5).await;
+        moment.machines[4].cut_power();
+        ["meta", "store"].into_iter().for_each(|role| moment.will_lose(role, 4));
+        moment.end_after(count_once).await;
+    });
+}
+
+#[test]
+fn commands_wait_for_no_single_store_and_for_several_only_once() {
+    check_seeds(0..10, async |simulation| {
+        let SimulatedCluster { machines, meta, .. } = SimulatedCluster::start(&simulation, 5).await;
+        let count = async || {
+            for _ in 0..20 {
+                meta.execute(Increment).await;
+            }
+        };
+        machines[0].process("store").pause();
+        simulation.within(SECOND * 2 / 5, "commands without one store", count()).await;
+        machines[1].process("store").pause();
+        simulation.within(SECOND, "commands without two stores", count()).await;
+    });
 }
 
 #[test]

@@ -70,8 +70,8 @@ fn workers(plan: &Plan) -> Vec<u16> {
 fn a_store_that_was_drained_is_not_waited_for_after_a_restart() {
     let mut fixture = Fixture::new(5, 5);
     fixture.drain(4).unwrap();
-    let vouched = ["0", "1", "2"].map(String::from).into();
-    assert_eq!(fixture.catalog.extents.stores_other_than(&vouched), (vec!["3"], 1));
+    let has_vouched = |machine: &str| ["0", "1", "2"].contains(&machine);
+    assert_eq!(fixture.catalog.extents.stores_other_than(has_vouched), (vec!["3"], true));
 }
 
 #[test]
