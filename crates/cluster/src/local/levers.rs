@@ -71,7 +71,9 @@ impl LocalCluster {
     pub fn back_up(&self, machine: &str) -> Result<Backup> {
         let copy = tempfile::Builder::new().prefix("backup-").tempdir_in(&self.dir)?;
         self.pause(machine)?;
-        let copied = copy_folder(&self.dir.join(machine), copy.path());
+        let attempt = || copy_folder(&self.dir.join(machine), copy.path());
+        // A store may have been paused while the kernel was renaming its bookmark.
+        let copied = attempt().or_else(|_| fs::remove_dir_all(copy.path()).and_then(|()| attempt()));
         self.resume(machine)?;
         copied.with_context(|| format!("cannot copy the folder of {machine}"))?;
         Ok(Backup { machine: machine.to_owned(), copy })
