@@ -125,16 +125,20 @@ fn a_slow_call_is_waited_for_and_a_silent_one_is_given_up() {
         );
         job.write_epoch(1, one_row).await;
 
-        // The worker's session is stopped while it waits for its next statement.
+        // The worker's session is stopped while it waits for its next statement. Without the lock, one poll could
+        // take the call to its end, if each answer came before this thread ran again.
+        server.query("BEGIN; LOCK public_weir.receipts; PREPARE TRANSACTION 'hold'");
         let mut call = job.sink.pre_commit(transaction(2, 0));
         let session = loop {
-            assert!(futures::poll!(&mut call).is_pending());
+            let outcome = futures::poll!(&mut call);
+            assert!(outcome.is_pending(), "{outcome:?}");
             host.sleep(Duration::from_millis(20)).await;
-            let found = server.query("SELECT pid FROM pg_stat_activity WHERE state = 'idle in transaction'");
-            if let Ok(pid) = found.parse() {
+            if let Ok(pid) = server.query("SELECT pid FROM pg_locks WHERE NOT granted").parse() {
                 break Pid::from_raw(pid).unwrap();
             }
         };
+        server.query("ROLLBACK PREPARED 'hold'");
+        until(&host, &server, "pg_stat_activity WHERE state = 'idle in transaction'").await;
         kill_process(session, Signal::STOP).unwrap();
         let outcome = call.await;
         kill_process(session, Signal::CONT).unwrap();
