@@ -84,9 +84,9 @@ pub enum Refusal {
     /// What the new settings were made from, or checked against, has changed since. The sender starts over.
     #[error("the cluster changed while the new settings were being checked. Nothing was changed. Try again")]
     Overtaken,
-    /// They would start the job without the state that is being imported.
+    /// They would start the job without the state that is being imported, or could lead it away from that.
     #[error(
-        "an import is under way, and the job would start without its state. Nothing was changed. Let it finish, and the \
+        "an import is under way, and the job could start without its state. Nothing was changed. Let it finish, and the \
          job starts by itself. To do without it, stop every `weir import`, run `weir import --discard-parts`, and try \
          again in a minute"
     )]
@@ -104,7 +104,8 @@ impl Command for ChangeSettings {
             reached("settings-were-checked-too-early");
             return Err(Refusal::Overtaken);
         }
-        if ends_waiting && catalog.job.is_being_imported(&catalog.sessions) {
+        // The import has read where the bucket is, and its objects would not be found in another.
+        if (ends_waiting || changes_job) && catalog.job.is_being_imported(&catalog.sessions) {
             return Err(Refusal::Importing);
         }
         catalog.plan.settings = Some(to);

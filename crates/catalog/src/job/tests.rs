@@ -131,6 +131,25 @@ fn the_job_goes_on_waiting_until_the_session_of_every_import_has_ended() {
 }
 
 #[test]
+fn the_job_is_not_led_to_another_bucket_while_an_import_writes_or_has_staged_a_part() {
+    let mut fixture = Fixture::new(3, 3);
+    let [operator, importer] = [0, 1].map(|machine| fixture.register(machine, machine, Role::Tool, 0));
+    let waiting = Settings { awaits_import: true, ..Settings::default() };
+    fixture.catalog.plan.settings = Some(waiting.clone());
+    let to = Settings { job: "another bucket".into(), ..waiting.clone() };
+    let (change, plan) = (ChangeSettings { from: waiting, to, fits: None }, ImportPlan { parts: 2, input: 0 });
+    fixture.execute(importer, BeginImport(Some(plan))).unwrap();
+    assert_eq!(fixture.execute(operator, change.clone()), Err(settings::Refusal::Importing));
+
+    let (part, manifest) = (ImportPart { index: 0, plan }, fixture.write(importer));
+    fixture.execute(importer, StagePart { part, manifest, extents: BTreeSet::new() }).unwrap();
+    fixture.change(Change::End(importer));
+    assert_eq!(fixture.execute(operator, change.clone()), Err(settings::Refusal::Importing));
+    fixture.execute(operator, DiscardParts).unwrap();
+    assert_eq!(fixture.execute(operator, change), Ok(()));
+}
+
+#[test]
 fn the_first_program_is_the_one_that_most_machines_have_and_stays_so() {
     let mut fixture = Fixture::new(3, 3);
     let planned = |name: &str| crate::plan::PlannedMachine { name: name.into(), workers: 1, ..Default::default() };

@@ -91,6 +91,8 @@ pub fn run(
                 image.vouched_by(&program).context("nothing was imported, since the job runs another program")?;
             }
             announce(environment, part).await?;
+            // Only now do the settings stand still. They name the bucket.
+            let environment = &launch.environment(&environment.host, environment.meta.clone()).await;
             environment.check_bucket().await?;
             // Dropping the senders tells the threads to let go of what they wrote, or to stop writing it.
             let (_endings, ended): (Vec<_>, Vec<_>) = (0..shares).map(|_| oneshot::channel()).unzip();
