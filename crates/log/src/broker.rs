@@ -27,6 +27,7 @@ pub(crate) struct Broker {
     pub surplus: RefCell<Surplus>,
     pub staging: Staging,
     pub load: Load,
+    pub history_patience: crate::history::Patience,
     pub users_memory: Rc<CommonPool>,
     /// Tells waiting fetches that the view or the tail has changed.
     pub news: Notify,
@@ -59,6 +60,7 @@ impl Broker {
             surplus: RefCell::default(),
             staging: Staging::new(settings.flush_bytes),
             load: Load::default(),
+            history_patience: Default::default(),
             users_memory: CommonPool::new(settings.users_bytes),
             news: Notify::new(),
             groups: RefCell::default(),

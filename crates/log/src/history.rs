@@ -1,11 +1,11 @@
 //! Reads records from the stores, by way of the index.
 
-use std::{rc::Rc, time::Duration};
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use weir_catalog::log::{Entry, FindRecords, Page, StagedPage, Want};
 use weir_kafka::ErrorCode;
-use weir_runtime::Format;
 use weir_runtime::faults::reached;
+use weir_runtime::{Format, Moment};
 use weir_store::ReadError;
 
 use crate::allowance::{Allowance, Slot};
@@ -13,6 +13,24 @@ use crate::{broker::Broker, door::Guest, errand::Errand, memory::Held, stretch::
 
 const PAGE_FORMAT: Format = Format { name: "a page of the log's index", version: 1 };
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A limit that has grown holds for so many times its own length.
+const LIMITS_REMEMBERED: u32 = 4;
+
+/// How long a read may take. It doubles when it runs out, or stores that are only slow would never give a large batch.
+#[derive(Default)]
+pub(crate) struct Patience(Cell<(Duration, Moment)>);
+
+impl Patience {
+    fn limit(&self, now: Moment) -> Duration {
+        let (longer, until) = self.0.get();
+        if now < until { longer } else { PATIENCE }
+    }
+
+    fn allow(&self, limit: Duration, now: Moment) {
+        let limit = limit.max(self.limit(now));
+        self.0.set((limit, now + limit * LIMITS_REMEMBERED));
+    }
+}
 
 /// For each want, neighbouring batches from the first that can satisfy it. None, if there is none or if its offset
 /// is below the partition's start, which the broker's view then shows.
@@ -32,7 +50,8 @@ pub(crate) async fn read<'a>(
         let slot = allowance.history_read().await;
         Errand::new(&broker.host, read_in(slot, broker.clone(), wants.to_vec(), most_bytes)).await
     };
-    let stretches = broker.host.timeout(PATIENCE, reading).await.unwrap_or(Err(ErrorCode::NotLeaderOrFollower))?;
+    let limit = broker.history_patience.limit(broker.host.now());
+    let stretches = broker.host.timeout(limit, reading).await.unwrap_or(Err(ErrorCode::NotLeaderOrFollower))?;
     let held = memory.hold(stretches.iter().map(Stretch::memory_bytes).sum());
     Ok((stretches, held))
 }
@@ -51,7 +70,11 @@ async fn read_in(slot: Slot, broker: Rc<Broker>, wants: Vec<Want>, most_bytes: u
             }
         }
     };
-    broker.host.timeout(PATIENCE, reading).await.unwrap_or(Err(ErrorCode::NotLeaderOrFollower))
+    let limit = broker.history_patience.limit(broker.host.now());
+    broker.host.timeout(limit, reading).await.unwrap_or_else(|_| {
+        broker.history_patience.allow(2 * limit, broker.host.now());
+        Err(ErrorCode::NotLeaderOrFollower)
+    })
 }
 
 async fn read_once(

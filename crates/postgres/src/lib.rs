@@ -7,6 +7,7 @@
 //! and the engine does not take it so: it begins a new generation, which finishes what was decided.
 
 mod copy;
+mod login;
 mod names;
 mod readiness;
 mod recovery;

@@ -14,10 +14,9 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use weir_engine::connections::Postgres;
 use weir_runtime::{Host, Tls};
 
+use crate::login::Login;
 use crate::names::private_schema;
 
-/// For logging in, and for a question that takes the server no work.
-const PATIENCE: Duration = Duration::from_secs(10);
 const GOODBYE_TIME: Duration = Duration::from_millis(100);
 const WATCH_PERIOD: Duration = Duration::from_secs(3);
 /// A call ends after so many periods in a row in which neither end of its connection was seen to work.
@@ -105,20 +104,25 @@ async fn serve(connection: &Postgres, name: &str, question: &str, opening: onesh
     let open = async {
         // Files are read each time, so that a password or a certificate can be replaced while the job runs.
         let (mut config, tls) = configure(connection)?;
-        let login = tokio::time::timeout(PATIENCE, log_in(config.application_name(name), tls));
-        let (client, mut socket) = login.await.context("it does not answer")?.context("cannot log in")?;
+        let (client, mut socket) = log_in(config.application_name(name), tls).await.context("cannot log in")?;
         let session = Session { client, has_progressed: Cell::new(false) };
         let rows = tokio::select! {
             biased;
-            rows = tokio::time::timeout(PATIENCE, session.run(question)) => rows.context("it does not answer")??,
+            rows = session.run(question) => rows?,
             closed = &mut socket => return Err(closed.map_or_else(Into::into, |()| anyhow!("the connection broke"))),
         };
         Ok((session, rows, socket))
     };
-    let (session, rows, mut socket) = match open.await {
-        Ok(open) => open,
-        Err(error) => return drop(opening.send(Err(error))),
+    let (mut open, login) = (std::pin::pin!(open), Login::begin(connection));
+    let (session, rows, mut socket) = match tokio::time::timeout(login.patience(), &mut open).await {
+        Ok(Ok(open)) => open,
+        Ok(Err(error)) => return drop(opening.send(Err(error))),
+        Err(_) => {
+            _ = opening.send(Err(anyhow!("it does not answer")));
+            return login.time_to_the_end(open).await;
+        }
     };
+    login.succeed();
     let (mut breaking, closed) = oneshot::channel();
     _ = opening.send(Ok((session, rows, closed)));
     tokio::select! {

@@ -3,7 +3,7 @@ use std::time::Duration;
 use kafka_protocol::messages::{DeleteGroupsRequest, GroupId};
 use weir_kafka::{Consumer, ConsumerSettings, Error, Position};
 use weir_log::{LogLimits, LogPolicy, Retention, Settings};
-use weir_simulator::{PlantedBug, Simulation, check_seeds};
+use weir_simulator::{Limp, PlantedBug, Simulation, check_seeds};
 
 use crate::world::*;
 
@@ -27,6 +27,20 @@ async fn write_numbers(world: &World, numbers: std::ops::Range<i64>) {
 
 fn texts(numbers: std::ops::Range<i64>) -> Vec<String> {
     numbers.map(|number| number.to_string()).collect()
+}
+
+#[test]
+fn a_batch_is_read_from_disks_that_take_a_quarter_of_a_minute_for_it() {
+    check_seeds(0..2, async |simulation| {
+        let world = shrunken(&simulation, Retention::default(), |_| {}).await;
+        let value = String::from_iter((0..900_000).map(|_| char::from(simulation.number(33..=126) as u8)));
+        assert_eq!(write(&mut world.connect().await, produce(batch(&value, 0, None))).await, Ok(0));
+        simulation.sleep(seconds(5)).await;
+        let limp = Limp { disk_throughput: Some(60_000), ..Limp::default() };
+        world.cluster.machines.iter().for_each(|machine| machine.set_limp(limp));
+        let read = simulation.host().timeout(seconds(1200), world.read(0, 0, Default::default())).await;
+        assert!(read.expect("the batch is never read").unwrap() == [value]);
+    });
 }
 
 #[test]

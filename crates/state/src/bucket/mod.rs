@@ -22,7 +22,7 @@ use weir_runtime::Host;
 use weir_runtime::faults::crash_point;
 use weir_store::{Store, Written, blocks};
 
-use self::retry::Troubles;
+use self::retry::{Straggler, Troubles};
 
 /// The most reads that one process has under way.
 const READS_IN_FLIGHT: usize = 32;
@@ -68,6 +68,7 @@ pub struct Bucket {
     troubles: Rc<Troubles>,
     /// How long [`Bucket::check`] waits. It doubles each time that it runs out.
     check_patience: Rc<Cell<Duration>>,
+    check_straggler: Rc<Cell<Straggler<'static, Vec<String>>>>,
 }
 
 impl Bucket {
@@ -76,7 +77,8 @@ impl Bucket {
         let folder = format!("weir-{:016x}", meta.cluster().fingerprint()).into();
         let reads = Rc::new(Semaphore::new(READS_IN_FLIGHT));
         let check_patience = Rc::new(Cell::new(retry::LEAST_PATIENCE));
-        Bucket { host, meta, store, objects, folder, reads, troubles: Rc::default(), check_patience }
+        let (troubles, check_straggler) = Default::default();
+        Bucket { host, meta, store, objects, folder, reads, troubles, check_patience, check_straggler }
     }
 
     /// Makes `parts` durable as one new object, however long that takes.
@@ -101,7 +103,12 @@ impl Bucket {
     pub async fn check(&self) -> Result<(), ObjectError> {
         let after = self.name_of(self.meta.query(LastObject).await);
         let (began, patience) = (self.host.now(), self.check_patience.get());
-        let names = self.attempt("use", patience, self.objects.list(&self.folder, Some(&after), PAGE)).await;
+        let (objects, folder, mut straggler) = (self.objects.clone(), self.folder.clone(), self.check_straggler.take());
+        let listing = Box::pin(async move { objects.list(&folder, Some(&after), PAGE).await });
+        let names = self.attempt("use", patience, listing, &mut straggler).await;
+        if names.is_err() {
+            self.check_straggler.set(straggler);
+        }
         if self.host.now() - began >= patience {
             self.check_patience.set((patience * 2).min(retry::MOST_PATIENCE));
         }

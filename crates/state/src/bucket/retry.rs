@@ -4,12 +4,15 @@ use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
 use weir_runtime::faults::reached;
 use weir_runtime::{Backoff, Moment};
 
 use super::{Bucket, ObjectError};
 
 /// How long a small request may take. It doubles with each that runs out, so a slow link is only slow.
+/// Past [`MOST_PATIENCE`] the end of an outage would be missed for too long, so a [`Straggler`] takes over.
 pub const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 const MOST_DOUBLINGS: u32 = 4;
 pub const MOST_PATIENCE: Duration = LEAST_PATIENCE.saturating_mul(1 << MOST_DOUBLINGS);
@@ -19,6 +22,38 @@ const RETRIES: Backoff = Backoff::new(Duration::from_millis(50), Duration::from_
 const FAILURES_WORTH_TELLING: u32 = 3;
 /// Whoever needs a lost object asks again sooner than this.
 const LOSS_IS_TOLD_FOR: Duration = Duration::from_secs(15);
+
+type Attempt<'a, T> = LocalBoxFuture<'a, Result<T, ObjectError>>;
+
+/// An attempt that has run out of the most patience, and goes on beside the next ones. So no request is too slow.
+pub struct Straggler<'a, T> {
+    /// With the time after which a newer one takes its place, in case its answer will never come.
+    kept: Option<(Attempt<'a, T>, Moment)>,
+    /// For how long that one is kept. It doubles with each.
+    term: Duration,
+}
+
+impl<T> Default for Straggler<'_, T> {
+    fn default() -> Self {
+        Straggler { kept: None, term: Duration::ZERO }
+    }
+}
+
+impl<'a, T> Straggler<'a, T> {
+    fn offer(&mut self, attempt: Attempt<'a, T>, patience: Duration, now: Moment) {
+        if patience >= MOST_PATIENCE && self.kept.as_ref().is_none_or(|(_, until)| now >= *until) {
+            self.term = 2 * self.term.max(patience);
+            self.kept = Some((attempt, now + self.term));
+        }
+    }
+
+    async fn outcome(&mut self) -> Result<T, ObjectError> {
+        let Some((attempt, _)) = &mut self.kept else { return std::future::pending().await };
+        let outcome = attempt.await;
+        self.kept = None;
+        outcome
+    }
+}
 
 impl Bucket {
     /// Repeats `request`, which moves about `bytes`, until it succeeds.
@@ -30,9 +65,10 @@ impl Bucket {
     ) -> T {
         let least = LEAST_PATIENCE + Duration::from_secs(bytes / BYTES_PER_SECOND_OF_PATIENCE);
         let (mut retries, mut failures, mut doublings, mut _told) = (RETRIES, 0u32, 0, None);
+        let mut straggler = Straggler::default();
         loop {
             let (began, patience) = (self.host.now(), least * (1 << doublings));
-            let error = match self.attempt(verb, patience, request()).await {
+            let error = match self.attempt(verb, patience, request().boxed_local(), &mut straggler).await {
                 Ok(value) => return value,
                 Err(error) => error,
             };
@@ -52,14 +88,24 @@ impl Bucket {
         }
     }
 
-    pub(super) async fn attempt<T>(
+    pub(super) async fn attempt<'a, T>(
         &self,
         verb: &str,
         patience: Duration,
-        request: impl Future<Output = Result<T, ObjectError>>,
+        mut request: Attempt<'a, T>,
+        straggler: &mut Straggler<'a, T>,
     ) -> Result<T, ObjectError> {
-        let outcome = self.host.timeout(patience, request).await;
-        let outcome = outcome.unwrap_or_else(|_| Err(ObjectError(format!("no answer in {} s", patience.as_secs()))));
+        let either = async {
+            tokio::select! {
+                biased;
+                outcome = &mut request => outcome,
+                outcome = straggler.outcome() => outcome,
+            }
+        };
+        let outcome = self.host.timeout(patience, either).await.unwrap_or_else(|_| {
+            straggler.offer(request, patience, self.host.now());
+            Err(ObjectError(format!("no answer in {} s", patience.as_secs())))
+        });
         outcome.map_err(|cause| ObjectError(format!("cannot {verb} {}: {cause}", self.objects.location())))
     }
 }

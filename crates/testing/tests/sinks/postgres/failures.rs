@@ -172,3 +172,20 @@ fn a_login_does_not_wait_for_the_thread_that_runs_the_job() {
         call.await.unwrap();
     });
 }
+
+#[test]
+fn a_login_may_take_longer_than_its_first_limit() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        server.query("ALTER SYSTEM SET pre_auth_delay = 11");
+        server.query("SELECT pg_reload_conf()");
+        while job.sink.check().await.is_ok() {}
+        for _ in 0..5 {
+            if job.sink.check().await.is_ok() {
+                return;
+            }
+        }
+        panic!("no login ever gets enough time");
+    });
+}
