@@ -15,5 +15,9 @@
 A fingerprint now also says which epoch came before its own, and where that ended (an optional last part of its text). The reader goes on only if the replica's last epoch is that one, and it has nothing from there up to the last batch's end.
 `an_unclean_election_is_noticed_though_compaction_has_taken_the_place_of_the_last_batch` was seen to fail first. A real broker that was given such a log stops the job, and the first reproduction still finds nothing.
 
-**Left.** The job still stops, though nothing is lost, if compaction has taken the last two epochs whole, or retention has passed the end of the earlier one.
-`a_replica_that_never_heard_of_two_compacted_epochs_is_read` is expected to fail.
+**Several epochs.** The job still stopped if compaction had taken the last two epochs whole. A fingerprint now says where each of the last 64 ended, and the reader goes back to the end of the last one that the replica knows.
+`a_replica_that_never_heard_of_two_compacted_epochs_is_read` failed before. It costs about 15 bytes in a checkpoint for each partition and epoch. The checkpoint has format 8.
+
+**Left.** The job still stops, though nothing is lost, if retention has also passed the beginning of the epochs that the replica lacks. No fix is possible: after an unclean election, the older leader's records would have lain just there.
+With those deleted, the replica answers the same in both runs, and in one of them going on would skip records. `a_replica_that_never_heard_of_a_compacted_epoch_is_read_though_retention_has_passed_its_beginning` is expected to fail.
+It also stops if more than 64 epochs in a row are compacted away.

@@ -11,6 +11,22 @@
 
 **Cost.** A thread for each call to PostgreSQL.
 
-**Left.** A fetch from Kafka that takes over 13 s, and a listing that takes over 80 s, still never succeed.
+## The other limits
 
-**Attack.** The limit for a fetch was reproduced: `a_fetch_may_take_a_quarter_of_a_minute` in `leader_tests.rs` is expected to fail. A longer one would also delay leaving a connection that has gone dead. The rest was only read.
+Every time limit in the tree was then read, for whether the work behind it starts from nothing at each try. A limit that only grows with each failure would miss the end of a long outage, so none does where an outage looks like slowness.
+
+| limit | now | test |
+| --- | --- | --- |
+| a fetch from Kafka, 13 s | doubles up to 10 minutes, but only if the broker took the connection | `a_fetch_may_take_a_quarter_of_a_minute` in `kafka/src/consumer/leader_tests/slow.rs` |
+| every other question to Apache Kafka: 1 to 5 s for a try, and 15 s for all, so that 3 s were too slow | a broker that runs into a limit is timed, and all limits grow by what that shows (`kafka/src/acquaintance.rs`) | `every_answer_may_take_longer_than_the_silence_that_is_reported`, there too |
+| any request to a bucket, 80 s | one attempt goes on beside the next ones, for a time that doubles without end (`state/src/bucket/retry.rs`) | `a_job_recovers_and_sweeps_beside_listings_that_take_minutes` in `simulation/tests/traps/bucket.rs` |
+| a login to PostgreSQL, 10 s | one that was given up goes on, and the next get twice what it took (`postgres/src/login.rs`) | `a_login_may_take_longer_than_its_first_limit` in `testing/tests/sinks/postgres/failures.rs` |
+| a broker's read from the stores, 10 s | doubles (`log/src/history.rs`) | `a_batch_is_read_from_disks_that_take_a_quarter_of_a_minute_for_it` in `log/tests/simulated/reading.rs` |
+| the question for new partitions, 10 s | doubles | none |
+
+Each of those tests was seen to fail without its fix.
+
+**Cost.** After fetches have been lost for a long time on connections that did open, as with a wrong MTU, a reader may wait up to 10 minutes on one more. A slow broker of Apache Kafka gets a connection every 2 s from each process.
+
+**Not changed.** Commands give up and say so, and are not tried again. The limits of ports on their callers are a defence. A repair halves its pieces until they fit.
+Between the cluster's own processes, 3 s for a connection, 3 s for a voter's answer (20 s for a lone one) and 32 s for a store's are what makes a machine count as down. They were only read.

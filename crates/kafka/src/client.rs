@@ -10,6 +10,7 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::StrBytes;
 use weir_runtime::{Address, Host, Realm};
 
+use crate::acquaintance::Acquaintance;
 use crate::leaders::Leaders;
 use crate::security::Security;
 use crate::{Connection, Error, ErrorCode, LeaderEpoch, OutsideKafka, TopicPartition, Versioned};
@@ -39,6 +40,8 @@ pub struct Client {
     /// Why the latest question is being asked again.
     setback: Rc<RefCell<Option<Error>>>,
     pub(crate) leaders: Rc<Leaders>,
+    /// Only for an outside cluster.
+    pub(crate) acquaintance: Option<Rc<Acquaintance>>,
 }
 
 /// Lists the brokers without asking any of them.
@@ -80,13 +83,15 @@ impl Client {
             security: Rc::default(),
             setback: Rc::default(),
             leaders: Rc::default(),
+            acquaintance: None,
         }
     }
 
     /// A client of `kafka`. Its files are read only when it connects.
     pub fn outside(host: &Host, kafka: &OutsideKafka) -> Client {
         let security = Rc::new(Security::new(kafka.tls.clone(), kafka.sasl.clone()));
-        Client { security, ..Client::new(host, kafka.brokers.clone()) }
+        let acquaintance = Some(Rc::new(Acquaintance::new(kafka.brokers.clone())));
+        Client { security, acquaintance, ..Client::new(host, kafka.brokers.clone()) }
     }
 
     /// Has the client ask `directory` for brokers whenever all that it knows have failed. They may have been replaced.
@@ -107,7 +112,8 @@ impl Client {
 
     /// Has the client share what `other` knows and learns of its cluster's id and brokers, but not of their leaders.
     pub fn sharing_brokers_with(self, other: &Client) -> Client {
-        Client { brokers: other.brokers.clone(), cluster_id: other.cluster_id.clone(), ..self }
+        let (brokers, cluster_id) = (other.brokers.clone(), other.cluster_id.clone());
+        Client { brokers, cluster_id, acquaintance: other.acquaintance.clone(), ..self }
     }
 
     /// Forgets every broker but `bootstrap`, and asks any of those next. The last that answered may be a stranger.
@@ -128,19 +134,21 @@ impl Client {
     }
 
     /// Gives up on `question`, a call of this client, after `limit`, and then says why it kept failing.
+    ///
+    /// Outside brokers that have been seen to be slow get more.
     pub async fn at_most<T>(
         &self,
         limit: Duration,
         question: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        let outcome = self.host.timeout(limit, question).await;
+        let outcome = self.host.timeout(limit + self.allowance(), question).await;
         outcome.unwrap_or_else(|_| Err(self.latest_setback()))
     }
 
     /// Like [`Client::at_most`] with 15 s, for a thread that also runs operators. It hears no answer while they compute.
     pub(crate) async fn unless_silent<T>(&self, question: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
         let (mut question, mut ticks) = (std::pin::pin!(question), 0);
-        while ticks < SILENT_TICKS {
+        while TICK * ticks < TICK * SILENT_TICKS + self.allowance() {
             let began = self.host.now();
             if let Ok(outcome) = self.host.timeout(TICK, &mut question).await {
                 return outcome;
@@ -159,6 +167,9 @@ impl Client {
         let request = describing(topics);
         let mut metadata = self.retry(async |limit| Metadata::read(self.ask_any(&request, limit).await?)).await?;
         self.leaders.reconcile(&mut metadata);
+        if let Some(acquaintance) = self.acquaintance.as_ref().filter(|_| self.cluster_id().is_some()) {
+            acquaintance.note_listed(&metadata.brokers);
+        }
 
         let mut known = self.brokers.borrow_mut();
         let new: Vec<_> = metadata.brokers.iter().filter(|broker| !known.contains(broker)).cloned().collect();
@@ -247,10 +258,12 @@ impl Client {
         }
     }
 
-    /// Makes the brokers that only the directory knows the first choice.
+    /// Makes the brokers that only the directory knows, or that were recalled, the first choice.
     async fn consult_directory(&self, limit: Duration) {
-        let Some(directory) = &self.directory else { return };
-        let Ok(mut listed) = self.host.timeout(limit, directory()).await else { return };
+        let mut listed = match &self.directory {
+            Some(directory) => self.host.timeout(limit, directory()).await.unwrap_or_default(),
+            None => self.acquaintance.as_ref().map(|it| it.listed()).unwrap_or_default(),
+        };
         let mut known = self.brokers.borrow_mut();
         listed.retain(|broker| !known.contains(broker));
         known.splice(..0, listed);
@@ -263,8 +276,17 @@ impl Client {
         request: &R,
         limit: Duration,
     ) -> Result<R::Response, Error> {
-        let exchange = async { self.connect(broker).await?.call(request).await };
-        self.within(limit, exchange).await.inspect_err(|error| {
+        self.talk(broker, limit, async |mut connection| connection.call(request).await).await
+    }
+
+    pub(crate) async fn talk<T>(
+        &self,
+        broker: &Address,
+        limit: Duration,
+        work: impl AsyncFnOnce(Connection) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let exchange = async { work(self.connect(broker).await?).await };
+        self.within(broker, limit, exchange).await.inspect_err(|error| {
             self.security.note(error);
             self.suspect(broker);
         })
@@ -279,14 +301,6 @@ impl Client {
             return Err(Error::unanswered("the broker is of another cluster"));
         }
         Ok(connection)
-    }
-
-    pub(crate) async fn within<T>(
-        &self,
-        limit: Duration,
-        work: impl Future<Output = Result<T, Error>>,
-    ) -> Result<T, Error> {
-        self.host.timeout(limit, work).await.unwrap_or_else(|_| Err(Error::unanswered("the broker is silent")))
     }
 
     /// The broker to ask what any broker can answer.

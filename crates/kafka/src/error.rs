@@ -32,11 +32,11 @@ pub enum Error {
         /// The next offset that the consumer needed.
         offset: i64,
     },
-    /// The last batch that was read is gone, and Kafka has forgotten that it was read.
+    /// Kafka has forgotten that it had the records which were read.
     #[error(
-        "Kafka seems to have been restored from a backup: the group `{group}` has lost its offset in {partition}, and \
-         the last batch that was read is no longer there to compare. Nothing was read from that log. Bring back the \
-         newer disks, or start over in a new cluster. If the group has only expired or been deleted, run \
+        "Kafka seems to have been restored from a backup: the group `{group}` has lost its offset in {partition}. \
+         Nothing was read from that log. Bring back the newer disks, or start over in a new cluster. If the group has \
+         only expired or been deleted, run \
          `kafka-consumer-groups.sh --group {group} --topic {} --reset-offsets --to-latest --execute`",
         .partition.topic
     )]
@@ -46,7 +46,7 @@ pub enum Error {
         /// The group that should have its offset.
         group: String,
     },
-    /// The last batch that was read is gone, and the group that could vouch for the log does not answer.
+    /// The group that vouches for the log does not answer, or takes no offsets.
     #[error("cannot ask the group `{group}` whether Kafka was restored from a backup, so nothing is read: {cause}")]
     Unwitnessed {
         /// The group.

@@ -63,7 +63,9 @@ impl Leaders {
 impl Client {
     /// For each of `partitions`, the epoch of its leader, if that is confirmed as of the moment of this call.
     pub(crate) async fn confirm_leaders(&self, partitions: &[&TopicPartition]) -> Vec<Option<LeaderEpoch>> {
-        let answers = self.ask_replicas(partitions).await;
+        let topics = Vec::from_iter(partitions.iter().map(|it| it.topic.as_str()).collect::<BTreeSet<_>>());
+        let replicas = |answer: &Metadata| partitions.iter().flat_map(|key| answer.replicas(key)).cloned().collect();
+        let answers = self.ask_around(&topics, replicas).await;
         for (broker, answer) in &answers {
             answer.iter().for_each(|answer| self.leaders.reconcile(&mut answer.clone()));
             // Other questions, such as how many partitions there are, must not go to a broker that hears no news.
@@ -80,18 +82,34 @@ impl Client {
         partitions.iter().map(confirm).collect()
     }
 
-    /// Asks one broker, and then each replica of `partitions` that any answer names.
-    async fn ask_replicas(&self, partitions: &[&TopicPartition]) -> Answers {
-        let topics = Vec::from_iter(partitions.iter().map(|it| it.topic.as_str()).collect::<BTreeSet<_>>());
+    /// What the broker says that knows of the most partitions of `topic`. It waits until all that are up have answered.
+    ///
+    /// News of a partition reaches the brokers one by one. But its leader has it before it takes a record.
+    pub async fn fullest_metadata(&self, topic: &str) -> Result<Metadata, Error> {
+        self.retry(async |_| {
+            let answers = self.ask_around(&[topic], |answer| answer.brokers.clone()).await;
+            let silent = Vec::from_iter(answers.iter().filter(|(_, answer)| answer.is_none()).map(|it| it.0.clone()));
+            silent.iter().for_each(|broker| self.suspect(broker));
+            if let Some(broker) = silent.first() {
+                return Err(Error::unanswered(format_args!("the broker at {broker} is silent")));
+            }
+            let fullest = answers.into_values().flatten().max_by_key(|answer| answer.leaders.get(topic).map(Vec::len));
+            Ok(fullest.expect("one broker is always asked"))
+        })
+        .await
+    }
+
+    /// Asks one broker about `topics`, and then each that any answer `names`.
+    async fn ask_around(&self, topics: &[&str], names: impl Fn(&Metadata) -> Vec<Address>) -> Answers {
         let (mut answers, mut unasked) = (Answers::new(), BTreeSet::from([self.first_choice()]));
         while !unasked.is_empty() {
             let ask = async |broker: Address| {
-                let answer = self.within(WITNESS_PATIENCE, self.describe_through(&broker, &topics)).await;
+                let answer = self.within(&broker, WITNESS_PATIENCE, self.describe_through(&broker, topics)).await;
                 (broker, answer.ok())
             };
             answers.extend(join_all(unasked.into_iter().map(ask)).await);
-            let named = answers.values().flatten().flat_map(|it| partitions.iter().flat_map(|key| it.replicas(key)));
-            unasked = named.filter(|broker| !answers.contains_key(broker)).cloned().collect();
+            let named = answers.values().flatten().flat_map(&names);
+            unasked = named.filter(|broker| !answers.contains_key(broker)).collect();
         }
         answers
     }

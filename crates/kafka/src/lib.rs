@@ -4,6 +4,7 @@
 //! 3.1 or later, also with TLS and SASL. Like the rest of Weir it retries whatever may pass, for ever, and returns only
 //! errors that will not: wrap a call in a timeout to give up sooner.
 
+mod acquaintance;
 mod batch;
 mod client;
 mod connection;
@@ -19,6 +20,7 @@ mod signature;
 
 use std::fmt;
 
+pub use acquaintance::KnownBrokers;
 pub use batch::{
     Batch, BatchBuilder, BatchError, BatchReader, Compression, HEADER_BYTES, MOST_FOOTPRINT, Progress, Record, Records,
     Salvager, Sequence, UNREADABLE, Validation,

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kafka_protocol::messages::{
-    BrokerId, FindCoordinatorRequest, GroupId, ListOffsetsRequest, OffsetCommitRequest, OffsetFetchRequest,
+    BrokerId, FindCoordinatorRequest, GroupId, ListOffsetsRequest, OffsetCommitRequest, OffsetCommitResponse,
+    OffsetFetchRequest,
     list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic},
     offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic},
     offset_fetch_request::OffsetFetchRequestTopic,
@@ -12,10 +13,10 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::StrBytes;
 use weir_runtime::Address;
 
-use crate::client::{broker_address, by_topic};
+use crate::client::{broker_address, by_topic, describing};
 use crate::consumer::READ_COMMITTED;
 use crate::signature::sign;
-use crate::{Client, Error, Metadata, TopicPartition, Versioned};
+use crate::{Client, Connection, Error, Metadata, TopicPartition};
 
 const READ_UNCOMMITTED: i8 = 0;
 
@@ -59,20 +60,19 @@ impl Client {
 
     /// Records how far `group` has read. In Weir's log, a group whose id starts with `hold:` holds retention back.
     pub async fn commit_offsets(&self, group: &str, offsets: &[(TopicPartition, i64)]) -> Result<(), Error> {
-        let entries = offsets.iter().map(|(partition, offset)| {
-            let entry = OffsetCommitRequestPartition::default().with_partition_index(partition.partition);
-            (partition, entry.with_committed_offset(*offset))
-        });
-        let topics = by_topic(entries)
-            .map(|(name, entries)| OffsetCommitRequestTopic::default().with_name(name).with_partitions(entries));
-        let mut request = OffsetCommitRequest::default().with_group_id(group_id(group)).with_topics(topics.collect());
+        let mut request = commit_request(group, offsets);
         if let Some(realm) = self.realm {
             request = sign(request, realm);
         }
+        let commit = async |mut connection: Connection| {
+            // Weir's log sets no offset back for a client that has had no answer yet, and so may be long gone.
+            if self.cluster_id().is_none() {
+                connection.call(&describing(&[])).await?;
+            }
+            connection.call(&request).await
+        };
         self.retry(async |limit| {
-            let response = self.ask_coordinator(group, &request, limit).await?;
-            let mut answers = response.topics.iter().flat_map(|topic| &topic.partitions);
-            answers.try_for_each(|answer| Error::check(answer.error_code, format_args!("the offsets of `{group}`")))
+            check_commit(group, &self.talk(&self.coordinator(group, limit).await?, limit, commit).await?)
         })
         .await
     }
@@ -83,7 +83,7 @@ impl Client {
             .map(|(name, numbers)| OffsetFetchRequestTopic::default().with_name(name).with_partition_indexes(numbers));
         let request = OffsetFetchRequest::default().with_group_id(group_id(group)).with_topics(Some(topics.collect()));
         self.retry(async |limit| {
-            let response = self.ask_coordinator(group, &request, limit).await?;
+            let response = self.ask(&self.coordinator(group, limit).await?, &request, limit).await?;
             Error::check(response.error_code, format_args!("to give the offsets of `{group}`"))?;
             let mut offsets = BTreeMap::new();
             for topic in response.topics {
@@ -112,16 +112,34 @@ impl Client {
         }
     }
 
-    async fn ask_coordinator<R: Versioned>(
-        &self,
-        group: &str,
-        request: &R,
-        limit: Duration,
-    ) -> Result<R::Response, Error> {
+    pub(crate) async fn connect_to_coordinator(&self, group: &str) -> Result<(Address, Connection), Error> {
+        self.retry(async |limit| {
+            let broker = self.coordinator(group, limit).await?;
+            self.talk(&broker, limit, async |connection| Ok((broker.clone(), connection))).await
+        })
+        .await
+    }
+
+    async fn coordinator(&self, group: &str, limit: Duration) -> Result<Address, Error> {
         let found = self.ask_any(&FindCoordinatorRequest::default().with_key(group_id(group).0), limit).await?;
         Error::check(found.error_code, format_args!("to find the coordinator of `{group}`"))?;
-        self.ask(&broker_address(&found.host, found.port)?, request, limit).await
+        broker_address(&found.host, found.port)
     }
+}
+
+pub(crate) fn commit_request(group: &str, offsets: &[(TopicPartition, i64)]) -> OffsetCommitRequest {
+    let entries = offsets.iter().map(|(partition, offset)| {
+        let entry = OffsetCommitRequestPartition::default().with_partition_index(partition.partition);
+        (partition, entry.with_committed_offset(*offset))
+    });
+    let topics = by_topic(entries)
+        .map(|(name, entries)| OffsetCommitRequestTopic::default().with_name(name).with_partitions(entries));
+    OffsetCommitRequest::default().with_group_id(group_id(group)).with_topics(topics.collect())
+}
+
+pub(crate) fn check_commit(group: &str, response: &OffsetCommitResponse) -> Result<(), Error> {
+    let mut answers = response.topics.iter().flat_map(|topic| &topic.partitions);
+    answers.try_for_each(|answer| Error::check(answer.error_code, format_args!("the offsets of `{group}`")))
 }
 
 fn by_leader<'a>(

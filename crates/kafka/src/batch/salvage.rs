@@ -5,8 +5,8 @@
 
 use super::expander::Expander;
 use super::reader::{STEP_RECORDS, STEP_WORK};
-use super::records::is_cut_short;
-use super::{Batch, BatchError, BatchReader, Progress, Record, varint};
+use super::records::{Cursor, is_cut_short};
+use super::{Batch, BatchError, BatchReader, Compression, HEADER_BYTES, Progress, Record, Records, varint};
 
 /// A few kilobytes can expand to a record that no worker has room for. Weir's log takes a quarter of this at most.
 const LONGEST_RECORD: usize = 64 << 20;
@@ -109,6 +109,22 @@ impl Salvager {
     }
 }
 
+impl Batch {
+    /// Whether a [`Salvager`] gives any of its records another offset than the record's own. Compaction would change
+    /// those, so nobody can go on from the middle of such a batch.
+    pub fn is_misnumbered(&self) -> bool {
+        // Apache Kafka numbers the records of a compressed batch itself.
+        let (Ok(Compression::None), Ok(cursor)) = (self.compression(), Cursor::new(self, i64::MIN)) else {
+            return false;
+        };
+        let mut free = self.base_offset()..self.next_offset();
+        !Records { input: &self.0[HEADER_BYTES..], cursor }.all(|record| {
+            let offset = record.ok().map(|record| record.offset).filter(|offset| free.contains(offset));
+            offset.inspect(|offset| free.start = offset + 1).is_some()
+        })
+    }
+}
+
 /// That of the record which begins `input`, with the field that says it.
 fn size_of_record(input: &[u8]) -> Option<usize> {
     let mut rest = input;
@@ -121,7 +137,7 @@ mod tests {
     use std::io::Write;
 
     use super::super::compression::JAVA_SNAPPY_HEADER;
-    use super::super::{BatchBuilder, Compression, HEADER_BYTES, LAST_OFFSET_DELTA, LEADER_EPOCH, LENGTH, builder};
+    use super::super::{BatchBuilder, LAST_OFFSET_DELTA, LEADER_EPOCH, LENGTH, builder};
     use super::*;
 
     /// Each has its offset's delta, and the length of its value.
@@ -177,6 +193,7 @@ mod tests {
             let batch = batch(Compression::None, (3, offsets), &records(&deltas.map(|delta| (delta, 1))));
             assert_eq!(read(&batch, 0), expected.map(|offset| (offset, Some(1))));
             assert_eq!(read(&batch, expected[1] + 1), [(expected[2], Some(1))]);
+            assert_eq!(batch.is_misnumbered(), deltas.map(|delta| 100 + delta) != expected);
         }
     }
 

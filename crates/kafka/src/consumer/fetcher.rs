@@ -2,7 +2,6 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,11 +15,14 @@ use weir_runtime::{Address, Moment};
 
 use super::ends::{CONFIRMATION_PERIOD, End, Ends};
 use super::fingerprints::{Fingerprint, Fingerprints};
-use super::witness::Witness;
+use super::witness::{Seen, Witness};
 use super::{ConsumerSettings, Fetched, READ_COMMITTED};
+use crate::acquaintance::LONGEST_ANSWER;
 use crate::client::{RETRY_PAUSE, by_topic};
 use crate::routing::{DueAt, Lanes, route};
-use crate::{Batch, BatchError, Client, Error, ErrorCode, LeaderEpoch, Metadata, TopicPartition, Versioned};
+use crate::{
+    Batch, BatchError, Client, Connection, Error, ErrorCode, LeaderEpoch, Metadata, TopicPartition, Versioned,
+};
 
 /// The first version of a fetch that names topics by their ids.
 const FETCH_BY_ID: i16 = 13;
@@ -37,12 +39,13 @@ pub(super) struct Fetcher {
     /// For each partition, the offset after what was sent to `output`, and the high watermark that came with it.
     cursors: Vec<Cell<(i64, Option<i64>)>>,
     /// The last batch before each cursor.
-    last_read: Vec<Cell<Option<Fingerprint>>>,
+    last_read: Vec<RefCell<Option<Fingerprint>>>,
     /// The epoch of the leader that was last looked up, for each partition of a topic that is read by its id. Without it
     /// in the fetch, a broker of Apache Kafka that no longer leads goes on answering from its replica.
     epochs: Vec<Cell<Option<LeaderEpoch>>>,
-    /// The epoch of that batch, if this connection's replica has never heard of it. Compaction can take all of an epoch.
-    unknown_epochs: Vec<Cell<Option<LeaderEpoch>>>,
+    /// The epoch of that batch, if this connection's replica has never heard of it, and where the last one that it knows
+    /// ended. Compaction can take all of an epoch.
+    unknown_epochs: Vec<Cell<Option<(LeaderEpoch, i64)>>>,
     ends: Rc<Ends>,
     witness: Rc<Witness>,
     /// Longer limits, for brokers whose last fetch got no answer in time.
@@ -61,26 +64,23 @@ struct Asked {
 /// a log that was put back from a backup, so nothing is taken from it until then.
 type Unproven = BTreeMap<usize, Proof>;
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 enum Proof {
     /// The next fetch goes back for that batch.
     Wanted(Fingerprint),
     /// The log did not reach that far. It lags or has lost its end, and the broker says which if asked at the cursor.
     Postponed(Fingerprint),
-    /// There is no batch to compare, so only the [`Witness`] can tell.
-    Gone,
 }
 
 impl Lanes for Fetcher {
     async fn serve(&self, leader: &Address, partitions: Vec<usize>, due_at: &DueAt) -> Result<(), Error> {
         let outcome = self.fetch_from(leader, partitions.clone(), Some(due_at)).await;
-        self.witness.lose_sight(&partitions);
         if matches!(outcome, Err(Error::Unanswered(_))) && !self.settings.topic_ids.is_empty() {
             due_at.set(Some(self.client.host.now()));
             tokio::select! {
                 biased;
                 () = self.client.reach(leader) => {}
-                never = self.fetch_from_replicas(leader, &partitions) => match never {},
+                error = self.fetch_from_replicas(leader, &partitions) => return Err(error),
             }
         }
         outcome
@@ -118,7 +118,7 @@ impl Fetcher {
         Fetcher {
             client: client.clone(),
             cursors: assignment.iter().map(|(_, offset)| Cell::new((*offset, None))).collect(),
-            last_read: assignment.iter().map(|(key, _)| settings.fingerprints.get(key).copied().into()).collect(),
+            last_read: assignment.iter().map(|(key, _)| settings.fingerprints.get(key).cloned().into()).collect(),
             epochs: vec![Cell::new(None); assignment.len()],
             unknown_epochs: vec![Cell::new(None); assignment.len()],
             partitions: assignment.into_iter().map(|(partition, _)| partition).collect(),
@@ -136,7 +136,6 @@ impl Fetcher {
             biased;
             error = route(&self.client, &self.partitions, &self) => error,
             error = self.keep_confirming_leaders(), if !self.settings.topic_ids.is_empty() => error,
-            error = self.witness.keep_committing() => error,
         };
         let _ = self.output.send(Err(error)).await;
     }
@@ -155,7 +154,7 @@ impl Fetcher {
             let (asked_at, last_read) = (self.client.host.now(), self.last_read.clone());
             let partitions = Vec::from_iter(quiet.iter().map(|&index| &self.partitions[index]));
             for (index, leader) in quiet.into_iter().zip(self.client.confirm_leaders(&partitions).await) {
-                if leader.is_some() && leader < last_read[index].get().map(|it| it.epoch) {
+                if leader.is_some() && leader < last_read[index].borrow().as_ref().map(|it| it.epoch) {
                     return self.diverged(index);
                 }
                 heard[index].inspect(|&end| self.ends.confirm(index, end, leader, asked_at));
@@ -174,11 +173,12 @@ impl Fetcher {
     }
 
     fn read_epoch(&self, index: usize) -> Option<LeaderEpoch> {
-        Some(self.last_read[index].get()?.epoch)
+        Some(self.last_read[index].borrow().as_ref()?.epoch)
     }
 
-    fn is_epoch_unknown(&self, index: usize) -> bool {
-        self.unknown_epochs[index].get().is_some_and(|epoch| Some(epoch) == self.read_epoch(index))
+    /// Where the epochs that the replica has never heard of began, if the last batch is of one.
+    fn unknown_since(&self, index: usize) -> Option<i64> {
+        self.unknown_epochs[index].get().filter(|&(epoch, _)| Some(epoch) == self.read_epoch(index)).map(|it| it.1)
     }
 
     fn diverged(&self, index: usize) -> Error {
@@ -186,12 +186,15 @@ impl Fetcher {
     }
 
     /// Apache Kafka keeps a leader that only this consumer cannot reach, so waiting for another would be for ever.
-    /// Errors count for nothing here: only the leader's word on an offset is final.
-    async fn fetch_from_replicas(&self, leader: &Address, partitions: &[usize]) -> Infallible {
+    /// Only the witness's errors count here: only the leader's word on an offset is final.
+    async fn fetch_from_replicas(&self, leader: &Address, partitions: &[usize]) -> Error {
         loop {
             self.client.host.sleep(RETRY_PAUSE).await;
             if let Some(other) = self.client.other_than(leader) {
-                let _ = self.fetch_from(&other, partitions.to_vec(), None).await;
+                let outcome = self.fetch_from(&other, partitions.to_vec(), None).await;
+                if let Err(error @ (Error::Unwitnessed { .. } | Error::Restored { .. })) = outcome {
+                    return error;
+                }
                 self.client.suspect(&other);
             }
         }
@@ -203,32 +206,39 @@ impl Fetcher {
         expect_answer(Some(self.client.host.now()));
         let indexes: BTreeMap<_, _> =
             order.iter().map(|&i| ((self.partitions[i].topic.as_str(), self.partitions[i].partition), i)).collect();
-        let mut connection = self.patiently(broker, self.client.connect(broker)).await?;
+        let mut connection = self.connect(broker).await?;
         order.iter().for_each(|&index| self.ends.note_answer(index));
+        let mut lines = self.witness.open(order.iter().map(|&index| (index, self.cursors[index].get().0))).await?;
         let version = if self.settings.topic_ids.is_empty() { FetchRequest::VERSION } else { FETCH_BY_ID };
-        let wanted = |&index: &usize| (index, self.last_read[index].get().map_or(Proof::Gone, Proof::Wanted));
-        let mut unproven: Unproven = order.iter().map(wanted).collect();
+        let wanted = |&index: &usize| Some((index, Proof::Wanted(self.last_read[index].borrow().clone()?)));
+        let mut unproven: Unproven = order.iter().filter_map(wanted).collect();
         order.iter().for_each(|&index| self.unknown_epochs[index].set(None));
         loop {
-            let gone = unproven.extract_if(.., |_, proof| matches!(proof, Proof::Gone));
-            self.witness.check(&Vec::from_iter(gone.map(|(index, _)| index))).await?;
             order.iter().try_for_each(|&index| self.check_leader(index))?;
             let asked = Asked { at: self.client.host.now(), is_of_leader: due_at.is_some() };
             let request = self.request(&order, &unproven);
             expect_answer(Some(asked.at + Duration::from_millis(request.max_wait_ms as u64)));
-            let response = self.patiently(broker, connection.call_in(version, &request)).await?;
+            let limit = self.settings.max_wait + self.patience_with(broker);
+            let answer = self.client.host.timeout(limit, connection.call_in(version, &request)).await;
+            let response = answer.map_err(|_| self.allow_more(broker, LONGEST_ANSWER))??;
             expect_answer(None);
+            let was_proven = unproven.is_empty();
+            let throttle = Duration::from_millis(response.throttle_time_ms.max(0) as u64).min(LONGEST_THROTTLE);
+            let (stretches, seen, outcome) = self.read(response, &indexes, &mut unproven, asked);
+            // A reader that was paused may have been replaced, and must not set its successor's witness back.
+            if !self.witness.testify(&mut lines, &seen, asked.at + limit).await? {
+                return Err(self.allow_more(broker, LONGEST_ANSWER));
+            }
             // Otherwise the time might only ever be enough for the batch that was read before.
-            if unproven.is_empty() {
+            if was_proven && self.client.host.now() - asked.at <= self.settings.max_wait + self.settings.patience {
                 self.patience.borrow_mut().remove(broker);
             }
-            let throttle = Duration::from_millis(response.throttle_time_ms.max(0) as u64).min(LONGEST_THROTTLE);
-            let (stretches, outcome) = self.read(response, &indexes, &mut unproven, asked);
             // Partitions that were served go last, so that a size limit starves none.
             let served: BTreeSet<_> = stretches.iter().filter(|s| !s.batches.is_empty()).map(|s| s.index).collect();
             order.sort_by_key(|index| served.contains(index));
             self.deliver(stretches).await;
             outcome?;
+            self.witness.rest(&mut lines, &seen).await;
             // A broker that keeps to a quota ignores the connection for so long.
             if !throttle.is_zero() {
                 self.client.host.sleep(throttle).await;
@@ -236,25 +246,37 @@ impl Fetcher {
         }
     }
 
-    /// Limits the time for `work`, but so that a broker that is only slow gets enough in the end.
-    async fn patiently<T>(&self, broker: &Address, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-        let patience = self.patience.borrow().get(broker).copied().unwrap_or(self.settings.patience);
-        self.client.host.timeout(self.settings.max_wait + patience, work).await.unwrap_or_else(|_| {
-            self.patience.borrow_mut().insert(broker.clone(), (patience * 2).min(self.settings.patience * 8));
-            Err(Error::unanswered("the broker is silent"))
-        })
+    /// An outage fails this, and not a fetch. So it makes no limit so long that the reader would miss its end.
+    async fn connect(&self, broker: &Address) -> Result<Connection, Error> {
+        let (began, most) = (self.client.host.now(), self.settings.patience * 8);
+        let limit = self.settings.max_wait + self.patience_with(broker).min(most);
+        let outcome = self.client.within(broker, limit, self.client.connect(broker)).await;
+        if outcome.is_err() && self.client.host.now() - began >= limit {
+            return Err(self.allow_more(broker, most));
+        }
+        outcome
+    }
+
+    fn patience_with(&self, broker: &Address) -> Duration {
+        self.patience.borrow().get(broker).copied().unwrap_or(self.settings.patience)
+    }
+
+    /// Doubles a limit that has run out, so that a broker that is only slow gets enough in the end.
+    fn allow_more(&self, broker: &Address, most: Duration) -> Error {
+        let patience = self.patience_with(broker);
+        self.patience.borrow_mut().insert(broker.clone(), (patience * 2).min(most).max(patience));
+        Error::unanswered("the broker is silent")
     }
 
     fn request(&self, order: &[usize], unproven: &Unproven) -> FetchRequest {
         let narrow = |bytes: usize| i32::try_from(bytes).unwrap_or(i32::MAX);
         let entries = order.iter().map(|&index| {
-            let is_epoch_unknown = self.is_epoch_unknown(index);
+            let unknown_since = self.unknown_since(index);
             let offset = match (self.cursors[index].get().0, unproven.get(&index)) {
-                (_, Some(Proof::Wanted(Fingerprint { earlier: Some((_, end)), .. }))) if is_epoch_unknown => *end,
-                (cursor, Some(Proof::Wanted(last))) => last.look_back_from(cursor),
+                (cursor, Some(Proof::Wanted(last))) => unknown_since.unwrap_or(last.look_back_from(cursor)),
                 (cursor, _) => cursor,
             };
-            let read_epoch = self.read_epoch(index).filter(|_| !is_epoch_unknown);
+            let read_epoch = self.read_epoch(index).filter(|_| unknown_since.is_none());
             let entry = FetchPartition::default()
                 .with_partition(self.partitions[index].partition)
                 .with_current_leader_epoch(self.epochs[index].get().unwrap_or(ANY_EPOCH))
@@ -277,16 +299,16 @@ impl Fetcher {
             .with_topics(topics.collect())
     }
 
-    /// Gives the news in `response`, and the last error in it.
+    /// Gives the news in `response`, what it shows of logs that are proven, and the last error in it.
     fn read(
         &self,
         response: FetchResponse,
         indexes: &BTreeMap<(&str, i32), usize>,
         unproven: &mut Unproven,
         asked: Asked,
-    ) -> (Vec<Fetched>, Result<(), Error>) {
+    ) -> (Vec<Fetched>, Vec<Seen>, Result<(), Error>) {
         let mut outcome = Error::check(response.error_code, "a fetch");
-        let mut stretches = Vec::new();
+        let (mut stretches, mut seen) = (Vec::new(), Vec::new());
         for topic in response.responses {
             let by_id = self.settings.topic_ids.iter().find(|(_, id)| **id == topic.topic_id);
             let name = by_id.map_or(topic.topic.as_str(), |(name, _)| name);
@@ -295,12 +317,12 @@ impl Fetcher {
                 let data = match self.prove(index, data, unproven) {
                     Ok(Some(data)) => data,
                     Ok(None) => continue,
-                    Err(error) => return (stretches, Err(error)),
+                    Err(error) => return (stretches, seen, Err(error)),
                 };
                 let was_in_doubt = self.ends.is_in_doubt(index);
                 let read = self.read_partition(index, data, asked);
                 if let (Ok(new), false) = (&read, unproven.contains_key(&index)) {
-                    self.witness.see(index, new.next_offset, asked.at);
+                    seen.push(Seen { index, read_to: new.next_offset, end: new.high_watermark.max(new.next_offset) });
                 }
                 let is_back = was_in_doubt && !self.ends.is_in_doubt(index);
                 let has_news = |new: &Fetched| (new.next_offset, Some(new.high_watermark)) != self.cursors[index].get();
@@ -311,7 +333,7 @@ impl Fetcher {
                 }
             }
         }
-        (stretches, outcome)
+        (stretches, seen, outcome)
     }
 
     /// Gives `data` back, unless it has records that are not known to follow those which were read.
@@ -321,27 +343,25 @@ impl Fetcher {
         data: PartitionData,
         unproven: &mut Unproven,
     ) -> Result<Option<PartitionData>, Error> {
-        let Some(&proof) = unproven.get(&index) else { return Ok(Some(data)) };
-        let (Proof::Wanted(last) | Proof::Postponed(last)) = proof else { return Ok(None) };
-        let (is_epoch_unknown, diverging) = (self.is_epoch_unknown(index), &data.diverging_epoch);
-        let found = data.records.clone().and_then(|records| Fingerprints::of(records).first().copied());
+        let Some(proof) = unproven.get(&index).cloned() else { return Ok(Some(data)) };
+        let (Proof::Wanted(last) | Proof::Postponed(last)) = proof.clone();
+        let (is_epoch_unknown, diverging) = (self.unknown_since(index).is_some(), &data.diverging_epoch);
+        let found = data.records.clone().and_then(|records| Fingerprints::of(records).first().cloned());
         match (proof, found) {
             // What the log had in the place of that epoch can no longer be seen.
             _ if is_epoch_unknown && data.error_code == ErrorCode::OffsetOutOfRange.code() => {
                 return Err(self.diverged(index));
             }
-            // Retention has deleted the batch. If it has deleted more, the fetch at the cursor fails.
+            // Retention has deleted the batch, so the witness's word must do. If it has deleted more, the next fetch fails.
             (Proof::Wanted(_), _) if data.error_code == ErrorCode::OffsetOutOfRange.code() => {
-                unproven.insert(index, Proof::Gone);
+                unproven.remove(&index);
                 return Ok(None);
             }
-            // The log is long enough, and lacks only the epoch. Compaction leaves nothing from where that began, and an
+            // The log is long enough, and lacks only epochs. Compaction leaves nothing from where those began, and an
             // unclean election leaves the older leader's records. So the next fetch goes back to there.
-            _ if !is_epoch_unknown
-                && diverging.end_offset >= last.next_offset
-                && last.earlier.is_some_and(|(epoch, _)| epoch == diverging.epoch) =>
-            {
-                self.unknown_epochs[index].set(Some(last.epoch));
+            _ if !is_epoch_unknown && diverging.end_offset >= last.next_offset => {
+                let since = last.end_of(diverging.epoch).ok_or_else(|| self.diverged(index))?;
+                self.unknown_epochs[index].set(Some((last.epoch, since)));
                 unproven.insert(index, Proof::Wanted(last));
                 return Ok(None);
             }
@@ -351,7 +371,7 @@ impl Fetcher {
                 return Err(self.diverged(index));
             }
             (Proof::Wanted(_), Some(found)) if !found.confirms(&last) => {
-                unproven.insert(index, Proof::Gone);
+                unproven.remove(&index);
                 return Ok(None);
             }
             (Proof::Wanted(_), Some(_)) => _ = unproven.remove(&index),
@@ -383,7 +403,7 @@ impl Fetcher {
             self.ends.hear(index, End { offset: data.high_watermark, epoch }, asked.at);
         }
         let fingerprints = data.records.clone().filter(|_| epoch.is_some()).map(Fingerprints::of).unwrap_or_default();
-        let fingerprints = fingerprints.following(self.last_read[index].get());
+        let fingerprints = fingerprints.following(self.last_read[index].borrow().clone());
         let (batches, next_offset) = committed_batches(data, offset).map_err(|cause| Error::Unreadable {
             partition: partition.clone(),
             offset,
@@ -400,7 +420,7 @@ impl Fetcher {
             for stretch in &stretches {
                 self.cursors[stretch.index].set((stretch.next_offset, Some(stretch.high_watermark)));
                 if stretch.next_offset > stretch.from_offset {
-                    self.last_read[stretch.index].set(stretch.fingerprints.at(stretch.next_offset));
+                    self.last_read[stretch.index].replace(stretch.fingerprints.at(stretch.next_offset));
                 }
             }
             room.send(Ok(stretches));

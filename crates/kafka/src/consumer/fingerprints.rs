@@ -7,21 +7,25 @@
 use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
 use crate::{Batch, LeaderEpoch};
 
+/// Of so many earlier epochs, a fingerprint knows where they ended.
+const MOST_EPOCHS: usize = 64;
+
 /// Tells a batch of Apache Kafka from any other that may get its offsets. Its text is what checkpoints keep.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fingerprint {
     pub(super) epoch: LeaderEpoch,
     pub(super) base_offset: i64,
     pub(super) next_offset: i64,
     /// Unless compaction has rewritten the batch.
     pub(super) checksum: Option<u32>,
-    /// The epoch that the reader saw before this one, and the offset after its last batch.
-    pub(super) earlier: Option<(LeaderEpoch, i64)>,
+    /// The epochs that the reader saw before this one, latest first, each with the offset after its last batch.
+    earlier: Arc<[(LeaderEpoch, i64)]>,
 }
 
 impl Fingerprint {
@@ -32,7 +36,12 @@ impl Fingerprint {
 
     /// Whether the two are certainly one batch.
     pub(super) fn confirms(&self, other: &Fingerprint) -> bool {
-        self.checksum.is_some() && *self == Fingerprint { earlier: self.earlier, ..*other }
+        self.checksum.is_some() && *self == Fingerprint { earlier: self.earlier.clone(), ..*other }
+    }
+
+    /// The offset after all that was read of `epoch` and those before it.
+    pub(super) fn end_of(&self, epoch: LeaderEpoch) -> Option<i64> {
+        self.earlier.iter().find(|(earlier, _)| *earlier <= epoch).map(|&(_, end)| end)
     }
 
     /// Whether it lies wholly after `other`, and a later leader wrote it.
@@ -52,7 +61,7 @@ impl fmt::Display for Fingerprint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} {} {}", self.epoch, self.base_offset, self.next_offset)?;
         self.checksum.map_or(Ok(()), |checksum| write!(formatter, " {checksum}"))?;
-        self.earlier.map_or(Ok(()), |(epoch, end)| write!(formatter, "/{epoch} {end}"))
+        self.earlier.iter().try_for_each(|(epoch, end)| write!(formatter, "/{epoch} {end}"))
     }
 }
 
@@ -60,17 +69,18 @@ impl FromStr for Fingerprint {
     type Err = ParseIntError;
 
     fn from_str(text: &str) -> Result<Fingerprint, ParseIntError> {
-        let (own, earlier) = text.split_once('/').unwrap_or((text, ""));
-        let mut words = own.split(' ');
+        let mut parts = text.split('/');
+        let mut words = parts.next().unwrap_or_default().split(' ');
+        let epoch_and_end = |part: &str| {
+            let (epoch, end) = part.split_once(' ').unwrap_or_default();
+            Ok((epoch.parse()?, end.parse()?))
+        };
         Ok(Fingerprint {
             epoch: words.next().unwrap_or_default().parse()?,
             base_offset: words.next().unwrap_or_default().parse()?,
             next_offset: words.next().unwrap_or_default().parse()?,
             checksum: words.next().map(str::parse).transpose()?,
-            earlier: match earlier.split_once(' ') {
-                Some((epoch, end)) => Some((epoch.parse()?, end.parse()?)),
-                None => None,
-            },
+            earlier: parts.map(epoch_and_end).collect::<Result<_, ParseIntError>>()?,
         })
     }
 }
@@ -95,18 +105,24 @@ impl Fingerprints {
                 base_offset,
                 next_offset,
                 checksum: batch.original_checksum(),
-                earlier: None,
+                earlier: Arc::default(),
             })
         };
         Fingerprints(batches.filter_map(fingerprint).collect())
     }
 
-    /// Notes in each where the epoch before its own ended, given the batch that was read before them all.
+    /// Notes in each where the epochs before its own ended, given the batch that was read before them all.
     pub fn following(mut self, mut last: Option<Fingerprint>) -> Fingerprints {
         for next in &mut self.0 {
-            next.earlier =
-                last.and_then(|it| if it.epoch == next.epoch { it.earlier } else { Some((it.epoch, it.next_offset)) });
-            last = Some(*next);
+            next.earlier = match last {
+                Some(last) if last.epoch == next.epoch => last.earlier,
+                Some(last) => {
+                    let all = [(last.epoch, last.next_offset)].into_iter().chain(last.earlier.iter().copied());
+                    all.take(MOST_EPOCHS).collect()
+                }
+                None => Arc::default(),
+            };
+            last = Some(next.clone());
         }
         self
     }
@@ -119,12 +135,12 @@ impl Fingerprints {
     pub fn continue_with(&mut self, offset: i64, next: &Fingerprints) {
         self.0.retain(|it| it.next_offset >= offset);
         let known = self.0.last().map(|it| it.next_offset);
-        self.0.extend(next.0.iter().filter(|it| Some(it.next_offset) > known));
+        self.0.extend(next.0.iter().filter(|it| Some(it.next_offset) > known).cloned());
     }
 
     /// That of the first batch which reaches up to `offset`.
     pub fn at(&self, offset: i64) -> Option<Fingerprint> {
-        self.0.get(self.0.partition_point(|it| it.next_offset < offset)).copied()
+        self.0.get(self.0.partition_point(|it| it.next_offset < offset)).cloned()
     }
 }
 
@@ -146,6 +162,14 @@ mod tests {
         assert_eq!([10, 11, 14, 20, 22].map(|offset| all.at(offset).unwrap().epoch), [1, 2, 2, 5, 5]);
         all.continue_with(22, &Fingerprints(["5 20 22", "5 22 30"].map(parse).into()));
         assert_eq!(all.0, ["5 20 22", "5 22 30"].map(parse));
+    }
+
+    #[test]
+    fn a_fingerprint_knows_where_each_earlier_epoch_ended() {
+        let all = Fingerprints(["4 10 14", "4 14 15", "7 20 22"].map(parse).into()).following(Some(parse("3 8 9/1 5")));
+        let last = all.at(22).unwrap();
+        assert_eq!(last, parse("7 20 22/4 15/3 9/1 5"));
+        assert_eq!([0, 1, 2, 3, 6].map(|epoch| last.end_of(epoch)), [None, Some(5), Some(5), Some(9), Some(15)]);
     }
 
     #[test]

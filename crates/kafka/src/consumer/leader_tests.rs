@@ -1,5 +1,6 @@
 //! Two stand-ins for Apache Kafka's brokers. As there, a replica serves any fetch that names no other leader epoch.
 
+mod slow;
 mod witness;
 
 use std::cell::Cell;
@@ -21,7 +22,7 @@ use weir_runtime::{Address, Connection, Host};
 
 use super::tests::batch;
 use crate::client::topic_name;
-use crate::{Client, Consumer, ConsumerSettings, Error, ErrorCode, Position, TopicId, TopicPartition};
+use crate::{Client, Consumer, ConsumerSettings, Error, ErrorCode, OutsideKafka, Position, TopicId, TopicPartition};
 
 const ID: TopicId = TopicId::from_u128(1);
 const FETCH_TIME: Duration = Duration::from_millis(10);
@@ -185,29 +186,38 @@ fn an_unclean_election_is_noticed_though_compaction_has_taken_the_place_of_the_l
     }
 }
 
-// Expected to fail: known issue D11. The reader has forgotten where the first of the two began.
+/// In the second, the leader of epoch 1 also wrote offset 0, which the replica has from the leader before it.
+#[test]
+fn a_replica_that_never_heard_of_two_compacted_epochs_is_read() {
+    for (fingerprint, expected) in [("2 2 3 777/1 2/0 1", Some(6)), ("2 2 3 777/1 2/0 0", None)] {
+        simulated(async move |host, cluster| {
+            cluster.epoch.set(3);
+            cluster.epoch_after_gap.set(Some(3));
+            let partition = TopicPartition::new("topic", 0);
+            let fingerprints = [(partition.clone(), fingerprint.parse().unwrap())].into();
+            let settings =
+                ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), fingerprints, ..Default::default() };
+            let client = Client::new(host, vec![cluster.addresses[0].clone()]);
+            let outcome = Consumer::new(&client, settings, vec![(partition.clone(), 3)]).next().await;
+            assert_eq!(outcome.map(|it| it.next_offset), expected.ok_or(Error::Diverged { partition, offset: 3 }));
+        });
+    }
+}
+
+// Expected to fail: known issue D11. An older leader's records may have been deleted there, which were never read.
 #[test]
 #[should_panic(expected = "Diverged")]
-fn a_replica_that_never_heard_of_two_compacted_epochs_is_read() {
+fn a_replica_that_never_heard_of_a_compacted_epoch_is_read_though_retention_has_passed_its_beginning() {
     simulated(async |host, cluster| {
-        cluster.epoch.set(3);
-        cluster.epoch_after_gap.set(Some(3));
+        cluster.epoch.set(2);
+        cluster.epoch_after_gap.set(Some(2));
+        cluster.start.set(3);
         let partition = TopicPartition::new("topic", 0);
-        let fingerprints = [(partition.clone(), "2 2 3 777/1 2".parse().unwrap())].into();
+        let fingerprints = [(partition.clone(), "1 2 3 777/0 2".parse().unwrap())].into();
         let settings =
             ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), fingerprints, ..Default::default() };
         let client = Client::new(host, vec![cluster.addresses[0].clone()]);
         Consumer::new(&client, settings, vec![(partition, 3)]).next().await.unwrap();
-    });
-}
-
-// Expected to fail: known issue D12.
-#[test]
-#[should_panic(expected = "the reader is stuck")]
-fn a_fetch_may_take_a_quarter_of_a_minute() {
-    simulated(async |host, cluster| {
-        cluster.fetch_time.set(Duration::from_secs(15));
-        cluster.consumer(host, 0).next().await.unwrap();
     });
 }
 
@@ -266,6 +276,37 @@ fn a_client_finds_the_cluster_through_brokers_that_an_earlier_one_heard_of() {
     });
 }
 
+#[test]
+fn a_process_that_starts_anew_finds_the_cluster_through_brokers_that_it_recalls() {
+    with_brokers(1, async |host, cluster| {
+        let kafka = OutsideKafka { brokers: cluster.addresses.to_vec(), ..OutsideKafka::at(Address::new("", 0)) };
+        let earlier = Client::outside(host, &kafka).only_of_cluster("own");
+        earlier.metadata(&["topic"]).await.unwrap();
+        let anew = Client::outside(host, &kafka);
+        anew.start_over(vec![cluster.addresses[1].clone()]);
+        anew.recall(&earlier.known_brokers());
+        assert_eq!(anew.partition_count("topic").await, Ok(1));
+
+        let led_elsewhere = Client::outside(host, &OutsideKafka::at(cluster.addresses[1].clone()));
+        let before = led_elsewhere.known_brokers();
+        led_elsewhere.recall(&earlier.known_brokers());
+        assert_eq!(led_elsewhere.known_brokers(), before);
+    });
+}
+
+#[test]
+fn a_partition_is_found_that_only_its_leader_has_heard_of() {
+    simulated(async |host, cluster| {
+        cluster.has_grown.set(true);
+        let client = Client::new(host, vec![cluster.addresses[0].clone()]);
+        assert_eq!(client.partition_count("topic").await, Ok(1));
+        assert_eq!(client.fullest_metadata("topic").await.unwrap().leaders["topic"].len(), 2);
+        cluster.is_second_foreign.set(true);
+        let client = Client::new(host, vec![cluster.addresses[0].clone()]).only_of_cluster("own");
+        assert!(client.at_most(Duration::from_secs(30), client.fullest_metadata("topic")).await.is_err());
+    });
+}
+
 /// Runs `test` while the first `reachable` brokers listen.
 fn with_brokers(reachable: usize, test: impl AsyncFnOnce(&Host, &Cluster)) {
     weir_runtime::real::run(".".as_ref(), async |host| {
@@ -281,7 +322,7 @@ fn simulated(test: impl AsyncFn(&Host, &Cluster) + 'static) {
     weir_simulator::simulate(0, async move |simulation| {
         let host = simulation.host();
         let test = with_brokers_at(&host, [9092, 9093].map(|port| Address::new("story", port)), 2, &test);
-        host.timeout(Duration::from_secs(120), test).await.expect("the reader is stuck");
+        host.timeout(Duration::from_secs(600), test).await.expect("the reader is stuck");
     });
 }
 
@@ -327,6 +368,14 @@ struct Cluster {
     /// Whether broker 1 is of another cluster.
     is_second_foreign: Cell<bool>,
     group: witness::Group,
+    /// Each ends all connections.
+    restarts: Cell<u32>,
+    /// How long the answer to a fetch is on its way.
+    reply_time: Cell<Duration>,
+    description_time: Cell<Duration>,
+    /// Whether broker 1 has heard of a second partition.
+    has_grown: Cell<bool>,
+    fetches: Cell<u32>,
     descriptions: Cell<u32>,
     fetch_time: Cell<Duration>,
     host: Host,
@@ -346,6 +395,11 @@ impl Cluster {
             throttle: Cell::default(),
             is_second_foreign: Cell::new(false),
             group: Default::default(),
+            restarts: Cell::default(),
+            reply_time: Cell::default(),
+            description_time: Cell::default(),
+            has_grown: Cell::default(),
+            fetches: Cell::default(),
             descriptions,
             fetch_time: Cell::new(FETCH_TIME),
             host: host.clone(),
@@ -368,8 +422,10 @@ impl Cluster {
     }
 
     async fn serve(self: Rc<Self>, broker: usize, mut link: Connection) {
-        let mut throttle = self.throttle.get();
-        while let Ok(mut frame) = link.receiver.receive().await {
+        let (mut throttle, restarts) = (self.throttle.get(), self.restarts.get());
+        while let Ok(mut frame) = link.receiver.receive().await
+            && self.restarts.get() == restarts
+        {
             let mut mute = Duration::ZERO;
             let header = decode_request_header_from_buffer(&mut frame).unwrap();
             let (version, mut answer) = (header.request_api_version, BytesMut::new());
@@ -384,12 +440,15 @@ impl Cluster {
                 let empty = FetchResponse::default().with_throttle_time_ms(mute.as_millis() as i32);
                 let response = if mute.is_zero() { self.fetch(broker, &request) } else { empty };
                 response.encode(&mut answer, version).unwrap();
+                self.fetches.update(|count| count + 1);
+                self.host.sleep(self.reply_time.get()).await;
             } else if is_listing {
                 let end = ListOffsetsPartitionResponse::default().with_offset(ENDS[broker]);
                 let topic = ListOffsetsTopicResponse::default().with_name(topic_name("topic"));
                 let response = ListOffsetsResponse::default().with_topics(vec![topic.with_partitions(vec![end])]);
                 response.encode(&mut answer, version).unwrap();
             } else if key == ApiKey::Metadata {
+                self.host.sleep(self.description_time.get()).await;
                 self.describe(broker).encode(&mut answer, version).unwrap();
             } else {
                 self.group.answer(&self.addresses[broker], (key, version), frame, &mut answer);
@@ -412,10 +471,11 @@ impl Cluster {
             MetadataResponsePartition::default().with_leader_id(BrokerId(epoch.min(1))).with_leader_epoch(epoch);
         let partition = partition.with_replica_nodes(vec![BrokerId(0), BrokerId(1)]);
         let topic = MetadataResponseTopic::default().with_name(Some(topic_name("topic"))).with_topic_id(ID);
+        let count = if broker == 1 && self.has_grown.get() { 2 } else { 1 };
         MetadataResponse::default()
             .with_cluster_id(Some(StrBytes::from_static_str(cluster)))
             .with_brokers(brokers.collect())
-            .with_topics(vec![topic.with_partitions(vec![partition])])
+            .with_topics(vec![topic.with_partitions(vec![partition; count])])
     }
 
     fn fetch(&self, broker: usize, request: &FetchRequest) -> FetchResponse {

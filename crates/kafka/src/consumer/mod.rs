@@ -60,7 +60,8 @@ pub struct ConsumerSettings {
     /// For partitions of such topics, what [`Consumer::fingerprint`] gave for the offset to start at. The consumer
     /// fails if the log no longer has the records that an earlier one read.
     pub fingerprints: BTreeMap<TopicPartition, Fingerprint>,
-    /// A group of its own, to which the consumer commits so that it can notice a restore from a backup.
+    /// A group of its own, to which the consumer commits so that it can notice a restore from a backup. It also uses the
+    /// group of that name with `-spare` behind it. Nothing is read while either cannot be reached.
     pub witness_group: Option<String>,
     /// What [`Consumer::testimony`] gave for the offset to start at.
     pub testimonies: BTreeMap<TopicPartition, Testimony>,
@@ -104,7 +105,7 @@ impl Consumer {
     pub fn new(client: &Client, settings: ConsumerSettings, assignment: Vec<(TopicPartition, i64)>) -> Consumer {
         let (output, responses) = mpsc::channel(1);
         let progress = assignment.iter().map(|(_, offset)| (*offset, None)).collect();
-        let start = |(partition, _): &_| Fingerprints::starting(settings.fingerprints.get(partition).copied());
+        let start = |(partition, _): &_| Fingerprints::starting(settings.fingerprints.get(partition).cloned());
         let fingerprints = assignment.iter().map(start).collect();
         // An answer takes one wait, and is not replaced until the next has come.
         let ends = Rc::new(Ends::new(&client.host, assignment.len(), 2 * settings.max_wait + settings.patience));

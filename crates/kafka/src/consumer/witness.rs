@@ -1,23 +1,32 @@
 //! Tells a log that was put back from a backup from one that has only deleted what was read.
 //!
-//! Once compaction or retention has taken the last batch that was read, the two partitions look alike. So a reader
-//! commits its offsets to a group, which a restore takes back too, and remembers what Kafka has acknowledged.
+//! The partition alone cannot: its last batch may be gone, or may have been written again. So a reader commits how far
+//! the log reaches to a group, which a restore takes back too, *before* it hands any of those records on.
+//!
+//! No commit may reach a Kafka that was restored after the records were fetched. A restore ends all connections, so
+//! commits go only by [`Lines`] that were open, and were checked, before the fetch was sent.
+//!
+//! Kafka lets a late commit undo a later one, which would look like a restore. So each is made in two groups in turn,
+//! and either one vouches for the log. A reader that was held up has at most one of the two on its way.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_runtime::{Backoff, Moment};
+use weir_runtime::{Address, Moment};
 
 use super::ConsumerSettings;
-use crate::{Client, Error, ErrorCode, TopicPartition};
+use crate::offsets::{check_commit, commit_request};
+use crate::{Client, Connection, Error, TopicPartition};
 
-const PERIOD: Duration = Duration::from_secs(3);
-/// An offset is committed soon after it was seen or not at all, lest it reach a Kafka that was restored meanwhile.
-const FRESHNESS: Duration = Duration::from_secs(5);
-const COMMIT_PATIENCE: Duration = Duration::from_secs(3);
+/// Kafka itself gives a commit up after 5 s.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(6);
+/// For how long commits may fail before the reader says so.
+const LONGEST_FAILURE: Duration = Duration::from_secs(15);
 /// Kafka forgets offsets that are not committed again.
 const RENEWAL: Duration = Duration::from_secs(60);
+/// A reader that has caught up waits this long after a commit, to spare the groups' coordinators.
+const REST: Duration = Duration::from_millis(100);
 
 /// Says that Kafka has acknowledged `offset` of some partition, or a later one, for `group`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,14 +40,29 @@ pub(super) struct Witness {
     client: Client,
     group: Option<String>,
     partitions: Vec<Watched>,
+    failing_since: Cell<Option<Moment>>,
 }
 
 struct Watched {
     name: TopicPartition,
     testimony: RefCell<Option<Testimony>>,
     committed_at: Cell<Option<Moment>>,
-    /// How far a log that is known to be the right one was read, and when.
-    seen: Cell<Option<(i64, Moment)>>,
+}
+
+/// A connection to the coordinator of each group. There are none if the reader has no witness.
+#[derive(Default)]
+pub(super) struct Lines {
+    open: Vec<(String, Address, Connection)>,
+    last_commit: Option<Moment>,
+}
+
+/// What one fetch has shown of a partition whose log is known to be the right one.
+pub(super) struct Seen {
+    pub index: usize,
+    /// The offset after the records that are to be handed on.
+    pub read_to: i64,
+    /// How far the log reaches. This is committed, so a backlog takes only one commit.
+    pub end: i64,
 }
 
 impl Witness {
@@ -47,85 +71,103 @@ impl Witness {
             name: name.clone(),
             testimony: settings.testimonies.get(name).cloned().into(),
             committed_at: Cell::new(None),
-            seen: Cell::new(None),
         };
-        let partitions = assignment.iter().map(watch).collect();
-        Witness { client: client.clone(), group: settings.witness_group.clone(), partitions }
+        let (group, partitions) = (settings.witness_group.clone(), assignment.iter().map(watch).collect());
+        Witness { client: client.clone(), group, partitions, failing_since: Cell::new(None) }
     }
 
     pub fn testimony(&self, index: usize) -> Option<Testimony> {
         self.partitions[index].testimony.borrow().clone()
     }
 
-    pub fn see(&self, index: usize, offset: i64, at: Moment) {
-        self.partitions[index].seen.set(Some((offset, at)));
-    }
-
-    /// The next connection may lead to another log.
-    pub fn lose_sight(&self, indexes: &[usize]) {
-        indexes.iter().for_each(|&index| self.partitions[index].seen.set(None));
-    }
-
-    /// Fails if Kafka has forgotten what it acknowledged of any of these partitions.
-    pub async fn check(&self, indexes: &[usize]) -> Result<(), Error> {
-        let mut by_group: BTreeMap<String, (Vec<_>, Vec<_>)> = BTreeMap::new();
-        for &index in indexes {
-            let Some(Testimony { group, offset }) = self.testimony(index) else { continue };
-            by_group.entry(group).or_default().extend([(self.partitions[index].name.clone(), offset)]);
+    /// For a new connection to the partitions' broker. Fails if Kafka has forgotten that any was read to its cursor.
+    pub async fn open(&self, cursors: impl Iterator<Item = (usize, i64)>) -> Result<Lines, Error> {
+        let mut lines = Lines::default();
+        for group in self.group.iter().flat_map(|group| both(group)) {
+            let opened = self.client.unless_silent(self.client.connect_to_coordinator(&group)).await;
+            let (broker, connection) = opened.map_err(|cause| unwitnessed(&group, cause))?;
+            lines.open.push((group, broker, connection));
         }
-        for (group, (partitions, offsets)) in by_group {
+        let mut by_group: BTreeMap<String, Vec<_>> = BTreeMap::new();
+        for (index, cursor) in cursors {
+            let Watched { name, testimony, .. } = &self.partitions[index];
+            if let Some(Testimony { group, offset }) = &mut *testimony.borrow_mut() {
+                // A restore that took only what was not read yet does no harm, but that must be committed again.
+                *offset = cursor.min(*offset);
+                by_group.entry(group.clone()).or_default().push((name.clone(), *offset));
+            }
+        }
+        for (group, offsets) in by_group {
+            self.check(group, offsets).await?;
+        }
+        Ok(lines)
+    }
+
+    async fn check(&self, group: String, mut doubtful: Vec<(TopicPartition, i64)>) -> Result<(), Error> {
+        for group in both(&group) {
+            let partitions = Vec::from_iter(doubtful.iter().map(|(partition, _)| partition.clone()));
             let found = self.client.unless_silent(self.client.fetch_offsets(&group, &partitions)).await;
-            let found = found.map_err(|cause| Error::Unwitnessed { group: group.clone(), cause: cause.into() })?;
-            if let Some(place) = found.iter().zip(offsets).position(|(&found, offset)| found < Some(offset)) {
-                return Err(Error::Restored { partition: partitions[place].clone(), group });
+            let mut found = found.map_err(|cause| unwitnessed(&group, cause))?.into_iter();
+            doubtful.retain(|&(_, offset)| found.next().flatten() < Some(offset));
+            if doubtful.is_empty() {
+                return Ok(());
             }
         }
-        Ok(())
+        Err(Error::Restored { partition: doubtful.swap_remove(0).0, group })
     }
 
-    /// Ends only if the group is forbidden. That would last, and leave every restore without a witness.
-    pub async fn keep_committing(&self) -> Error {
-        let Some(group) = &self.group else { return std::future::pending().await };
-        // The first commit may be far off, and the refusal should come before any checkpoint.
-        let names = Vec::from_iter(self.partitions.iter().map(|it| it.name.clone()));
-        if let Err(error) = self.client.at_most(COMMIT_PATIENCE, self.client.fetch_offsets(group, &names)).await
-            && is_forbidden(&error)
-        {
-            return error;
+    /// Commits what is new in `seen`, unless `deadline` passes first. Says whether it was in time.
+    pub async fn testify(&self, lines: &mut Lines, seen: &[Seen], deadline: Moment) -> Result<bool, Error> {
+        let (Some(own), host) = (&self.group, &self.client.host) else { return Ok(true) };
+        let due = Vec::from_iter(seen.iter().filter(|it| self.partitions[it.index].is_due(own, it, host.now())));
+        if due.is_empty() {
+            return Ok(true);
         }
-        let (host, mut pauses) = (&self.client.host, Backoff::new(PERIOD, RENEWAL));
-        loop {
-            host.sleep(pauses.next_pause()).await;
-            let now = host.now();
-            let due = Vec::from_iter(self.partitions.iter().filter_map(|it| Some((it, it.due(now)?))));
-            let offsets = Vec::from_iter(due.iter().map(|(watched, offset)| (watched.name.clone(), *offset)));
-            if !offsets.is_empty()
-                && let Err(error) =
-                    self.client.at_most(COMMIT_PATIENCE, self.client.commit_offsets(group, &offsets)).await
-            {
-                if is_forbidden(&error) {
-                    return error;
-                }
-                tracing::warn!("without the group `{group}`, a restore of Kafka may go unnoticed: {error}");
-                continue;
+        let offsets = Vec::from_iter(due.iter().map(|it| (self.partitions[it.index].name.clone(), it.end)));
+        for (group, broker, connection) in &mut lines.open {
+            if host.now() > deadline {
+                return Ok(false);
             }
-            for (watched, offset) in due {
-                watched.testimony.replace(Some(Testimony { group: group.clone(), offset }));
-                watched.committed_at.set(Some(now));
-            }
-            pauses.reset();
+            let request = commit_request(group, &offsets);
+            let answer = self.client.within(broker, COMMIT_PATIENCE, connection.call(&request)).await;
+            answer.and_then(|answer| check_commit(group, &answer)).map_err(|cause| self.note_failure(group, cause))?;
         }
+        for Seen { index, end, .. } in due {
+            self.partitions[*index].testimony.replace(Some(Testimony { group: own.clone(), offset: *end }));
+            self.partitions[*index].committed_at.set(Some(host.now()));
+        }
+        self.failing_since.set(None);
+        lines.last_commit = Some(host.now());
+        Ok(true)
+    }
+
+    /// Lets records gather, if the next of them would need a commit too soon after the last.
+    pub async fn rest(&self, lines: &mut Lines, seen: &[Seen]) {
+        if let Some(at) = lines.last_commit.take_if(|_| seen.iter().all(|it| it.read_to == it.end)) {
+            self.client.host.sleep_until(at + REST).await;
+        }
+    }
+
+    fn note_failure(&self, group: &str, cause: Error) -> Error {
+        let now = self.client.host.now();
+        let since = self.failing_since.get().unwrap_or(now);
+        self.failing_since.set(Some(since));
+        if cause.is_retriable() && now - since < LONGEST_FAILURE { cause } else { unwitnessed(group, cause) }
     }
 }
 
-fn is_forbidden(error: &Error) -> bool {
-    matches!(error, Error::Refused { code: ErrorCode::GroupAuthorizationFailed, .. })
+fn both(group: &str) -> [String; 2] {
+    [group.to_owned(), format!("{group}-spare")]
+}
+
+fn unwitnessed(group: &str, cause: Error) -> Error {
+    Error::Unwitnessed { group: group.to_owned(), cause: cause.into() }
 }
 
 impl Watched {
-    fn due(&self, now: Moment) -> Option<i64> {
-        let (offset, _) = self.seen.get().filter(|&(offset, at)| offset > 0 && now - at < FRESHNESS)?;
-        let is_known = self.testimony.borrow().as_ref().is_some_and(|it| it.offset == offset);
-        (!is_known || self.committed_at.get().is_none_or(|at| now - at >= RENEWAL)).then_some(offset)
+    fn is_due(&self, group: &str, seen: &Seen, now: Moment) -> bool {
+        let is_known =
+            self.testimony.borrow().as_ref().is_some_and(|it| it.group == group && it.offset >= seen.read_to);
+        seen.read_to > 0 && (!is_known || self.committed_at.get().is_none_or(|at| now - at >= RENEWAL))
     }
 }

@@ -43,11 +43,11 @@ impl Lane<'_> {
         let wake = Rc::new(Notify::new());
         self.partitions.iter().for_each(|&index| queues.borrow_mut()[index].rewind(wake.clone()));
         due_at.set(Some(client.host.now()));
-        let mut connection = client.within(settings.request_timeout, client.connect(broker)).await?;
+        let mut connection = client.within(broker, settings.request_timeout, client.connect(broker)).await?;
         loop {
             while self.in_flight.len() < MAX_IN_FLIGHT && self.is_due() {
                 due_at.update(|due_at| due_at.or(Some(client.host.now())));
-                client.within(settings.request_timeout, connection.send(&self.next_request())).await?;
+                client.within(broker, settings.request_timeout, connection.send(&self.next_request())).await?;
             }
             due_at.set(self.in_flight.front().map(|(sent_at, _)| *sent_at));
             let give_up_at = due_at.get().map(|sent_at| sent_at + settings.request_timeout);

@@ -1,9 +1,12 @@
 //! Restores of the stand-ins from a backup, and the group that is to witness them.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
 use kafka_protocol::messages::offset_commit_response::{OffsetCommitResponsePartition, OffsetCommitResponseTopic};
 use kafka_protocol::messages::offset_fetch_response::{OffsetFetchResponsePartition, OffsetFetchResponseTopic};
 use kafka_protocol::messages::{
-    FindCoordinatorResponse, OffsetCommitRequest, OffsetCommitResponse, OffsetFetchResponse,
+    FindCoordinatorResponse, OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse,
 };
 
 use super::*;
@@ -43,9 +46,7 @@ fn a_reader_says_so_if_it_needs_its_group_and_gets_no_answer() {
     });
 }
 
-// Expected to fail: known issue A35.
 #[test]
-#[should_panic(expected = "records were skipped")]
 fn a_restore_is_noticed_though_the_reader_stopped_before_it_had_committed() {
     simulated(async |host, cluster| {
         let kept = read_three(host, cluster, false).await;
@@ -54,21 +55,20 @@ fn a_restore_is_noticed_though_the_reader_stopped_before_it_had_committed() {
     });
 }
 
-// Expected to fail: known issue A35.
+// Expected to fail: known issue A35. Kafka answers just as if retention had deleted what was read.
 #[test]
 #[should_panic(expected = "records were skipped")]
 fn a_restore_is_noticed_though_it_spares_the_group() {
     simulated(async |host, cluster| {
         let kept = read_three(host, cluster, true).await;
+        let spared = cluster.group.offsets.take();
         restore(cluster);
-        cluster.group.offset.set(Some(3));
+        cluster.group.offsets.replace(spared);
         assert!(resume(host, cluster, kept).await.is_err(), "records were skipped");
     });
 }
 
-// Expected to fail: known issue A35.
 #[test]
-#[should_panic(expected = "records were skipped")]
 fn a_restore_is_noticed_though_the_last_batch_was_written_again_in_its_place() {
     simulated(async |host, cluster| {
         let kept = read_three(host, cluster, true).await;
@@ -77,6 +77,42 @@ fn a_restore_is_noticed_though_the_last_batch_was_written_again_in_its_place() {
         cluster.start.set(2);
         cluster.producer.set(-1);
         assert!(resume(host, cluster, kept).await.is_err(), "records were skipped");
+    });
+}
+
+#[test]
+fn a_reader_commits_nothing_to_a_kafka_that_was_restored_while_its_fetch_was_on_the_way() {
+    simulated(async |host, cluster| {
+        cluster.reply_time.set(Duration::from_millis(400));
+        let mut consumer = open(host, cluster, settings(), 0);
+        while cluster.fetches.get() == 0 {
+            host.sleep(FETCH_TIME).await;
+        }
+        restore(cluster);
+        assert!(matches!(consumer.next().await, Err(Error::OffsetOutOfRange { offset: 0, .. })));
+        assert_eq!(cluster.group.offsets.take(), BTreeMap::new());
+    });
+}
+
+#[test]
+fn a_late_commit_of_a_reader_that_was_replaced_is_not_taken_for_a_restore() {
+    for group in ["witness", "witness-spare"] {
+        simulated(async move |host, cluster| {
+            let kept = read_three(host, cluster, true).await;
+            cluster.group.offsets.borrow_mut().insert(group.into(), 1);
+            cluster.start.set(3);
+            cluster.epoch.set(1);
+            assert_eq!(resume(host, cluster, kept).await, Ok(6));
+        });
+    }
+}
+
+#[test]
+fn a_reader_gives_nothing_and_says_so_while_its_commits_fail() {
+    simulated(async |host, cluster| {
+        cluster.group.commit_error.set(Some(ErrorCode::CoordinatorNotAvailable));
+        let outcome = open(host, cluster, settings(), 0).next().await;
+        assert!(matches!(outcome, Err(Error::Unwitnessed { .. })), "{outcome:?}");
     });
 }
 
@@ -96,7 +132,8 @@ async fn read_three(host: &Host, cluster: &Cluster, waits_for_commit: bool) -> C
 
 /// The backup is empty. Others take the three offsets that were read, and retention deletes those.
 fn restore(cluster: &Cluster) {
-    cluster.group.offset.set(None);
+    cluster.group.offsets.take();
+    cluster.restarts.update(|count| count + 1);
     cluster.producer.set(7);
     cluster.start.set(3);
     cluster.epoch.set(1);
@@ -116,10 +153,11 @@ fn open(host: &Host, cluster: &Cluster, settings: ConsumerSettings, offset: i64)
     Consumer::new(&client, settings, vec![(TopicPartition::new("topic", 0), offset)])
 }
 
-/// The one group that the stand-ins have.
+/// The groups that the stand-ins have.
 #[derive(Default)]
 pub(super) struct Group {
-    offset: Cell<Option<i64>>,
+    offsets: RefCell<BTreeMap<String, i64>>,
+    commit_error: Cell<Option<ErrorCode>>,
     /// What they say when they are asked for its coordinator.
     error: Cell<Option<ErrorCode>>,
 }
@@ -135,14 +173,19 @@ impl Group {
                 .encode(answer, version),
             ApiKey::OffsetCommit => {
                 let request = OffsetCommitRequest::decode(&mut request, version).unwrap();
-                self.offset.set(Some(request.topics[0].partitions[0].committed_offset));
-                let done = vec![OffsetCommitResponsePartition::default()];
+                let code = self.commit_error.get().map_or(0, |error| error.code());
+                if code == 0 {
+                    let offset = request.topics[0].partitions[0].committed_offset;
+                    self.offsets.borrow_mut().insert(request.group_id.to_string(), offset);
+                }
+                let done = vec![OffsetCommitResponsePartition::default().with_error_code(code)];
                 let topic = OffsetCommitResponseTopic::default().with_name(name).with_partitions(done);
                 OffsetCommitResponse::default().with_topics(vec![topic]).encode(answer, version)
             }
             _ => {
-                let found =
-                    OffsetFetchResponsePartition::default().with_committed_offset(self.offset.get().unwrap_or(-1));
+                let group = OffsetFetchRequest::decode(&mut request, version).unwrap().group_id;
+                let offset = self.offsets.borrow().get(group.as_str()).copied().unwrap_or(-1);
+                let found = OffsetFetchResponsePartition::default().with_committed_offset(offset);
                 let topic = OffsetFetchResponseTopic::default().with_name(name).with_partitions(vec![found]);
                 OffsetFetchResponse::default().with_topics(vec![topic]).encode(answer, version)
             }
