@@ -15,8 +15,14 @@ For a member, the beginning of its generation counts if that is later, so a reba
 **Cost.** A client may have to connect again: if another commits the same partition of the same group, if it commits a partition for the first time after any group of its user was deleted,
 or if it turns to another broker within a heartbeat of its last commit. Each offset takes up to 20 bytes more. The voter's journal has format 4.
 
-**Left.** A connection is dated when the broker takes it up. Java's client, librdkafka and the job wait for an answer before they commit, and so does anybody who logs in. A client that
-does not could have its whole connection wait at a paused broker. Its commit is then stopped only because the broker takes the connection up before it has heard from the voters again, or sees that it is closed.
+**A connection that is held up whole** is dated too late, by a proxy or in the queue of a paused broker. So until the broker has sent an answer on a connection, a commit that would lower an offset, and the deletion of a group that has any,
+get `COORDINATOR_LOAD_IN_PROGRESS`. A client that is still there sends it again, as Kafka's protocol asks. `a_request_that_is_held_up_with_its_whole_connection_undoes_no_later_one` was seen to fail first.
+It costs such a request one query of the catalog, and a client that takes a new connection for each try must first ask something else on it. Weir's own does. A secured cluster is not affected: its handshake waits for the broker.
+
+**Left.** On an open cluster, a client that sends without waiting for any answer, on a connection that is held up whole, can still undo a later commit in two ways. Its commit may be held up for longer than a request before it. The broker then gets
+the same bytes at the same times as from a client that has read the answer and sets the offset back on purpose, which must work. So no fix is possible:
+`a_request_that_is_held_up_for_longer_than_the_rest_of_its_connection_undoes_no_later_one` is expected to fail. Or its commit may raise an offset that was since set back on purpose, which looks like any client's first commit.
+Java's client, librdkafka and the job wait for an answer first.
 
 **Attack.** Three late commits still got through. Each is mended, and its test was seen to fail first.
 
@@ -28,4 +34,3 @@ does not could have its whole connection wait at a paused broker. Its commit is 
   must connect again to commit a partition for the first time after anybody's deletion, and `each_kafka_request_needs_its_own_right` connects it after the reader's turn.
 
 `no_client_of_an_open_cluster_can_delete_the_jobs_hold` had been given a wait of 2 s. It now has none, and asks the group's coordinator, as Kafka requires.
-What is left cannot be closed without refusing clients: a first request that is held up together with its connection has the same bytes as an offset that is set back on purpose.

@@ -3,7 +3,7 @@
 //! Produce requests are staged as they arrive, so that several share a flush. All other work is done in turn, and all
 //! answers leave in the order of their requests.
 
-use std::{cell::RefCell, pin::pin, rc::Rc, task::Poll, time::Duration};
+use std::{cell::Cell, cell::RefCell, pin::pin, rc::Rc, task::Poll, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
@@ -33,13 +33,14 @@ pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, line: Line, 
     let pace = RefCell::default();
     let backlog = Semaphore::new(broker.settings.max_batch_bytes);
     let (queue, answers) = mpsc::channel(MOST_UNANSWERED);
-    let mut writing = pin!(write(&mut *link.sender, &guest, answers));
+    let line = Cell::new(line);
+    let mut writing = pin!(write(&mut *link.sender, &guest, &line, answers));
     let outcome = tokio::select! {
         biased;
         () = broker.dismissal.notified() => None,
         () = guest.memory.eviction() => Some(Err(anyhow!("its user holds too much memory, and it holds the most"))),
         outcome = &mut writing => Some(outcome),
-        outcome = read(&broker, &guest, &mut *link.receiver, &pace, line, &backlog, queue) => Some(outcome),
+        outcome = read(&broker, &guest, &mut *link.receiver, &pace, &line, &backlog, queue) => Some(outcome),
     };
     if outcome.is_none() {
         let _ = broker.host.timeout(FAREWELL, writing).await;
@@ -52,13 +53,13 @@ async fn read<'a>(
     guest: &'a Guest,
     receiver: &mut dyn FrameReceiver,
     pace: &'a RefCell<Pace>,
-    line: Line,
+    line: &Cell<Line>,
     backlog: &'a Semaphore,
     queue: mpsc::Sender<(Answer<'a>, Room<'a>)>,
 ) -> Result<()> {
     loop {
         let (frame, allowed) = receive(broker, guest, receiver).await?;
-        let held = guest.memory.hold(REQUEST_OVERHEAD + frame.len());
+        let (line, held) = (line.get(), guest.memory.hold(REQUEST_OVERHEAD + frame.len()));
         let room = (backlog.acquire_many(frame.len() as u32).await?, allowed, held);
         guest.allowance.take_turn().await;
         guest.allowance.charge(REQUEST_OVERHEAD);
@@ -87,6 +88,7 @@ async fn receive<'a>(
 async fn write(
     sender: &mut dyn FrameSender,
     guest: &Guest,
+    line: &Cell<Line>,
     mut answers: mpsc::Receiver<(Answer<'_>, Room<'_>)>,
 ) -> Result<()> {
     // Answers that are ready together, as after a flush, leave in one write.
@@ -100,7 +102,7 @@ async fn write(
         let ready = match futures::poll!(&mut answer) {
             Poll::Ready(ready) => ready?,
             // The answer may be first in one of its user's lines, so it must not stop for a client that does not read.
-            Poll::Pending => futures::try_join!(std::mem::take(&mut unsent).send(sender), answer)?.1,
+            Poll::Pending => futures::try_join!(std::mem::take(&mut unsent).send(sender, line), answer)?.1,
         };
         if let Some((held, frame)) = ready {
             unsent.bytes += frame.len();
@@ -108,7 +110,7 @@ async fn write(
             unsent.held.push(held);
         }
         if answers.is_empty() || unsent.bytes > SMALL_ANSWERS {
-            std::mem::take(&mut unsent).send(sender).await?;
+            std::mem::take(&mut unsent).send(sender, line).await?;
         }
     }
     Ok(())
@@ -122,8 +124,9 @@ struct Unsent<'a> {
 }
 
 impl Unsent<'_> {
-    async fn send(self, sender: &mut dyn FrameSender) -> Result<()> {
+    async fn send(self, sender: &mut dyn FrameSender, line: &Cell<Line>) -> Result<()> {
         if !self.frames.is_empty() {
+            line.update(Line::answered);
             sender.send(self.frames).await?;
         }
         Ok(())

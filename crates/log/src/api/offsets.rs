@@ -39,11 +39,31 @@ const COMMIT_WORK: usize = 64;
 pub(crate) struct Line {
     number: u64,
     opened_after: u64,
+    /// Until then the whole connection may have been held up, and its client may have given up long before.
+    was_answered: bool,
 }
 
 impl Line {
     pub fn new(broker: &Broker, opened_after: u64) -> Line {
-        Line { number: broker.host.random(), opened_after }
+        // On a secured cluster, every client has waited for the broker's part of a handshake.
+        Line { number: broker.host.random(), opened_after, was_answered: broker.host.credentials().is_some() }
+    }
+
+    pub fn answered(self) -> Line {
+        Line { was_answered: true, ..self }
+    }
+
+    /// Whether a change that `sets_back` an offset must be sent again, which only a client that is still there does.
+    ///
+    /// Whatever is committed after this has looked is newer than the connection, so the catalog keeps that safe.
+    async fn must_repeat(
+        self,
+        broker: &Rc<Broker>,
+        guest: &Guest,
+        group: &str,
+        sets_back: impl FnOnce(&BTreeMap<PartitionId, Committed>) -> bool,
+    ) -> Result<bool> {
+        Ok(!self.was_answered && sets_back(&committed_offsets(broker, guest, group).await?.0))
     }
 
     pub(super) fn origin(self, guest: &Guest) -> Origin {
@@ -82,7 +102,7 @@ pub(super) fn find_coordinator(broker: &Broker, request: FindCoordinatorRequest)
 }
 
 pub(super) async fn commit(
-    broker: &Broker,
+    broker: &Rc<Broker>,
     guest: &Guest,
     line: Line,
     request: OffsetCommitRequest,
@@ -101,8 +121,13 @@ pub(super) async fn commit(
     if bytes > ORDINARY_COMMIT_BYTES && command.group != JOB_HOLD {
         guest.allowance.throttle(Work::Offsets, COMMIT_WORK * (bytes - ORDINARY_COMMIT_BYTES)).await;
     }
+    let sets_back = |before: &BTreeMap<PartitionId, Committed>| {
+        command.offsets.iter().any(|(partition, new)| before.get(partition).is_some_and(|old| new.offset < old.offset))
+    };
+    let must_repeat = line.must_repeat(broker, guest, &command.group, sets_back).await?;
     rights::confirm(guest, rights)?;
     let outcome = match check_committer(broker, &request) {
+        Ok(_) if must_repeat => Err(ErrorCode::CoordinatorLoadInProgress),
         Ok(sent_after) => {
             command.origin.sent_after = sent_after.max(command.origin.sent_after);
             tell(broker.execute_for(guest, command).await?)?
@@ -227,7 +252,7 @@ async fn committed_offsets<'a>(
 }
 
 pub(super) async fn delete_groups(
-    broker: &Broker,
+    broker: &Rc<Broker>,
     guest: &Guest,
     line: Line,
     request: DeleteGroupsRequest,
@@ -241,6 +266,8 @@ pub(super) async fn delete_groups(
             ErrorCode::GroupAuthorizationFailed.code()
         } else if let Err(code) = check_group_id(&group) {
             code.code()
+        } else if line.must_repeat(broker, guest, &group, |before| !before.is_empty()).await? {
+            ErrorCode::CoordinatorLoadInProgress.code()
         } else {
             let command = DeleteGroup { origin: line.origin(guest), group: group.to_string() };
             let outcome = tell(broker.execute_for(guest, command).await?)?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
 use kafka_protocol::messages::offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic};
 use kafka_protocol::messages::*;
-use weir_kafka::Connection;
+use weir_kafka::{Connection, ErrorCode};
 use weir_log::{LogLimits, LogPolicy, Settings};
 use weir_simulator::check_seeds;
 
@@ -89,6 +89,46 @@ fn a_request_that_is_held_up_between_client_and_broker_undoes_no_later_one() {
 
         set(&world, 100).await;
         assert_eq!(committed(&world).await, Some(100), "an offset may still be set back on purpose");
+    });
+}
+
+/// A proxy may hold a whole connection up, and so does the queue of a broker that is paused.
+#[test]
+fn a_request_that_is_held_up_with_its_whole_connection_undoes_no_later_one() {
+    check_seeds(0..4, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        set(&world, 200).await;
+        simulation.sleep(seconds(5)).await;
+        let mut given_up = world.connect().await;
+        given_up.send(&commit(100)).await.unwrap();
+        given_up.send(&commit(101)).await.unwrap();
+        given_up.send(&delete()).await.unwrap();
+        simulation.sleep(seconds(5)).await;
+        assert_eq!(committed(&world).await, Some(200));
+
+        let mut waiting = world.connect().await;
+        let answer = waiting.call(&commit(100)).await.unwrap();
+        assert_eq!(answer.topics[0].partitions[0].error_code, ErrorCode::CoordinatorLoadInProgress.code());
+        assert!(is_taken(&mut waiting, &commit(100)).await, "a client that is still there sends it again");
+        simulation.sleep(seconds(5)).await;
+        assert!(is_taken(&mut world.connect().await, &commit(300)).await);
+    });
+}
+
+// Expected to fail: known issue A8. The broker gets just what it would from a client that sets an offset back.
+#[test]
+#[should_panic(expected = "the offset went back")]
+fn a_request_that_is_held_up_for_longer_than_the_rest_of_its_connection_undoes_no_later_one() {
+    weir_simulator::simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        set(&world, 200).await;
+        simulation.sleep(seconds(5)).await;
+        let mut given_up = world.connect().await;
+        given_up.send(&MetadataRequest::default()).await.unwrap();
+        simulation.sleep(seconds(1)).await;
+        given_up.send(&commit(100)).await.unwrap();
+        simulation.sleep(seconds(5)).await;
+        assert_eq!(committed(&world).await, Some(200), "the offset went back");
     });
 }
 
