@@ -9,8 +9,9 @@ That numbers a whole batch by place, and leaves a sound compacted one alone. So 
 
 **Test.** `offsets_rise_within_the_batch_whatever_its_records_say`, in that file. It was seen to fail with the former reader in its place. The first reproduction now finds nothing.
 
-**Cost.** Two comparisons for each record.
+Compaction would change those numbers, so no checkpoint falls inside such a batch. At a barrier, a reader looks through the plain batch that it is in, and if that is misnumbered, the barrier waits for the rest of it (`Reader::owed`).
+`no_checkpoint_falls_where_a_reader_owes_more_records` in `testing/tests/sources/owed.rs` was seen to fail with the engine not asking. `a_batch_with_wrong_offsets_is_not_cut` in `apache_kafka.rs` there tests the new call on a real broker.
 
-**Left.** If a checkpoint falls inside such a batch, and Kafka compacts the batch before the replay, its own records have no stable offsets. Other batches are not affected.
+**Cost.** Two comparisons for each record, and a pass over one plain batch for each source at a barrier. An odd batch delays a barrier by the time that its records take.
 
 **Attack.** Only read, for a wrong count, a record that spans steps, and a checkpoint inside a batch. Nothing was found.

@@ -11,8 +11,9 @@ epoch up and starts again with them. A partition that is made after that questio
 
 **Cost.** One request to a broker in each such checkpoint. If no broker answers in ten seconds, the epoch is given up.
 
-**Left.** A broker of Apache Kafka may answer before it has heard of a new partition (only read).
-Nothing that a client is told shows that such an answer is old.
+**Apache Kafka.** Its brokers hear of a new partition one by one, but the leader has heard before it takes a record. So that question goes to every broker that any answer lists, and the fullest answer counts.
+`a_partition_is_found_that_only_its_leader_has_heard_of` in `kafka/src/consumer/leader_tests.rs` shows that one broker misses it, and that the new call does not.
+In event time, commits now wait while a listed broker does not answer the coordinator. After a broker's crash, that lasts until Kafka has fenced it.
 
 **Attack.** At first the checkpoint went ahead after a second without an answer, or after an error, so the result rested on a timeout. Now it is given up.
 `it_waits_too_if_the_coordinator_cannot_ask_for_new_partitions` failed before.

@@ -12,7 +12,9 @@ New partitions count only under the topic's id. A process keeps its brokers, and
 
 **Cost.** One more round trip for each connection to Apache Kafka.
 
-**Left.** A process that is started anew knows only the configured brokers, so one of those must be up. The third reproduction kills a worker, and that one still reads nothing until `kafka.brokers` is mended.
+**A process that starts anew** knew only the configured brokers. Checkpoints now keep those that the cluster last listed, and the coordinator hands them to the workers. They are tried once all configured ones have failed,
+and are dropped if `kafka.brokers` has changed, since that may be meant to lead to another copy. `a_process_that_starts_anew_finds_the_cluster_through_brokers_that_it_recalls` tests new calls, so it was not seen to fail.
+The checkpoint has format 8, and the workers' messages are `WEN6`.
 
 **Attack.** The third reproduction still showed a worker that read nothing and said nothing. A reader of Apache Kafka now fails if no broker says for 15 s who leads, so the status names the cause.
 Time in which its thread computes does not count. `a_reader_says_so_if_no_broker_answers` was seen to fail first, and that reproduction now finds nothing. The rest was only read.

@@ -13,7 +13,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A5](A5-all-copies-in-one-of-two-zones.md) | with two zones, all three copies could lie in one | fixed |
 | [A6](A6-refounded-cluster-skips-input.md) | a cluster that was founded again skipped the start of its new log | fixed |
 | [A7](A7-verify-compared-no-bill.md) | `weir verify` passed bills that it had never compared | fixed |
-| [A8](A8-offset-goes-back.md) | a group's acknowledged offset was overwritten by an older one | fixed in part |
+| [A8](A8-offset-goes-back.md) | a group's acknowledged offset was overwritten by an older one | fixed in part; no fix is possible for the rest |
 | [A9](A9-three-old-disks.md) | three old disks lost acknowledged records while two machines ran on | fixed in part; for the rest no fix is possible |
 | [A10](A10-newest-disks-overwritten.md) | putting the newest disks back overwrote them | fixed |
 | [A11](A11-damaged-bookmark.md) | one flipped bit in a bookmark halted the cluster for good | fixed |
@@ -32,7 +32,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A24](A24-batch-hides-records.md) | one odd batch in Apache Kafka hid other producers' records | fixed |
 | [A25](A25-old-copy-rolls-back-epoch.md) | an old copy of the cluster rolled back a decided epoch in PostgreSQL | fixed in part; for the rest no fix is possible |
 | [A26](A26-sweep-with-old-disks.md) | with old disks, the sweep deleted what the right disks need | fixed in part |
-| [A27](A27-worker-on-old-server.md) | checkpoints completed though a worker wrote to the bucket's old server | fixed in part |
+| [A27](A27-worker-on-old-server.md) | checkpoints completed though a worker wrote to the bucket's old server | fixed |
 | [A28](A28-impostor-broker.md) | the job believed whoever listened on a broker's port | fixed |
 | [A29](A29-import-mixes-exports.md) | an import took a file of another export | fixed |
 | [A30](A30-savepoint-outlives-its-program.md) | an upgrade deleted the only program that could export a savepoint | fixed |
@@ -40,7 +40,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A32](A32-stored-retry-is-refused.md) | a stored batch's retry got a final refusal | fixed |
 | [A33](A33-clock-jumps-and-stopped-time.md) | jumps of the clock, and stopped time, counted towards expiry | fixed |
 | [A34](A34-fetch-gives-old-end.md) | a fetch gave an old end of a partition | fixed |
-| [A35](A35-restore-of-kafka.md) | a restore of Apache Kafka that was not noticed skipped records | fixed in part |
+| [A35](A35-restore-of-kafka.md) | a restore of Apache Kafka that was not noticed skipped records | fixed in part; no fix is possible for the rest |
 | [A36](A36-edited-copy.md) | a copy of PostgreSQL with edited values was accepted | fixed |
 | [A37](A37-verify-calls-a-right-ledger-wrong.md) | `weir verify` called a right ledger wrong | fixed |
 | [A38](A38-damaged-extent-name.md) | an extent's damaged name kept its store from starting | fixed |
@@ -89,8 +89,8 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D8](D8-all-workers-in-one-zone.md) | nobody took over from the only zone with workers | fixed |
 | [D9](D9-lost-program.md) | the job did not start once its program was replaced, damaged or gone | fixed |
 | [D10](D10-vacuum-full-deadlock.md) | `VACUUM FULL` and `REINDEX` deadlocked with the job | fixed |
-| [D11](D11-compaction-and-new-replica.md) | compaction and a new replica of Apache Kafka stopped the job | fixed in part |
-| [D12](D12-fixed-time-limits.md) | fixed time limits stopped the job for good | fixed in part |
+| [D11](D11-compaction-and-new-replica.md) | compaction and a new replica of Apache Kafka stopped the job | fixed in part; no fix is possible for the rest |
+| [D12](D12-fixed-time-limits.md) | fixed time limits stopped the job for good | fixed |
 | [D13](D13-foreign-kafka.md) | another Kafka at a retired address captured the job | fixed |
 | [D14](D14-group-role-and-worker-count.md) | no eviction under a group role, and a stale count of workers | fixed |
 | [D15](D15-drained-machine-waited-for.md) | a drained machine that was off kept the cluster from starting | fixed |
@@ -104,6 +104,8 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D21](D21-set-postgres-races-with-an-epoch.md) | `weir set postgres` led the job to a copy that an epoch had just overtaken | fixed |
 | [D21](D21-restarts-and-supervisors.md) | a rolling restart onto another format stuck, and other halts of commands and supervisors | fixed |
 | [D21](D21-paused-backend.md) | a query waited for a paused backend | fixed |
+| [D21](D21-no-way-on-after-lost-input.md) | no command lets the job go on after its input is lost | not a bug |
+| [D21](D21-set-s3-during-an-import.md) | `weir set s3` was accepted during an import | fixed |
 | [D22](D22-failing-disk-during-drains.md) | a broker kept choosing its own failed store while other machines were drained | fixed |
 | [E1](E1-changes-that-never-return.md) | changes waited for machines that were down, and for an import | fixed |
 | [E2](E2-a-new-address.md) | the recipe for a new address took the quorum away | fixed |
@@ -133,5 +135,3 @@ Also:
 
 These were mostly only read in the code, and have no test yet.
 
-- **D21:** `weir set s3` races with an import.
-  No command lets the job go on after its input is lost.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::TokenRange;
 use weir_catalog::extents::ExtentId;
 use weir_catalog::job::{Epoch, Generation};
+use weir_kafka::KnownBrokers;
 use weir_runtime::Format;
 
 use crate::Sink;
@@ -65,6 +66,11 @@ pub(crate) struct Manifest {
     pub layout: Layout,
     /// Of all epochs so far.
     pub counts: Counts,
+    /// Those of Apache Kafka, if the job reads that.
+    pub brokers: KnownBrokers,
+    /// The workers' [samples](WorkerSnapshot::sample), which are needed only until it is complete.
+    #[serde(skip)]
+    pub samples: BTreeSet<ExtentId>,
 }
 
 /// One worker's share of one piece of state.
@@ -88,6 +94,8 @@ pub(crate) struct WorkerSnapshot {
     pub clock: Position,
     /// Of this epoch alone.
     pub counts: Counts,
+    /// An object that it has written only for the coordinator to find, which shows that both have the same bucket.
+    pub sample: Option<ExtentId>,
 }
 
 const FORMAT: Format = Format { name: "the checkpoint", version: 8 };
@@ -110,6 +118,7 @@ impl Manifest {
             manifest.state.extend(snapshot.state);
             manifest.clock = manifest.clock.max(snapshot.clock);
             manifest.counts.add(&snapshot.counts);
+            manifest.samples.extend(snapshot.sample);
         }
         manifest
     }

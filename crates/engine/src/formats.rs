@@ -22,7 +22,7 @@ fn a_format_that_changes_gets_a_new_version() {
         ("WME6", vec![mark::<AnyQuery>()]),
         ("the checkpoint 8", vec![mark::<Manifest>()]),
         ("the exported savepoint 6", vec![mark::<Origin>()]),
-        ("WEN5", vec![mark::<Hello>(), mark::<Order>(), mark::<Notice>(), mark::<PeerMessage>()]),
+        ("WEN6", vec![mark::<Hello>(), mark::<Order>(), mark::<Notice>(), mark::<PeerMessage>()]),
         ("WJR5", vec![mark::<JobReport>()]),
     ];
     let known: [&[u16]; 6] = [&[61980, 37937], &[61195], &[59977], &[5185], &[46447, 25937, 50342, 36532], &[46968]];

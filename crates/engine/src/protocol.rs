@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::sessions::SessionId;
+use weir_kafka::KnownBrokers;
 use weir_runtime::Address;
 
 use crate::ProgramId;
@@ -75,6 +76,7 @@ pub(crate) struct Deployment {
     pub offsets: Offsets,
     pub fingerprints: Fingerprints,
     pub identities: Identities,
+    pub brokers: KnownBrokers,
     /// The checkpoint's state that overlaps this worker's keys.
     pub state: Vec<StatePart>,
     pub clock: Position,

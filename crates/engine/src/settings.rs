@@ -7,6 +7,7 @@ use weir_catalog::extents::{ExtentId, Span};
 use weir_catalog::job::ReleaseId;
 use weir_catalog::ledger::Retention;
 use weir_catalog::settings;
+use weir_kafka::KnownBrokers;
 use weir_meta::Meta;
 use weir_runtime::{Address, Host};
 use weir_state::{Bucket, Depot, Files, Objects};
@@ -152,6 +153,14 @@ impl Environment {
             self.depot().read_many(&beginnings).await?;
         }
         Ok(())
+    }
+
+    pub(crate) fn known_brokers(&self) -> KnownBrokers {
+        self.outside_kafka.get().map(weir_kafka::Client::known_brokers).unwrap_or_default()
+    }
+
+    pub(crate) fn recall_brokers(&self, known: &KnownBrokers) {
+        self.outside_kafka.get().inspect(|client| client.recall(known));
     }
 
     pub(crate) fn bucket_problem(&self) -> Option<String> {

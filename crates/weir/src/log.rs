@@ -153,6 +153,7 @@ impl<T: 'static, Decode: Fn(Record<'_>) -> T + 'static> Source for Topic<Decode>
             batches: Salvager::default(),
             stretch: None,
             latest_read: (0, Vec::new()),
+            latest_batches: Vec::new(),
             offsets: offsets.into_iter().collect(),
             decode: self.decode.clone(),
         }
@@ -166,6 +167,8 @@ pub struct TopicReader<Decode> {
     stretch: Option<Stretch>,
     /// The place in `offsets` of the partition that was read last, and the offset of each record that it gave.
     latest_read: (usize, Vec<i64>),
+    /// The batches that those are of.
+    latest_batches: Vec<Batch>,
     /// Each partition and its next offset, in the consumer's order.
     offsets: Vec<(u32, i64)>,
     decode: Rc<Decode>,
@@ -200,6 +203,7 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
         };
         self.latest_read.0 = stretch.index;
         self.latest_read.1.clear();
+        self.latest_batches.clear();
         let (partition, next_offset) = &mut self.offsets[stretch.index];
         let (mut work, enough) = (0, records.len() + ENOUGH_RECORDS);
         while let Some(batch) = stretch.batches.front().filter(|_| records.len() < enough && work < ENOUGH_WORK) {
@@ -222,6 +226,7 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
                     value,
                 }));
             });
+            self.latest_batches.push(batch.clone());
             stretch.is_begun = progress == Progress::Unfinished;
             work += self.batches.work() - work_before;
             if stretch.is_begun {
@@ -245,6 +250,15 @@ impl<T, Decode: Fn(Record<'_>) -> T + 'static> Reader<T> for TopicReader<Decode>
         let (index, read) = &self.latest_read;
         let first_unused = read.get(read.len() - unused).map(|&offset| (self.offsets[*index].0, offset));
         self.offsets.iter().copied().chain(first_unused).collect()
+    }
+
+    fn owed(&self, unused: usize) -> usize {
+        let (index, read) = &self.latest_read;
+        let unused = &read[read.len() - unused..];
+        let Some(&offset) = unused.first().or(self.offsets.get(*index).map(|(_, offset)| offset)) else { return 0 };
+        let around = self.latest_batches.iter().find(|it| it.base_offset() < offset && offset < it.next_offset());
+        let Some(batch) = around.filter(|batch| batch.is_misnumbered()) else { return 0 };
+        unused.partition_point(|&offset| offset < batch.next_offset()).max(1)
     }
 
     fn fingerprint(&self, partition: u32, offset: i64) -> Option<String> {

@@ -62,6 +62,7 @@ impl Committer {
             None => Manifest::default(),
         };
         self.known_extents.replace(manifest.extents());
+        self.environment.recall_brokers(&manifest.brokers);
         let dropped = self.check_fit(&manifest).await?;
         let closing = self.environment.meta.query(SinksToClose).await;
         if !closing.is_empty() {
@@ -164,6 +165,7 @@ impl Committer {
     /// Completes the checkpoint, and then commits it.
     pub async fn complete(&self, generation: Generation, mut manifest: Manifest) -> anyhow::Result<Event> {
         manifest.layout = self.layout.clone();
+        manifest.brokers = self.environment.known_brokers();
         let Environment { host, meta, .. } = &self.environment;
         let began = host.now();
         // The watermark must not move past the first records of a partition that had no say in it.
@@ -189,10 +191,10 @@ impl Committer {
         Ok(Event::Committed { decision: decided - began, commit: host.now() - decided })
     }
 
-    /// The bucket's name may lead a worker to another server, whose objects the next recovery would not find.
+    /// The bucket's name may lead a worker, or this process, to another server, whose objects the next recovery would not find.
     async fn check_state(&self, manifest: &Manifest) -> anyhow::Result<()> {
         let new = &manifest.extents() - &*self.known_extents.borrow();
-        self.environment.check_objects(new).await.with_context(|| {
+        self.environment.check_objects(&new | &manifest.samples).await.with_context(|| {
             format!("{} is given up. Does the bucket's name lead to the same server on every machine?", manifest.epoch)
         })?;
         self.known_extents.replace(manifest.extents());

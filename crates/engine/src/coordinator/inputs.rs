@@ -1,6 +1,6 @@
 //! The coordinator's dealings with the sources.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -18,7 +18,8 @@ use crate::pipeline::held_topics;
 /// The sources are asked for new partitions twice in an interval, within these limits.
 const SHORTEST_WATCH_PERIOD: Duration = Duration::from_millis(50);
 const WATCH_PERIOD: Duration = Duration::from_secs(5);
-/// A checkpoint that moves the watermark is given up if it has not heard of them after so long.
+/// A checkpoint that moves the watermark is given up if it has not heard of them after so long. That doubles
+/// while it recurs, so a source that is only slow gets enough in the end.
 const GROWTH_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Inputs {
@@ -26,11 +27,12 @@ pub(super) struct Inputs {
     sources: BTreeMap<String, Rc<dyn Partitions>>,
     /// The partitions that were found while the job ran. Recovery takes them from here, and so waits for no source.
     added: RefCell<Offsets>,
+    growth_patience: Cell<Duration>,
 }
 
 impl Inputs {
     pub fn new(host: &Host, sources: BTreeMap<String, Rc<dyn Partitions>>) -> Inputs {
-        Inputs { host: host.clone(), sources, added: RefCell::default() }
+        Inputs { host: host.clone(), sources, added: RefCell::default(), growth_patience: GROWTH_PATIENCE.into() }
     }
 
     /// Adds to `checkpoint` the sources and partitions that it lacks. Refuses an input that is not the one it has read,
@@ -101,9 +103,11 @@ impl Inputs {
         names: impl Iterator<Item = &'a String>,
         known: &Offsets,
     ) -> anyhow::Result<Option<String>> {
+        let (began, patience) = (self.host.now(), self.growth_patience.get());
         let ask = async |name: &String| {
             let Some((source, known)) = self.sources.get(name).zip(known.get(name)) else { return Ok(None) };
-            let answer = self.host.timeout(GROWTH_PATIENCE, source.added(known)).await;
+            let answer = self.host.timeout(patience, source.surely_added(known)).await;
+            let answer = answer.inspect_err(|_| self.growth_patience.set(patience * 2));
             let added = answer.unwrap_or_else(|_| Err(anyhow::anyhow!("it does not answer"))).with_context(|| {
                 format!("the watermark waits until the source `{name}` says whether it has new partitions")
             })?;
@@ -113,7 +117,9 @@ impl Inputs {
             self.added.borrow_mut().entry(name.clone()).or_default().extend(added);
             anyhow::Ok(Some(name.clone()))
         };
-        Ok(futures::future::try_join_all(names.map(ask)).await?.into_iter().flatten().next())
+        let grown = futures::future::try_join_all(names.map(ask)).await?;
+        self.growth_patience.set(GROWTH_PATIENCE.max(2 * (self.host.now() - began)));
+        Ok(grown.into_iter().flatten().next())
     }
 
     /// Where the `known` partitions end, for the sources that can tell.

@@ -135,6 +135,7 @@ impl Run {
             offsets: Offsets::new(),
             fingerprints: Fingerprints::new(),
             identities: self.identities.clone(),
+            brokers: checkpoint.brokers.clone(),
             state: Vec::new(),
             clock: checkpoint.clock.clone(),
             parts: parts.clone(),

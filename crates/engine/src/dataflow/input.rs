@@ -17,6 +17,9 @@ pub(crate) trait Input {
     /// The offsets that cover just what has been handed on.
     fn offsets(&self) -> BTreeMap<u32, i64>;
 
+    /// How many records must still be handed on before a barrier, at least.
+    fn owed(&self) -> usize;
+
     /// Those that go with the offsets.
     fn fingerprints(&self) -> BTreeMap<u32, String>;
 
@@ -66,6 +69,10 @@ impl<S: Source> Input for SourceInput<S> {
             faults::reached("barrier-falls-inside-a-read");
         }
         self.reader.as_ref().map(|reader| reader.offsets(self.unfed.len())).unwrap_or_default()
+    }
+
+    fn owed(&self) -> usize {
+        self.reader.as_ref().map_or(0, |reader| reader.owed(self.unfed.len()))
     }
 
     fn fingerprints(&self) -> BTreeMap<u32, String> {

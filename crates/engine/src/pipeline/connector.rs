@@ -45,6 +45,12 @@ pub trait Partitions: 'static {
         Ok(BTreeMap::new())
     }
 
+    /// Like [`Partitions::added`], but it must not miss a partition that had a record when it was asked. The coordinator
+    /// asks before it moves the watermark.
+    async fn surely_added(&self, known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {
+        self.added(known).await
+    }
+
     /// The offset that the next record of each of the `known` partitions will get, and of any that were
     /// added, so that lag can include what waits unread. The coordinator asks twice in an interval. Without it,
     /// lag is only the age of the last commit.
@@ -78,6 +84,12 @@ pub trait Reader<T>: 'static {
     /// For each partition, the first offset that has not been yielded, leaving out the last `unused` records of
     /// the latest read. Those fall after the barrier, so that it need not wait for them.
     fn offsets(&self, unused: usize) -> BTreeMap<u32, i64>;
+
+    /// If no reader could go on from those offsets, how many more records must come before the barrier, at least.
+    /// It is asked again after each helping, and must have the records at hand.
+    fn owed(&self, _unused: usize) -> usize {
+        0
+    }
 
     /// For an input that can lose its newest records and give their offsets to others: what tells the records before
     /// `offset`, which is one of [`Reader::offsets`], from any such others. Checkpoints keep it.

@@ -7,7 +7,9 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{LocalBoxFuture, try_join_all};
+use weir_catalog::extents::ExtentId;
 use weir_catalog::job::Epoch;
 use weir_runtime::{Host, Task, faults};
 use weir_state::{DepotWriter, Holds};
@@ -135,11 +137,20 @@ impl Uploader {
             }));
         let (saved, transactions) = futures::try_join!(save(&self.context, &self.appender, &states), pre_commits)?;
         self.holds.borrow_mut().add(&saved.holds);
+        let sample = if saved.table_bytes == 0 { self.write_sample().await } else { None };
         faults::crash_point("worker-after-snapshot");
         Ok((
-            WorkerSnapshot { offsets, fingerprints, transactions, state: saved.parts, clock, counts },
+            WorkerSnapshot { offsets, fingerprints, transactions, state: saved.parts, clock, counts, sample },
             saved.table_bytes,
         ))
+    }
+
+    /// Without a new object of this worker's to look for, the coordinator would not notice that its own go elsewhere.
+    async fn write_sample(&self) -> Option<ExtentId> {
+        let written = self.context.environment.bucket.as_ref()?.write_parts(&[Bytes::from_static(b"a sample")]).await;
+        let sample = written.span.extent;
+        self.holds.borrow_mut().add(&Holds::of(written));
+        Some(sample)
     }
 }
 

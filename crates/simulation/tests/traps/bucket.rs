@@ -299,9 +299,7 @@ fn no_checkpoint_completes_while_workers_write_to_another_server() {
     });
 }
 
-// Expected to fail: known issue A27. The workers of an idle job write no object that the coordinator could miss.
 #[test]
-#[should_panic(expected = "the latest checkpoint needs an object that the bucket lacks")]
 fn no_checkpoint_of_an_idle_job_completes_while_the_coordinator_writes_to_another_server() {
     weir_simulator::simulate(0, async |simulation| {
         let trial = running(&simulation, true).await;
@@ -321,6 +319,24 @@ fn a_job_recovers_beside_slow_listings() {
         simulation.sleep(SECOND * 30).await;
         trial.expect_progress().await;
         trial.finish().await;
+    });
+}
+
+#[test]
+fn a_job_recovers_and_sweeps_beside_listings_that_take_minutes() {
+    check_seeds(0..1, async |simulation| {
+        let trial = running(&simulation, true).await;
+        let bucket = &trial.cluster.bucket;
+        trial.input.stop();
+        bucket.set_listing_time(SECOND * 200);
+        restart(&trial);
+        simulation.sleep(SECOND * 100).await;
+        let (before, objects) = (trial.cluster.query(JobState).await.latest, bucket.ids());
+        while trial.cluster.query(JobState).await.latest == before || objects.iter().all(|it| bucket.ids().contains(it))
+        {
+            assert!(simulation.host().now().since_start() < SECOND * 1500, "the listings never succeed");
+            simulation.sleep(SECOND * 10).await;
+        }
     });
 }
 

@@ -5,10 +5,12 @@ use std::future::poll_fn;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use kafka_protocol::messages::{ProduceRequest, TopicName};
 use weir::connections::Kafka;
 use weir::log::Topic;
 use weir::{Partitions, Reader, Source};
-use weir_kafka::{Client, TopicPartition};
+use weir_kafka::{BatchBuilder, Client, Compression, Connection, ErrorCode, HEADER_BYTES, TopicPartition};
 use weir_servers::kafka::{Broker, JavaClient};
 use weir_testing::conformance::source::{Host, Input, check, on_real_host};
 
@@ -29,6 +31,7 @@ fn apache_kafka_is_a_source() {
             an_open_transaction_holds_back_what_follows_it(&host, &kafka, &java).await;
             compacted_gaps_are_passed(&host, &kafka, &java).await;
             a_restore_is_noticed_though_all_that_was_read_is_gone(&host, &kafka, &java).await;
+            a_batch_with_wrong_offsets_is_not_cut(&host, &kafka, &java).await;
             security::check(&host, &broker, &java).await;
             a_log_that_was_cut_back_and_has_grown_again_is_refused(&host, &kafka, &mut broker, &java).await;
 
@@ -138,7 +141,9 @@ async fn a_restore_is_noticed_though_all_that_was_read_is_gone(host: &Host, kafk
 
     let (client, partition) = (Client::outside(host, kafka), TopicPartition::new("restored", 0));
     java.run("send - restored 0 4; cut restored 0 3");
-    client.commit_offsets("witness", &[(partition.clone(), 1)]).await.unwrap();
+    for group in ["witness", "witness-spare"] {
+        client.commit_offsets(group, &[(partition.clone(), 1)]).await.unwrap();
+    }
     // The second is of a job that began at that offset, and has read no batch.
     for kept in [kept.clone(), (3, Some(";3 witness".into()))] {
         let error = resume(host, kafka, "restored", kept).await.unwrap_err().to_string();
@@ -146,6 +151,36 @@ async fn a_restore_is_noticed_though_all_that_was_read_is_gone(host: &Host, kafk
     }
     client.commit_offsets("witness", &[(partition, 3)]).await.unwrap();
     assert_eq!(resume(host, kafka, "restored", kept).await.unwrap().0, [4]);
+}
+
+/// Compaction would give its records other offsets before a replay.
+async fn a_batch_with_wrong_offsets_is_not_cut(host: &Host, kafka: &Kafka, java: &JavaClient) {
+    java.run("create odd 1");
+    let mut builder = BatchBuilder::default();
+    (0..3).for_each(|_| builder.push(0, None, Some(b"1")));
+    let sound = builder.finish(Compression::None, None).bytes().clone();
+    let mut odd = sound.to_vec();
+    // The first record's offset follows its length, attributes and time. The checksum covers all that follows it.
+    odd[HEADER_BYTES + 3] = 2 * 50;
+    let checksum = crc_fast::crc32_iscsi(&odd[21..]);
+    odd[17..21].copy_from_slice(&checksum.to_be_bytes());
+    let mut connection = Connection::open(host, &kafka.brokers[0]).await.unwrap();
+    for records in [odd.into(), sound] {
+        let topic = TopicProduceData::default().with_name(TopicName("odd".into()));
+        let topic = topic.with_partition_data(vec![PartitionProduceData::default().with_records(Some(records))]);
+        let request = ProduceRequest::default().with_acks(1).with_timeout_ms(60_000).with_topic_data(vec![topic]);
+        while let code @ 1.. = connection.call(&request).await.unwrap().responses[0].partition_responses[0].error_code {
+            assert!(ErrorCode::try_from_code(code).unwrap().is_retriable(), "{code}");
+            host.sleep(PAUSE).await;
+        }
+    }
+    while read_all(host, kafka, "odd").await.unwrap().len() < 6 {
+        host.sleep(PAUSE).await;
+    }
+
+    let (mut reader, mut records) = (Topic::outside(host, kafka, "odd", decode).open([(0, 0)].into()), Vec::new());
+    poll_fn(|task| reader.poll_read(task, &mut records)).await.unwrap();
+    assert_eq!([0, 1, 2, 3, 4, 5, 6].map(|used| reader.owed(6 - used)), [0, 2, 1, 0, 0, 0, 0]);
 }
 
 /// What a checkpoint keeps of a partition: its offset and its fingerprint.

@@ -6,6 +6,7 @@ mod fingerprints;
 mod hung_reads;
 #[path = "../number/mod.rs"]
 mod number;
+mod owed;
 mod planted;
 mod replaced;
 mod security;

@@ -53,7 +53,7 @@ impl<T, Decode: Fn(Record<'_>) -> T> Topic<Decode> {
     }
 
     /// Has readers commit to `group`, which nobody else may use. They then notice a restore of Apache Kafka from a
-    /// backup even if all that they have read has been deleted since.
+    /// backup even if all that they have read has been deleted since. They also use `GROUP-spare`.
     pub fn witnessed_by(self, group: String) -> Self {
         Topic { witness_group: Some(group), ..self }
     }
@@ -108,10 +108,30 @@ impl<Decode> Topic<Decode> {
         Ok((0..count as u32).map(|number| (number, 0)).collect())
     }
 
+    async fn added_outside(
+        &self,
+        known: &BTreeMap<u32, i64>,
+        question: impl Future<Output = Result<Metadata, Error>>,
+    ) -> anyhow::Result<BTreeMap<u32, i64>> {
+        let Home::Outside { identified_by, .. } = &self.home else { unreachable!("the topic is in Weir's own log") };
+        // The job runs, so that identity was the right one.
+        self.client.stay_with(&identified_by.borrow());
+        let metadata = self.ask(question).await?;
+        let leaders = metadata.leaders.get(&self.name).ok_or_else(|| Error::UnknownTopic(self.name.clone()))?;
+        if identified_by.borrow().ids.get(&self.name).is_some_and(|id| metadata.ids.get(&self.name) != Some(id)) {
+            bail!(Error::TopicDeleted(self.name.clone()));
+        }
+        Ok(new_below(leaders.len() as u32, known))
+    }
+
     async fn list(&self, numbers: &BTreeMap<u32, i64>, position: Position) -> anyhow::Result<BTreeMap<u32, i64>> {
         let partitions: Vec<_> = self.locate(numbers).into_iter().map(|(partition, _)| partition).collect();
         Ok(numbers.keys().copied().zip(self.ask(self.client.list_offsets(&partitions, position)).await?).collect())
     }
+}
+
+fn new_below(count: u32, known: &BTreeMap<u32, i64>) -> BTreeMap<u32, i64> {
+    (0..count).filter(|number| !known.contains_key(number)).map(|number| (number, 0)).collect()
 }
 
 #[async_trait(?Send)]
@@ -139,18 +159,17 @@ impl<Decode: 'static> Partitions for Topic<Decode> {
     }
 
     async fn added(&self, known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {
-        let new_below = |count| (0..count).filter(|number| !known.contains_key(number)).map(|it| (it, 0)).collect();
-        let Home::Outside { identified_by, .. } = &self.home else {
-            return Ok(new_below(self.client.partition_count(&self.name).await? as u32));
-        };
-        // The job runs, so that identity was the right one.
-        self.client.stay_with(&identified_by.borrow());
-        let metadata = self.ask(self.client.metadata(&[&self.name])).await?;
-        let leaders = metadata.leaders.get(&self.name).ok_or_else(|| Error::UnknownTopic(self.name.clone()))?;
-        if identified_by.borrow().ids.get(&self.name).is_some_and(|id| metadata.ids.get(&self.name) != Some(id)) {
-            bail!(Error::TopicDeleted(self.name.clone()));
+        match self.home {
+            Home::BuiltIn { .. } => Ok(new_below(self.client.partition_count(&self.name).await? as u32, known)),
+            Home::Outside { .. } => self.added_outside(known, self.client.metadata(&[&self.name])).await,
         }
-        Ok(new_below(leaders.len() as u32))
+    }
+
+    async fn surely_added(&self, known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {
+        match self.home {
+            Home::BuiltIn { .. } => self.added(known).await,
+            Home::Outside { .. } => self.added_outside(known, self.client.fullest_metadata(&self.name)).await,
+        }
     }
 
     async fn ends(&self, known: &BTreeMap<u32, i64>) -> anyhow::Result<BTreeMap<u32, i64>> {

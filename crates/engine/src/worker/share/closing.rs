@@ -22,6 +22,13 @@ pub(super) struct Closing {
     pub is_curtailed: bool,
 }
 
+impl Closing {
+    /// Whether a source has yet to get to a place from which it could be read on.
+    pub fn waits_for_sources(&self, dataflow: &Dataflow) -> bool {
+        self.stage == Stage::SOURCES && dataflow.inputs.iter().any(|(_, input)| input.owed() > 0)
+    }
+}
+
 /// How far a stage has come with ending an epoch.
 enum Ending {
     Waiting,
@@ -48,6 +55,9 @@ impl Share {
     /// Works on ending the epoch in the next stage, if all of the epoch has reached it. Says whether it did.
     pub(super) fn close_stage(&self, dataflow: &Dataflow, later_work: Option<Duration>) -> bool {
         let (Some(closing), epoch) = (self.closing.get(), self.epoch.get()) else { return false };
+        if closing.waits_for_sources(dataflow) {
+            return false;
+        }
         if closing.stage > Stage::SOURCES {
             let exchange = self.exchange.borrow();
             if !exchange.is_aligned(closing.stage, epoch) {

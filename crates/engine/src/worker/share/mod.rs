@@ -104,6 +104,7 @@ impl Share {
 
     /// Restores, connects, and then works until something fails.
     pub async fn run(&self, deployment: Deployment, switchboard: &Switchboard) -> Result<Infallible, Failure> {
+        self.context.environment.recall_brokers(&deployment.brokers);
         // The sources can fetch while the state loads.
         for (name, input) in &mut self.dataflow.borrow_mut().inputs {
             let offsets = deployment.offsets.get(&**name).cloned().unwrap_or_default();
@@ -267,11 +268,16 @@ impl Share {
     }
 
     fn read_sources(&self, dataflow: &mut Dataflow, task: &mut task::Context<'_>, helping: usize) -> Option<usize> {
-        if self.closing.get().is_some() || self.context.clock.is_behind() {
+        let closing = self.closing.get();
+        if closing.map_or_else(|| self.context.clock.is_behind(), |closing| !closing.waits_for_sources(dataflow)) {
             return None;
         }
         let mut served = None;
         for (name, input) in &mut dataflow.inputs {
+            let helping = if closing.is_some() { helping.min(input.owed()) } else { helping };
+            if helping == 0 {
+                continue;
+            }
             self.context.run_as(name, || {
                 if let Poll::Ready(count) = input.poll_feed(task, helping)? {
                     self.records_read.set(self.records_read.get() + count as u64);
