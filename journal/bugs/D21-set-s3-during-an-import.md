@@ -4,8 +4,8 @@
 
 **Cause.** The new bucket is checked against the latest checkpoint, and there is none yet. The catalog guarded only `awaits_import`.
 
-**Fix.** The catalog refuses any change of the job's settings while an import runs or parts are staged. An import reads the settings after it has announced itself, so no change falls in between.
+**Fix.** The catalog refuses a change of `s3` while an import runs or parts are staged. An import reads the settings after it has announced itself, so no change falls in between.
 
 **Test.** `the_job_is_not_led_to_another_bucket_while_an_import_writes_or_has_staged_a_part` in `catalog/src/job/tests.rs`. It was seen to fail first.
 
-**Cost.** The catalog cannot tell the job's settings apart, so `kafka`, `postgres` and the memory budget wait for the import too. The refusal says how to do without it.
+**Cost.** A change of `postgres` waits for the import too. The refusal says how to do without it.

@@ -47,7 +47,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A38](A38-format-of-a-wiped-voter.md) | formatting voters that had lost their disks lost records | fixed |
 | [A38](A38-imported-ledger-lacks-quiet-bills.md) | after a savepoint's import, the ledger lacks the bills that do not change again | fixed |
 | [A38](A38-live-groups-offsets-expire.md) | a live group's offsets expired | fixed |
-| [A38](A38-new-partition-is-late.md) | a partition that joined had its first records rejected as late, and an added window was short | fixed in part |
+| [A38](A38-new-partition-is-late.md) | a partition that joined had its first records rejected as late, and an added window was short | fixed |
 | [A38](A38-postgres-views-and-times.md) | `DELETE` worked through PostgreSQL's views, and distinct times became one key | fixed |
 | [A38](A38-tokens-change-unnoticed.md) | an upgrade changed tokens, or the inside of a vouched type, unnoticed | fixed in part |
 | [B1](B1-dropped-group-keys.md) | a key of GROUP BY was dropped after a join | fixed |

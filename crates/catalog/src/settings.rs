@@ -105,7 +105,7 @@ impl Command for ChangeSettings {
             return Err(Refusal::Overtaken);
         }
         // The import has read where the bucket is, and its objects would not be found in another.
-        if (ends_waiting || changes_job) && catalog.job.is_being_imported(&catalog.sessions) {
+        if (ends_waiting || copied.is_some()) && catalog.job.is_being_imported(&catalog.sessions) {
             return Err(Refusal::Importing);
         }
         catalog.plan.settings = Some(to);

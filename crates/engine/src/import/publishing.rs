@@ -18,7 +18,7 @@ const JOINING_RETRY: Duration = Duration::from_secs(5);
 
 /// Keeps the job waiting for `part`, or else for an import in one piece, for as long as this session lives.
 ///
-/// Fails if that would be refused, to save building it. From then on, the job's settings cannot be changed.
+/// Fails if that would be refused, to save building it. From then on, the bucket cannot be changed.
 pub async fn announce(environment: &Environment, part: Option<ImportPart>) -> Result<(), Refusal> {
     environment.meta.execute(BeginImport(part.map(|part| part.plan))).await
 }

@@ -54,6 +54,8 @@ struct Watched {
 pub(super) struct Lines {
     open: Vec<(String, Address, Connection)>,
     last_commit: Option<Moment>,
+    /// Set if Kafka has forgotten that a partition was read to its cursor. Nothing may be taken from the log then.
+    pub restored: Option<Error>,
 }
 
 /// What one fetch has shown of a partition whose log is known to be the right one.
@@ -80,7 +82,7 @@ impl Witness {
         self.partitions[index].testimony.borrow().clone()
     }
 
-    /// For a new connection to the partitions' broker. Fails if Kafka has forgotten that any was read to its cursor.
+    /// For a new connection to the partitions' broker. It asks the groups whether they still have the `cursors`.
     pub async fn open(&self, cursors: impl Iterator<Item = (usize, i64)>) -> Result<Lines, Error> {
         let mut lines = Lines::default();
         for group in self.group.iter().flat_map(|group| both(group)) {
@@ -98,22 +100,22 @@ impl Witness {
             }
         }
         for (group, offsets) in by_group {
-            self.check(group, offsets).await?;
+            lines.restored = self.check(group, offsets).await?.or(lines.restored);
         }
         Ok(lines)
     }
 
-    async fn check(&self, group: String, mut doubtful: Vec<(TopicPartition, i64)>) -> Result<(), Error> {
+    async fn check(&self, group: String, mut doubtful: Vec<(TopicPartition, i64)>) -> Result<Option<Error>, Error> {
         for group in both(&group) {
             let partitions = Vec::from_iter(doubtful.iter().map(|(partition, _)| partition.clone()));
             let found = self.client.unless_silent(self.client.fetch_offsets(&group, &partitions)).await;
             let mut found = found.map_err(|cause| unwitnessed(&group, cause))?.into_iter();
             doubtful.retain(|&(_, offset)| found.next().flatten() < Some(offset));
             if doubtful.is_empty() {
-                return Ok(());
+                return Ok(None);
             }
         }
-        Err(Error::Restored { partition: doubtful.swap_remove(0).0, group })
+        Ok(Some(Error::Restored { partition: doubtful.swap_remove(0).0, group }))
     }
 
     /// Commits what is new in `seen`, unless `deadline` passes first. Says whether it was in time.

@@ -91,7 +91,7 @@ pub fn run(
                 image.vouched_by(&program).context("nothing was imported, since the job runs another program")?;
             }
             announce(environment, part).await?;
-            // Only now do the settings stand still. They name the bucket.
+            // Only now can the bucket no longer be changed.
             let environment = &launch.environment(&environment.host, environment.meta.clone()).await;
             environment.check_bucket().await?;
             // Dropping the senders tells the threads to let go of what they wrote, or to stop writing it.

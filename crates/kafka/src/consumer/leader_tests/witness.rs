@@ -21,6 +21,16 @@ fn a_restore_is_noticed_by_the_group_alone() {
 }
 
 #[test]
+fn a_restore_is_not_put_down_to_an_expired_group_if_the_last_batch_is_another() {
+    simulated(async |host, cluster| {
+        let kept = read_three(host, cluster, true).await;
+        restore(cluster);
+        cluster.start.set(0);
+        assert!(matches!(resume(host, cluster, kept).await, Err(Error::Diverged { .. })));
+    });
+}
+
+#[test]
 fn a_reader_that_may_not_use_its_group_stops_at_once() {
     simulated(async |host, cluster| {
         cluster.group.error.set(Some(ErrorCode::GroupAuthorizationFailed));
