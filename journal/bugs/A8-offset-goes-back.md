@@ -17,7 +17,7 @@ or if it turns to another broker within a heartbeat of its last commit. Each off
 
 **A connection that is held up whole** is dated too late, by a proxy or in the queue of a paused broker. So until the broker has sent an answer on a connection, a commit that would lower an offset, and the deletion of a group that has any,
 get `COORDINATOR_LOAD_IN_PROGRESS`. A client that is still there sends it again, as Kafka's protocol asks. `a_request_that_is_held_up_with_its_whole_connection_undoes_no_later_one` was seen to fail first.
-It costs such a request one query of the catalog, and a client that takes a new connection for each try must first ask something else on it. Weir's own does. A secured cluster is not affected: its handshake waits for the broker.
+A client that takes a new connection for each try must first ask something else on it. The voter's journal has format 5. A secured cluster is not affected: its handshake waits for the broker.
 
 **Left.** On an open cluster, a client that sends without waiting for any answer, on a connection that is held up whole, can still undo a later commit in two ways. Its commit may be held up for longer than a request before it. The broker then gets
 the same bytes at the same times as from a client that has read the answer and sets the offset back on purpose, which must work. So no fix is possible:

@@ -13,10 +13,10 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::StrBytes;
 use weir_runtime::Address;
 
-use crate::client::{broker_address, by_topic, describing};
+use crate::client::{broker_address, by_topic};
 use crate::consumer::READ_COMMITTED;
 use crate::signature::sign;
-use crate::{Client, Connection, Error, Metadata, TopicPartition};
+use crate::{Client, Connection, Error, ErrorCode, Metadata, TopicPartition};
 
 const READ_UNCOMMITTED: i8 = 0;
 
@@ -65,16 +65,15 @@ impl Client {
             request = sign(request, realm);
         }
         let commit = async |mut connection: Connection| {
-            // Weir's log sets no offset back for a client that has had no answer yet, and so may be long gone.
-            if self.cluster_id().is_none() {
-                connection.call(&describing(&[])).await?;
+            match check_commit(group, &connection.call(&request).await?) {
+                // Weir's log sets no offset back for a client that has had no answer yet, and so may be long gone.
+                Err(Error::Refused { code: ErrorCode::CoordinatorLoadInProgress, .. }) => {
+                    Ok(check_commit(group, &connection.call(&request).await?))
+                }
+                outcome => Ok(outcome),
             }
-            connection.call(&request).await
         };
-        self.retry(async |limit| {
-            check_commit(group, &self.talk(&self.coordinator(group, limit).await?, limit, commit).await?)
-        })
-        .await
+        self.retry(async |limit| self.talk(&self.coordinator(group, limit).await?, limit, commit).await?).await
     }
 
     /// The offset that `group` last committed, if any, for each of `partitions`, in their order.

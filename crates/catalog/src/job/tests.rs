@@ -137,7 +137,8 @@ fn the_job_is_not_led_to_another_bucket_while_an_import_writes_or_has_staged_a_p
     let waiting = Settings { awaits_import: true, ..Settings::default() };
     fixture.catalog.plan.settings = Some(waiting.clone());
     let to = Settings { job: "another bucket".into(), ..waiting.clone() };
-    let (change, plan) = (ChangeSettings { from: waiting, to, fits: None, copied: Some(Epoch(0)) }, ImportPlan { parts: 2, input: 0 });
+    let (change, plan) =
+        (ChangeSettings { from: waiting, to, fits: None, copied: Some(Epoch(0)) }, ImportPlan { parts: 2, input: 0 });
     fixture.execute(importer, BeginImport(Some(plan))).unwrap();
     assert_eq!(fixture.execute(operator, change.clone()), Err(settings::Refusal::Importing));
 

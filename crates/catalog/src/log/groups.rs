@@ -68,12 +68,19 @@ pub struct Origin {
     pub connection: u64,
     /// The request was sent after the command with this [`Context::index`] had been applied.
     pub sent_after: u64,
+    /// Whether it came before any answer on its connection. That may then have been held up whole, and be far older than
+    /// `sent_after` says. So it sets no offset back: a client that is still there asks again.
+    pub is_unanswered: bool,
 }
 
 impl Origin {
     fn check_newer_than(&self, last: Option<&Write>) -> Result<(), GroupRefusal> {
         let may_be_older = last.is_some_and(|last| last.connection != self.connection && last.index > self.sent_after);
         if may_be_older { Err(GroupRefusal::Overtaken) } else { Ok(()) }
+    }
+
+    fn check_may_set_back(&self) -> Result<(), GroupRefusal> {
+        if self.is_unanswered { Err(GroupRefusal::MayBeLate) } else { Ok(()) }
     }
 
     fn check_owns(&self, group: Option<&Group>) -> Result<(), GroupRefusal> {
@@ -157,9 +164,12 @@ impl Groups {
         let may_be_anybodys = origin.is_administrator && !group.starts_with(HOLD_PREFIX);
         let group = self.by_id.get(group);
         let mut is_any_absent = false;
-        for (partition, _) in offsets {
-            let last = group.and_then(|group| Some(&group.offsets.get(partition)?.write));
-            origin.check_newer_than(last)?;
+        for (partition, new) in offsets {
+            let last = group.and_then(|group| group.offsets.get(partition));
+            origin.check_newer_than(last.map(|last| &last.write))?;
+            if last.is_some_and(|last| new.offset < last.committed.offset) {
+                origin.check_may_set_back()?;
+            }
             is_any_absent |= last.is_none();
         }
         let founder = group.map_or(origin.user, |group| group.founder.user);
@@ -243,6 +253,8 @@ pub enum GroupRefusal {
     NotOwn,
     #[error("the request may be older than a change that was made since; send it again on a new connection")]
     Overtaken,
+    #[error("the request may have been held up along with its connection; send it again on that")]
+    MayBeLate,
 }
 
 impl Command for CommitOffsets {
@@ -278,7 +290,7 @@ impl Command for DeleteGroup {
         let group = log.groups.by_id.get(&id);
         origin.check_owns(group)?;
         let mut offsets = group.iter().flat_map(|group| group.offsets.values());
-        offsets.try_for_each(|offset| origin.check_newer_than(Some(&offset.write)))?;
+        offsets.try_for_each(|offset| origin.check_newer_than(Some(&offset.write)).and(origin.check_may_set_back()))?;
         let founder = group.map_or(origin.user, |group| group.founder.user);
         note_removal(&mut log.groups.removals, founder, origin, context.index);
         if id == JOB_HOLD {

@@ -53,22 +53,15 @@ impl Line {
         Line { was_answered: true, ..self }
     }
 
-    /// Whether a change that `sets_back` an offset must be sent again, which only a client that is still there does.
-    ///
-    /// Whatever is committed after this has looked is newer than the connection, so the catalog keeps that safe.
-    async fn must_repeat(
-        self,
-        broker: &Rc<Broker>,
-        guest: &Guest,
-        group: &str,
-        sets_back: impl FnOnce(&BTreeMap<PartitionId, Committed>) -> bool,
-    ) -> Result<bool> {
-        Ok(!self.was_answered && sets_back(&committed_offsets(broker, guest, group).await?.0))
-    }
-
     pub(super) fn origin(self, guest: &Guest) -> Origin {
         let is_administrator = guest.caller.rights().is_some_and(|rights| rights.allow(Right::Administer));
-        Origin { user: guest.allowance.user, is_administrator, connection: self.number, sent_after: self.opened_after }
+        Origin {
+            user: guest.allowance.user,
+            is_administrator,
+            connection: self.number,
+            sent_after: self.opened_after,
+            is_unanswered: !self.was_answered,
+        }
     }
 }
 
@@ -79,6 +72,7 @@ fn tell<T>(outcome: Result<T, GroupRefusal>) -> Result<Result<T, ErrorCode>> {
         Ok(reply) => Ok(Ok(reply)),
         Err(GroupRefusal::TooManyGroups) => Ok(Err(ErrorCode::InvalidCommitOffsetSize)),
         Err(GroupRefusal::NotOwn) => Ok(Err(ErrorCode::GroupAuthorizationFailed)),
+        Err(GroupRefusal::MayBeLate) => Ok(Err(ErrorCode::CoordinatorLoadInProgress)),
         Err(refusal @ GroupRefusal::Overtaken) => Err(refusal.into()),
     }
 }
@@ -102,7 +96,7 @@ pub(super) fn find_coordinator(broker: &Broker, request: FindCoordinatorRequest)
 }
 
 pub(super) async fn commit(
-    broker: &Rc<Broker>,
+    broker: &Broker,
     guest: &Guest,
     line: Line,
     request: OffsetCommitRequest,
@@ -121,13 +115,8 @@ pub(super) async fn commit(
     if bytes > ORDINARY_COMMIT_BYTES && command.group != JOB_HOLD {
         guest.allowance.throttle(Work::Offsets, COMMIT_WORK * (bytes - ORDINARY_COMMIT_BYTES)).await;
     }
-    let sets_back = |before: &BTreeMap<PartitionId, Committed>| {
-        command.offsets.iter().any(|(partition, new)| before.get(partition).is_some_and(|old| new.offset < old.offset))
-    };
-    let must_repeat = line.must_repeat(broker, guest, &command.group, sets_back).await?;
     rights::confirm(guest, rights)?;
     let outcome = match check_committer(broker, &request) {
-        Ok(_) if must_repeat => Err(ErrorCode::CoordinatorLoadInProgress),
         Ok(sent_after) => {
             command.origin.sent_after = sent_after.max(command.origin.sent_after);
             tell(broker.execute_for(guest, command).await?)?
@@ -252,7 +241,7 @@ async fn committed_offsets<'a>(
 }
 
 pub(super) async fn delete_groups(
-    broker: &Rc<Broker>,
+    broker: &Broker,
     guest: &Guest,
     line: Line,
     request: DeleteGroupsRequest,
@@ -266,8 +255,6 @@ pub(super) async fn delete_groups(
             ErrorCode::GroupAuthorizationFailed.code()
         } else if let Err(code) = check_group_id(&group) {
             code.code()
-        } else if line.must_repeat(broker, guest, &group, |before| !before.is_empty()).await? {
-            ErrorCode::CoordinatorLoadInProgress.code()
         } else {
             let command = DeleteGroup { origin: line.origin(guest), group: group.to_string() };
             let outcome = tell(broker.execute_for(guest, command).await?)?;
