@@ -130,8 +130,3 @@ Also:
 - [Two copies of the job's program were made at once](two-copies-of-a-program-at-once.md)
 - [A test of two PostgreSQL servers failed now and then](two-servers-test-was-flaky.md)
 - [What the fixes cost the standard run](what-the-fixes-cost.md)
-
-## Not reached
-
-These were mostly only read in the code, and have no test yet.
-
