@@ -247,6 +247,8 @@ fn one_slow_clock_does_not_make_a_busy_partition_idle() {
                 cluster.simulation().sleep(SECOND).await;
             }
             expect_none_late(cluster).await;
+            // The report has what the workers said at their last poll, which may have been before that epoch.
+            cluster.simulation().sleep(SECOND / 2).await;
             assert_eq!(cluster.report().await.unwrap().watermark_ms, Some(start + 56_000));
         });
     }
