@@ -16,21 +16,32 @@ It now picks a leader, and demands that a machine is left out. A like case witho
 **Cost.** The voter's journal, the machine's folder, and the protocols of voters, workers and reports have new versions. A machine that is mended stays out for up to 240 s,
 and each try of one that is not delays commits by 10 to 20 s. A single worker whose sink takes over 10 s longer than the others' to pre-commit is left out, until the limit has doubled enough.
 
-**Left.** What the attack found.
+**Attack.** On the simulator, with the rules on and off. Where the fault was then lifted and the ledger judged, nothing was lost or counted twice.
+It found that a machine which alone cannot reach an outside sink could stop all commits, and that the rules did harm when all stores were very slow, or the bucket was away.
+Three patches for the latter each left a hole: any failing request to the bucket, even a delete, excused every machine; a coordinator's probe was too small to show that large packets are lost; and its
+other probe outlived its lead. The second fix, below, replaces them.
 
-**Attack.** On the simulator, with the rules on and off. Where the fault was then lifted and the ledger judged, nothing was lost or counted twice. This is open, and its tests are expected to fail:
-
-- **A machine that alone cannot reach an outside sink can stop all commits.** If calls fail, that counts as the job's own fault, and nobody is left out or gives way. If they hang, the job goes on,
-  unless it is the coordinator's machine and has no worker (`crates/testing/tests/sinks/out_of_reach.rs`).
-
-The fix made it worse when all stores were very slow or full: coordinators gave way in turn. With 8 s for each disk operation, commits were 21 minutes apart, and 2 without the rules.
-A coordinator now gives way only if a store that the catalog finds fit does not answer a request that needs no disk. Before that, `the_job_creeps_on_while_all_disks_are_very_slow` failed, and so did the older
-`a_checkpoint_is_held_open_for_longer_than_every_timeout` and `a_checkpoint_whose_files_were_collected_is_refused`. And an outage of the bucket that began in the middle of a checkpoint cost a recovery
-(`an_outage_is_reported_and_waited_out_with_no_recovery`), so no wait counts while the coordinator's own requests to the bucket fail.
-
-`nobody_is_left_out_while_all_disks_are_stuck_or_slow` passed only by the luck of its seeds. It failed on 6 of those from 10 to 40, and on seed 3 once other changes had reshuffled them:
-a worker that is unlucky among slow stores is left out. So a worker is now left out for a slow write only if a small one from the coordinator is prompt (`coordinator/probe.rs`), and the test runs 40 seeds.
 Of three machines, a coordinator's that reached no other store cost 32 to 60 s. Two different faults in one zone, and clusters of two and three with the other faults, cost under 40 s.
 
 Two machines that reached no other store stopped all commits: the first one's term of 20 s ended before the doubled limit found the second. Machines that are found with no commit between them
 are now left out together (`both_machines_of_a_zone_reach_no_other_store`, seen to fail first).
+
+## The second fix: ask another machine
+
+**Cause.** A coordinator cannot tell from its own requests whether it is cut off, or a system is down for all. And errors, unlike waits, were always put down to the job.
+
+**Fix.** There is one probe (`coordinator/probe.rs`). Before any wait is held against a machine, the coordinators of other machines make a write of 2 KB to the stores and the bucket. It must take
+a twentieth of the wait at most, and the wait must go on for 5 s after that (`machine/wait.rs`). That comes before the generation ends, so an outage for all costs no recovery.
+
+- The coordinator's own recoveries and commits are such a wait, whether they hang or keep failing. For those, the others also try the sources and the sinks. It then gives way. Each coordinator that leads without
+  a checkpoint doubles its successor's patience. It also gives way if all workers are on its machine and stuck: seed 181 of `seeds_in_which_nearly_all_state_spills_pass` showed that, with lost large packets.
+- A machine that ends three generations with an error is tried without, but only its workers (`machine/strikes.rs`), since the job may well be at fault. If that is the cure twice, the machine is left out.
+- A broker makes the same small write, and holds the checkpoints to the same twentieth. With 2.5 s of allowance, one seed of `nobody_is_left_out_while_all_disks_are_stuck_or_slow` left a sound machine out.
+
+**Test.** In `progress.rs`, `a_bucket_that_refuses_deletes_excuses_no_machine`, `a_machine_does_not_reach_the_bucket` and `a_coordinator_without_workers_loses_large_packets_to_the_stores` were seen to fail first.
+So were the three tests of `crates/testing/tests/sinks/out_of_reach.rs` that were expected to. Against too much zeal there are `an_outage_of_the_bucket_costs_no_recovery_whenever_it_begins`,
+`no_machine_is_left_out_for_a_sink_that_fails_all` and `commits_that_take_long_everywhere_get_done`. The case of seed 181 has a unit test of the state machine, which was not run without the fix.
+
+**Cost.** The coordinators' protocol is `WJR6`. A commit or a recovery that takes over 10 s on every machine is begun anew by up to a few coordinators, until the patience has grown: that can treble it, once.
+While a sink without `check` is down for all, or the job is refused for good, coordinators take turns, ever more rarely. A job that keeps failing is tried on fewer workers, by turns.
+The broker's rule stays apart from the coordinator's, since the log knows nothing of the engine.

@@ -1,9 +1,22 @@
-# D18: one slow disk of three, or one slow worker process, makes output late
+# D18: one slow disk of three, or one slow worker process, made output late
 
 **How it showed.** Of three machines, a disk that took 3 s a write gave 83 s of lag. A worker that was stopped for 90 ms at a time gave up to 53 s.
 
 **Cause.** A suspect's store is preferred to a missing copy. And only machines are judged: a process that is slow still makes progress.
 
-**Not yet tried.** Write two copies while the third store keeps lagging, and put a straggling process on probation. [The lone voter's part](D18-lone-voter-steps-down.md) is fixed.
+**Fix.** A suspect's store that holds a write up for 250 ms, and four times as long as the other two copies, is not available to that process for a minute, just like one that has not answered
+(`store/client/open_extent.rs`). Where three copies are demanded and there is no other store, it is still waited for.
 
-**Test.** `small_cluster_stalls.py` and `slow_worker_is_never_left_out.py` in `bugs/liveness/`, expected to fail.
+A worker also reports its processor time. Its machine is left out, as in [D1](D1-machine-reaches-no-store.md), if output is late while that worker is at work most of the time, gets under an eighth
+of a processor for it, and takes four times as long over a record as is usual (`coordinator/loads.rs`). So nobody is left out for a costly key, or for an operator that blocks everywhere.
+[The lone voter's part](D18-lone-voter-steps-down.md) was fixed before.
+
+**Test.** `one_slow_disk_of_three_holds_up_no_epochs` in `crates/simulation/tests/progress.rs`, and `the_job_goes_on_without_a_worker_that_gets_little_processor_time` in `crates/testing/tests/busy.rs`.
+Both were seen to fail first. `a_worker_that_is_behind_because_it_computes_is_kept` guards the other side.
+On real processes the slow disk now gives 5 s of lag. The worker's first reproduction gave 3 and 5 s, but on a computer so busy that it did not slow the worker enough: the new rule has acted only on the simulator.
+
+**Cost.** With stores in three zones or fewer, writes have two copies while the third disk is that slow, which the status reports. The workers' protocol is `WEN6`.
+The benchmark of skew sleeps in place of working, so it now counts that as processor time.
+
+**Left.** A worker that is stopped for 300 ms at a time misses its beats, is dropped, and is taken back, with a commit between. No generation lasts long enough for the new rule, and losses count only until the next commit.
+That gave 30 s of lag in 45 s (`bugs/liveness/slow_worker_is_never_left_out.py`, expected to fail). Not yet tried: count a machine's lost workers over a minute, commit or not.

@@ -13,6 +13,9 @@
 **Left.** These are allowances, and no proof. The case of 45 machines with capped links was not run again.
 
 **Attack.** On the simulator, all five machines were made slow alike. Nobody was left out for a tenth of a core, 5% of packets lost, 75 ms of delay at each end, or disks with 10 operations or 20 KB a second.
-With 100 ms at each end, partitions go unread for minutes, with or without the rules of [D2](D2-machine-reaches-no-broker.md), and those rules now leave out sound machines for it.
-That made the longest gap between commits 16 s, where it was 3 s (`nobody_is_left_out_while_all_links_are_very_slow`, expected to fail). With 200 ms, one seed of three left out the voters' leader, and then committed nothing more in the two minutes that it was watched.
-Sound machines were also left out with 20% of packets lost, and with [very slow disks](D1-machine-reaches-no-store.md).
+With 100 ms at each end, partitions went unread for minutes, and the rules of [D2](D2-machine-reaches-no-broker.md) left out sound machines for it.
+Sound machines were also left out with 200 ms, and with 20% of packets lost. Those two were not run again.
+
+**The second fix.** The partitions were unread because of two time limits. Each of a client's questions began with 1 s, which grew by an eighth at a time, and took half a minute to be enough.
+It now begins with twice what the last answer took, and grows by half when it runs out (`kafka/client.rs`). And a broker hung up on a client after 2 s with the catalog, though the voters were answering.
+While they are, it now waits for up to 8 s (`log/broker.rs`). `nobody_is_left_out_while_all_links_are_very_slow` failed without either, and now also demands that the job catches up. The first reproduction finds no conviction.

@@ -12,8 +12,10 @@ and the first is taken back. For Apache Kafka the worker's machine is left out o
 
 **Cost.** As in D1. The coordinator also follows the log's layout.
 
-**Left.** A broker that greets, but whose reads alone hang, is not left out for that: under a backlog on narrow links it looks the same. With Apache Kafka, workers on the coordinator's own machine are not left out if that machine is the one that cannot reach it.
+**Attack.** Clusters of two and three caught up within 20 s. Very slow links on all machines got sound ones left out: see [D19](D19-all-slow-alike.md). Two cases were left, and are fixed since.
 
-**Attack.** Where a leader greets but its records do not get through, readers take them from other brokers, so the job needs nobody left out
-(`partitions_whose_leader_greets_but_hangs_are_read_from_other_brokers` in `crates/testing/tests/sources/hung_reads.rs`). Clusters of two and three caught up within 20 s.
-Very slow links on all machines get sound ones left out: see [D19](D19-all-slow-alike.md). The case of Apache Kafka was not tried.
+- **A broker that greets, but whose reads hang.** Its test passed only because its records compressed to one small packet. With noise for records it failed: the partitions were never read.
+  A greeting now counts as an answer only until a fetch has run out of time twice. A read that is merely that slow gets twice the time after both ends have been tried, and so on
+  (`partitions_whose_leader_greets_but_hangs_are_read_in_the_end` in `crates/testing/tests/sources/hung_reads.rs`). The cost: where a fetch takes over 7 s, sound machines can be left out for a while.
+- **The coordinator's machine does not reach Apache Kafka.** Its recoveries fail, so it now [gives way](D1-machine-reaches-no-store.md), and its successor leaves the machine out.
+  `every_partition_is_read_though_the_coordinators_machine_does_not_reach_the_source` in `crates/testing/tests/sinks/out_of_reach.rs` has a source that behaves so. It was not run without the fix, nor with a real Kafka.

@@ -79,8 +79,8 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [C16](C16-long-topic-names.md) | long names of topics reached the voters, and long keys stalled `FindCoordinator` | fixed |
 | [C17](C17-timers-in-one-slot.md) | timers at their key's own time took quadratic time | fixed |
 | [C18](C18-suspected-from-reading.md) | handshakes slowed a voter, and users' shares of the catalog added up | fixed |
-| [D1](D1-machine-reaches-no-store.md) | one machine that reached no other store stopped all commits | fixed in part |
-| [D2](D2-machine-reaches-no-broker.md) | one machine that could not reach a broker left partitions unbilled | fixed in part |
+| [D1](D1-machine-reaches-no-store.md) | one machine that reached no other store stopped all commits | fixed |
+| [D2](D2-machine-reaches-no-broker.md) | one machine that could not reach a broker left partitions unbilled | fixed |
 | [D3](D3-sound-machines-were-blamed.md) | A firewall or a wrong MTU on one machine got the sound ones convicted | fixed |
 | [D4](D4-leader-cut-from-non-voters.md) | A voters' leader that was cut from the machines without voters stopped all commits | fixed |
 | [D5](D5-mended-suspects-shield.md) | mended suspects shielded a slow machine or zone | fixed |
@@ -97,11 +97,12 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D16](D16-wrong-certificate.md) | running machines took up a wrong certificate | fixed |
 | [D17](D17-shorter-retention-frees-nothing.md) | a shorter retention freed nothing of the last 100 minutes while the job was stuck | fixed |
 | [D18](D18-lone-voter-steps-down.md) | a lone voter with a slow disk stepped down at every write | fixed |
-| [D18](D18-slow-disk-and-slow-worker.md) | one slow disk of three, or one slow worker process, makes output late | open, not yet tried |
-| [D19](D19-all-slow-alike.md) | machines that were all slow alike were convicted | fixed in part |
+| [D18](D18-slow-disk-and-slow-worker.md) | one slow disk of three, or one slow worker process, made output late | fixed in part |
+| [D19](D19-all-slow-alike.md) | machines that were all slow alike were convicted | fixed |
 | [D20](D20-two-machines-of-one-name.md) | two machines of one name caused recoveries without end | fixed |
 | [D21](D21-postgres-refuses-a-decided-epoch.md) | a trigger or a full disk in PostgreSQL was said to wedge a decided epoch | not a bug; triggers that change rows are now refused |
 | [D21](D21-set-postgres-races-with-an-epoch.md) | `weir set postgres` led the job to a copy that an epoch had just overtaken | fixed |
+| [D21](D21-late-deaths-and-long-intervals.md) | after a recovery with a long interval, commits resumed late; a worker that dies late | fixed |
 | [D21](D21-restarts-and-supervisors.md) | a rolling restart onto another format stuck, and other halts of commands and supervisors | fixed |
 | [D21](D21-paused-backend.md) | a query waited for a paused backend | fixed |
 | [D21](D21-no-way-on-after-lost-input.md) | no command lets the job go on after its input is lost | not a bug |

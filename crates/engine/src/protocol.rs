@@ -176,6 +176,8 @@ pub(crate) struct Gauges {
     /// The time on its own clock.
     pub at: Duration,
     pub worked: Duration,
+    /// The processor time that its process has used. Only its growth means anything.
+    pub computed: Duration,
     /// For each part of the job's graph.
     pub records: Vec<u64>,
     pub stages: Vec<StageTimes>,

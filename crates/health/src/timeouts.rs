@@ -122,13 +122,17 @@ pub const RETURNING_SUSPECTS: Duration = seconds(20);
 /// The job goes on without a machine that alone has held up a checkpoint, a restore or a partition for this long.
 /// It doubles while that does not help, so that work which just takes long gets done in the end.
 pub const STALL: Duration = seconds(10);
-/// The same for a worker whose thread is in the job's own code, and uses no processor time.
+/// A wait is held against one machine only if it is so many times as long as the others'.
+pub const STALL_FACTOR: u32 = 20;
+/// Like [`STALL`], for a worker whose thread is in the job's own code, and uses no processor time.
 pub const BLOCKED_OPERATOR: Duration = seconds(30);
 
 // Backstops, for what the judge cannot see.
 
 /// A read or a write that waits this long for one store, and far longer than for others, is also tried without it.
 pub const HEDGE: Duration = milliseconds(50);
+/// A suspect's store that lags so, and for this long, is not available for a third copy.
+pub const SUSPECT_STORE: Duration = milliseconds(250);
 /// How long a role waits for one answer from a process that has no verdict against it.
 pub const UNANSWERED: Duration = seconds(4);
 /// A store's client doubles that while all copies are slow, up to this.

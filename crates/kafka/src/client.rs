@@ -19,6 +19,9 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A question that any broker can answer is also put to the next one after this long, and to a third at most.
 const HEDGE: Duration = Duration::from_millis(200);
 const MOST_ASKED: usize = 3;
+/// For one attempt at a question.
+const SHORTEST_LIMIT: Duration = Duration::from_secs(1);
+const LONGEST_LIMIT: Duration = Duration::from_secs(5);
 /// A silence of 15 s is counted in ticks, so that time in which the thread was busy can be left out.
 const SILENT_TICKS: u32 = 150;
 const TICK: Duration = Duration::from_millis(100);
@@ -36,6 +39,8 @@ pub struct Client {
     pub(crate) realm: Option<Realm>,
     /// How many questions in a row have had no answer, since the directory was last asked.
     unanswered: Rc<Cell<usize>>,
+    /// How long the latest answer took.
+    answer_time: Rc<Cell<Duration>>,
     security: Rc<Security>,
     /// Why the latest question is being asked again.
     setback: Rc<RefCell<Option<Error>>>,
@@ -80,6 +85,7 @@ impl Client {
             cluster_id: Rc::default(),
             realm: None,
             unanswered: Rc::default(),
+            answer_time: Rc::default(),
             security: Rc::default(),
             setback: Rc::default(),
             leaders: Rc::default(),
@@ -221,18 +227,24 @@ impl Client {
     }
 
     /// Repeats `attempt` until it has a lasting outcome. Its time limit grows, in case the cluster is only slow.
+    /// The next question does not have to learn that anew.
     pub(crate) async fn retry<T>(&self, attempt: impl AsyncFn(Duration) -> Result<T, Error>) -> Result<T, Error> {
-        let mut limit = Duration::from_secs(1);
+        let mut limit = (2 * self.answer_time.get()).clamp(SHORTEST_LIMIT, LONGEST_LIMIT);
         loop {
+            let began = self.host.now();
             match attempt(limit).await {
                 Err(error) if error.is_retriable() => {
                     tracing::debug!(%error, "asking Kafka again");
                     self.setback.replace(Some(error));
                 }
-                outcome => return outcome,
+                outcome => {
+                    self.answer_time.set(self.host.now() - began);
+                    return outcome;
+                }
             }
+            let growth = if self.host.now() - began >= limit { limit / 2 } else { limit / 8 };
             self.host.sleep(limit / 10).await;
-            limit = (limit + limit / 8).min(Duration::from_secs(5));
+            limit = (limit + growth).min(LONGEST_LIMIT);
         }
     }
 

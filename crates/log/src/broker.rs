@@ -17,6 +17,9 @@ use weir_store::Store;
 use crate::{Settings, group::Group, load::Load, staging::Staging, surplus::Surplus, tail::Tail, view::View};
 use crate::{door::Guest, memory::CommonPool};
 
+/// How many times the isolation limit a call to the catalog may take.
+const MOST_WAITS: u32 = 4;
+
 pub(crate) struct Broker {
     pub host: Host,
     pub meta: Meta,
@@ -159,8 +162,16 @@ impl Broker {
         }
     }
 
-    /// Waits for the catalog for as long as a client should.
+    /// Waits for the catalog for as long as a client should. That is longer while the voters answer, only slowly: a
+    /// client that is sent away would fare the same with any other broker.
     pub async fn patiently<T>(&self, call: impl Future<Output = T>) -> Result<T, TimedOut> {
+        let mut call = std::pin::pin!(call);
+        for _ in 1..MOST_WAITS {
+            match self.host.timeout(self.settings.isolation_limit, &mut call).await {
+                Err(_) if !self.is_isolated() => {}
+                outcome => return outcome,
+            }
+        }
         self.host.timeout(self.settings.isolation_limit, call).await
     }
 

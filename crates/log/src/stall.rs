@@ -6,15 +6,13 @@ use std::time::Duration;
 use weir_catalog::health::LeaveOut;
 use weir_catalog::job::LatestCheckpoint;
 use weir_catalog::settings::ReadSettings;
-use weir_health::timeouts::STALL;
+use weir_health::timeouts::{STALL, STALL_FACTOR};
 use weir_runtime::Moment;
-use weir_store::{AppenderOptions, Store};
+use weir_store::Store;
 
 use crate::broker::Broker;
 
 const LOOK: Duration = Duration::from_secs(1);
-/// It takes more than one packet.
-static PROBE: [u8; 2048] = [0; 2048];
 
 /// Has its machine left out for as long as a flush is stuck, while the job's checkpoints show that others can write.
 pub(crate) async fn watch(broker: Rc<Broker>) {
@@ -25,13 +23,13 @@ pub(crate) async fn watch(broker: Rc<Broker>) {
             continue;
         };
         // A large flush may just be slow. A small write, on connections that do not have to carry it, is not.
-        let appender = Store::new(host.clone(), meta.clone()).appender(AppenderOptions::default());
+        let store = Store::new(host.clone(), meta.clone());
         let is_at_fault = tokio::select! {
             biased;
-            _ = appender.stage(&PROBE[..]) => false,
+            () = store.probe() => false,
             is_stuck = is_stuck_alone(&broker, began) => is_stuck,
         };
-        drop(appender);
+        drop(store);
         if !is_at_fault {
             host.sleep(STALL / 2).await;
         } else {
@@ -48,14 +46,14 @@ async fn is_stuck_alone(Broker { host, meta, staging, .. }: &Broker, began: Mome
     let (mut latest, mut changed_at) = (meta.query(LatestCheckpoint).await, None);
     let watched_from = host.now();
     loop {
-        host.sleep(LOOK).await;
-        let before = std::mem::replace(&mut latest, meta.query(LatestCheckpoint).await);
+        latest = meta.watch(LatestCheckpoint, &latest).await;
         let now = host.now();
         if staging.flushing_since.get() != Some(began) {
             return false;
         }
-        let is_on_time = |at: Moment| now - at <= settings.interval + STALL / 4;
-        if latest != before && changed_at.replace(now).is_some_and(is_on_time) && now - watched_from >= STALL {
+        // If checkpoints are late by any sizeable part of the wait, all stores are slow, and this flush is just unlucky.
+        let is_on_time = |at: Moment| now - at <= settings.interval + (now - began) / STALL_FACTOR;
+        if changed_at.replace(now).is_some_and(is_on_time) && now - watched_from >= STALL {
             return true;
         }
     }

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use weir_catalog::extents::{DeadObjects, ExtentId};
 use weir_catalog::job::JobState;
 use weir_runtime::faults::reached;
-use weir_simulator::Simulation;
+use weir_simulator::{Machine, Simulation};
 use weir_state::{ObjectError, Objects};
 
 use crate::Cluster;
@@ -29,6 +29,9 @@ pub struct SimulatedBucket {
     /// The chance of each kind of mishap in a request.
     mishaps: Rc<Cell<f64>>,
     is_away: Rc<Cell<bool>>,
+    /// The machine that does not reach it.
+    cut_off: Rc<RefCell<Option<String>>>,
+    refuses_deletes: Rc<Cell<bool>>,
     denies_objects: Rc<Cell<bool>>,
     loses_state: Rc<Cell<bool>>,
     loses_all: Rc<Cell<bool>>,
@@ -46,6 +49,8 @@ impl SimulatedBucket {
             contents,
             mishaps,
             is_away,
+            cut_off: Rc::default(),
+            refuses_deletes: Rc::default(),
             denies_objects,
             loses_state,
             loses_all,
@@ -62,6 +67,16 @@ impl SimulatedBucket {
     /// Makes it refuse every request, or stop that.
     pub fn set_away(&self, is_away: bool) {
         self.is_away.set(is_away);
+    }
+
+    /// Has it answer no request from `machine`.
+    pub fn cut_off(&self, machine: Option<&Machine>) {
+        self.cut_off.replace(machine.map(|it| it.name().to_owned()));
+    }
+
+    /// Makes it refuse every delete, or stop that.
+    pub fn set_refuses_deletes(&self, refuses_deletes: bool) {
+        self.refuses_deletes.set(refuses_deletes);
     }
 
     /// Makes it answer every read as if there were no such object, or stop that.
@@ -123,6 +138,9 @@ impl SimulatedBucket {
 
     /// Carries out `request` outside the sender's process, so that it may outlive it.
     async fn serve<T: 'static>(&self, request: impl FnOnce(&mut Contents) -> T + 'static) -> Result<T, ObjectError> {
+        if self.cut_off.borrow().as_ref().is_some_and(|it| it == self.simulation.current_process().machine().name()) {
+            return std::future::pending().await;
+        }
         let (bucket, (sender, reply)) = (self.clone(), oneshot::channel());
         let serving = async move {
             let SimulatedBucket { simulation, contents, .. } = &bucket;
@@ -191,6 +209,9 @@ impl Objects for SimulatedBucket {
     }
 
     async fn delete(&self, names: &[String]) -> Result<(), ObjectError> {
+        if self.refuses_deletes.get() {
+            return Err(ObjectError("AccessDenied".to_owned()));
+        }
         let names = names.to_vec();
         self.serve(move |contents| names.iter().for_each(|name| _ = contents.remove(name))).await
     }

@@ -15,7 +15,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const SECOND: Duration = Duration::from_secs(1);
 
 async fn start(simulation: &Simulation, machines: usize, workers: usize, interval: Duration) -> Trial {
-    let mut shape = Shape::usual(workers);
+    start_as(simulation, Shape::usual(workers), machines, interval).await
+}
+
+async fn start_with_bucket(simulation: &Simulation) -> Trial {
+    start_as(simulation, Shape { has_bucket: true, ..Shape::usual(5) }, 5, SECOND).await
+}
+
+async fn start_as(simulation: &Simulation, mut shape: Shape, machines: usize, interval: Duration) -> Trial {
     (shape.machines, shape.store) = (machines, weir_store::Settings::new(machines, shape.zones));
     (shape.job.interval, shape.job.partitions) = (interval, 5);
     let trial = Trial::start(simulation, shape).await;
@@ -25,6 +32,10 @@ async fn start(simulation: &Simulation, machines: usize, workers: usize, interva
 
 async fn leader(cluster: &Cluster) -> Machine {
     cluster.leading_voter().await.expect("a cluster that commits has a leader").machine()
+}
+
+async fn coordinator(simulation: &Simulation, cluster: &Cluster) -> Machine {
+    simulation.machine(&cluster.query(CurrentCoordinator).await.unwrap().node.machine)
 }
 
 async fn leading_broker(simulation: &Simulation, cluster: &Cluster) -> Machine {
@@ -67,7 +78,7 @@ fn check(hindrance: Hindrance) {
         let (machines, workers) = simulation.pick(&[(5, 2), (5, 5), (5, 10), (7, 7)]);
         let trial = start(&simulation, machines, workers, SECOND * simulation.pick(&[1, 10])).await;
         let cluster = &trial.cluster;
-        let coordinator = simulation.machine(&cluster.query(CurrentCoordinator).await.unwrap().node.machine);
+        let coordinator = coordinator(&simulation, cluster).await;
         let any = simulation.pick(&cluster.machines);
         let victim = simulation.pick(&[any.clone(), any, leader(cluster).await, coordinator]);
         hindrance.impose(&simulation, cluster, &victim);
@@ -300,15 +311,104 @@ fn the_job_creeps_on_while_all_disks_are_very_slow() {
     });
 }
 
-// Expected to fail: known issue D19. Readers that lose patience with their brokers get sound machines blamed.
 #[test]
-#[should_panic(expected = "a machine was left out")]
+fn a_bucket_that_refuses_deletes_excuses_no_machine() {
+    check_seeds(0..4, async |simulation| {
+        let trial = start_with_bucket(&simulation).await;
+        let cluster = &trial.cluster;
+        cluster.bucket.set_refuses_deletes(true);
+        simulation.sleep(SECOND * 30).await;
+        assert!(cluster.report().await.unwrap().bucket_problem.is_some());
+        let victim = &cluster.machines[simulation.seed() as usize];
+        Hindrance::Firewall(Port::Store).impose(&simulation, cluster, victim);
+        expect_to_keep_up(&simulation, &trial).await;
+    });
+}
+
+#[test]
+fn a_machine_does_not_reach_the_bucket() {
+    check_seeds(0..8, async |simulation| {
+        let trial = start_with_bucket(&simulation).await;
+        let cluster = &trial.cluster;
+        let victim = simulation.pick(&[simulation.pick(&cluster.machines), coordinator(&simulation, cluster).await]);
+        if simulation.chance(0.5) {
+            victim.process("worker0").stop();
+        }
+        simulation.sleep(SECOND * 5).await;
+        cluster.bucket.cut_off(Some(&victim));
+        expect_to_keep_up(&simulation, &trial).await;
+        cluster.bucket.cut_off(None);
+        victim.start();
+        trial.finish().await;
+    });
+}
+
+/// Some workers may just have finished their part, or the coordinator may be writing its own.
+#[test]
+fn an_outage_of_the_bucket_costs_no_recovery_whenever_it_begins() {
+    check_seeds(0..24, async |simulation| {
+        let trial = start_with_bucket(&simulation).await;
+        let cluster = &trial.cluster;
+        simulation.sleep(SECOND * 10).await;
+        let (generation, known) = (cluster.report().await.unwrap().generation, cluster.bucket.ids());
+        let count_new = || cluster.bucket.ids().iter().filter(|it| !known.contains(it)).count() as u64;
+        while count_new() < simulation.seed() % 12 {
+            simulation.sleep(SECOND / 1000).await;
+        }
+        cluster.bucket.set_away(true);
+        simulation.sleep(SECOND * 40).await;
+        cluster.bucket.set_away(false);
+        trial.expect_to_catch_up().await;
+        assert_eq!(cluster.report().await.unwrap().generation, generation);
+    });
+}
+
+/// Small requests still get through, and no ping shows it.
+#[test]
+fn a_coordinator_without_workers_loses_large_packets_to_the_stores() {
+    check_seeds(0..4, async |simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        let (cluster, victim) = (&trial.cluster, coordinator(&simulation, &trial.cluster).await);
+        ["worker0", "log"].iter().for_each(|name| victim.process(name).stop());
+        simulation.sleep(SECOND * 5).await;
+        for other in cluster.machines.iter().filter(|other| other.name() != victim.name()) {
+            simulation.lose_large_packets_at(&victim, other, Cluster::STORE_PORT);
+        }
+        expect_to_keep_up(&simulation, &trial).await;
+    });
+}
+
+#[test]
+fn one_slow_disk_of_three_holds_up_no_epochs() {
+    check_seeds(0..6, async |simulation| {
+        let trial = start(&simulation, 3, 3, SECOND).await;
+        let cluster = &trial.cluster;
+        let victim = &cluster.machines[simulation.seed() as usize % 3];
+        let set_delay = |delay| {
+            let processes = victim.processes();
+            processes.iter().for_each(|it| it.disk().set_faults(DiskFaults { delay, ..DiskFaults::default() }));
+        };
+        set_delay(SECOND);
+        until_suspects(&simulation, cluster, 20, |suspects| suspects == [victim.name()]).await;
+        simulation.sleep(SECOND * 10).await;
+        let epoch = async || cluster.query(LatestCheckpoint).await.unwrap().0.epoch.0;
+        let before = epoch().await;
+        simulation.sleep(SECOND * 70).await;
+        let epochs = epoch().await - before;
+        assert!(epochs >= 60, "only {epochs} epochs were committed");
+        set_delay(Duration::ZERO);
+        trial.finish().await;
+    });
+}
+
+#[test]
 fn nobody_is_left_out_while_all_links_are_very_slow() {
-    check_seeds(0..3, async |simulation| {
+    check_seeds(0..8, async |simulation| {
         let trial = start(&simulation, 5, 5, SECOND).await;
         simulation.sleep(SECOND * 5).await;
         trial.cluster.machines.iter().for_each(|machine| machine.set_link_delay(SECOND / 10));
         simulation.sleep(SECOND * 130).await;
+        trial.expect_to_catch_up().await;
         assert!(simulation.times_reached("machine-is-left-out") == 0, "a machine was left out");
     });
 }

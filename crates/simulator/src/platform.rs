@@ -47,7 +47,7 @@ impl Platform for SimulatedPlatform {
     }
 
     fn work_of_other_threads(&self) -> Duration {
-        self.0.idle_since.get().unwrap_or_else(|| self.0.world.now())
+        self.0.idle_since.get().unwrap_or_else(|| self.0.world.now()).saturating_sub(self.0.blocked_for.get())
     }
 
     fn spawn(&self, future: LocalBoxFuture<'static, ()>) {

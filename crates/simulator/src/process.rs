@@ -51,6 +51,8 @@ pub(crate) struct Life {
     pub(crate) hung: RefCell<Option<Vec<Waker>>>,
     /// Since when its main thread has used no processor time, if it hangs or blocks.
     pub(crate) idle_since: Cell<Option<Duration>>,
+    /// For how long its calls have blocked before that.
+    pub(crate) blocked_for: Cell<Duration>,
     is_alive: Cell<bool>,
 }
 
@@ -153,6 +155,7 @@ impl Process {
             busy: RefCell::default(),
             hung: RefCell::default(),
             idle_since: Cell::default(),
+            blocked_for: Cell::default(),
             is_alive: Cell::new(true),
         });
         self.state.life.replace(Some(life.clone()));

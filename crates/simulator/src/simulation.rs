@@ -70,7 +70,7 @@ impl Simulation {
         let life = self.world.executor.current().expect("only processes run code");
         life.idle_since.set(Some(self.elapsed()));
         self.keep_busy(duration);
-        life.idle_since.take();
+        life.idle_since.take().inspect(|since| life.blocked_for.update(|time| time + (self.elapsed() - *since)));
     }
 
     /// The process whose code calls this.

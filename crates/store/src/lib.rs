@@ -22,7 +22,7 @@ mod server;
 #[cfg(feature = "simulator")]
 mod simulated;
 
-pub use client::{Appender, AppenderOptions, Hold, ReadError, Store, Tally, Written};
+pub use client::{Appender, AppenderOptions, Hold, PROBE, ReadError, Store, Tally, Written};
 pub use server::{Balancing, ServeError, Settings, copy_of_file, file_name, serve};
 #[cfg(feature = "simulator")]
 pub use simulated::SimulatedCluster;

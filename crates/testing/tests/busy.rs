@@ -2,7 +2,7 @@
 
 mod counted;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -118,6 +118,49 @@ fn an_operator_that_blocks_on_one_worker_is_waited_for_only_for_a_while() {
 
         work.begin(&cluster, Place::Record, 100 * LONG).await;
         simulation.within(Duration::from_secs(45), "a commit without it", expect_rounds(&cluster, 2)).await;
+    });
+}
+
+/// Sends 200 records a second, of which those on the first machine take 50 ms each. Gives the worst lag.
+async fn run_beside_a_slow_worker(simulation: &Simulation, slow_down: fn(&Simulation, Duration)) -> Duration {
+    let (shared, victim) = (simulation.clone(), Rc::new(OnceCell::<String>::new()));
+    let slow = victim.clone();
+    let cluster = TestCluster::on(simulation.clone(), move |pipeline| {
+        let (simulation, slow) = (shared.clone(), slow.clone());
+        let read = weir::log::read(pipeline, "numbers", |record| record.offset as u64).map(move |offset| {
+            if slow.get().is_some_and(|name| name == simulation.current_process().machine().name()) {
+                slow_down(&simulation, Duration::from_millis(50));
+            }
+            Counted(offset % 10, 1)
+        });
+        read.write_to(Ledger::new(pipeline).table());
+    })
+    .await;
+    cluster.commit().await;
+    simulation.sleep(Duration::from_secs(5)).await;
+    victim.set(cluster.machines()[0].name().to_owned()).unwrap();
+    let (end, mut worst) = (simulation.elapsed() + Duration::from_secs(100), Duration::ZERO);
+    while simulation.elapsed() < end {
+        send_round(&cluster).await;
+        simulation.sleep(Duration::from_millis(100)).await;
+        worst = worst.max(cluster.report().await.map_or(Duration::ZERO, |report| report.lag.now));
+    }
+    worst
+}
+
+#[test]
+fn the_job_goes_on_without_a_worker_that_gets_little_processor_time() {
+    check_seeds(0..2, async |simulation| {
+        let lag = run_beside_a_slow_worker(&simulation, Simulation::block).await;
+        assert!(lag < Duration::from_secs(20), "the lag was {lag:?}");
+    });
+}
+
+#[test]
+fn a_worker_that_is_behind_because_it_computes_is_kept() {
+    check_seeds(0..2, async |simulation| {
+        let lag = run_beside_a_slow_worker(&simulation, Simulation::keep_busy).await;
+        assert!(lag > Duration::from_secs(20) && simulation.times_reached("machine-is-left-out") == 0, "{lag:?}");
     });
 }
 

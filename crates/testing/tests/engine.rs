@@ -171,12 +171,12 @@ fn a_worker_of_another_build_cannot_drop_its_share_of_the_state() {
         cluster.machines()[0].process("worker-0").crash();
         send_round(cluster).await;
         cluster.simulation().sleep(Duration::from_secs(20)).await;
-        let problem = cluster.report().await.unwrap().problem;
+        let recoveries = cluster.report().await.unwrap().recoveries;
 
         name.set("count");
         cluster.machines()[0].process("worker-0").crash();
         expect_rounds(cluster, 2).await;
-        assert!(problem.unwrap().contains("another build of the job"));
+        assert!(recoveries.iter().any(|it| it.cause.contains("another build of the job")), "{recoveries:?}");
     });
 }
 

@@ -37,10 +37,8 @@ pub fn main() -> Result<()> {
     let launch = Launch::from_environment()?;
     let plan: Plan = serde_json::from_str(&std::env::var(PLAN_VARIABLE).context("only the driver can run this job")?)?;
     let is_victim = launch.identity.address.as_ref() == Some(&plan.victim);
-    let Err(error) = real::run(Path::new("."), async |mut host| {
-        if is_victim && plan.case == Case::SlowLink {
-            host = slow::with_slow_link(host, plan.far_end.clone());
-        }
+    let Err(error) = real::run(Path::new("."), async |host| {
+        let host = slow::pretending(host, (is_victim && plan.case == Case::SlowLink).then(|| plan.far_end.clone()));
         launch.run(host, Job::new(move |pipeline| lay_out(pipeline, &plan, is_victim))).await
     });
     Err(error)

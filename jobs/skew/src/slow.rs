@@ -70,24 +70,24 @@ impl Sink for SlowPreCommit {
     }
 }
 
-/// Like `host`, but what it sends on connections that it makes to `far_end` is delayed.
-pub fn with_slow_link(host: Host, far_end: Address) -> Host {
-    Host::new(Rc::new(SlowLink { host, far_end }))
+/// Like `host`, but sleep counts as processor time, and what it sends on connections to `far_end` is delayed.
+pub fn pretending(host: Host, far_end: Option<Address>) -> Host {
+    Host::new(Rc::new(Pretence { host, far_end }))
 }
 
-struct SlowLink {
+struct Pretence {
     host: Host,
-    far_end: Address,
+    far_end: Option<Address>,
 }
 
 #[async_trait(?Send)]
-impl Platform for SlowLink {
+impl Platform for Pretence {
     async fn connect(&self, address: &Address, largest_frame: usize, realm: Option<Realm>) -> io::Result<Connection> {
         let connection = match realm {
             Some(realm) => self.host.connect_within(realm, address, largest_frame).await?,
             None => self.host.connect(address, largest_frame).await?,
         };
-        if *address != self.far_end {
+        if Some(address) != self.far_end.as_ref() {
             return Ok(connection);
         }
         let Connection { mut sender, receiver } = connection;
@@ -114,8 +114,9 @@ impl Platform for SlowLink {
         self.host.random()
     }
 
+    /// The job would go on without a worker that seems to get no processor.
     fn work_of_other_threads(&self) -> Duration {
-        self.host.work_of_other_threads()
+        self.host.now().since_start()
     }
 
     fn sleep_until(&self, deadline: Moment) -> LocalBoxFuture<'static, ()> {
@@ -131,7 +132,7 @@ impl Platform for SlowLink {
     }
 
     fn spawn_thread(&self, name: &str, main: ThreadMain) {
-        self.host.spawn_thread(name, main);
+        self.host.spawn_thread(name, |host| main(pretending(host, None)));
     }
 
     async fn listen(

@@ -1,11 +1,12 @@
-//! A coordinator that reaches no store, or no worker, lets another try. That costs the job no machine.
+//! A coordinator that gets nowhere lets another try. That costs the job no machine.
 
 use std::cell::Cell;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use weir_catalog::job::GiveWay;
+use weir_catalog::job::{Epoch, GiveWay, LatestCheckpoint};
 use weir_health::timeouts::{SILENT_MACHINE, STALL};
+use weir_meta::Meta;
 use weir_runtime::faults;
 
 use super::workers::Workers;
@@ -13,45 +14,50 @@ use crate::Environment;
 
 const LOOK: Duration = Duration::from_secs(1);
 
-/// How often this process has lately given way. Its patience doubles each time, in case that all would fare the same.
+/// What a process remembers of the coordinators' turns, whether it leads or not.
 #[derive(Default)]
-pub(super) struct GivingWay(Cell<u32>);
+pub(super) struct GivingWay {
+    /// How often it has given way since it last committed.
+    times: Cell<u32>,
+    /// The latest checkpoint when the job last changed hands, and how often it had done so with that one before.
+    turns: Cell<Option<(Option<Epoch>, u32)>>,
+}
 
 impl GivingWay {
     /// For how long others may claim the job first.
     pub fn reluctance(&self) -> Duration {
-        LOOK * self.0.get().min(3)
+        LOOK * self.times.get().min(3)
     }
 
     /// Counts one more time, and gives the command for it.
     pub fn once_more(&self) -> GiveWay {
-        self.0.update(|count| count + 1);
+        faults::reached("coordinator-gives-way");
+        self.times.update(|count| count + 1);
         GiveWay
     }
 
+    pub fn note_commit(&self) {
+        self.times.set(0);
+    }
+
+    /// Notes that the job has changed hands. Says how many coordinators in a row have completed no checkpoint.
+    pub async fn note_turn(&self, meta: &Meta) -> u32 {
+        let latest = meta.query(LatestCheckpoint).await.map(|(checkpoint, _)| checkpoint.epoch);
+        let in_vain = self.turns.get().filter(|(epoch, _)| *epoch == latest).map_or(0, |(_, count)| count + 1);
+        self.turns.set(Some((latest, in_vain)));
+        in_vain
+    }
+
+    /// Gives way if no worker answers. The state machine does not see that, since their answers are its clock.
     pub async fn watch(&self, environment: &Environment, workers: &Workers) -> Infallible {
-        let Environment { host, meta, store, .. } = environment;
-        let (tally, mut stuck_for) = (store.tally(), Duration::ZERO);
+        let mut alone_for = Duration::ZERO;
         loop {
-            let before = (tally.reads.get(), tally.writes.get());
-            host.sleep(LOOK).await;
-            // It has written a manifest with time to spare.
-            if tally.writes.get() > before.1 && stuck_for < STALL / 2 {
-                self.0.set(0);
-            }
-            let is_waiting = tally.is_waiting() && (tally.reads.get(), tally.writes.get()) == before;
-            let is_stuck = (is_waiting || workers.reaches_none()) && has_catalog(environment);
-            stuck_for = if is_stuck { stuck_for + LOOK } else { Duration::ZERO };
-            if stuck_for >= STALL * (1 << self.0.get().min(16)) {
-                // If the stores are only slow or full, another would fare the same, and have to start over.
-                if is_waiting && !store.is_cut_from_a_store().await {
-                    stuck_for = Duration::ZERO;
-                    continue;
-                }
-                faults::reached("coordinator-gives-way");
-                let what = if is_waiting { "store" } else { "worker" };
-                tracing::warn!("no {what} has answered for {stuck_for:?}, so another coordinator may try");
-                meta.execute(self.once_more()).await;
+            environment.host.sleep(LOOK).await;
+            let is_alone = workers.reaches_none() && has_catalog(environment);
+            alone_for = if is_alone { alone_for + LOOK } else { Duration::ZERO };
+            if alone_for >= STALL * (1 << self.times.get().min(16)) {
+                tracing::warn!("no worker has answered for {alone_for:?}, so another coordinator may try");
+                environment.meta.execute(self.once_more()).await;
             }
         }
     }

@@ -1,16 +1,19 @@
-//! Turns the counts that ride on the answers to polls into rates. The sums are made only when somebody asks.
+//! Turns the counts that ride on the answers to polls into rates. Most sums are made only when somebody asks.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use weir_health::timeouts::STALL;
+
 use super::machine::push_bounded;
-use crate::protocol::{Gauges, StageTimes};
+use crate::protocol::{Gauges, StageTimes, WorkerIndex};
 use crate::report::{Graph, HotKey, Load, Part, PartKind, StageReport};
 
 /// Some operators emit only at barriers, so rates are taken over two of the default intervals.
 const KEPT_GAUGES: usize = 14;
 /// Shares of time follow a change sooner than that.
 const GAUGES_FOR_TIMES: usize = 5;
+const GAUGES_FOR_SPEED: usize = 4;
 const KEPT_ANSWERS: usize = 24;
 const KEPT_UPLOADS: usize = 2;
 const MOST_HOT_KEYS: usize = 10;
@@ -50,6 +53,22 @@ impl History {
         }
     }
 
+    /// Whether it has been at work most of the time for a while, and has got little of a processor for that.
+    fn is_starving(&self) -> bool {
+        let spans = self.gauges.iter().rev().zip(self.gauges.iter().rev().skip(1)).map_while(|(last, first)| {
+            let (span, worked) = (last.at.saturating_sub(first.at), last.worked.saturating_sub(first.worked));
+            (2 * worked > span && 8 * last.computed.saturating_sub(first.computed) < worked).then_some(span)
+        });
+        // One call that blocks is a single span, however long it is.
+        spans.clone().count() >= GAUGES_FOR_SPEED && spans.sum::<Duration>() >= STALL * 3 / 4
+    }
+
+    /// The records in a second of work, if it has had any.
+    fn speed(&self) -> Option<f64> {
+        let records = self.growth(GAUGES_FOR_SPEED, |gauges| gauges.records.iter().sum::<u64>() as f64);
+        (records > 0.0).then(|| records / self.growth(GAUGES_FOR_SPEED, |gauges| gauges.worked.as_secs_f64()))
+    }
+
     fn rate(&self, part: usize) -> f64 {
         self.growth(KEPT_GAUGES, |gauges| gauges.records.get(part).copied().unwrap_or(0) as f64)
     }
@@ -67,6 +86,16 @@ impl History {
             _ => 0.0,
         }
     }
+}
+
+/// The workers that are slow for want of a processor. One that has a costly key computes, and an operator that blocks
+/// does so on the others too.
+pub(super) fn starved(workers: &[History]) -> Vec<WorkerIndex> {
+    let mut speeds = Vec::from_iter(workers.iter().filter_map(History::speed));
+    speeds.sort_by(f64::total_cmp);
+    let usual = speeds.get(speeds.len() / 2).copied().unwrap_or(0.0);
+    let is_starved = |worker: &History| worker.is_starving() && 4.0 * worker.speed().unwrap_or(0.0) < usual;
+    (0..workers.len()).filter(|index| is_starved(&workers[*index])).map(WorkerIndex).collect()
 }
 
 /// The graph of `parts`, with the rates and loads of all workers.

@@ -21,7 +21,7 @@ mod workers;
 
 use std::cell::RefCell;
 use std::convert::Infallible;
-use std::future::{pending, ready};
+use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -39,9 +39,10 @@ use weir_state::Bucket;
 use self::commit::Committer;
 use self::giving_way::GivingWay;
 use self::machine::{Coordinator, Effect, Event};
+pub(crate) use self::probe::Probe;
 use self::workers::Workers;
 use crate::checkpoint::Offsets;
-use crate::report::{Inquiry, Inspection, JobReport};
+use crate::report::{Answer, Inquiry, Inspection, JobReport};
 use crate::{Environment, Job};
 
 const EVENT_QUEUE: usize = 1024;
@@ -65,14 +66,23 @@ pub async fn coordinate(environment: Environment, job: Job) -> anyhow::Result<In
     let inspections = rpc::serve::<Inspection, _, _>(host, meta.realm(), address, || {
         let (environment, leading, committer) = (environment.clone(), leading.clone(), committer.clone());
         move |inquiry, _| {
+            let probe = if let Inquiry::Probe(probe) = inquiry { Some(probe) } else { None };
             let report = leading.borrow_mut().as_mut().and_then(|machine| match inquiry {
                 Inquiry::Report => Some(report(&environment, machine, &committer)),
                 Inquiry::Busy(session, worker, idle) => {
                     machine.busy.note(environment.host.now(), session, worker, idle);
                     None
                 }
+                Inquiry::Probe(_) => None,
             });
-            ready((report, Vec::new()))
+            let (environment, committer) = (environment.clone(), committer.clone());
+            async move {
+                let answer = match probe {
+                    Some(probe) => Answer::Passes(probe.passes_here(&environment, &committer.job).await),
+                    None => Answer::Report(report.map(Box::new)),
+                };
+                (answer, Vec::new())
+            }
         }
     });
     tokio::select! {
@@ -100,10 +110,13 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
             () = crate::import::await_import(environment) => {}
         }
     }
-    let giving_way = GivingWay::default();
+    let (giving_way, mut last_seen) = (GivingWay::default(), None);
     loop {
         let mut current = meta.query(CurrentCoordinator).await;
-        while current.as_ref().is_some_and(|session| session.id != meta.session()) {
+        while let Some(other) = current.as_ref().map(|session| session.id).filter(|id| *id != meta.session()) {
+            if last_seen.replace(other) != Some(other) {
+                giving_way.note_turn(meta).await;
+            }
             current = meta.watch(CurrentCoordinator, &current).await;
         }
         if !giving_way.reluctance().is_zero() {
@@ -120,11 +133,13 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
                 continue;
             }
         };
-        let assignment = meta.query(AssignmentOf(meta.session())).await;
+        last_seen = None;
+        let (assignment, in_vain) =
+            futures::join!(meta.query(AssignmentOf(meta.session())), giving_way.note_turn(meta));
         let news = (assignment.revision, assignment.should_hand_over);
         let (settings, parts) = (settings.clone(), committer.job.parts());
         let machine = Coordinator::new(host.now(), host.wall_clock_ms(), settings, parts, generation, assignment);
-        leading.replace(Some(machine.on(&meta.identity().machine)));
+        leading.replace(Some(machine.on(&meta.identity().machine, in_vain)));
         // Being taken for dead counts too: a successor may have come and gone since.
         let replaced = async {
             let mut current = meta.query(CurrentCoordinator).await;
@@ -186,7 +201,7 @@ async fn lead(
     let _planning = host.spawn(follow_plan(environment.meta.clone(), news, events.clone()));
     let has_own_log = environment.connections.kafka.is_none();
     let _locating = has_own_log.then(|| host.spawn(brokers::follow(environment.meta.clone(), events.clone())));
-    let workers = Workers::new(environment, leading.clone(), events);
+    let workers = Workers::new(environment, leading.clone(), events.clone());
     let mut minding = pin!(giving_way.watch(environment, &workers));
     let _following = host.spawn(workers.clone().follow());
     let _noting = host.spawn(diary::keep(environment.clone(), committer.clone(), leading.clone()));
@@ -196,6 +211,8 @@ async fn lead(
         leading,
         workers: workers.clone(),
         giving_way,
+        events,
+        probing: None,
         step: None,
         completing: None,
         releasing: None,
@@ -208,7 +225,7 @@ async fn lead(
             let mut leading = leading.borrow_mut();
             let machine = leading.as_mut().expect("this process leads");
             std::iter::from_fn(|| machine.poll_effect()).for_each(|effect| shell.perform(effect));
-            if !giving_way::has_catalog(environment) || environment.bucket_problem().is_some() {
+            if !giving_way::has_catalog(environment) {
                 machine.excuse_everyone();
             }
             shell.workers.patience.set(machine.patience());
@@ -233,6 +250,8 @@ struct Shell<'a> {
     leading: &'a Leading,
     workers: Rc<Workers>,
     giving_way: &'a GivingWay,
+    events: mpsc::Sender<Event>,
+    probing: Option<Task>,
     /// The recovery or the completion that is under way.
     step: Option<LocalBoxFuture<'a, anyhow::Result<Event>>>,
     completing: Option<(Generation, Offsets)>,
@@ -250,8 +269,12 @@ impl Shell<'_> {
         let previous = match effect {
             Effect::Send(worker, order) => return self.workers.send(worker, &order),
             Effect::LeaveOut(command) => return self.execute(command),
-            Effect::LeaveOutIfStoresArePrompt(command, limit) => {
-                return host.spawn(probe::leave_out(self.environment.clone(), command, limit)).detach();
+            Effect::Probe(probe, suspects) => {
+                let (environment, events) = (self.environment.clone(), self.events.clone());
+                self.probing = Some(host.spawn(async move {
+                    _ = events.send(Event::Probed(probe.passes_elsewhere(&environment, &suspects).await)).await;
+                }));
+                return;
             }
             Effect::GiveWay => return self.execute(self.giving_way.once_more()),
             Effect::TakeAllBack => return self.execute(TakeAllBack),
@@ -296,6 +319,7 @@ impl Shell<'_> {
         let event = step.await.unwrap_or_else(|error| Event::Obstructed(format!("{error:#}")));
         self.step = None;
         if let (Some((generation, offsets)), Event::Committed { .. }) = (self.completing.take(), &event) {
+            self.giving_way.note_commit();
             self.release(generation, offsets);
         }
         if let Event::Recovered(_, checkpoint) = &event {

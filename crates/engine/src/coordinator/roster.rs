@@ -50,9 +50,9 @@ impl Roster {
         self.expected
     }
 
-    /// How many there are, fit or not.
-    pub fn count(&self) -> usize {
-        self.workers.len()
+    /// All of them, fit or not.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.workers.values()
     }
 
     pub fn join(&mut self, now: Moment, member: Member) {

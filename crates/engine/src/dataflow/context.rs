@@ -1,6 +1,7 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use weir_catalog::{TokenRange, Tokenizer};
@@ -73,6 +74,11 @@ impl Context {
     /// Lets `watchdog` name the operator that keeps the thread.
     pub fn show_operators_to(&self, watchdog: &Arc<Watchdog>) {
         self.watchdog.get_or_init(|| watchdog.clone()).note_operator(None);
+    }
+
+    /// The processor time that the worker has used.
+    pub fn computed(&self) -> Duration {
+        self.watchdog.get().map_or(Duration::ZERO, |watchdog| watchdog.computed())
     }
 
     fn set_running(&self, operator: Option<Rc<str>>) -> Option<Rc<str>> {

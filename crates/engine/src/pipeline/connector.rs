@@ -131,6 +131,8 @@ pub trait Sink: 'static {
     fn buffered_bytes(&self) -> u64;
 
     /// Before an upgrade: fails if the store would not take what this program writes. It must change nothing.
+    ///
+    /// Other machines also call it before a coordinator that is stuck gives way to them.
     async fn check(&self) -> anyhow::Result<()> {
         Ok(())
     }

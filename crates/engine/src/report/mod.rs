@@ -15,6 +15,7 @@ use weir_runtime::{Address, Host};
 
 pub use self::flow::{Counts, Graph, HotKey, Lag, Load, Part, PartKind, StageReport};
 pub(crate) use self::flow::{abridged, shortened};
+use crate::coordinator::Probe;
 
 /// The job as its coordinator sees it. Its checkpoints go back only as far as this coordinator does.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -184,7 +185,10 @@ impl fmt::Display for Straggler {
 
 /// Asks the coordinator at `address` for its report. `None` if it does not lead, or does not answer in `limit`.
 pub async fn inspect(host: &Host, realm: Realm, address: Address, limit: Duration) -> Option<JobReport> {
-    rpc::Client::<Inspection>::new(host, realm, address).call(&Inquiry::Report, Vec::new(), limit).await.ok()?.0
+    match rpc::Client::<Inspection>::new(host, realm, address).call(&Inquiry::Report, Vec::new(), limit).await {
+        Ok((Answer::Report(Some(report)), _)) => Some(*report),
+        _ => None,
+    }
 }
 
 /// What a coordinator's port serves.
@@ -196,11 +200,20 @@ pub(crate) enum Inquiry {
     /// From the watchdog of the worker with this session, several times a second. It wants no answer. It also says
     /// for how long the worker has used no processor time.
     Busy(SessionId, BusyWorker, Duration),
+    /// From the coordinator that leads.
+    Probe(Probe),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Answer {
+    /// There is none unless it leads.
+    Report(Option<Box<JobReport>>),
+    Passes(bool),
 }
 
 impl rpc::Service for Inspection {
-    const TAG: [u8; 4] = *b"WJR5";
+    const TAG: [u8; 4] = *b"WJR6";
     const LARGEST_MESSAGE: usize = 16 << 20;
     type Request = Inquiry;
-    type Reply = Option<JobReport>;
+    type Reply = Answer;
 }

@@ -26,6 +26,8 @@ const LEAST_WORK: Duration = Duration::from_micros(500);
 #[derive(Default)]
 pub(crate) struct Watchdog {
     turns: AtomicU64,
+    /// The processor time that the process had used at the last look.
+    computed: Mutex<Duration>,
     /// How often the session beats.
     beat: Mutex<Duration>,
     /// Empty outside the job's code. It keeps its buffer, since it is set for every batch.
@@ -62,6 +64,10 @@ impl Watchdog {
         *lock(&self.coordinator) = Some(coordinator);
     }
 
+    pub fn computed(&self) -> Duration {
+        *lock(&self.computed)
+    }
+
     /// Notes whose code runs from now on.
     pub fn note_operator(&self, operator: Option<&str>) {
         let mut noted = lock(&self.operator);
@@ -73,11 +79,12 @@ impl Watchdog {
 /// Time is counted in looks, so that a process which was paused does not claim to have been busy.
 async fn keep_looking(host: &Host, identity: &Identity, session: SessionId, watched: Weak<Watchdog>, is_busy: &Notify) {
     let (mut turns, mut missed, mut coordinator) = (0, 0, None);
-    let (mut work, mut idle) = (Duration::ZERO, 0);
+    let mut idle = 0;
     while let Some(watchdog) = host.sleep(LOOK).map(|()| watched.upgrade()).await {
         let before = std::mem::replace(&mut turns, watchdog.turns.load(Ordering::Relaxed));
         missed = if turns == before { missed + 1 } else { 0 };
-        let worked = std::mem::replace(&mut work, host.work_of_other_threads()).abs_diff(work);
+        let computed = host.work_of_other_threads();
+        let worked = std::mem::replace(&mut *lock(&watchdog.computed), computed).abs_diff(computed);
         idle = if missed > 0 && worked < LEAST_WORK { idle + 1 } else { 0 };
         if missed < MISSED_LOOKS {
             continue;

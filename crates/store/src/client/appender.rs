@@ -88,10 +88,6 @@ impl Appender {
 
     /// As [`Appender::stage`], for bytes that lie in several buffers. They get one span.
     pub async fn stage_parts(&self, parts: &[Bytes]) -> Written {
-        self.store.tally.count(&self.store.tally.writes, self.keep_trying(parts)).await
-    }
-
-    async fn keep_trying(&self, parts: &[Bytes]) -> Written {
         let _turn = self.turn.lock().await;
         let mut retries = RETRIES;
         // A store that fails at once is avoided for no longer than a pause, so the write keeps a list of its own.
@@ -106,6 +102,7 @@ impl Appender {
             match self.append(extent, parts, &[]).await {
                 Ok((extent, written)) => {
                     self.keep_unless_done(extent);
+                    self.store.tally.writes.update(|count| count + 1);
                     return written;
                 }
                 Err(failure) => tracing::warn!("leaving {id} for a new extent: {failure}"),

@@ -99,10 +99,6 @@ impl Directory {
         self.peers.borrow().iter().filter(|(_, peer)| is_wanted(peer)).map(|(store, _)| *store).collect()
     }
 
-    pub(super) fn fit_peers(&self) -> Vec<Rc<Peer>> {
-        self.peers.borrow().values().filter(|peer| peer.is_fit()).cloned().collect()
-    }
-
     fn source(&self, Replica { copy, store, session, address, .. }: Replica) -> Source {
         let new_peer = || Rc::new(Peer::new(&self.host, &self.meta, store, address.clone(), self.fitness(store)));
         let peer = self.peers.borrow_mut().entry(store).or_insert_with(new_peer).clone();

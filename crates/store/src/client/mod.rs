@@ -24,6 +24,9 @@ pub use hold::Hold;
 pub use reader::ReadError;
 pub use tally::Tally;
 
+/// What a [probe](Store::probe) writes. It takes more than one packet.
+pub static PROBE: &[u8] = &[0; 2048];
+
 /// A process's way to the stores. Clones share connections, and what is known of extents and stores.
 #[derive(Clone)]
 pub struct Store {
@@ -45,10 +48,9 @@ impl Store {
         &self.tally
     }
 
-    /// Whether this process fails to reach a store that the catalog finds fit. One that is slow or full is reached.
-    pub async fn is_cut_from_a_store(&self) -> bool {
-        let peers = self.directory.fit_peers();
-        futures::future::join_all(peers.iter().map(|peer| peer.is_within_reach())).await.contains(&false)
+    /// Makes a small write that nobody needs, to show whether this process can.
+    pub async fn probe(&self) {
+        self.appender(AppenderOptions::default()).stage(PROBE).await;
     }
 
     /// A writer with extents of its own. An extent is deleted as a whole, so use one for each kind of lifetime.
@@ -78,7 +80,9 @@ impl Store {
 
     /// As [`Store::read`] for each span, in order. Small spans share one request to each store.
     pub async fn read_many(&self, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
-        self.tally.count(&self.tally.reads, reader::read(self, spans)).await
+        let outcome = reader::read(self, spans).await;
+        self.tally.reads.update(|count| count + 1);
+        outcome
     }
 
     /// Spares a later read the question of where an extent is, and says which store it would ask first.

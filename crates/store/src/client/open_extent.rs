@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::oneshot;
 use weir_catalog::extents::{BLOCK_BYTES, Span};
-use weir_health::timeouts::PING;
+use weir_health::timeouts::{PING, SUSPECT_STORE};
 use weir_runtime::faults::planted;
 use weir_runtime::{Moment, Task};
 
@@ -96,6 +96,11 @@ impl OpenExtent {
                 // One that was not preferred got its copy because there was no better.
                 if let Some(laggard) = (reply.is_none() && last.is_preferred()).then(|| laggard.take()).flatten() {
                     _ = laggard.send(Rc::clone(last));
+                }
+                // One that got its copy though it is avoided cannot be done without.
+                if reply.is_none() && !last.is_fit() && !last.is_avoided() {
+                    let left = (began + SUSPECT_STORE) - host.now();
+                    reply = Some(host.timeout(left, replies.select_next_some()).await.map_err(|_| last.give_up())?);
                 }
             }
             let (peer, outcome) = match reply {

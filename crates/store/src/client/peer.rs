@@ -161,12 +161,6 @@ impl Peer {
         Err(failure)
     }
 
-    /// Whether it answers a request that needs no disk, on a connection that carries nothing else.
-    pub(super) async fn is_within_reach(&self) -> bool {
-        let client = Client::<StoreService>::new(&self.host, self.meta.realm(), self.address());
-        client.call(&Request::Read(Vec::new()), Vec::new(), UNANSWERED).await.is_ok()
-    }
-
     async fn demotion(&self, chosen_at: Moment, began: Moment) {
         while !self.is_demoted_since(chosen_at) {
             self.on_demotion.notified().await;
@@ -206,6 +200,14 @@ impl Peer {
             Fitness::Suspect | Fitness::Down => FAILED_STORE,
         };
         self.avoided_until.set(self.host.now() + time);
+    }
+
+    /// Takes it for unavailable, because it is a suspect and has held up a write that the other copies have.
+    pub(super) fn give_up(&self) -> Failure {
+        reached("suspect-store-is-given-up");
+        self.avoided_until.set(self.host.now() + FAILED_STORE);
+        self.demote();
+        Failure::Demoted(self.address())
     }
 
     fn demote(&self) {

@@ -9,28 +9,4 @@ pub struct Tally {
     pub reads: Cell<u64>,
     /// How many writes have, and how many objects were begun.
     pub writes: Cell<u64>,
-    under_way: Cell<usize>,
-}
-
-struct UnderWay<'a>(&'a Tally);
-
-impl Tally {
-    /// Whether anything waits for the stores.
-    pub fn is_waiting(&self) -> bool {
-        self.under_way.get() > 0
-    }
-
-    pub(super) async fn count<T>(&self, ended: &Cell<u64>, work: impl Future<Output = T>) -> T {
-        self.under_way.update(|count| count + 1);
-        let _under_way = UnderWay(self);
-        let outcome = work.await;
-        ended.update(|count| count + 1);
-        outcome
-    }
-}
-
-impl Drop for UnderWay<'_> {
-    fn drop(&mut self) {
-        self.0.under_way.update(|count| count - 1);
-    }
 }

@@ -1,24 +1,34 @@
-//! A firewall keeps one machine from a sink that all others reach.
+//! A firewall keeps one machine from an outside system that all others reach.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::future::pending;
 use std::rc::Rc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
 use weir::ledger::Ledger;
-use weir::{Commit, Generation, Sink, Transaction};
+use weir::{Commit, Generation, Partitions, Reader, Sink, Source, Transaction};
 use weir_simulator::{Simulation, check_seeds};
 use weir_testing::TestCluster;
 
 use crate::number::Number;
 
+const SECOND: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy, PartialEq)]
 enum Firewall {
     Drops,
     Rejects,
+    /// Only pre-commits fail.
+    RejectsOutput,
+    /// A worker that pre-commits dies, but not at once.
+    Kills,
+    /// The source behaves as Apache Kafka does when it is not reached.
+    HidesSource,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -34,9 +44,7 @@ fn the_job_goes_on_without_a_worker_whose_calls_hang() {
     check(Firewall::Drops, Victim::Worker);
 }
 
-// Expected to fail: known issue D1.
 #[test]
-#[should_panic(expected = "in vain for commits to resume")]
 fn the_job_goes_on_without_a_worker_whose_calls_fail() {
     check(Firewall::Rejects, Victim::Worker);
 }
@@ -46,61 +54,118 @@ fn a_coordinator_whose_calls_hang_gives_way() {
     check(Firewall::Drops, Victim::Coordinator);
 }
 
-// Expected to fail: known issue D1.
 #[test]
-#[should_panic(expected = "in vain for commits to resume")]
 fn a_coordinator_whose_calls_fail_gives_way() {
     check(Firewall::Rejects, Victim::Coordinator);
 }
 
-// Expected to fail: known issue D1.
 #[test]
-#[should_panic(expected = "in vain for commits to resume")]
 fn a_coordinator_whose_calls_hang_gives_way_though_it_has_no_worker_beside_it() {
     check(Firewall::Drops, Victim::LoneCoordinator);
 }
 
+#[test]
+fn the_job_goes_on_without_a_worker_that_dies_late_in_every_generation() {
+    check(Firewall::Kills, Victim::Worker);
+}
+
+#[test]
+fn every_partition_is_read_though_a_worker_does_not_reach_the_source() {
+    check(Firewall::HidesSource, Victim::Worker);
+}
+
+#[test]
+fn every_partition_is_read_though_the_coordinators_machine_does_not_reach_the_source() {
+    check(Firewall::HidesSource, Victim::Coordinator);
+}
+
+#[test]
+fn no_machine_is_left_out_for_a_sink_that_fails_all() {
+    check_seeds(0..6, async |simulation| {
+        let firewall = [Firewall::Drops, Firewall::Rejects, Firewall::RejectsOutput][simulation.seed() as usize % 3];
+        let (cluster, outside) = start(&simulation, firewall).await;
+        outside.cut_off.replace(cluster.machines().iter().map(|it| it.name().to_owned()).collect());
+        cluster.send("numbers", "1", "1").await;
+        simulation.sleep(SECOND * 100).await;
+        outside.cut_off.take();
+        expect_commits(&cluster, &outside).await;
+        assert_eq!(simulation.times_reached("machine-is-left-out"), 0);
+    });
+}
+
+/// If each coordinator began with the same patience, they would take turns for much longer.
+#[test]
+fn commits_that_take_long_everywhere_get_done() {
+    check_seeds(0..3, async |simulation| {
+        let (cluster, outside) = start(&simulation, Firewall::Drops).await;
+        outside.commit_time.set(SECOND * 25);
+        simulation.sleep(SECOND * 100).await;
+        let before = (simulation.times_reached("coordinator-gives-way"), cluster.epoch().await.0);
+        simulation.sleep(SECOND * 100).await;
+        assert_eq!(simulation.times_reached("coordinator-gives-way"), before.0);
+        assert!(cluster.epoch().await.0 >= before.1 + 3);
+    });
+}
+
+async fn start(simulation: &Simulation, firewall: Firewall) -> (TestCluster, Outside) {
+    let (coordinator, cut_off, commit_time, least_offset) = Default::default();
+    let outside = Outside { simulation: simulation.clone(), firewall, coordinator, cut_off, commit_time, least_offset };
+    let system = outside.clone();
+    let cluster = TestCluster::on(simulation.clone(), move |pipeline| {
+        let ledger = Ledger::new(pipeline);
+        pipeline.sink("outside", Rc::new(system.clone()));
+        let numbers = weir::log::read(pipeline, "numbers", |_| Number(1));
+        numbers.merge(pipeline.source("input", system.clone())).write_to(ledger.table());
+    })
+    .await;
+    cluster.expect_failures();
+    cluster.commit().await;
+    simulation.sleep(SECOND * 5).await;
+    (cluster, outside)
+}
+
 fn check(firewall: Firewall, victim: Victim) {
     check_seeds(0..3, async move |simulation| {
-        let outside =
-            Outside { simulation: simulation.clone(), firewall, coordinator: Rc::default(), cut_off: Rc::default() };
-        let sink = outside.clone();
-        let cluster = TestCluster::on(simulation.clone(), move |pipeline| {
-            pipeline.sink("outside", Rc::new(sink.clone()));
-            weir::log::read(pipeline, "numbers", |_| Number(1)).write_to(Ledger::new(pipeline).table());
-        })
-        .await;
-        cluster.commit().await;
-        simulation.sleep(Duration::from_secs(5)).await;
-
+        let (cluster, outside) = start(&simulation, firewall).await;
         let coordinator = outside.coordinator.take();
         let machine = cluster.machines().iter().find(|it| (it.name() == coordinator) == (victim != Victim::Worker));
         let machine = machine.unwrap();
         if victim == Victim::LoneCoordinator {
             machine.processes().iter().filter(|it| it.name().starts_with("worker")).for_each(|it| it.stop());
-            simulation.sleep(Duration::from_secs(10)).await;
+            simulation.sleep(SECOND * 10).await;
         }
-        outside.cut_off.set(machine.name().to_owned()).unwrap();
-        // The epoch that is under way may not need it any more.
-        let next = cluster.epoch().await.0 + 3;
-        let commits = async {
-            while cluster.epoch().await.0 < next {
-                cluster.send("numbers", "1", "1").await;
-                simulation.sleep(Duration::from_secs(1)).await;
-            }
-        };
-        simulation.within(Duration::from_secs(60), "commits to resume", commits).await;
+        outside.cut_off.replace(vec![machine.name().to_owned()]);
+        // That is long enough for the machine to be tried again.
+        for _ in 0..8 {
+            expect_commits(&cluster, &outside).await;
+            simulation.sleep(SECOND * 8).await;
+        }
     });
 }
 
-/// Keeps nothing.
+async fn expect_commits(cluster: &TestCluster, outside: &Outside) {
+    // The epoch that is under way may not need the machine any more.
+    let (next, end) = (cluster.epoch().await.0 + 3, outside.end());
+    let commits = async {
+        while cluster.epoch().await.0 < next || outside.least_offset.get() <= end {
+            cluster.send("numbers", "1", "1").await;
+            outside.simulation.sleep(SECOND).await;
+        }
+    };
+    outside.simulation.within(SECOND * 60, "commits to resume", commits).await;
+}
+
+/// As a sink it keeps nothing. As a source it has no records, but its offsets grow with the time.
 #[derive(Clone)]
 struct Outside {
     simulation: Simulation,
     firewall: Firewall,
     /// The machine that committed last.
     coordinator: Rc<Cell<String>>,
-    cut_off: Rc<OnceCell<String>>,
+    cut_off: Rc<RefCell<Vec<String>>>,
+    commit_time: Rc<Cell<Duration>>,
+    /// Of the last commit.
+    least_offset: Rc<Cell<i64>>,
 }
 
 impl Outside {
@@ -108,12 +173,83 @@ impl Outside {
         self.simulation.current_process().machine().name().to_owned()
     }
 
+    fn has(&self, firewall: Firewall) -> bool {
+        self.firewall == firewall && self.cut_off.borrow().contains(&self.caller())
+    }
+
     async fn call(&self) -> Result<()> {
-        match self.firewall {
-            _ if self.cut_off.get() != Some(&self.caller()) => Ok(()),
-            Firewall::Drops => pending().await,
-            Firewall::Rejects => bail!("connection refused"),
+        while self.has(Firewall::Drops) {
+            self.simulation.sleep(SECOND).await;
         }
+        ensure!(!self.has(Firewall::Rejects), "connection refused");
+        Ok(())
+    }
+
+    async fn ask(&self) -> Result<()> {
+        if self.has(Firewall::HidesSource) {
+            self.simulation.sleep(SECOND * 15).await;
+            bail!("it is silent");
+        }
+        Ok(())
+    }
+
+    fn end(&self) -> i64 {
+        self.simulation.elapsed().as_secs() as i64
+    }
+}
+
+#[async_trait(?Send)]
+impl Partitions for Outside {
+    async fn start(&self) -> Result<BTreeMap<u32, i64>> {
+        Ok((0..10).map(|partition| (partition, 0)).collect())
+    }
+
+    async fn release(&self, _: &BTreeMap<u32, i64>) -> Result<()> {
+        Ok(())
+    }
+
+    async fn added(&self, _: &BTreeMap<u32, i64>) -> Result<BTreeMap<u32, i64>> {
+        self.ask().await.map(|()| BTreeMap::new())
+    }
+
+    async fn ends(&self, known: &BTreeMap<u32, i64>) -> Result<BTreeMap<u32, i64>> {
+        self.ask().await.map(|()| known.clone())
+    }
+
+    async fn identity(&self) -> Result<Option<String>> {
+        self.ask().await.map(|()| None)
+    }
+}
+
+impl Source for Outside {
+    type Record = Number;
+    type Reader = Share;
+
+    fn open(&self, offsets: BTreeMap<u32, i64>) -> Share {
+        Share(self.clone(), offsets.into())
+    }
+}
+
+struct Share(Outside, RefCell<BTreeMap<u32, i64>>);
+
+impl Reader<Number> for Share {
+    fn poll_read(&mut self, _: &mut Context<'_>, _: &mut Vec<Number>) -> Poll<Result<()>> {
+        Poll::Pending
+    }
+
+    fn offsets(&self, _: usize) -> BTreeMap<u32, i64> {
+        if !self.0.has(Firewall::HidesSource) {
+            self.1.borrow_mut().values_mut().for_each(|offset| *offset = self.0.end());
+        }
+        self.1.borrow().clone()
+    }
+
+    fn backlog(&self) -> Option<u64> {
+        Some(0)
+    }
+
+    fn unanswered(&self) -> Vec<(u32, i64)> {
+        self.1.borrow().clone().into_iter().filter(|_| self.0.has(Firewall::HidesSource)).collect()
     }
 }
 
@@ -121,7 +257,16 @@ impl Outside {
 impl Sink for Outside {
     fn pre_commit(&self, _: Transaction) -> LocalBoxFuture<'static, Result<()>> {
         let this = self.clone();
-        Box::pin(async move { this.call().await })
+        Box::pin(async move {
+            if this.has(Firewall::Kills) {
+                let (simulation, worker) = (this.simulation.clone(), this.simulation.current_process());
+                simulation.sleep(SECOND * 9).await;
+                this.simulation.host().spawn(async move { worker.crash() }).detach();
+                pending::<()>().await;
+            }
+            ensure!(!this.has(Firewall::RejectsOutput), "no room");
+            this.call().await
+        })
     }
 
     fn buffered_bytes(&self) -> u64 {
@@ -132,8 +277,10 @@ impl Sink for Outside {
         self.call().await
     }
 
-    async fn commit(&self, _: Commit<'_>) -> Result<()> {
+    async fn commit(&self, commit: Commit<'_>) -> Result<()> {
         self.coordinator.set(self.caller());
+        self.least_offset.set(*commit.offsets["input"].values().min().unwrap());
+        self.simulation.sleep(self.commit_time.get()).await;
         self.call().await
     }
 

@@ -10,13 +10,15 @@ use weir_testing::TestCluster;
 use crate::number::Number;
 
 #[test]
-fn partitions_whose_leader_greets_but_hangs_are_read_from_other_brokers() {
+fn partitions_whose_leader_greets_but_hangs_are_read_in_the_end() {
     check_seeds(0..5, async |simulation| {
         let cluster = TestCluster::on(simulation.clone(), |pipeline| {
             weir::log::read(pipeline, "numbers", |_| Number(1)).write_to(Ledger::new(pipeline).table());
         })
         .await;
-        let records = || (0..30).map(|key| (key.to_string(), [b'1'; 2000]));
+        // They must not compress to a small packet.
+        let noise = Vec::from_iter((0..2000).map(|_| simulation.number(0..=255) as u8));
+        let records = || (0..30).map(|key| (key.to_string(), noise.clone()));
         simulation.sleep(Duration::from_secs(5)).await;
         cluster.send_all("numbers", records()).await;
         cluster.commit().await;

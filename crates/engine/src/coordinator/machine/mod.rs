@@ -8,9 +8,11 @@ mod notices;
 mod progress;
 mod recovery;
 mod reporting;
+mod strikes;
 mod switch;
 #[cfg(test)]
 mod tests;
+mod wait;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -23,10 +25,12 @@ use weir_runtime::Moment;
 
 use self::progress::Stalls;
 pub(super) use self::progress::Standstill;
+use self::strikes::Strikes;
 use self::switch::Switch;
 use super::brokers::Brokers;
 use super::busy::Busy;
 use super::freshness::Freshness;
+use super::probe::Probe;
 use super::roster::{Member, Roster};
 use super::run::{Run, Step};
 use crate::Settings;
@@ -52,6 +56,7 @@ pub(super) struct Coordinator {
     /// Generations that have failed since the last commit.
     failures: u32,
     progress: Stalls,
+    strikes: Strikes,
     /// What the wall clock read when the steady clock started, for reports.
     clock_start_ms: i64,
     report: JobReport,
@@ -90,6 +95,8 @@ pub(super) enum Event {
     },
     /// Either effect, or a source, met an error that a new generation may cure.
     Obstructed(String),
+    /// The outcome of [`Effect::Probe`]: whether it passed.
+    Probed(bool),
     /// The source of this name has new partitions. It never comes while an effect is under way.
     InputGrew(String),
     /// A savepoint or an upgrade waits for a checkpoint.
@@ -117,8 +124,8 @@ pub(super) enum Effect {
     TakeAllBack,
     /// Let another coordinator take over, if there is one.
     GiveWay,
-    /// Leaves machines out, unless the stores take longer than this for a small write from here too.
-    LeaveOutIfStoresArePrompt(LeaveOut, Duration),
+    /// Ask whether a machine apart from these fares better. It replaces one that is under way.
+    Probe(Probe, BTreeSet<String>),
 }
 
 /// Why a generation ends.
@@ -159,6 +166,7 @@ impl Coordinator {
             crowd: None,
             failures: 0,
             progress: Stalls::default(),
+            strikes: Strikes::default(),
             clock_start_ms: wall_clock_ms - now.since_start().as_millis() as i64,
             report: JobReport::default(),
             freshness: Freshness::new(wall_clock_ms),
@@ -178,9 +186,9 @@ impl Coordinator {
         coordinator
     }
 
-    /// Says which machine it runs on.
-    pub fn on(mut self, machine: &str) -> Coordinator {
-        self.progress.own_machine = machine.to_owned();
+    /// Says which machine it runs on, and how many before it have led `in_vain`. Each of them doubles its patience.
+    pub fn on(mut self, machine: &str, in_vain: u32) -> Coordinator {
+        (self.progress.own_machine, self.progress.own_doublings) = (machine.to_owned(), in_vain);
         self
     }
 
@@ -213,6 +221,7 @@ impl Coordinator {
                 self.settle_blame(now, false);
                 self.retreat(now, Setback { cause, fault: Fault::OutsideSystem });
             }
+            Event::Probed(has_passed) => self.note_probe(has_passed),
             // Waiting for a commit would let the other partitions run further ahead of the new ones.
             Event::InputGrew(source) => self.restart(now, format!("`{source}` has new partitions"), Duration::ZERO),
             Event::CheckpointWanted => {

@@ -16,6 +16,8 @@ use crate::protocol::{Failure, Notice, Order, Progress, WorkerIndex};
 const MOST_LOSSES: usize = 3;
 /// The same for losing touch with another. The first time, a new connection is the likely cure.
 const MOST_BROKEN_LINKS: usize = 2;
+/// However long the interval and the backlog are, commits must resume within a minute.
+const LONGEST_CATCHING_UP: Duration = Duration::from_secs(10);
 
 impl Coordinator {
     pub(super) fn handle_left(&mut self, now: Moment, session: SessionId, why: String) {
@@ -64,7 +66,8 @@ impl Coordinator {
             (Progress::Running, Step::Restoring { waiting }) => {
                 if waiting.remove(&worker) && waiting.is_empty() {
                     // What is replayed has already waited, so it is committed as soon as it has been read.
-                    let wait = if run.catching_up.is_empty() { Duration::ZERO } else { self.settings.interval / 2 };
+                    let longest = (self.settings.interval / 2).min(LONGEST_CATCHING_UP);
+                    let wait = if run.catching_up.is_empty() { Duration::ZERO } else { longest };
                     run.step = Step::Open { barrier_at: now + wait };
                     self.note_running(now);
                 }
@@ -100,6 +103,8 @@ impl Coordinator {
             }
             (Progress::Failed(failure), _) => {
                 let cause = format!("on {}, {failure}", run.name(worker));
+                let machine = run.members[worker.0].node.machine.clone();
+                self.strike(now, machine);
                 self.fail(now, Setback { cause, fault: Fault::Job });
             }
             (Progress::Running | Progress::Flooded(_) | Progress::Prepared(..), _) => {}

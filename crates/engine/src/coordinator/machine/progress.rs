@@ -10,9 +10,11 @@ use weir_catalog::sessions::SessionId;
 use weir_health::timeouts::{BLOCKED_OPERATOR, SETTLING, STALL};
 use weir_runtime::{Moment, faults};
 
+use super::wait::{GRACE, Wait};
 use super::{Coordinator, Effect, Fault, Phase, Setback};
 use crate::coordinator::blame::{Blame, Parties};
 use crate::coordinator::brokers::{Brokers, Server};
+use crate::coordinator::loads;
 use crate::coordinator::roster::Member;
 use crate::coordinator::run::{Run, Step};
 
@@ -20,8 +22,6 @@ use crate::coordinator::run::{Run, Step};
 const LOOK: Duration = Duration::from_secs(1);
 /// A wait may be longer in a cluster that is slow all over, but by no more than this.
 const LONGEST_ALLOWANCE: Duration = Duration::from_secs(30);
-/// Sound stores take a small write in this time. It has doubled at least once by the time it is used.
-const PROMPT_WRITE: Duration = Duration::from_millis(250);
 
 /// What is remembered across generations.
 #[derive(Debug, Default)]
@@ -35,10 +35,14 @@ pub(super) struct Stalls {
     hung: BTreeSet<SessionId>,
     /// Who is left out once the recovery that is under way has shown that the stores and the sinks work, and since when.
     pending: Option<(LeaveOut, Moment)>,
-    /// Whether those are blamed for a slow write, which means nothing unless the coordinator's own is prompt.
-    is_for_storage: bool,
-    /// How often the limits have doubled.
+    /// How often the limits have doubled: for the workers, and for the coordinator's own steps.
     doublings: u32,
+    pub own_doublings: u32,
+    /// For how long its own step has lasted, along with all since the first that failed after the last commit.
+    own_wait: Wait,
+    has_own_step_failed: bool,
+    /// How many generations in a row have ended while a partition was stuck at an offset.
+    stuck_offsets: BTreeMap<(String, u32, i64), u32>,
     looked_at: Moment,
 }
 
@@ -49,20 +53,21 @@ pub(in crate::coordinator) struct Standstill {
     steps: Vec<u64>,
     /// For how long those have been awaited, and for how long they have all stood still.
     awaited_for: Duration,
-    still_for: Duration,
+    still: Wait,
     /// For how long each partition has been stuck at an offset, and between which machines.
     starved: BTreeMap<(String, u32, i64, Parties), Duration>,
 }
 
 impl Standstill {
     pub fn begin_checkpoint(&mut self) {
-        (self.steps, self.awaited_for, self.still_for) = Default::default();
+        (self.steps, self.awaited_for, self.still) = Default::default();
     }
 }
 
 impl Coordinator {
-    /// Starts all waits anew, because the catalog or the bucket fails the coordinator too, and all work needs them.
+    /// Starts all waits anew, because the catalog fails the coordinator too, and all work needs it.
     pub fn excuse_everyone(&mut self) {
+        self.progress.own_wait = Wait::default();
         if let Phase::Running(run) = &mut self.phase {
             run.standstill = Standstill::default();
         }
@@ -75,12 +80,38 @@ impl Coordinator {
         }
         let passed = (now - std::mem::replace(&mut self.progress.looked_at, now)).min(2 * LOOK);
         self.look_for_hung_threads(now);
+        self.look_at_own_step(passed);
         self.look_at_checkpoint(now, passed);
         self.look_at_partitions(now, passed);
+        self.look_for_starved_workers(now);
+    }
+
+    pub(super) fn note_probe(&mut self, has_passed: bool) {
+        self.progress.own_wait.note_probe(has_passed);
+        if let Phase::Running(run) = &mut self.phase {
+            run.standstill.still.note_probe(has_passed);
+        }
+    }
+
+    /// Gives way if its recoveries or commits hang or keep failing, and nothing shows that another's would too.
+    fn look_at_own_step(&mut self, passed: Duration) {
+        let Stalls { own_machine, own_wait, own_doublings, has_own_step_failed, .. } = &mut self.progress;
+        match self.phase {
+            Phase::Preparing { recovered: None, .. } | Phase::Running(Run { step: Step::Completing { .. }, .. }) => {}
+            Phase::Preparing { .. } if *has_own_step_failed => {}
+            _ => return,
+        }
+        own_wait.lasted += passed;
+        let limit = doubled(STALL, *own_doublings);
+        if own_wait.is_overdue(limit, &[own_machine.clone()].into(), true, &mut self.effects) {
+            tracing::warn!("this coordinator has got nowhere for {:?}, so another may try", own_wait.lasted);
+            (*own_wait, *own_doublings) = (Wait::default(), *own_doublings + 1);
+            self.effects.push_back(Effect::GiveWay);
+        }
     }
 
     fn stretch(&self, limit: Duration) -> Duration {
-        limit * (1 << self.progress.doublings.min(16))
+        doubled(limit, self.progress.doublings)
     }
 
     /// Of the last few.
@@ -101,7 +132,7 @@ impl Coordinator {
         let machines = |members: &[&Member]| BTreeSet::from_iter(members.iter().map(|it| &it.node.machine)).len();
         // If most machines' workers hang, they wait for something that others would wait for too.
         let are_few = machines(&stuck) <= (machines(&Vec::from_iter(&run.members)) / 2).max(1);
-        let has_others = self.roster.count() > stuck.len();
+        let has_others = self.roster.members().count() > stuck.len();
         let Some((first, (idle, _))) = hung.first().filter(|_| are_few && has_others) else { return };
         faults::reached("job-leaves-a-hung-worker");
         let cause = format!("{} hangs: its thread has used no processor time for {} s", first.node, idle.as_secs());
@@ -109,6 +140,22 @@ impl Coordinator {
         self.progress.doublings += 1;
         self.update_suspects(now);
         self.fail(now, Setback { cause, fault: Fault::Cluster });
+    }
+
+    /// Such a worker takes steps, but the job falls behind for it.
+    fn look_for_starved_workers(&mut self, now: Moment) {
+        let Phase::Running(run @ Run { step: Step::Open { .. } | Step::Collecting(_), .. }) = &self.phase else {
+            return;
+        };
+        let starved = loads::starved(&run.histories);
+        let Some(&first) = starved.first() else { return };
+        let failures = starved.into_iter().map(|worker| run.parties([worker])).collect();
+        let is_late = self.freshness.lag(self.wall_clock_ms(now)).now > 2 * self.settings.interval;
+        if is_late && self.find_culprits(now, &failures).is_some() {
+            faults::reached("job-leaves-a-starved-worker");
+            let cause = format!("{} holds the job back: it gets little processor time", run.name(first));
+            self.fail_between(now, failures, 1, cause);
+        }
     }
 
     /// A worker that speaks, or has gone, hangs no longer.
@@ -120,7 +167,9 @@ impl Coordinator {
     }
 
     pub(super) fn update_suspects(&mut self, now: Moment) {
-        self.roster.set_suspects(now, &self.progress.suspects | &self.progress.hung);
+        let mut suspects = &self.progress.suspects | &self.progress.hung;
+        suspects.extend(self.roster.members().filter(|it| self.strikes.is_out(&it.node.machine)).map(|it| it.session));
+        self.roster.set_suspects(now, suspects);
     }
 
     fn look_at_checkpoint(&mut self, now: Moment, passed: Duration) {
@@ -132,12 +181,15 @@ impl Coordinator {
         let standstill = &mut run.standstill;
         let has_moved = std::mem::replace(&mut standstill.steps, steps) != standstill.steps || is_any_busy;
         standstill.awaited_for = if awaited.is_empty() { Duration::ZERO } else { standstill.awaited_for + passed };
-        standstill.still_for =
-            if has_moved || awaited.is_empty() { Duration::ZERO } else { standstill.still_for + passed };
-        let still_for = standstill.still_for;
+        standstill.still.lasted += passed;
+        if has_moved || awaited.is_empty() {
+            standstill.still = Wait::default();
+        }
+        let still_for = standstill.still.lasted;
         // If the others took seconds, all stores are slow, and one write may time out and start over a few times.
         let others_took = (standstill.awaited_for - still_for).saturating_sub(LOOK);
-        if still_for < limit.max((STALL + 4 * others_took).min(LONGEST_ALLOWANCE)) {
+        let limit = limit.max((STALL + 4 * others_took).min(LONGEST_ALLOWANCE));
+        if still_for + GRACE < limit {
             return;
         }
         let stuck = Vec::from_iter(awaited.into_iter().filter(|it| run.activities[it.0].headway.waits_for_storage));
@@ -145,22 +197,39 @@ impl Coordinator {
         let (name, seconds) = (run.name(first), still_for.as_secs());
         let cause = format!("{name} alone has waited {seconds} s for the stores, the bucket or a sink");
         let failures = stuck.into_iter().map(|worker| run.parties([worker])).collect();
-        let Some(leave_out) = self.find_culprits(now, &failures) else { return self.try_with_everyone(now) };
+        let Some(leave_out) = self.find_culprits(now, &failures) else {
+            let own = Parties::from([self.progress.own_machine.clone()]);
+            let Phase::Running(run) = &mut self.phase else { return };
+            if failures != BTreeSet::from([own.clone()]) {
+                return if still_for >= limit {
+                    self.try_with_everyone(now)
+                };
+            }
+            // All workers are on its own machine, whose fault may also be why it hears of no others.
+            if run.standstill.still.is_overdue(limit, &own, true, &mut self.effects) {
+                self.effects.push_back(Effect::GiveWay);
+                self.try_with_everyone(now);
+            }
+            return;
+        };
+        let Phase::Running(run) = &mut self.phase else { return };
+        if !run.standstill.still.is_overdue(limit, &leave_out.machines, false, &mut self.effects) {
+            return;
+        }
         // Its own recovery would not show whether others fare better. Another coordinator's does.
-        let is_own = leave_out.machines.contains(&self.progress.own_machine);
-        if is_own {
+        if leave_out.machines.contains(&self.progress.own_machine) {
             self.effects.push_back(Effect::GiveWay);
         }
         self.progress.blame.note(now, failures);
         self.progress.doublings += 1;
-        (self.progress.pending, self.progress.is_for_storage) = (Some((leave_out, now)), !is_own);
+        self.progress.pending = Some((leave_out, now));
         self.fail(now, Setback { cause, fault: Fault::Cluster });
     }
 
     /// Those that were left out may be the ones that work by now.
     fn try_with_everyone(&mut self, now: Moment) {
         let Phase::Running(run) = &mut self.phase else { return };
-        run.standstill.still_for = Duration::ZERO;
+        run.standstill.still = Wait::default();
         // With twice the machines, those that are stuck would no longer be most of them.
         let machines = |members: &[Member]| BTreeSet::from_iter(members.iter().map(|it| &it.node.machine)).len();
         if machines(&self.roster.choice()) >= 2 * machines(&run.members) {
@@ -203,7 +272,12 @@ impl Coordinator {
         // Where checkpoints are slow, so may brokers be.
         let slowest = self.slowest_checkpoint();
         let limit = (STALL + (8 * slowest).min(LONGEST_ALLOWANCE)).max(2 * slowest);
-        let ((source, partition, _, parties), _) = starved.iter().find(|(_, waited)| **waited >= limit)?;
+        let ((source, partition, _, parties), _) =
+            starved.iter().find(|((source, partition, offset, _), waited)| {
+                // Once both ends have been tried, the read may just take long.
+                let tries = self.progress.stuck_offsets.get(&(source.clone(), *partition, *offset));
+                **waited >= doubled(limit, tries.map_or(0, |tries| tries - 1))
+            })?;
         let failures =
             starved.iter().filter(|(_, waited)| **waited >= STALL / 2).map(|(key, _)| key.3.clone()).collect();
         self.find_culprits(now, &failures)?;
@@ -217,10 +291,19 @@ impl Coordinator {
     /// Ends the generation if a partition is starved, though a checkpoint that `took` so long shows that all else works.
     pub(super) fn note_progress(&mut self, now: Moment, took: Duration) {
         self.progress.blame.note_commit();
-        while self.progress.doublings > 0 && 4 * took < self.stretch(STALL) {
-            self.progress.doublings -= 1;
+        (self.progress.own_wait, self.progress.has_own_step_failed) = Default::default();
+        for doublings in [&mut self.progress.doublings, &mut self.progress.own_doublings] {
+            while *doublings > 0 && 4 * took < doubled(STALL, *doublings) {
+                *doublings -= 1;
+            }
         }
-        if let Some((failures, cause)) = self.starvation(now) {
+        self.settle_strikes(now);
+        if let (Some((failures, cause)), Phase::Running(run)) = (self.starvation(now), &self.phase) {
+            let before = std::mem::take(&mut self.progress.stuck_offsets);
+            for (source, partition, offset, _) in run.standstill.starved.keys().cloned() {
+                let place = (source, partition, offset);
+                self.progress.stuck_offsets.insert(place.clone(), before.get(&place).unwrap_or(&0) + 1);
+            }
             faults::reached("partition-is-starved");
             self.fail_between(now, failures, 1, cause);
         }
@@ -238,7 +321,7 @@ impl Coordinator {
             if leave_out.machines.contains(&self.progress.own_machine) {
                 self.leave_out(leave_out);
             } else {
-                (self.progress.pending, self.progress.is_for_storage) = (Some((leave_out, now)), false);
+                self.progress.pending = Some((leave_out, now));
             }
         }
         self.fail(now, Setback { cause, fault: Fault::Cluster });
@@ -252,17 +335,16 @@ impl Coordinator {
 
     /// A recovery needs all that a worker does. So if it fails or stalls too, the worker's machine was not at fault.
     pub(super) fn settle_blame(&mut self, now: Moment, has_recovered: bool) {
+        self.progress.has_own_step_failed |= !has_recovered;
+        if !self.progress.has_own_step_failed {
+            self.progress.own_wait = Wait::default();
+        }
         let limit = self.stretch(STALL);
         let Some((leave_out, _)) = self.progress.pending.take().filter(|(_, at)| has_recovered && now - *at < limit)
         else {
             return;
         };
-        if self.progress.is_for_storage {
-            self.progress.blame.note_left_out(&leave_out.machines);
-            self.effects.push_back(Effect::LeaveOutIfStoresArePrompt(leave_out, self.stretch(PROMPT_WRITE)));
-        } else {
-            self.leave_out(leave_out);
-        }
+        self.leave_out(leave_out);
         if let Phase::Preparing { not_before, .. } = &mut self.phase {
             // By then the roster has heard of it.
             *not_before = (now + SETTLING).max(*not_before);
@@ -274,4 +356,8 @@ impl Coordinator {
         self.progress.blame.note_left_out(&leave_out.machines);
         self.effects.push_back(Effect::LeaveOut(leave_out));
     }
+}
+
+fn doubled(limit: Duration, times: u32) -> Duration {
+    limit * (1 << times.min(16))
 }

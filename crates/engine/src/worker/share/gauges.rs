@@ -38,6 +38,7 @@ impl Share {
         Some(Gauges {
             at: now.since_start(),
             worked: self.meter.worked.get(),
+            computed: self.context.computed(),
             records: dataflow.outline.chart.records(),
             stages: self.paces.iter().map(|pace| pace.borrow().times(now)).collect(),
             hottest_keys: hottest.collect(),

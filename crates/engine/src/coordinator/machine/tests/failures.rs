@@ -33,13 +33,50 @@ fn a_failure_during_a_commit_waits_for_it_and_so_saves_the_epoch() {
 #[test]
 fn a_job_that_keeps_failing_is_tried_less_often_until_it_commits() {
     let mut job = Harness::running(3);
-    for pause_ms in [500, 1000, 2000, 4000, 5000, 5000] {
-        assert_eq!([job.hear(1, bug()), job.recover()].concat(), STOP);
+    for (worker, pause_ms) in (0..3).cycle().zip([500, 1000, 2000, 4000, 5000, 5000]) {
+        assert_eq!([job.hear(worker, bug()), job.recover()].concat(), STOP);
         assert_eq!(job.after(MILLISECOND * pause_ms), ["deploy 1 to 0 1 2"]);
     }
     assert!(job.last_recovery().failed_release.is_some() && job.coordinator.patience() == 5);
     job.commit_first_epoch();
     assert!(job.coordinator.report.problem.is_none() && job.coordinator.patience() == 1);
+}
+
+#[test]
+fn a_job_that_fails_wherever_it_runs_is_tried_without_few_machines_and_then_with_all() {
+    let mut job = Harness::running(3);
+    for (worker, next) in [(1, "0 1 2"), (1, "0 1 2"), (1, "0 2"), (2, "0 2"), (2, "0 2"), (2, "0 1 2")] {
+        job.hear(worker, bug());
+        assert_eq!([job.recover(), job.wait(5 * SECOND)].concat(), [format!("deploy 1 to {next}")]);
+    }
+}
+
+#[test]
+fn a_coordinator_gives_way_if_all_workers_are_beside_it_and_stuck_while_others_can_write() {
+    let mut job = Harness::running(1);
+    job.coordinator = job.coordinator.on("m0", 0);
+    job.after(INTERVAL);
+    let wait = |job: &mut Harness, seconds| -> Vec<String> {
+        let answer = |_| {
+            let mut activity = Box::<crate::protocol::Activity>::default();
+            (activity.headway.waits_for_storage, job.now) = (true, job.now + SECOND);
+            job.handle(Event::Heard(SessionId(0), Notice::Pong(Some(activity))))
+        };
+        (0..seconds).flat_map(answer).collect()
+    };
+    assert_eq!(wait(&mut job, 7), ["probe"]);
+    job.handle(Event::Probed(false));
+    assert_eq!(wait(&mut job, 20), ["probe"]);
+    job.handle(Event::Probed(true));
+    assert_eq!([wait(&mut job, 4), wait(&mut job, 1)], [vec![], vec!["give way"]]);
+}
+
+#[test]
+fn commits_resume_soon_however_long_the_interval_and_the_backlog() {
+    let mut job = Harness::restoring(3);
+    job.coordinator.settings.interval = 600 * SECOND;
+    assert_eq!(job.hear_all(|| Progress::Running), NOTHING);
+    assert_eq!(job.after(10 * SECOND), ["inject 1 to 0 1 2"]);
 }
 
 #[test]

@@ -76,7 +76,7 @@ impl Harness {
                     let [machines, others] = [machines, instead_of].map(|it| Vec::from_iter(it.clone()).join(" "));
                     format!("leave out {machines}{}{others}", if others.is_empty() { "" } else { " instead of " })
                 }
-                Effect::LeaveOutIfStoresArePrompt(..) => "leave out if the stores are prompt".to_owned(),
+                Effect::Probe(..) => "probe".to_owned(),
                 Effect::GiveWay => "give way".to_owned(),
                 Effect::TakeAllBack => "take all back".to_owned(),
             };
