@@ -13,7 +13,7 @@ use weir_catalog::job::Epoch;
 use weir_catalog::ledger::{Bounds, File, TableSchema};
 
 use super::Selection;
-use super::plan::{Pass, Step};
+use super::plan::{PASS_BYTES, Pass, Step};
 use crate::column::{Batch, Column, Element, Pick, Values};
 use crate::error::ReadError;
 use crate::file::{OpenFile, deleted_position, epoch_position, stored_columns};
@@ -29,6 +29,9 @@ pub struct Decoder {
     steps: VecDeque<Step>,
     #[serde(skip)]
     sources: Vec<Source>,
+    /// What was left of them when old versions were last dropped in this pass.
+    #[serde(skip)]
+    thinned_bytes: u64,
 }
 
 /// An open file with rows still to give.
@@ -39,11 +42,13 @@ struct Source {
     /// Empty unless they are needed.
     tokens: Vec<u32>,
     remaining: Range<usize>,
+    /// About what it takes in memory.
+    bytes: u64,
 }
 
 impl Decoder {
     pub(super) fn new(selection: Arc<Selection>, tokens: Bounds<u32>, steps: VecDeque<Step>) -> Self {
-        Self { selection, tokens, steps, sources: Vec::new() }
+        Self { selection, tokens, steps, sources: Vec::new(), thinned_bytes: 0 }
     }
 
     /// Takes the result of the next read, and gives the rows that are now known. There may be none.
@@ -58,16 +63,41 @@ impl Decoder {
             self.sources.extend(source.share(step.pass, &self.selection)?);
         }
         if let Some(file) = step.recorded.map(OpenFile::of_columns) {
-            self.sources.push(Source { recency: 0, remaining: 0..file.rows(), file, tokens: Vec::new() });
+            self.sources.push(Source { recency: 0, remaining: 0..file.rows(), file, tokens: Vec::new(), bytes: 0 });
         }
         let mut picks = match step.merges {
-            true => self.pick_latest(step.next_start)?,
+            true => {
+                self.sources.sort_by_key(|source| source.recency);
+                let ranges = self.advance(step.next_start)?;
+                self.pick_latest(&ranges)?
+            }
             false => pick_all(&self.advance(None)?),
         };
         self.filter(&mut picks)?;
         let batch = self.gather(&picks)?;
         self.sources.retain(|source| !source.remaining.is_empty());
+        if self.sources.is_empty() {
+            self.thinned_bytes = 0;
+        } else if self.open_bytes() > 2 * self.thinned_bytes.max(PASS_BYTES) {
+            self.drop_old_versions()?;
+        }
         Ok(batch)
+    }
+
+    fn open_bytes(&self) -> u64 {
+        self.sources.iter().map(|source| source.bytes).sum()
+    }
+
+    /// All versions of a key fall in one pass, and there may be too many to hold. One that has a newer can never win.
+    fn drop_old_versions(&mut self) -> Result<(), ReadError> {
+        let ranges = Vec::from_iter(self.sources.iter().map(|source| source.remaining.clone()));
+        let mut kept = vec![Vec::new(); ranges.len()];
+        self.pick_latest(&ranges)?.iter().for_each(|pick| kept[pick.source as usize].push(pick.row as usize));
+        for (source, rows) in std::mem::take(&mut self.sources).into_iter().zip(kept) {
+            self.sources.extend(source.keep(&rows, &self.selection)?);
+        }
+        self.thinned_bytes = self.open_bytes();
+        Ok(())
     }
 
     /// Whether the next read is the last of a pass, after which the order of the rows begins again.
@@ -77,14 +107,14 @@ impl Decoder {
 
     fn open(&self, recency: usize, entry: &File, bytes: Bytes, merges: bool) -> Result<Source, ReadError> {
         let Selection { schema, tokenizer, .. } = &*self.selection;
-        let mut file = OpenFile::new(schema, entry, bytes)?;
+        let (mut file, bytes) = (OpenFile::new(schema, entry, bytes)?, entry.span.length + entry.string_bytes);
         if !merges && self.tokens.contains(entry.tokens) {
-            return Ok(Source { recency, remaining: 0..file.rows(), file, tokens: Vec::new() });
+            return Ok(Source { recency, remaining: 0..file.rows(), file, tokens: Vec::new(), bytes });
         }
         let tokens = tokens(file.load(schema, 0)?, tokenizer);
         let start = tokens.partition_point(|&token| token < self.tokens.first);
         let end = tokens.partition_point(|&token| token <= self.tokens.last);
-        Ok(Source { recency, file, tokens, remaining: start..end })
+        Ok(Source { recency, file, tokens, remaining: start..end, bytes })
     }
 
     /// Takes from each source its rows before `next_start`.
@@ -97,13 +127,12 @@ impl Decoder {
         self.sources.iter_mut().map(advance).collect()
     }
 
-    fn pick_latest(&mut self, next_start: Option<(u32, u64)>) -> Result<Vec<Pick>, ReadError> {
-        self.sources.sort_by_key(|source| source.recency);
-        let ranges = self.advance(next_start)?;
+    /// The newest row of each key in `ranges`. The sources must be oldest first.
+    fn pick_latest(&mut self, ranges: &[Range<usize>]) -> Result<Vec<Pick>, ReadError> {
         let schema = &self.selection.schema;
         let mut tokens = Vec::with_capacity(ranges.iter().map(Range::len).sum());
         let mut keys: Vec<_> = schema.columns[..schema.key_columns].iter().map(|key| Column::empty(key.kind)).collect();
-        for (source, rows) in self.sources.iter_mut().zip(&ranges).filter(|(_, rows)| !rows.is_empty()) {
+        for (source, rows) in self.sources.iter_mut().zip(ranges).filter(|(_, rows)| !rows.is_empty()) {
             tokens.extend_from_slice(&source.tokens[rows.clone()]);
             for (position, key) in keys.iter_mut().enumerate() {
                 let column = source.file.load(schema, position)?;
@@ -111,7 +140,7 @@ impl Decoder {
                 key.extend(column, rows.clone());
             }
         }
-        let all = pick_all(&ranges);
+        let all = pick_all(ranges);
         Ok(latest_in_order(&tokens, &keys, &self.selection.tokenizer)
             .into_iter()
             .map(|row| all[row as usize])
@@ -194,12 +223,19 @@ impl Source {
         let rest = rest_of_key(&mut self.file, schema)?;
         let is_kept = |&row: &usize| pass.has(self.tokens[row], rank(&rest, row, tokenizer), tokenizer);
         let rows: Vec<usize> = self.remaining.clone().filter(is_kept).collect();
+        self.keep(&rows, selection)
+    }
+
+    /// Only `rows` of the file, if there are any.
+    fn keep(self, rows: &[usize], selection: &Selection) -> Result<Option<Source>, ReadError> {
         if rows.is_empty() || rows.len() == self.file.rows() {
             return Ok((!rows.is_empty()).then_some(self));
         }
         let tokens = rows.iter().map(|&row| self.tokens[row]).collect();
-        let file = self.file.part(schema, &rows, &selection.needed_columns())?;
-        Ok(Some(Source { recency: self.recency, file, tokens, remaining: 0..rows.len() }))
+        let needed = selection.needed_columns();
+        let file = self.file.part(&selection.schema, rows, &needed)?;
+        let bytes = needed.iter().filter_map(|&position| file.loaded(position)).map(|it| it.bytes() as u64).sum();
+        Ok(Some(Source { recency: self.recency, file, tokens, remaining: 0..rows.len(), bytes }))
     }
 
     /// The first remaining row that has at least this token and rank.

@@ -26,7 +26,7 @@ const STEP_BYTES: u64 = 4 << 20;
 const STEP_STRING_BYTES: u64 = 32 << 20;
 const STEP_FILES: usize = 128;
 /// About how much memory the open files of one pass may take.
-const PASS_BYTES: u64 = 256 << 20;
+pub(super) const PASS_BYTES: u64 = 256 << 20;
 
 /// A part of a scan. It does no I/O, and can be sent to another thread or process.
 ///

@@ -112,3 +112,29 @@ fn passes_keep_deletes_nulls_and_epochs_apart() {
         }
     });
 }
+
+#[test]
+fn over_a_gigabyte_under_one_key_is_scanned() {
+    weir_simulator::simulate(0, async |simulation| {
+        let cluster = Cluster::start(&simulation, 3, None).await;
+        let client = cluster.client(&simulation).await;
+        let table = TableSchema::new("documents").key("name", ColumnType::Text).column("writer", ColumnType::BigInt);
+        client.ledger.declare(&table).await.unwrap();
+        let (ids, name) = (Vec::from_iter((0..270).map(|it| id(1, 1, it))), "x".repeat(4 << 20));
+        for id in &ids {
+            let mut buffer = RowBuffer::new(table.clone());
+            buffer.upsert().text(&name).integer(id.writer.into()).finish().unwrap();
+            buffer.upsert().text(&(id.writer / 2).to_string()).integer(id.writer.into()).finish().unwrap();
+            client.ledger.prepare(*id, &[buffer]).await.unwrap();
+        }
+        client.commit(&describe(1, 0, &ids)).await;
+        let scan = Scan { projection: Some(vec![1]), ..Scan::of("documents") };
+        let rows = client.reader.snapshot().await.rows(&scan).await.unwrap();
+        let mut writers = Vec::from_iter(rows.iter().map(|row| match row[0] {
+            Value::Integer(writer) => writer,
+            _ => panic!("a row has lost its writer"),
+        }));
+        writers.sort();
+        assert_eq!(writers, Vec::from_iter((1..270).step_by(2).chain([269])));
+    });
+}
