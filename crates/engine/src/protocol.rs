@@ -211,6 +211,8 @@ pub(crate) enum PeerMessage {
     Shipment(Shipment, Vec<usize>),
     Ping,
     Pong,
+    /// Its payload is part of the next shipment's, which is too large for one message and comes with none.
+    Piece,
 }
 
 impl Stage {

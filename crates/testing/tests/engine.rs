@@ -298,13 +298,11 @@ fn a_second_key_by_is_refused_since_it_could_not_keep_that_order() {
     });
 }
 
-// Expected to fail: known issue C10.
 #[test]
-#[should_panic(expected = "a record of 224 MiB cannot go to another worker")]
 fn a_record_of_any_size_can_change_workers() {
     let job = |pipeline: &Pipeline| {
         weir::log::read(pipeline, "numbers", |_| ())
-            .key_by(|()| (1u64, "x".repeat(224 << 20)))
+            .key_by(|()| (1u64, "x".repeat(260 << 20)))
             .into_stream()
             .map(|(key, text)| Counted(key, text.len() as i64))
             .write_to(Ledger::new(pipeline).table());
@@ -316,6 +314,6 @@ fn a_record_of_any_size_can_change_workers() {
         let recoveries = cluster.report().await.unwrap().recoveries;
         let causes = Vec::from_iter(recoveries.iter().filter(|it| it.is_failure).map(|it| &it.cause));
         assert!(causes.is_empty(), "{causes:?}");
-        assert_eq!(cluster.rows("counts").await, [format!("1 {}", 224 << 20)]);
+        assert_eq!(cluster.rows("counts").await, [format!("1 {}", 260 << 20)]);
     });
 }

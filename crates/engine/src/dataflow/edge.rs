@@ -7,7 +7,6 @@ use weir_state::{Assurance, check_type, encode, encode_checked};
 
 use super::{Context, Pipe};
 use crate::Data;
-use crate::link::LARGEST_MESSAGE;
 use crate::protocol::{Stage, WorkerIndex};
 use crate::report::abridged;
 
@@ -16,8 +15,6 @@ const SAMPLES: usize = 128;
 const SAMPLE_STRIDE: usize = 61;
 /// A parcel ends with the record that takes it past this, however much one step emits.
 const FULL_PARCEL_BYTES: usize = 4 << 20;
-/// With the rest of its parcel and of its shipment, a record must fit in one message.
-const LARGEST_RECORD_BYTES: usize = LARGEST_MESSAGE / 8 * 7;
 
 /// Both ends of a place where records change workers.
 pub(crate) struct Shuffle<K, V> {
@@ -118,22 +115,19 @@ impl<K: Key, V: Data> Shuffle<K, V> {
 
     #[inline]
     fn encode(&self, record: &(K, V), worker: usize, buffer: &mut Vec<u8>) {
-        let start = buffer.len();
         if self.checks_records {
             encode_checked(record, buffer)
         } else {
             encode(record, buffer)
         }
         if buffer.len() >= FULL_PARCEL_BYTES {
-            self.end_parcel(WorkerIndex(worker), buffer, start);
+            self.end_parcel(WorkerIndex(worker), buffer);
         }
         self.longest.set(self.longest.get().max(buffer.len()));
     }
 
     #[cold]
-    fn end_parcel(&self, worker: WorkerIndex, buffer: &mut Vec<u8>, last_record_start: usize) {
-        let (mib, most_mib) = ((buffer.len() - last_record_start) >> 20, LARGEST_RECORD_BYTES >> 20);
-        assert!(mib < most_mib, "a record of {mib} MiB cannot go to another worker; keep each under {most_mib} MiB");
+    fn end_parcel(&self, worker: WorkerIndex, buffer: &mut Vec<u8>) {
         self.full.borrow_mut().push((worker, std::mem::take(buffer)));
     }
 

@@ -24,6 +24,8 @@ use crate::{Environment, link};
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 /// Far more than any worker has peers.
 const MOST_WAITING_CALLS: usize = 4096;
+/// A longer payload travels in pieces, so that a record of any size can.
+const PIECE_BYTES: usize = 32 << 20;
 
 type Line = (link::Sender, link::Receiver);
 
@@ -106,7 +108,15 @@ impl Peers {
     pub fn send(&self, peer: WorkerIndex, mut shipment: Shipment) {
         let payload: Vec<Bytes> = shipment.payloads().map(std::mem::take).collect();
         let message = PeerMessage::Shipment(shipment, payload.iter().map(Bytes::len).collect());
-        self.peers[&peer].0.sender.send_with(&message, payload);
+        let sender = &self.peers[&peer].0.sender;
+        if payload.iter().map(Bytes::len).sum::<usize>() <= PIECE_BYTES {
+            return sender.send_with(&message, payload);
+        }
+        for records in payload {
+            let pieces = records.chunks(PIECE_BYTES).map(|piece| records.slice_ref(piece));
+            pieces.for_each(|piece| sender.send_with(&PeerMessage::Piece, vec![piece]));
+        }
+        sender.send(&message);
     }
 
     /// Those that have left a ping unanswered for a whole period.
@@ -170,13 +180,16 @@ impl Peer {
         context: &Context,
         exchange: &RefCell<Exchange>,
     ) -> anyhow::Result<Infallible> {
+        let mut pieces = Vec::new();
         loop {
             let (message, payload) = receiver.receive().await?;
             self.silent_periods.set(0);
             match message {
                 PeerMessage::Ping => self.sender.send(&PeerMessage::Pong),
                 PeerMessage::Pong => {}
+                PeerMessage::Piece => pieces.extend_from_slice(&payload),
                 PeerMessage::Shipment(mut shipment, lengths) => {
+                    let payload = if pieces.is_empty() { payload } else { std::mem::take(&mut pieces).into() };
                     fill(&mut shipment, &lengths, payload).ok_or(link::Broken::Garbage)?;
                     let taken =
                         exchange.borrow_mut().handle_shipment(context.environment.host.now(), self.index, shipment);
