@@ -1,21 +1,31 @@
 # A38: an upgrade changed tokens, or the inside of a vouched type, unnoticed
 
-**How it showed.** A `Key::token` that differed only for real keys was accepted, and the job went on. A restore leaves out a key whose token is not in its range.
+**How it showed.** A `Key::token` that differed only for real keys was accepted, and the job went on. A restore leaves out a key whose token is not in its range,
+and an archive looks for a key under its token. And a type that the job vouched for could begin to read a saved 5 as 0.
 
-**Cause.** Only 12 made-up keys were compared.
+**Cause.** Only 12 made-up keys were compared, and of a vouched type only the shape.
 
-**Fix.** Each section of a saved table has a checksum of its keys' tokens, which a restore computes anyway. If it differs, the job says so and completes no
-checkpoint, so an upgrade to the old program carries on with nothing lost.
+**Fix.** In three steps.
 
-**Test.** `a_change_of_place_that_only_real_keys_show_stops_the_job_until_the_old_program_is_back` in `testing/tests/upgrades/keys.rs`. It failed before.
+1. Each section of a saved table has a checksum of its keys' tokens, which a restore computes anyway.
+2. A checkpoint records what each type saves for 12 made-up values that it has read (`Shape::echoes`). If the new program's differ, the upgrade is refused before anything changes.
+3. A worker whose program is not the one that took the checkpoint first reads all that it is about to own (`Contents::check_saved`). Each archived key must
+   have the token that it lies under. Each value of a type with code of its own, hot or archived, must be saved again as it was.
 
-**Cost.** Five bytes of the manifest for each section. The change is noticed after the upgrade, and not before it.
+If 1 or 3 fails, the job says so and completes no checkpoint, so an upgrade to the old program carries on with nothing lost. They cannot be done before the upgrade, since
+the old program goes on saving keys until it is fenced.
 
-**Left.** An archive is not read at a restore, so a change that shows in none of the made-up keys, none of the hot ones and no run's last key still hides archived keys.
+**Test.** In `testing/tests/upgrades/keys.rs`: `a_change_of_place_that_only_real_keys_show_stops_the_job_until_the_old_program_is_back`, `so_does_one_that_only_archived_keys_show`
+and `so_does_one_that_only_one_archived_key_of_many_shows`. In `types.rs`: `a_change_inside_a_type_that_the_job_vouches_for_is_refused` and
+`one_that_only_real_values_show_stops_the_job_until_the_old_program_is_back`. Each was seen to fail without its fix.
 
-A change inside a vouched type cannot be seen. Two programs that read the same number as 16 and 48 bits, or as 20 and 44, accept the same bytes and write the
-same bytes back, and serde shows nothing else. Weir refuses such an upgrade unless the job declares that the version is the same.
+**Cost.** **After an upgrade the job stands still until every worker has read its share of the archives.** With one worker and 0.9 GB of history, on a very busy
+computer, `weir upgrade` took 5.8 s. Without history it takes about 2 s.
+Five bytes of the manifest for each section, and about 250 for each state. The checkpoint has format 8, an exported savepoint 6, and the workers' messages `WEN6`.
+A vouched type that now treats a made-up value otherwise is refused even if no real value is like it.
 
-**Attack.** A job with only an archive went on though all of its keys had moved. Each run now has its last key in the manifest, and a restore tries that
-(`so_does_one_that_only_archived_keys_show`, which failed before). To try all would read the whole archive at each upgrade. Two tests show what is left, and are expected to
-fail: `so_does_one_that_only_one_archived_key_of_many_shows` in `keys.rs`, and `a_change_inside_a_type_that_the_job_vouches_for_is_refused` in `types.rs`.
+**Left, and no fix is possible.** Two programs that read the same number as 16 and 48 bits, or as 20 and 44, accept the same bytes and write the same bytes back, and serde
+shows nothing else. Nor is that different from a program that keeps a plain `u64` and splits it otherwise in its operator, which is a change of logic, as every upgrade is.
+Weir refuses such a type unless the job declares that its version is the same. `so_is_one_that_only_changes_what_the_same_bytes_mean` in `types.rs` is expected to fail.
+
+**Attack.** After the first step, a job with only an archive went on though all of its keys had moved. So each run has its last key in the manifest, and every restore tries that.

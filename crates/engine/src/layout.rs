@@ -34,6 +34,8 @@ pub(crate) struct StateLayout {
     pub value: Shape,
     /// The tokens of some made-up keys, by a hash of each key. They show a change in how keys are placed.
     pub placement: BTreeMap<u64, u64>,
+    /// The [echoes](Shape::echoes) of the key and of the value. They show a change inside a type that was vouched for.
+    pub echoes: [BTreeMap<u8, u64>; 2],
     /// What the job has [declared](crate::Pipeline::declare_version).
     pub version: Option<u32>,
 }
@@ -117,9 +119,10 @@ pub(crate) fn former_part(name: &str) -> String {
 }
 
 impl StateLayout {
-    pub fn of<K: Key, V: DeserializeOwned>(kind: &str) -> StateLayout {
+    pub fn of<K: Key, V: Serialize + DeserializeOwned>(kind: &str) -> StateLayout {
         let (key, value) = (Shape::of::<K>(), Shape::of::<V>());
-        StateLayout { kind: kind.to_owned(), key, value, placement: placement::<K>(), version: None }
+        let echoes = [Shape::echoes::<K>(), Shape::echoes::<V>()];
+        StateLayout { kind: kind.to_owned(), key, value, placement: placement::<K>(), echoes, version: None }
     }
 
     fn difference(&self, new: &StateLayout, is_same_program: bool) -> Option<String> {
@@ -131,20 +134,32 @@ impl StateLayout {
         } else {
             let shapes = self.key.difference(&new.key, "key").or_else(|| self.value.difference(&new.value, "value"));
             let has_moved = |(key, token)| new.placement.get(key).is_some_and(|now| now != token);
-            shapes.or_else(|| self.placement.iter().any(has_moved).then(|| "`Key::token` has changed".to_owned()))
+            shapes
+                .or_else(|| self.placement.iter().any(has_moved).then(|| "`Key::token` has changed".to_owned()))
+                .or_else(|| self.inner_change(new).filter(|_| !is_same_program))
         };
         if let Some(change) = change {
             return Some(format!("{change}: undo that, or keep this state as it was and add one with a new name"));
         }
         let is_placed_alike = self.placement.keys().any(|key| new.placement.contains_key(key));
-        let is_plain = |shape: &Shape| shape.is_complete() && !shape.is_packed_by_hand();
-        let are_plain = [&self.key, &self.value].into_iter().all(is_plain)
+        let are_plain = [&self.key, &self.value].into_iter().all(Shape::is_plain)
             && ![&new.key, &new.value].into_iter().any(Shape::is_packed_by_hand);
         let is_proved = is_same_program || is_placed_alike && are_plain;
         (!is_proved && new.version.is_none()).then(|| {
             "a type encodes itself by hand or refuses made-up values, so Weir cannot tell whether it has changed: if it \
              has not, say so with `Pipeline::declare_version` and the version 0"
                 .to_owned()
+        })
+    }
+
+    fn inner_change(&self, new: &StateLayout) -> Option<String> {
+        let parts = [("key", &self.key, &new.key), ("value", &self.value, &new.value)];
+        parts.into_iter().zip(self.echoes.iter().zip(&new.echoes)).find_map(|((part, old, new), (before, now))| {
+            // An enum that has grown is given other values.
+            let is_comparable = new.difference(old, part).is_none();
+            let differs = before.iter().any(|(number, echo)| now.get(number).is_some_and(|it| it != echo));
+            (is_comparable && differs)
+                .then(|| format!("`{part}` has changed inside, and saves made-up values otherwise"))
         })
     }
 }

@@ -21,7 +21,8 @@ mod storage;
 mod table;
 
 pub use archive::{
-    Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup, scan_archive,
+    Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, ArchiveUsage, BulkWriter, Fetched, Lookup,
+    check_archive, scan_archive, scan_archive_in_steps,
 };
 pub use bucket::{Bucket, ObjectError, Objects};
 pub use depot::{Depot, DepotWriter};

@@ -101,6 +101,12 @@ pub enum StateError {
         "`Key::token` has changed for saved keys of {0}. Nothing was changed. Run the build of the job that saved them"
     )]
     KeysMoved(&'static str),
+    /// A type's own code makes something else of what was saved.
+    #[error(
+        "saved values of {0} do not come back as they were saved, so that type has changed inside. Nothing was changed. \
+         Run the build of the job that saved them"
+    )]
+    TypeChanged(&'static str),
     /// The bytes are intact, but were written for other types.
     #[error(
         "saved state does not decode as {type_name} ({cause}). Nothing was changed. Run the build of the job that saved it"

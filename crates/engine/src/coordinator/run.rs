@@ -132,6 +132,7 @@ impl Run {
             crowd,
             peers: routes.peers(index).map(|peer| (peer, self.members[peer.0].address.clone())).collect(),
             epoch: checkpoint.epoch,
+            saved_by: checkpoint.layout.program.clone(),
             offsets: Offsets::new(),
             fingerprints: Fingerprints::new(),
             identities: self.identities.clone(),

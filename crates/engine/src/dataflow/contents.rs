@@ -5,7 +5,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::Value;
 use weir_catalog::{Key, Token, TokenRange, Tokenizer};
-use weir_state::{ArchiveManifest, Shape, Table, TableManifest, Unfit, check_type, decode, encode, scan_archive};
+use weir_state::{
+    ArchiveManifest, Shape, Table, TableManifest, Unfit, check_archive, check_type, decode, encode, scan_archive,
+};
 
 use super::{Cold, Context, Hot, decode_all};
 use crate::Data;
@@ -31,6 +33,11 @@ pub(crate) trait Contents {
         Ok(())
     }
 
+    /// Fails if this worker would misread or overlook anything that another program has saved. It may read all of it.
+    async fn check_saved(&self, _descriptions: &[Bytes]) -> Result<()> {
+        Ok(())
+    }
+
     /// Where the keys lie that are `key`, or begin with it. `None` if no key of this type can be.
     fn locate(&self, key: &Value) -> Option<Token>;
 
@@ -52,6 +59,10 @@ impl<K: Key, V: Data> Contents for Hot<K, V> {
 
     fn check_types(&self) -> Result<(), Unfit> {
         check_type::<K>().and(check_type::<V>()).map(drop)
+    }
+
+    async fn check_saved(&self, descriptions: &[Bytes]) -> Result<()> {
+        Ok(Table::<K, V>::check(&self.context.storage, self.tokens, &decode_all(descriptions)?).await?)
     }
 
     fn locate(&self, key: &Value) -> Option<Token> {
@@ -87,6 +98,10 @@ impl<K: Key, V: Data> Contents for Cold<K, V> {
         check_type::<K>().and(check_type::<V>()).map(drop)
     }
 
+    async fn check_saved(&self, descriptions: &[Bytes]) -> Result<()> {
+        Ok(check_archive::<K, V>(&self.context.storage, self.context.tokens(), &decode_all(descriptions)?).await?)
+    }
+
     fn locate(&self, key: &Value) -> Option<Token> {
         locate::<K>(key, &self.context.tokenizer)
     }
@@ -110,7 +125,7 @@ impl<K: Key, V: Data> Contents for Cold<K, V> {
     }
 }
 
-const ENTRIES_BETWEEN_YIELDS: usize = 8192;
+pub(super) const ENTRIES_BETWEEN_YIELDS: usize = 8192;
 
 pub(super) async fn visit_table<K: Key, V: Data>(
     context: &Context,

@@ -31,11 +31,21 @@ pub(super) async fn restore(context: &Context, states: &States, deployment: &Dep
     // The other half of the budget is for output that waits for its barrier.
     let archives = states.values().filter(|state| state.is_archive()).count();
     let memory = context.environment.settings.memory_budget as usize / 2 / archives.max(1);
+    let descriptions = |name: &str| {
+        Vec::from_iter(deployment.state.iter().filter(|part| part.name == name).map(|part| part.description.clone()))
+    };
     let restore = async |(name, state): (&String, &Rc<dyn Saved>)| {
-        let parts = deployment.state.iter().filter(|part| part.name == *name);
-        let restored = state.restore(parts.map(|part| part.description.clone()).collect(), memory).await;
+        let restored = async {
+            let descriptions = descriptions(name);
+            // Made-up keys and values cannot show every change, and after a checkpoint there would be no way back.
+            if !descriptions.is_empty() && deployment.saved_by != context.environment.settings.program.digest {
+                tracing::info!("another program has saved `{name}`, so this one checks it first");
+                state.contents().check_saved(&descriptions).await?;
+            }
+            state.restore(descriptions, memory).await
+        };
         let unrestorable = |cause| Failure::Unrestorable { state: name.clone(), epoch: deployment.epoch, cause };
-        restored.map_err(|error| unrestorable(format!("{error:#}")))
+        restored.await.map_err(|error| unrestorable(format!("{error:#}")))
     };
     try_join_all(states.iter().map(restore)).await.map(|_| ())
 }

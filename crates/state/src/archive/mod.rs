@@ -34,7 +34,7 @@ pub use self::bulk::BulkWriter;
 pub use self::fetch::Fetched;
 pub use self::manifest::{ArchiveManifest, ArchiveSnapshot};
 use self::position::Position;
-pub use self::scan::scan_archive;
+pub use self::scan::{check_archive, scan_archive, scan_archive_in_steps};
 use self::tree::Tree;
 use crate::Storage;
 use crate::encoding::{decode, encode, encode_checked, expect_end, is_checked_when_saved};

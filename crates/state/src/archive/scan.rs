@@ -2,12 +2,16 @@
 
 use std::rc::Rc;
 
-use weir_catalog::TokenRange;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use weir_catalog::{Key, TokenRange};
 
 use super::compaction::layers;
 use super::manifest::{ArchiveManifest, inherit};
 use super::merge::Merge;
+use super::position::Position;
 use super::run::Run;
+use crate::encoding::{check_comes_back, decode, is_plain};
 use crate::{Holds, StateError, Storage};
 
 const ENTRIES_BETWEEN_YIELDS: usize = 8192;
@@ -20,6 +24,52 @@ pub async fn scan_archive<E: From<StateError>>(
     manifests: &[ArchiveManifest],
     mut visit: impl FnMut(&[u8], u64, &[u8]) -> Result<(), E>,
 ) -> Result<(), E> {
+    scan(storage, range, manifests, |position, value| visit(position.key, position.slot(), value), async || ()).await
+}
+
+/// Like [`scan_archive`], for a caller that cannot keep up. It awaits `pause` after each few MB at most, and at the end.
+pub async fn scan_archive_in_steps(
+    storage: &Storage,
+    range: TokenRange,
+    manifests: &[ArchiveManifest],
+    mut visit: impl FnMut(&[u8], &[u8]),
+    pause: impl AsyncFnMut(),
+) -> Result<(), StateError> {
+    let visit = |position: Position<'_>, value: &[u8]| {
+        visit(position.key, value);
+        Ok(())
+    };
+    scan(storage, range, manifests, visit, pause).await
+}
+
+/// Reads all that `manifests` have in `range`, and fails if this program would look for a key in another place, or
+/// would not save an entry as it was saved.
+pub async fn check_archive<K: Key, V: Serialize + DeserializeOwned>(
+    storage: &Storage,
+    range: TokenRange,
+    manifests: &[ArchiveManifest],
+) -> Result<(), StateError> {
+    let (is_plain, mut last) = (is_plain::<(K, V)>(), None::<(_, Vec<u8>)>);
+    let check = |position: Position<'_>, value: &[u8]| {
+        if last.as_ref().is_none_or(|(token, key)| (*token, &key[..]) != (position.token, position.key)) {
+            if decode::<K>(&mut { position.key })?.token(&storage.tokenizer) != position.token {
+                return Err(StateError::KeysMoved(std::any::type_name::<K>()));
+            }
+            check_comes_back::<K>(position.key)?;
+            last = Some((position.token, position.key.to_vec()));
+        }
+        if is_plain { Ok(()) } else { check_comes_back::<V>(value) }
+    };
+    scan(storage, range, manifests, check, async || ()).await
+}
+
+async fn scan<E: From<StateError>>(
+    storage: &Storage,
+    range: TokenRange,
+    manifests: &[ArchiveManifest],
+    mut visit: impl FnMut(Position<'_>, &[u8]) -> Result<(), E>,
+    mut pause: impl AsyncFnMut(),
+) -> Result<(), E> {
     let runs: Vec<_> =
         inherit(manifests, range).into_iter().map(|it| Rc::new(Run::new(it, Holds::default()))).collect();
     let mut merge = Merge::open(storage, &layers(&runs)).await?;
@@ -27,10 +77,11 @@ pub async fn scan_archive<E: From<StateError>>(
         let mut outcome = Ok(());
         merge.take(ENTRIES_BETWEEN_YIELDS, |position, value| {
             if outcome.is_ok() {
-                outcome = visit(position.key, position.slot(), value);
+                outcome = visit(position, value);
             }
         });
         outcome?;
+        pause().await;
         merge.refill().await?;
         storage.host.yield_now().await;
     }

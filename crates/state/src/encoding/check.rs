@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 
 use super::{EncodingError, encode, take, try_encode};
 use crate::shape::try_out;
+use crate::{Shape, StateError};
 
 /// How much made-up values have shown of a type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +76,15 @@ pub(crate) fn is_checked_when_saved<T: Serialize + DeserializeOwned + 'static>()
 
 pub(crate) fn encoder_for_saving<T: Serialize + DeserializeOwned + 'static>() -> fn(&T, &mut Vec<u8>) {
     if is_checked_when_saved::<T>() { encode_checked } else { encode }
+}
+
+pub(crate) fn is_plain<T: DeserializeOwned>() -> bool {
+    Shape::of::<T>().is_plain()
+}
+
+/// Fails unless this program reads all that another has saved as `bytes`, and would save it so too.
+pub(crate) fn check_comes_back<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<(), StateError> {
+    if comes_back::<T>(bytes) { Ok(()) } else { Err(StateError::TypeChanged(type_name::<T>())) }
 }
 
 /// Whether all of `bytes` decode, to a value that is encoded as them.

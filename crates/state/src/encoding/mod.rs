@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::check::{Assurance, Unfit, check_type, encode_checked};
-pub(crate) use self::check::{encoder_for_saving, is_checked_when_saved};
+pub(crate) use self::check::{check_comes_back, encoder_for_saving, is_checked_when_saved, is_plain};
 use self::decoder::Decoder;
 use self::encoder::Encoder;
 use crate::StateError;

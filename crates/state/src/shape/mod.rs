@@ -8,8 +8,12 @@
 mod tests;
 mod tracer;
 
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use weir_catalog::Tokenizer;
 
 pub(crate) use self::tracer::try_out;
 
@@ -35,7 +39,26 @@ impl Shape {
 
     /// A few made-up values that `T` accepts, the same in every build. Their parts differ, and some are large.
     pub fn samples<T: DeserializeOwned>() -> impl Iterator<Item = T> {
-        tracer::samples()
+        tracer::samples().flatten()
+    }
+
+    /// A checksum of what `T` saves for each made-up value that it has read, by that value's number. Types of one shape
+    /// are given the same values, so this shows what their own code does to them.
+    pub fn echoes<T: Serialize + DeserializeOwned>() -> BTreeMap<u8, u64> {
+        let echo = |sample: T| {
+            let mut bytes = Vec::new();
+            crate::encode(&sample, &mut bytes);
+            // A hash map has its entries in another order each time.
+            bytes.sort_unstable();
+            Tokenizer::new(0).bytes(&bytes).0
+        };
+        let echo = |sample| catch_unwind(AssertUnwindSafe(|| echo(sample))).ok();
+        (0..).zip(tracer::samples()).filter_map(|(number, sample)| Some((number, echo(sample?)?))).collect()
+    }
+
+    /// Whether any type of this shape reads saved bytes alike.
+    pub fn is_plain(&self) -> bool {
+        self.is_complete() && !self.is_packed_by_hand()
     }
 
     /// Whether it says all there is to say. Not so if the type packs itself into bytes, or refuses made-up values.

@@ -36,9 +36,10 @@ pub(super) fn trace<T: DeserializeOwned>() -> Shape {
     root.into_shape()
 }
 
-pub(super) fn samples<T: DeserializeOwned>() -> impl Iterator<Item = T> {
+/// `None` for each that the type refuses.
+pub(super) fn samples<T: DeserializeOwned>() -> impl Iterator<Item = Option<T>> {
     let walks = (0..SAMPLES).map(|sample| Walk { pass: sample, sample, ..Walk::default() });
-    walks.map_while(|walk| make(&mut Node::default(), walk)).flatten()
+    walks.map_while(|walk| make(&mut Node::default(), walk)).map(Result::ok)
 }
 
 /// What came of trying a type on made-up values.

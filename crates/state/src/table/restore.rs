@@ -4,6 +4,7 @@ use std::cell::OnceCell;
 use std::rc::Rc;
 
 use futures::{StreamExt, stream};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::{Key, TokenRange};
 use weir_runtime::Host;
@@ -11,7 +12,7 @@ use weir_runtime::Host;
 use super::chain::Label;
 use super::snapshot::{SavedDelta, Section, TokenSum};
 use super::{Table, TableManifest, WARM_BATCH};
-use crate::encoding::{decode, expect_end};
+use crate::encoding::{check_comes_back, decode, expect_end, is_plain};
 use crate::index::Index;
 use crate::{StateError, Storage};
 
@@ -53,6 +54,32 @@ impl<K: Key, V: DeserializeOwned> Table<K, V> {
             table.replay(&storage.host, origin, section, &bytes?[0]).await?;
         }
         Ok(table)
+    }
+
+    /// Fails if this program would not save an entry in `range` as it was saved. A restore checks the keys' tokens.
+    pub async fn check(storage: &Storage, range: TokenRange, manifests: &[TableManifest]) -> Result<(), StateError>
+    where
+        V: Serialize,
+    {
+        if is_plain::<(K, V)>() {
+            return Ok(());
+        }
+        for delta in manifests.iter().flat_map(|manifest| &manifest.deltas).filter_map(|delta| delta.clip(range)) {
+            for (section, span) in delta.located_sections() {
+                let read = storage.files.read_many(&[span]).await?;
+                let mut bytes = &read[0][..];
+                (0..section.tombstones).try_for_each(|_| decode::<K>(&mut bytes).map(drop))?;
+                for number in 0..section.entries {
+                    if number % (WARM_BATCH * BATCHES_BETWEEN_YIELDS) == 0 {
+                        storage.host.yield_now().await;
+                    }
+                    let entry = bytes;
+                    decode::<(K, V)>(&mut bytes)?;
+                    check_comes_back::<(K, V)>(&entry[..entry.len() - bytes.len()])?;
+                }
+            }
+        }
+        Ok(())
     }
 
     fn reserve(&mut self, entries: usize) {

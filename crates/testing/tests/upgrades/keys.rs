@@ -153,9 +153,7 @@ fn so_does_one_that_only_archived_keys_show() {
     run(archiving::<BY_ACCOUNT>(), expect_archived_keys_to_stop::<BY_ACCOUNT_BUT_FOR_ACME>);
 }
 
-// Expected to fail: known issue A38.
 #[test]
-#[should_panic(expected = "archived keys moved unnoticed")]
 fn so_does_one_that_only_one_archived_key_of_many_shows() {
     run(archiving::<BY_ACCOUNT>(), expect_archived_keys_to_stop::<BY_ACCOUNT_BUT_FOR_ONE>);
 }

@@ -288,19 +288,114 @@ impl<const FACTOR: i64> From<Scaled<FACTOR>> for i64 {
     }
 }
 
-// Expected to fail: known issue A38.
-#[test]
-#[should_panic(expected = "a change inside a vouched type was accepted")]
-fn a_change_inside_a_type_that_the_job_vouches_for_is_refused() {
-    fn vouching<const FACTOR: i64>() -> impl Fn(&Pipeline) {
-        with(|pipeline, counts| {
-            pipeline.declare_version("keep/notes", 0);
-            note::<Scaled<FACTOR>, _>(counts, "keep")
-        })
-    }
-    run(vouching::<1>(), async |cluster| {
+fn vouching<V: Data + Default>() -> impl Fn(&Pipeline) {
+    with(|pipeline, counts| {
+        pipeline.declare_version("keep/notes", 0);
+        note::<V, _>(counts, "keep")
+    })
+}
+
+fn check_inner_change_is_refused<Old: Data + Default, New: Data + Default>() {
+    run(vouching::<Old>(), async |cluster| {
         send_round(cluster).await;
         cluster.commit().await;
-        assert!(cluster.upgrade(vouching::<100>(), &[]).await.is_err(), "a change inside a vouched type was accepted");
+        let refusal = cluster.upgrade(vouching::<New>(), &[]).await.err();
+        let refusal = format!("{:#}", refusal.expect("a change inside a vouched type was accepted"));
+        assert!(refusal.contains("`value` has changed inside"), "{refusal}");
+        cluster.upgrade(vouching::<Old>(), &[]).await.unwrap();
     });
+}
+
+#[test]
+fn a_change_inside_a_type_that_the_job_vouches_for_is_refused() {
+    check_inner_change_is_refused::<Scaled<1>, Scaled<100>>();
+    check_inner_change_is_refused::<Scaled<100>, Scaled<1>>();
+}
+
+/// Two numbers in one, of which the second has `BITS`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "u64", into = "u64")]
+struct Packed<const BITS: u32>(u64, u64);
+
+impl<const BITS: u32> From<u64> for Packed<BITS> {
+    fn from(saved: u64) -> Self {
+        Packed(saved >> BITS, saved % (1 << BITS))
+    }
+}
+
+impl<const BITS: u32> From<Packed<BITS>> for u64 {
+    fn from(packed: Packed<BITS>) -> u64 {
+        packed.0 << BITS | packed.1
+    }
+}
+
+// Expected to fail: known issue A38. Both types save every value just as they read it, and serde shows nothing else.
+#[test]
+#[should_panic(expected = "a change inside a vouched type was accepted")]
+fn so_is_one_that_only_changes_what_the_same_bytes_mean() {
+    check_inner_change_is_refused::<Packed<48>, Packed<44>>();
+}
+
+/// A name, which is read without its `acme/` if it `IS_SHORTENED`. No made-up name has that.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "String", into = "String")]
+struct Serial<const IS_SHORTENED: bool>(String);
+
+impl<const IS_SHORTENED: bool> Default for Serial<IS_SHORTENED> {
+    fn default() -> Self {
+        Serial("acme/7".into())
+    }
+}
+
+impl<const IS_SHORTENED: bool> From<String> for Serial<IS_SHORTENED> {
+    fn from(saved: String) -> Self {
+        Serial(if IS_SHORTENED { saved.replace("acme/", "") } else { saved })
+    }
+}
+
+impl<const IS_SHORTENED: bool> From<Serial<IS_SHORTENED>> for String {
+    fn from(serial: Serial<IS_SHORTENED>) -> String {
+        serial.0
+    }
+}
+
+struct Archived<V>(weir::Archive<u64, V>);
+
+impl<V: Data + Default> Operator for Archived<V> {
+    type Key = u64;
+    type Input = i64;
+    type Output = i64;
+
+    fn process(&mut self, key: Current<u64>, &count: &i64, output: &mut Output<Self>) -> Result<(), Interrupt> {
+        self.0.put(key, 0, &V::default());
+        output.emit(key, count);
+        Ok(())
+    }
+}
+
+fn archiving<V: Data + Default>() -> impl Fn(&Pipeline) {
+    with(|pipeline, counts| {
+        pipeline.declare_version("keep/notes", 0);
+        counts.process("keep", |setup| Archived::<V>(setup.archive("notes", None)))
+    })
+}
+
+#[test]
+fn one_that_only_real_values_show_stops_the_job_until_the_old_program_is_back() {
+    fn check<Old: Fn(&Pipeline) + 'static>(old: fn() -> Old, new: impl Fn(&Pipeline) + 'static) {
+        run(old(), async move |cluster| {
+            cluster.expect_failures();
+            send_round(cluster).await;
+            cluster.commit().await;
+            cluster.upgrade(new, &[]).await.unwrap();
+            settle(cluster).await;
+            let problem = cluster.report().await.unwrap().problem.unwrap_or_default();
+            assert!(problem.contains("has changed inside"), "saved values were misread unnoticed: {problem}");
+            cluster.upgrade(old(), &[]).await.unwrap();
+            send_round(cluster).await;
+            expect_rounds(cluster, 2).await;
+        });
+    }
+    check(vouching::<Serial<false>>, vouching::<Serial<true>>());
+    check(archiving::<Serial<false>>, archiving::<Serial<true>>());
 }
