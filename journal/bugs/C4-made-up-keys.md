@@ -16,14 +16,26 @@ state. All five of billing's tables use it, the broadcast price list too.
 
 - A key's value is the table's if that has one, and otherwise the archive's. A key that is used comes back into the table. If only the
   store knows it, its records wait, as they do for any archive.
-- Entries leave only at a barrier, just before table and archive are frozen for the same checkpoint. If together the tables have more than
+- Entries leave at a barrier, just before table and archive are frozen for the same checkpoint. If together the tables have more than
   the budget, the largest give up their oldest entries, down to three quarters of it. At one and a half times the budget the worker asks for
   the barrier at once. The worker's log says which table spills.
 - Until a table first spills it has no archive, and an access costs one more branch.
 - Held usage now carries its contract, so releasing it needs only a price. Before an epoch with new prices ends, `Setup::revisit` reads
-  through the held usage that has spilled, and brings back what has a price now. That price is in memory, since it or the contract came in this epoch.
+  through the held usage that has spilled, for what has a price now. That price is in memory, since it or the contract came in this epoch.
 - Each worker spills its own copy of a broadcast table. All are restored from the first worker's. The others only name their files.
 - Look-ups and exports show table and archive as one. An imported export goes straight to the archive once the table is full.
+
+At first all that one epoch worked on had to fit, and a price releases all of its held usage in one epoch. With 3 million meters on one tariff, and a
+budget of 64 MiB, that took the worker from 300 MB to 2 GB. An epoch that is closing cannot be cut short, so each thing that grew now has a way out:
+
+- **Held usage** that has spilled no longer comes back into the table. `dataflow/revisit.rs` reads it in steps, and gives the job one meter at a time, as fast as
+  the next stage has room. What is left of it goes straight back to the archive.
+- **Bills** may spill while the epoch closes, once the tables have twice the budget (`Setup::spill_early`). A bill now saves what the open epoch has posted. The same
+  kind of read then writes the rows of those that have spilled. A key that the table has is skipped, so each is written once.
+- **Rows** are parked in the stores once they take the whole budget (`ledger/src/write/parked.rs`), and are read back one part at a time for the pre-commit, to the ledger or to PostgreSQL.
+  So are the rows that an import restates, unless they change workers first.
+- **A restore** knows what the old owners' tables took. If this worker's share is over twice its budget, it moves them into the archives a piece at a time.
+- **The status** says that the job has outgrown its budget, and on which workers, until ten minutes after a table last spilled.
 
 ## Test
 
@@ -33,11 +45,18 @@ state. All five of billing's tables use it, the broadcast price list too.
 - `simulation/tests/changes.rs`: `seeds_in_which_nearly_all_state_spills_pass` runs the storm against the oracle with room for 100 to 1,600
   bytes of tables, and with rescales, imports or a bucket. `those_seeds_notice_spilled_state_that_is_overlooked` plants two bugs. The other
   stories spill too, in about one seed of six.
+- `testing/tests/upgrades/revisits.rs`: `one_price_releases_more_than_fits_in_memory` bounds values and output. It failed before, and fails again if only
+  early spilling or only parking is taken out. In `spilling.rs`, `one_worker_takes_over_from_many_without_loading_all_that_they_had_in_memory` failed without its fix.
+  `the_last_write_of_a_key_wins_though_earlier_ones_were_parked` is in `ledger/tests/simulated/overlap.rs`, and `a_job_that_is_beyond_its_budget_says_so` in `cluster`.
+  Parking has no test with PostgreSQL. The story above must reach early spills, parking and such restores, and catches two more planted bugs in them.
+- The same 3 million meters are now released with 451 MB at most, and no more slowly. The auditor passed twice more on `backfill`, with 400,000 and
+  600,000 meters, 16 MiB a worker, all prices late, a rescale to a third of the workers or less, and killed workers. Its limits on lag and on gaps were off: the worst lag was 62 s.
 - That story first made the whole budget so small. One seed then took over 300 s to cover the log, since an epoch had room for one row of
   output. Now only the tables' room is cut, and output has what it has in the other stories.
 - The auditor passed on 300,000 meters with 16 MiB a worker, a killed worker and a rescale, while three tables spilled.
 - The first reproduction now bills the honest reading, after meters and after prices, and the worker stays under 300 MB. It still counts one abort, at the
-  start: it lowers the limit of a running worker, whose allocator has reserved more than that already.
+  start: it lowers the limit of a running worker, whose allocator has reserved more than that already. One early run of it ended with a reset
+  connection. That was never explained, and both of its forms have passed again since, without one.
 
 ## Cost
 
@@ -47,26 +66,22 @@ state. All five of billing's tables use it, the broadcast price list too.
 - Each epoch with a new price reads all held usage that has spilled.
 - Tables may take one and a half times the budget, beside what archives and output take. Each table that has spilled may take another half
   for filters, at two bytes a key. With more keys than that, each new key costs a read of about 40 KB.
+- An epoch in which bills spill early reads all bills that have spilled. Parked rows are written twice. After a restore into the archives, every key's first use is a read.
+- `Setup::revisit` takes one more closure. A saved bill has one more field. The checkpoint has format 8, and the coordinator's report `WJR6`.
 - A key that has spilled keeps a few bytes in the store after it is removed.
 - Billing's states are of another kind, and `tariff join/held` has another shape, so an upgrade from the older billing job is refused.
   An upgrade that turns a `State` into a `Spilling`, or back, is refused too.
 
 ## Left
 
-- **One epoch's work has to fit in memory.** A price releases all of its held usage in one epoch, as the specification demands. Until that
-  epoch ends, about 1 KB for each meter released is in memory: its usage, its bill, and their rows. So a producer who makes up
-  millions of meters, gives each a contract on one tariff, and only then prices that tariff, can still stop the job until it has more memory or
-  workers. A cure needs three things: `revisit` must hand over a helping at a time and spill it again, changed bills must spill within an
-  epoch, and the sinks must write rows out before the barrier.
 - A value is in memory whole. One meter or tariff with all 4.8 million periods takes 120 MB or more, on every worker if it is a tariff.
-- A restore loads all that the old owners had in memory, and spills at its first barrier. So a rescale to a fifth of the workers needs up to five budgets for a moment.
 - A history's open intervals are imported in memory, a part at a time, as before.
-- `weir status` does not say that a table spills. Only the worker's log does.
+- A sink of the job's own keeps an epoch's output in memory, unless it has a `Sink::make_room`.
 - `State`, windows and timers do not spill.
 
 ## Attack
 
-Somebody else read the change line by line against `docs/billing.md`, and found no way to a wrong, missing, late or doubled row.
+Somebody else read the first change line by line against `docs/billing.md`, and found no way to a wrong, missing, late or doubled row.
 
 - 900 new seeds of the story with little memory passed.
 - The auditor passed on `backfill` with 160,000 meters and 16 MiB a worker. All prices and 40% of the contracts came after the usage, while
@@ -76,5 +91,4 @@ Somebody else read the change line by line against `docs/billing.md`, and found 
 - In one more of those seeds the log took no new record for a minute, while the job went on committing. Three of five machines had been asked to
   drain and a fourth's disk failed, and that machine's broker chose the failed store again every second. It was not traced further.
 - `testing/tests/upgrades/revisits.rs`: `a_long_read_of_what_has_spilled_is_not_taken_for_a_stall` has one worker read for over 25 s.
-  `one_price_releases_more_than_fits_in_memory` is expected to fail, and shows the first point of **Left**.
 - Exports, and imports of them, were only read.

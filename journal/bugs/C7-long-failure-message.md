@@ -6,7 +6,7 @@
 
 **Fix.** The middle of a long cause is left out, where an operator fails and where the coordinator takes any setback. So is that of a long hottest key.
 
-**Test.** `a_long_failure_message_is_cut_short` in `testing/tests/engine.rs`. It failed before. The first reproduction, which builds a job, was not run again.
+**Test.** `a_long_failure_message_is_cut_short` in `testing/tests/engine.rs`. It failed before. The first reproduction, which builds a job, passes on `cd1716a`: the mended job commits, the status answers, and a rescale is done.
 
 **Cost.** The status shows the first and last 2,000 bytes.
 

@@ -49,7 +49,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A38](A38-live-groups-offsets-expire.md) | a live group's offsets expired | fixed |
 | [A38](A38-new-partition-is-late.md) | a partition that joined had its first records rejected as late, and an added window was short | fixed |
 | [A38](A38-postgres-views-and-times.md) | `DELETE` worked through PostgreSQL's views, and distinct times became one key | fixed |
-| [A38](A38-tokens-change-unnoticed.md) | an upgrade changed tokens, or the inside of a vouched type, unnoticed | fixed in part |
+| [A38](A38-tokens-change-unnoticed.md) | an upgrade changed tokens, or the inside of a vouched type, unnoticed | fixed in part; no fix is possible for the rest |
 | [B1](B1-dropped-group-keys.md) | a key of GROUP BY was dropped after a join | fixed |
 | [B2](B2-savepoint-and-epoch.md) | after ROLLBACK TO, a reader read by settings that were undone | fixed |
 | [B3](B3-failed-message-keeps-sets.md) | a message that failed kept its SETs | fixed |
@@ -62,13 +62,13 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [C2](C2-removed-user-kafka.md) | a removed user kept its rights through requests that it had queued | fixed |
 | [C2](C2-removed-user-sql.md) | a removed user went on querying the ledger | fixed |
 | [C3](C3-root-changes-credentials.md) | a user that root removed could still log in | fixed |
-| [C4](C4-made-up-keys.md) | made-up meters or prices stopped billing for good | fixed in part |
+| [C4](C4-made-up-keys.md) | made-up meters or prices stopped billing for good | fixed |
 | [C5](C5-login-flood.md) | a flood of TLS greetings held up the job | fixed |
 | [C6](C6-odd-host.md) | one odd host ended every machine | fixed |
 | [C7](C7-long-failure-message.md) | one long failure message broke the status and swelled the voters | fixed |
 | [C8](C8-long-description.md) | with a description of over 128 KiB, no voter started | fixed |
 | [C9](C9-batch-stops-job.md) | one batch that Apache Kafka accepts stopped the job | fixed |
-| [C10](C10-output-over-a-limit.md) | output over a message's or a transaction's limit failed at every replay | fixed in part |
+| [C10](C10-output-over-a-limit.md) | output over a message's or a transaction's limit failed at every replay | fixed |
 | [C11](C11-long-key.md) | a long key left a decided epoch that PostgreSQL could not publish | fixed |
 | [C12](C12-stranger-in-postgres.md) | any login to PostgreSQL stopped the job with one statement | fixed |
 | [C13](C13-reader-moves-anothers-group.md) | a reader could move or delete another's group | fixed |

@@ -25,4 +25,5 @@ pub use weir_catalog::job::{Epoch, Generation};
 pub use weir_catalog::ledger::{
     ColumnSchema, ColumnType, EpochDescription, Offset, Progress, Refusal, Retention, TableSchema, TransactionId,
 };
-pub use write::{Ledger, Row, RowBuffer};
+pub use weir_store::Store;
+pub use write::{Ledger, Row, RowBuffer, park};

@@ -1,5 +1,6 @@
 //! Rows and schemas that must be refused.
 
+use futures::FutureExt;
 use weir_ledger::{ColumnType, Row, RowBuffer, TableSchema};
 
 fn schema() -> TableSchema {
@@ -57,6 +58,18 @@ fn a_transaction_may_have_over_a_gigabyte_of_text_beside_its_keys() {
     let table = TableSchema::new("documents").key("name", ColumnType::Text).column("body", ColumnType::Text);
     let (mut buffer, body) = (RowBuffer::new(table), "x".repeat(4 << 20));
     (0..260).for_each(|number| buffer.upsert().text(&number.to_string()).text(&body).finish().unwrap());
-    let last = buffer.batches().last().unwrap().to_rows().remove(0);
+    let last = buffer.batches(0).now_or_never().unwrap().unwrap().last().unwrap().to_rows().remove(0);
     assert!(last == ["259".into(), body].map(|text| weir_ledger::Value::String(text.into())));
+}
+
+#[test]
+fn a_transaction_may_have_over_a_gigabyte_of_keys() {
+    let mut buffer = RowBuffer::new(TableSchema::new("documents").key("name", ColumnType::Bytes));
+    (0..260).for_each(|number| buffer.upsert().bytes(&vec![(number / 2) as u8; 4 << 20]).finish().unwrap());
+    let batches = (0..buffer.parts()).flat_map(|part| buffer.batches(part).now_or_never().unwrap().unwrap());
+    let first_bytes = batches.flat_map(|batch| batch.to_rows()).map(|row| match &row[0] {
+        weir_ledger::Value::String(name) => name[0],
+        _ => panic!("a row has lost its key"),
+    });
+    assert!(first_bytes.eq((0..260).map(|number| (number / 2) as u8)));
 }

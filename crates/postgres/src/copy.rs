@@ -1,6 +1,7 @@
 //! Rows in the binary format of `COPY`.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::{BufMut, Bytes};
@@ -32,17 +33,30 @@ pub(crate) async fn send(host: &Host, session: &Session, transaction: Transactio
         let mut copy = pin!(session.client.copy_in(&statement).await?);
         session.note_progress();
         copy.feed(Bytes::from_static(HEADER)).await?;
-        for batch in buffer.batches() {
-            copy.send(encoder.encode(table, &kinds, &batch.columns, batch.rows)).await?;
-            session.note_progress();
-            // This thread also runs the job, and sends the process's heartbeats.
-            host.yield_now().await;
+        for part in 0..buffer.parts() {
+            for batch in excused(host, session, buffer.batches(part)).await? {
+                copy.send(encoder.encode(table, &kinds, &batch.columns, batch.rows)).await?;
+                session.note_progress();
+                // This thread also runs the job, and sends the process's heartbeats.
+                host.yield_now().await;
+            }
         }
         copy.feed(Bytes::from_static(TRAILER)).await?;
         copy.finish().await?;
         session.note_progress();
     }
     Ok(())
+}
+
+/// Awaits `work`, for whose slowness the server is not to blame.
+async fn excused<T>(host: &Host, session: &Session, work: impl Future<Output = T>) -> T {
+    let mut work = pin!(work);
+    loop {
+        match host.timeout(Duration::from_secs(1), &mut work).await {
+            Ok(done) => return done,
+            Err(_) => session.note_progress(),
+        }
+    }
 }
 
 struct Encoder {

@@ -28,7 +28,7 @@ use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
 use weir_engine::connections::Postgres;
 use weir_engine::{Commit, Recovery, Settings, Sink, Skip, Transaction};
-use weir_ledger::{Epoch, Generation, RowBuffer, TableSchema};
+use weir_ledger::{Epoch, Generation, RowBuffer, Store, TableSchema};
 use weir_runtime::rpc::Realm;
 use weir_runtime::{Host, Task, faults};
 
@@ -49,6 +49,7 @@ pub struct PostgresSink {
     /// Runs on a coordinator, from its first epoch on.
     scrub: OnceCell<Task<Infallible>>,
     buffers: Rc<RefCell<Vec<RowBuffer>>>,
+    parking: Option<Store>,
 }
 
 impl PostgresSink {
@@ -63,7 +64,12 @@ impl PostgresSink {
         let server = Rc::new(Server { host: host.clone(), connection: connection.clone() });
         let (owner, workers) = (Owner::new(realm, &connection.schema), Cell::new(settings.workers));
         let (decided, scrub) = Default::default();
-        PostgresSink { server, owner, settings: settings.clone(), workers, decided, scrub, buffers }
+        PostgresSink { server, owner, settings: settings.clone(), workers, decided, scrub, buffers, parking: None }
+    }
+
+    /// Lets rows wait in `store`, if an epoch has more than fit in memory.
+    pub fn parking_in(self, store: &Store) -> PostgresSink {
+        PostgresSink { parking: Some(store.clone()), ..self }
     }
 
     fn schemas(&self) -> Vec<Arc<TableSchema>> {
@@ -101,6 +107,11 @@ impl Sink for PostgresSink {
 
     fn buffered_bytes(&self) -> u64 {
         self.buffers.borrow().iter().map(|table| table.bytes() as u64).sum()
+    }
+
+    fn make_room(&self) -> Option<LocalBoxFuture<'static, ()>> {
+        let (buffers, store) = (self.buffers.clone(), self.parking.clone()?);
+        Some(Box::pin(async move { weir_ledger::park(&buffers, &store).await }))
     }
 
     async fn check(&self) -> Result<()> {

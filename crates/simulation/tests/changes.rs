@@ -23,14 +23,24 @@ fn seeds_that_change_the_shape_in_a_storm_pass() {
 #[test]
 fn seeds_in_which_nearly_all_state_spills_pass() {
     let summary = check_seeds(0..200, story_with_little_memory);
-    for case in ["spilled-key-comes-back", "spilled-key-is-fetched", "spilled-key-is-revisited", "planned-switch"] {
+    for case in [
+        "spilled-key-comes-back",
+        "spilled-key-is-fetched",
+        "spilled-key-is-revisited",
+        "table-spills-early",
+        "table-is-restored-into-its-archive",
+        "output-is-parked",
+        "planned-switch",
+    ] {
         assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
     }
 }
 
 #[test]
 fn those_seeds_notice_spilled_state_that_is_overlooked() {
-    for bug in ["spill-keeps-removed-key", "spill-is-not-revisited"] {
+    for bug in
+        ["spill-keeps-removed-key", "spill-is-not-revisited", "early-spill-is-forgotten", "revisit-ends-stale-value"]
+    {
         PlantedBug::new(bug, "wrote wrong rows").assert_caught(0..200, story_with_little_memory);
     }
 }

@@ -90,9 +90,12 @@ impl Ledger {
         let Environment { host, meta, store, settings, connections, .. } = environment;
         let buffers = Buffers::default();
         let sink: Rc<dyn Sink> = match &connections.postgres {
-            Some(postgres) => Rc::new(PostgresSink::new(host, meta.realm(), postgres, settings, buffers.clone())),
+            Some(postgres) => {
+                Rc::new(PostgresSink::new(host, meta.realm(), postgres, settings, buffers.clone()).parking_in(store))
+            }
             None => Rc::new(Tables {
                 ledger: weir_ledger::Ledger::new(host.clone(), meta.clone(), store.clone()),
+                store: store.clone(),
                 buffers: buffers.clone(),
                 spares: Rc::default(),
                 batch_transactions: settings.batch_transactions.max(1),
@@ -154,6 +157,7 @@ impl<T: Row> Destination<T> for Table<T> {
 
 struct Tables {
     ledger: weir_ledger::Ledger,
+    store: weir_ledger::Store,
     buffers: Buffers,
     /// The last epoch's buffers, emptied. Growing new ones costs more than filling them does.
     spares: Buffers,
@@ -193,6 +197,11 @@ impl Sink for Tables {
 
     fn buffered_bytes(&self) -> u64 {
         self.buffers.borrow().iter().map(|table| table.bytes() as u64).sum()
+    }
+
+    fn make_room(&self) -> Option<LocalBoxFuture<'static, ()>> {
+        let (buffers, store) = (self.buffers.clone(), self.store.clone());
+        Some(Box::pin(async move { weir_ledger::park(&buffers, &store).await }))
     }
 
     async fn check(&self) -> anyhow::Result<()> {

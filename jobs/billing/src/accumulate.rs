@@ -15,9 +15,14 @@ pub struct Accumulate {
 #[derive(Default, Serialize, Deserialize)]
 struct Bill {
     total: Charge,
-    /// What the open epoch has added. It is zero at every barrier, so it need not be saved.
-    #[serde(skip)]
-    posted: i128,
+    /// What the open epoch has added, until the bill's row is written.
+    posted: Option<i128>,
+}
+
+impl Bill {
+    fn post(&mut self, key: Current<BillKey>, output: &mut Output<Accumulate>) {
+        output.emit(key, row(*key, self.total, self.posted.take().unwrap_or(0)));
+    }
 }
 
 impl HeapSize for Bill {
@@ -31,6 +36,12 @@ impl Accumulate {
         let bills = setup.spilling_state::<Bill>("bills");
         // The cluster that took the savepoint has posted these totals.
         bills.restate(setup, |key, bill, output| output.emit(key, row(*key, bill.total, 0)));
+        // One price can change more bills than fit in memory.
+        let is_unfinished = |bill: &Bill| bill.posted.is_some();
+        setup.spill_early(&bills, is_unfinished, |key, mut bill, output| {
+            bill.post(key, output);
+            Some(bill)
+        });
         Accumulate { bills }
     }
 }
@@ -43,14 +54,12 @@ impl Operator for Accumulate {
     fn process(&mut self, key: Current<BillKey>, charge: &Charge, _: &mut Output<Self>) -> Result<(), Interrupt> {
         let mut bill = self.bills.get_mut(key)?;
         bill.total.add(charge);
-        bill.posted += charge.amount;
+        *bill.posted.get_or_insert(0) += charge.amount;
         Ok(())
     }
 
     fn end_epoch(&mut self, output: &mut Output<Self>) -> weir::Result<()> {
-        self.bills.for_each_changed(|key, bill| {
-            output.emit(key, row(*key, bill.total, std::mem::take(&mut bill.posted)));
-        });
+        self.bills.for_each_changed(|key, bill| bill.post(key, output));
         Ok(())
     }
 }

@@ -33,6 +33,39 @@ struct Held {
     listed: Usage,
 }
 
+impl Held {
+    fn has_new_price(&self, prices: &Prices) -> bool {
+        self.without_price.iter().any(|(&interval, &(contract, _))| new_price(prices, contract, interval).is_some())
+    }
+
+    /// Charges what has a price now, and writes the meter's row if that has changed.
+    fn release(
+        &mut self,
+        meter: Current<Meter>,
+        prices: &Prices,
+        rows: &Emitter<HeldRow>,
+        output: &mut Output<TariffJoin>,
+    ) {
+        let mut total = Usage::default();
+        self.without_contract.values().for_each(|usage| total.add(usage));
+        self.without_price.retain(|&interval, &mut (contract, usage)| {
+            let price = new_price(prices, contract, interval);
+            match price {
+                Some(price) => output.emit(meter, charge(contract, price, interval, usage)),
+                None => total.add(&usage),
+            }
+            price.is_none()
+        });
+        if std::mem::replace(&mut self.listed, total) != total {
+            rows.emit(HeldRow { meter: *meter, usage: total });
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.without_contract.is_empty() && self.without_price.is_empty()
+    }
+}
+
 impl HeapSize for Held {
     fn heap_bytes(&self) -> usize {
         tree_bytes(&self.without_contract) + tree_bytes(&self.without_price)
@@ -48,8 +81,10 @@ impl TariffJoin {
     ) -> Self {
         let (contracts, prices) = (setup.spilling_state("contracts"), setup.read_spilling(prices));
         let held = setup.spilling_state("held");
-        setup.revisit(&held, &prices, |held: &Held, prices| {
-            held.without_price.iter().any(|(&interval, &(contract, _))| new_price(prices, contract, interval).is_some())
+        let spilled_rows = setup.emitter(rows);
+        setup.revisit(&held, &prices, Held::has_new_price, move |meter, mut held, prices, output| {
+            held.release(meter, prices, &spilled_rows, output);
+            Some(held).filter(|held| !held.is_empty())
         });
         let restated = setup.emitter(rows);
         held.restate(setup, move |meter, held, _| restated.emit(HeldRow { meter: *meter, usage: held.listed }));
@@ -107,22 +142,8 @@ impl Operator for TariffJoin {
     /// By now all of the epoch's contracts and prices are here, so what stays held does not depend on timing.
     fn end_epoch(&mut self, output: &mut Output<Self>) -> weir::Result<()> {
         let TariffJoin { prices, held, rows, .. } = self;
-        held.for_each_changed(|meter, held| {
-            let mut total = Usage::default();
-            held.without_contract.values().for_each(|usage| total.add(usage));
-            held.without_price.retain(|&interval, &mut (contract, usage)| {
-                let price = new_price(prices, contract, interval);
-                match price {
-                    Some(price) => output.emit(meter, charge(contract, price, interval, usage)),
-                    None => total.add(&usage),
-                }
-                price.is_none()
-            });
-            if std::mem::replace(&mut held.listed, total) != total {
-                rows.emit(HeldRow { meter: *meter, usage: total });
-            }
-        });
-        held.remove_changed_if(|held| held.without_contract.is_empty() && held.without_price.is_empty());
+        held.for_each_changed(|meter, held| held.release(meter, prices, rows, output));
+        held.remove_changed_if(Held::is_empty);
         Ok(())
     }
 }

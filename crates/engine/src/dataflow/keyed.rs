@@ -12,7 +12,7 @@ use weir_catalog::Key;
 use weir_runtime::{Task, faults};
 use weir_state::{Hash32, Turn};
 
-use super::{Context, Node};
+use super::{Context, Node, Revisit};
 use crate::pipeline::{Current, Interrupt, Operator, Output};
 use crate::time::PendingTimers;
 
@@ -30,8 +30,6 @@ pub(crate) type Resident = Rc<dyn Any>;
 pub(crate) type Prefetch = Box<dyn Fn(&[Hash32], Range<usize>)>;
 /// Starts to read what an archive has lately been asked for in vain.
 pub(crate) type Fetch = Box<dyn Fn() -> LocalBoxFuture<'static, Resident>>;
-/// Marks the keys that the end of the epoch must look at. The future, if any, reads those that are not in memory.
-pub(crate) type Revisit = Box<dyn Fn() -> Option<LocalBoxFuture<'static, ()>>>;
 
 pub(crate) struct KeyedNode<O: Operator> {
     context: Rc<Context>,
@@ -46,7 +44,7 @@ pub(crate) struct KeyedNode<O: Operator> {
     /// Parked keys whose state has not been asked for yet.
     unrequested: Vec<O::Key>,
     requests: Vec<(Vec<O::Key>, Task<Resident>)>,
-    revisits: Vec<Revisit>,
+    revisits: Vec<Box<dyn Revisit<O>>>,
     has_begun_revisits: bool,
     revisiting: Option<Task>,
 }
@@ -73,7 +71,7 @@ impl<O: Operator> KeyedNode<O> {
         prefetches: Vec<Prefetch>,
         fetches: Vec<Fetch>,
         timers: Option<Rc<PendingTimers<O::Key>>>,
-        revisits: Vec<Revisit>,
+        revisits: Vec<Box<dyn Revisit<O>>>,
     ) -> KeyedNode<O> {
         let filter = vec![0; if fetches.is_empty() { 0 } else { FILTER_SLOTS }];
         let parked = Parked { keys: BTreeMap::new(), records: 0, filter };
@@ -237,13 +235,28 @@ impl<O: Operator> Node for RefCell<KeyedNode<O>> {
         if std::mem::replace(&mut node.has_begun_revisits, true) {
             return;
         }
-        let (context, reads) = (node.context.clone(), Vec::from_iter(node.revisits.iter().filter_map(|it| it())));
+        let (context, reads) = (node.context.clone(), Vec::from_iter(node.revisits.iter().filter_map(|it| it.begin())));
         if !reads.is_empty() {
             node.revisiting = Some(node.context.environment.host.spawn(async move {
                 join_all(reads).await;
                 context.waker.wake();
             }));
         }
+    }
+
+    fn has_revisits(&self) -> bool {
+        self.borrow().revisits.iter().any(|revisit| revisit.has_read())
+    }
+
+    fn revisit(&self, helping: usize) -> anyhow::Result<usize> {
+        let KeyedNode { revisits, output, .. } = &mut *self.borrow_mut();
+        revisits.iter_mut().find(|revisit| revisit.has_read()).map_or(Ok(0), |revisit| revisit.visit(helping, output))
+    }
+
+    fn spill_early(&self, bytes: usize) {
+        // A revisit that has begun would not see what spilled now.
+        let node = self.borrow();
+        node.revisits.iter().filter(|_| !node.has_begun_revisits).for_each(|revisit| revisit.spill_early(bytes));
     }
 
     fn end_epoch(&self) -> anyhow::Result<()> {

@@ -9,6 +9,7 @@ mod indexed;
 mod input;
 mod keyed;
 mod pipe;
+mod revisit;
 mod saved;
 pub(crate) mod spill;
 
@@ -27,8 +28,9 @@ pub(crate) use self::context::Context;
 pub(crate) use self::edge::{Edge, Shuffle};
 pub(crate) use self::indexed::{Indexed, WithIndex};
 pub(crate) use self::input::{Input, SourceInput};
-pub(crate) use self::keyed::{Fetch, KeyedNode, Prefetch, Resident, Revisit};
+pub(crate) use self::keyed::{Fetch, KeyedNode, Prefetch, Resident};
 pub(crate) use self::pipe::{Flush, Pipe};
+pub(crate) use self::revisit::{Occasion, Revisit, Revisiting};
 pub(crate) use self::saved::{Cold, Durable, Hot, Saved, SavedState, Snapshot, States, decode_all, encode, save};
 pub(crate) use self::spill::{Misses, Spill};
 use crate::Environment;
@@ -113,6 +115,19 @@ pub(crate) trait Node {
 
     /// Starts to read what it needs in order to end the epoch. It is not settled until it has that.
     fn prepare_to_end(&self) {}
+
+    /// Whether some of that has been read, and waits for [`Node::revisit`].
+    fn has_revisits(&self) -> bool {
+        false
+    }
+
+    /// Looks at up to `helping` of the spilled keys that have been read, and says at how many.
+    fn revisit(&self, _helping: usize) -> anyhow::Result<usize> {
+        Ok(0)
+    }
+
+    /// Lets each of its tables that can do so within an epoch spill down to `bytes`. Called only before it has ended.
+    fn spill_early(&self, _bytes: usize) {}
 
     /// Emits all that belongs to the epoch. Called after its input has been processed, and its timers fired.
     fn end_epoch(&self) -> anyhow::Result<()> {

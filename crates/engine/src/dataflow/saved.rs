@@ -32,8 +32,18 @@ pub(crate) trait Saved: Any {
         0
     }
 
-    /// Spills until it has at most `bytes` of that. Called only at a barrier, before [`Saved::freeze`].
+    /// Spills until it has at most `bytes` of that. Called at a barrier, before [`Saved::freeze`].
     fn spill_down_to(&self, _bytes: usize) {}
+
+    /// About what [`Saved::spillable_bytes`] would be after [`Saved::restore`].
+    fn bytes_if_restored(&self, _descriptions: &[Bytes]) -> usize {
+        0
+    }
+
+    /// Like [`Saved::restore`], if that is not 0 and there is no room for it: every entry spills as it is read.
+    async fn restore_spilled(&self, _descriptions: Vec<Bytes>) -> anyhow::Result<()> {
+        unreachable!("this state cannot spill")
+    }
 
     /// The table in which it keeps what has not spilled, for an import to fill.
     fn table(&self) -> Option<Rc<dyn Any>> {
@@ -243,7 +253,8 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Saved for Cold<K, V> {
 
 impl From<weir_state::ArchiveUsage> for ArchiveReport {
     fn from(usage: weir_state::ArchiveUsage) -> ArchiveReport {
-        ArchiveReport { runs: usage.runs as u64, bytes: usage.stored_bytes, unmerged_bytes: usage.unmerged_bytes }
+        let weir_state::ArchiveUsage { runs, stored_bytes: bytes, unmerged_bytes, .. } = usage;
+        ArchiveReport { runs: runs as u64, bytes, unmerged_bytes, spilled_bytes: 0 }
     }
 }
 

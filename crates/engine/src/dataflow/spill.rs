@@ -1,7 +1,8 @@
 //! A table that moves entries to an archive when memory is short.
 //!
-//! A key's value is the table's if that has one, and otherwise the archive's. Entries leave the table only at a barrier,
-//! just before both are frozen for the same checkpoint. So whatever an epoch has used stays in memory until it ends.
+//! A key's value is the table's if that has one, and otherwise the archive's. Entries leave the table at a barrier,
+//! just before both are frozen for the same checkpoint. So whatever an epoch has used stays in memory until it ends,
+//! unless its operator has a [`Revisit`](super::Revisit) to end it for the keys that are not.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -11,18 +12,20 @@ use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use weir_catalog::{Key, Token, TokenRange};
+use weir_runtime::Moment;
 use weir_runtime::faults::{planted, reached};
 use weir_state::{
-    Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, Lookup, Table, TableManifest, decode, encode,
-    scan_archive,
+    Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, Lookup, Table, TableManifest, check_archive, decode,
+    encode, scan_archive,
 };
 
-use super::contents::visit_table;
+use super::contents::{ENTRIES_BETWEEN_YIELDS, visit_table};
 use super::{Contents, Durable, Entry, Fetch, Hot, Resident, Saved, Snapshot, States, Visit, decode_all};
 use crate::layout::StateLayout;
-use crate::pipeline::{Data, HeapSize, contain_panics};
+use crate::pipeline::{Data, HeapSize};
 use crate::report::ArchiveReport;
 
 /// What a table's index takes for an entry, on average.
@@ -34,18 +37,33 @@ const LEAST_ARCHIVE_BYTES: usize = 16 << 10;
 const SLOTS: u64 = 8;
 /// Less growth than this is not worth an epoch of its own.
 const LEAST_GROWTH_BYTES: usize = 1 << 20;
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// For this long after a table has spilled, its worker counts as being beyond its budget.
+const LATELY: Duration = Duration::from_secs(10 * 60);
+/// The part of the budget that each table may take at a time, while it is restored straight into its archive.
+const RESTORE_SHARE: usize = 4;
 
 /// Whether tables have so far outgrown the `budget` that the epoch must end, for them to spill.
 pub(crate) fn is_overgrown(states: &States, budget: usize) -> bool {
-    let bytes: usize = states.values().map(|state| state.spillable_bytes()).sum();
-    bytes > budget + (budget / 2).max(LEAST_GROWTH_BYTES)
+    table_bytes(states) > budget + (budget / 2).max(LEAST_GROWTH_BYTES)
+}
+
+/// Whether tables of so many `bytes` cannot wait for a barrier to spill.
+pub(crate) fn is_bursting(bytes: usize, budget: usize) -> bool {
+    bytes > 2 * room(budget)
+}
+
+pub(crate) fn table_bytes(states: &States) -> usize {
+    states.values().map(|state| state.spillable_bytes()).sum()
+}
+
+fn room(budget: usize) -> usize {
+    // So small a budget would also leave an epoch no room for output.
+    if planted("tables-have-little-room") { budget / 40 } else { budget }
 }
 
 /// How many bytes each table may keep, if together they have more than the `budget`. Only the largest have to give.
 pub(crate) fn allowance(states: &States, budget: usize) -> Option<usize> {
-    // So small a budget would also leave an epoch no room for output.
-    let budget = if planted("tables-have-little-room") { budget / 40 } else { budget };
+    let budget = room(budget);
     let mut sizes = Vec::from_iter(states.values().map(|state| state.spillable_bytes()));
     if sizes.iter().sum::<usize>() <= budget {
         return None;
@@ -64,25 +82,36 @@ pub(crate) struct Spill<K, V> {
     pub hot: Rc<Hot<K, V>>,
     /// What the table's values point to.
     pub heap_bytes: Cell<usize>,
-    name: Rc<str>,
+    pub(super) name: Rc<str>,
+    /// Two revisits would each end the epoch for the same key.
+    pub(super) has_revisit: Cell<bool>,
     /// There is none until something has spilled. A key that was removed since it spilled has the value `None`.
     archive: RefCell<Option<Archive<K, Option<V>>>>,
     /// Goes round the table, so that what has been there for longest leaves first.
     hand: Cell<usize>,
-    has_warned: Cell<bool>,
+    spilled_at: Cell<Option<Moment>>,
+    frozen_bytes: Cell<usize>,
     frozen: Cell<Option<LocalBoxFuture<'static, ArchiveSnapshot>>>,
 }
 
 /// Keys that one operator has asked for while only the store knew them.
 pub(crate) type Misses<K> = Rc<RefCell<Vec<K>>>;
 
-/// What a worker saves: nothing for its copy of a broadcast table, or else its table and its archive.
-type Description = Option<(TableManifest, ArchiveManifest)>;
+/// What a worker saves. For its copy of a broadcast table it saves `None`.
+#[derive(Serialize, Deserialize)]
+struct Description {
+    table: TableManifest,
+    archive: ArchiveManifest,
+    tokens: TokenRange,
+    /// What the table took in memory.
+    bytes: usize,
+}
 
 impl<K: Key, V: Data + HeapSize> Spill<K, V> {
     pub fn new(name: &str, hot: Hot<K, V>) -> Rc<Spill<K, V>> {
-        let (heap_bytes, archive, hand, has_warned, frozen) = Default::default();
-        Rc::new(Spill { hot: Rc::new(hot), heap_bytes, name: name.into(), archive, hand, has_warned, frozen })
+        let (heap_bytes, has_revisit, archive, hand, spilled_at, frozen_bytes, frozen) = Default::default();
+        let (hot, name) = (Rc::new(hot), name.into());
+        Rc::new(Spill { hot, heap_bytes, name, has_revisit, archive, hand, spilled_at, frozen_bytes, frozen })
     }
 
     /// Makes the table right about `key`, unless only the store knows it. Says whether it did.
@@ -134,42 +163,20 @@ impl<K: Key, V: Data + HeapSize> Spill<K, V> {
         }
     }
 
-    /// Makes the keys whose values are `is_chosen` count as changed. The future, if any, does so for those that have
-    /// spilled. Nothing may be changed or removed until it ends.
-    pub fn change_if(self: &Rc<Self>, is_chosen: Rc<dyn Fn(&V) -> bool>) -> Option<LocalBoxFuture<'static, ()>> {
-        self.hot.table.borrow_mut().for_each(|_, value| {
-            if is_chosen(&value) {
-                value.into_mut();
-            }
-        });
-        let snapshot = self.archive.borrow_mut().as_mut().filter(|_| !planted("spill-is-not-revisited"))?.snapshot();
-        let spill = self.clone();
-        Some(Box::pin(async move {
-            let (context, ArchiveSnapshot { manifest, holds: _holds }) = (&spill.hot.context, snapshot.await);
-            let manifests = [manifest];
-            loop {
-                let visit = |key: &[u8], _, value: &[u8]| {
-                    let consider = || context.run_as(&spill.name, || spill.recall_if(key, value, &*is_chosen));
-                    Ok::<(), anyhow::Error>(contain_panics(context, consider)?)
-                };
-                match scan_archive(&context.storage, spill.hot.tokens, &manifests, visit).await {
-                    Err(error) if context.check().is_ok() => tracing::warn!(%error, "waiting to read spilled state"),
-                    _ => return,
-                }
-                context.environment.host.sleep(RETRY_PAUSE).await;
-            }
-        }))
+    /// All that has spilled so far, if anything has.
+    pub(super) fn spilled(&self) -> Option<impl Future<Output = ArchiveSnapshot> + use<K, V>> {
+        self.archive.borrow_mut().as_mut().map(Archive::snapshot)
     }
 
-    fn recall_if(&self, mut key: &[u8], mut value: &[u8], is_chosen: &dyn Fn(&V) -> bool) -> Result<()> {
-        if let Some(value) = decode::<Option<V>>(&mut value)?.filter(is_chosen) {
-            let key: K = decode(&mut key)?;
-            if self.hot.table.borrow().get(&key).is_none() {
-                reached("spilled-key-is-revisited");
-                self.insert(key, value);
-            }
+    fn note_spilling(&self) {
+        if self.spilled_at.replace(Some(self.hot.context.environment.host.now())).is_none() {
+            reached("table-spills");
+            tracing::warn!(
+                "`{}` has outgrown `worker_memory_mib`, so part of it moves to the stores. Results stay exact, but the \
+                 job is slower: add memory or workers, or find the producer that makes up keys",
+                self.name
+            );
         }
-        Ok(())
     }
 
     /// Visits the entries that only the archive has. Nothing may be changed or removed until it ends.
@@ -198,7 +205,7 @@ impl<K: Key, V: Data + HeapSize> Spill<K, V> {
         self.archive.borrow_mut().as_mut().map_or(Lookup::Absent, |archive| archive.get(key, self.slot(key)))
     }
 
-    fn put(&self, key: &K, value: Option<V>) {
+    pub(super) fn put(&self, key: &K, value: Option<V>) {
         self.archive.borrow_mut().get_or_insert_with(|| self.open(&[])).put(key, self.slot(key), &value);
     }
 
@@ -218,11 +225,26 @@ impl<K: Key, V: Data + HeapSize> Spill<K, V> {
 
     /// The table of `range`, and the archives beneath it.
     async fn read(&self, descriptions: &[Bytes], range: TokenRange) -> Result<(Table<K, V>, Vec<ArchiveManifest>)> {
-        let (tables, mut archives): (Vec<_>, Vec<_>) =
-            decode_all::<Description>(descriptions)?.into_iter().flatten().unzip();
-        archives.retain(|archive| archive.runs() > 0);
+        let (tables, archives) = manifests(descriptions)?;
         Ok((Table::restore(&self.hot.context.storage, range, &tables).await?, archives))
     }
+
+    fn reopen(&self, archives: &[ArchiveManifest]) -> Result<()> {
+        archives.iter().try_for_each(|archive| archive.check_tokens::<K>(&self.hot.context.tokenizer))?;
+        self.archive.replace((!archives.is_empty()).then(|| self.open(archives)));
+        Ok(())
+    }
+}
+
+fn manifests(descriptions: &[Bytes]) -> Result<(Vec<TableManifest>, Vec<ArchiveManifest>)> {
+    let described = decode_all::<Option<Description>>(descriptions)?.into_iter().flatten();
+    let (tables, mut archives): (Vec<_>, Vec<_>) = described.map(|it| (it.table, it.archive)).unzip();
+    archives.retain(|archive| archive.runs() > 0);
+    Ok((tables, archives))
+}
+
+fn width(range: TokenRange) -> u128 {
+    u128::from(range.last.0 - range.first.0) + 1
 }
 
 #[async_trait(?Send)]
@@ -233,10 +255,38 @@ impl<K: Key, V: Data + HeapSize> Saved for Spill<K, V> {
 
     async fn restore(&self, descriptions: Vec<Bytes>, _memory: usize) -> Result<()> {
         let (table, archives) = self.read(&descriptions, self.hot.tokens).await?;
-        archives.iter().try_for_each(|archive| archive.check_tokens::<K>(&self.hot.context.tokenizer))?;
         self.heap_bytes.set(table.iter().map(|(_, value)| value.heap_bytes()).sum());
         self.hot.table.replace(table);
-        self.archive.replace((!archives.is_empty()).then(|| self.open(&archives)));
+        self.reopen(&archives)
+    }
+
+    fn bytes_if_restored(&self, descriptions: &[Bytes]) -> usize {
+        let share = |it: Description| {
+            Some((it.bytes as u128 * width(it.tokens.intersection(self.hot.tokens)?) / width(it.tokens)) as usize)
+        };
+        // What cannot be decoded fails the restore.
+        decode_all::<Option<Description>>(descriptions).into_iter().flatten().flatten().filter_map(share).sum()
+    }
+
+    async fn restore_spilled(&self, descriptions: Vec<Bytes>) -> Result<()> {
+        reached("table-is-restored-into-its-archive");
+        let ((tables, archives), Hot { context, tokens, .. }) = (manifests(&descriptions)?, &*self.hot);
+        self.reopen(&archives)?;
+        self.note_spilling();
+        let pieces = (self.bytes_if_restored(&descriptions) * RESTORE_SHARE).div_ceil(self.budget().max(1)) as u128;
+        let start = |piece: u128| u128::from(tokens.first.0) + width(*tokens) * piece / pieces;
+        for piece in 0..pieces {
+            let range = TokenRange { first: Token(start(piece) as u64), last: Token((start(piece + 1) - 1) as u64) };
+            let mut table = Table::<K, V>::restore(&context.storage, range, &tables).await?;
+            while let Some(key) = table.entries().last().map(|(key, _)| key.clone()) {
+                self.put(&key, table.remove(&key));
+                if let Some(congestion) = self.congestion() {
+                    congestion.await;
+                } else if table.len() % ENTRIES_BETWEEN_YIELDS == 0 {
+                    context.environment.host.yield_now().await;
+                }
+            }
+        }
         Ok(())
     }
 
@@ -245,13 +295,8 @@ impl<K: Key, V: Data + HeapSize> Saved for Spill<K, V> {
     }
 
     fn spill_down_to(&self, bytes: usize) {
-        if self.spillable_bytes() > bytes && !self.has_warned.replace(true) {
-            reached("table-spills");
-            tracing::warn!(
-                "`{}` has outgrown `worker_memory_mib`, so part of it moves to the stores. Results stay exact, but the \
-                 job is slower: add memory or workers, or find the producer that makes up keys",
-                self.name
-            );
+        if self.spillable_bytes() > bytes {
+            self.note_spilling();
         }
         while self.spillable_bytes() > bytes {
             let place = Some(self.hand.get()).filter(|&place| place < self.hot.table.borrow().len()).unwrap_or(0);
@@ -265,6 +310,7 @@ impl<K: Key, V: Data + HeapSize> Saved for Spill<K, V> {
 
     fn freeze(&self) {
         self.hot.freeze();
+        self.frozen_bytes.set(self.spillable_bytes());
         self.frozen.set(self.archive.borrow_mut().as_mut().map(|archive| Box::pin(archive.snapshot()) as _));
     }
 
@@ -275,7 +321,7 @@ impl<K: Key, V: Data + HeapSize> Saved for Spill<K, V> {
     /// All copies of a broadcast table are restored from one. The others name their files too, since they still use them.
     fn snapshot(&self, bytes: &mut Vec<Bytes>) -> Option<Snapshot> {
         let table = self.hot.is_saved_here.then(|| self.hot.table.borrow_mut().snapshot(bytes));
-        let (archive, tokens) = (self.frozen.take(), self.hot.tokens);
+        let (archive, tokens, bytes) = (self.frozen.take(), self.hot.tokens, self.frozen_bytes.get());
         if table.is_none() && archive.is_none() {
             return None;
         }
@@ -287,14 +333,16 @@ impl<K: Key, V: Data + HeapSize> Saved for Spill<K, V> {
                     None => ArchiveSnapshot::default(),
                 };
                 let spans = table.iter().flat_map(TableManifest::spans).chain(manifest.spans()).collect();
-                let description: Description = table.map(|table| (table, manifest));
+                let description = table.map(|table| Description { table, archive: manifest, tokens, bytes });
                 Durable { tokens, description: super::encode(&description), spans, holds }
             })
         }))
     }
 
     fn archived(&self) -> ArchiveReport {
-        self.archive.borrow().as_ref().map(|archive| archive.usage().into()).unwrap_or_default()
+        let report: ArchiveReport = self.archive.borrow().as_ref().map(|it| it.usage().into()).unwrap_or_default();
+        let is_recent = self.spilled_at.get().is_some_and(|at| self.hot.context.environment.host.now() - at < LATELY);
+        ArchiveReport { spilled_bytes: if is_recent { report.bytes } else { 0 }, ..report }
     }
 
     fn congestion(&self) -> Option<LocalBoxFuture<'static, ()>> {
@@ -315,6 +363,12 @@ impl<K: Key, V: Data + HeapSize> Contents for Spill<K, V> {
 
     fn check_types(&self) -> Result<(), weir_state::Unfit> {
         self.hot.check_types()
+    }
+
+    async fn check_saved(&self, descriptions: &[Bytes]) -> Result<()> {
+        let ((tables, archives), Hot { context, tokens, .. }) = (manifests(descriptions)?, &*self.hot);
+        Table::<K, V>::check(&context.storage, *tokens, &tables).await?;
+        Ok(check_archive::<K, Option<V>>(&context.storage, *tokens, &archives).await?)
     }
 
     fn locate(&self, key: &Value) -> Option<Token> {

@@ -130,6 +130,12 @@ pub trait Sink: 'static {
     /// On a worker: the memory taken by what was written since the last pre-commit.
     fn buffered_bytes(&self) -> u64;
 
+    /// On a worker whose epoch has far more output than its budget: moves that out of memory, if the sink can. It stays
+    /// part of the next pre-commit. Nothing is written to the sink until the future ends.
+    fn make_room(&self) -> Option<LocalBoxFuture<'static, ()>> {
+        None
+    }
+
     /// Before an upgrade: fails if the store would not take what this program writes. It must change nothing.
     ///
     /// Other machines also call it before a coordinator that is stuck gives way to them.

@@ -137,7 +137,7 @@ pub struct Setup<O: Operator> {
     part: usize,
     pub(crate) prefetches: Vec<Prefetch>,
     pub(super) fetches: Vec<Fetch>,
-    pub(super) revisits: Vec<Revisit>,
+    pub(super) revisits: Vec<Box<dyn Revisit<O>>>,
     pub(super) restatements: Vec<Restate<O>>,
     pub(crate) timers: Option<Rc<PendingTimers<O::Key>>>,
     /// They remove state that has expired, after the operator has ended each epoch.

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use weir_catalog::Key;
 
 use super::{Current, Data, Emitter, Interrupt, Keyed, Operator, Output, Setup};
-use crate::dataflow::{Hot, KeyedNode, Misses, Spill};
+use crate::dataflow::{Hot, KeyedNode, Misses, Occasion, Revisiting, Spill};
 use crate::protocol::Stage;
 
 /// Says how much memory a value takes, so that a worker knows when to spill.
@@ -79,7 +79,8 @@ impl<K: Key, V: Data + HeapSize> Spilling<K, V> {
         Ok(Weighed::new(value, heap_bytes))
     }
 
-    /// Visits the keys whose values have changed in this epoch. They are all in memory.
+    /// Visits the keys whose values have changed in this epoch. They are all in memory, but for those that
+    /// [spilled early](Setup::spill_early).
     pub fn for_each_changed(&mut self, mut visit: impl FnMut(Current<'_, K>, &mut V)) {
         let Spill { hot, heap_bytes, .. } = &*self.spill;
         hot.context.note_effect();
@@ -187,21 +188,39 @@ impl<O: Operator> Setup<O> {
         SpillingReplica(self.wait_for(from.spill.clone()))
     }
 
-    /// Just before the end of each epoch in which `table` has changed, makes those keys of `state` count as changed
-    /// whose values are `is_affected`. That reads all of the state, also what has spilled.
+    /// Ends each epoch in which `table` has changed for all keys of `state` whose values are `is_affected`. That reads
+    /// all of the state.
+    ///
+    /// Those that are in memory count as changed, for [`Operator::end_epoch`] to find. Those that have spilled may not
+    /// fit there, so each is given to `end` instead, which must do the same for it. It returns the key's new value.
     pub fn revisit<V: Data + HeapSize, K: Key, W: Data + HeapSize>(
         &mut self,
         state: &Spilling<O::Key, V>,
         table: &SpillingReplica<K, W>,
         is_affected: impl Fn(&V, &SpillingReplica<K, W>) -> bool + 'static,
+        mut end: impl FnMut(Current<'_, O::Key>, V, &SpillingReplica<K, W>, &mut Output<O>) -> Option<V> + 'static,
     ) {
-        let (state, table) = (state.spill.clone(), table.0.spill.clone());
-        let replica = SpillingReplica(Spilling { spill: table.clone(), misses: Misses::default() });
-        let is_chosen: Rc<dyn Fn(&V) -> bool> = Rc::new(move |value| is_affected(value, &replica));
-        self.revisits.push(Box::new(move || {
-            let has_changed = table.hot.table.borrow().changed_len() > 0;
-            has_changed.then(|| state.change_if(is_chosen.clone()))?
-        }));
+        let table = table.0.spill.clone();
+        let [one, other] = [(); 2].map(|()| SpillingReplica(Spilling { spill: table.clone(), misses: Rc::default() }));
+        let occasion = Occasion::If(Box::new(move || table.hot.table.borrow().changed_len() > 0));
+        let is_chosen = move |value: &V| is_affected(value, &one);
+        let end = move |key: Current<'_, O::Key>, value: V, output: &mut Output<O>| end(key, value, &other, output);
+        self.revisits.push(Box::new(Revisiting::new(&state.spill, occasion, is_chosen, end)));
+    }
+
+    /// Lets keys of `state` spill before their epoch has ended, for when a [revisit](Setup::revisit) upstream changes
+    /// more of them than fit in memory.
+    ///
+    /// [`Operator::end_epoch`] does not find such a key. If its value `is_unfinished`, it is given to `end` instead,
+    /// which must do the same for it, and returns its new value. What serde skips of a value is lost as it spills.
+    pub fn spill_early<V: Data + HeapSize>(
+        &mut self,
+        state: &Spilling<O::Key, V>,
+        is_unfinished: impl Fn(&V) -> bool + 'static,
+        end: impl FnMut(Current<'_, O::Key>, V, &mut Output<O>) -> Option<V> + 'static,
+    ) {
+        let occasion = Occasion::SpilledEarly(Cell::new(false));
+        self.revisits.push(Box::new(Revisiting::new(&state.spill, occasion, is_unfinished, end)));
     }
 
     fn wait_for<K: Key, V: Data + HeapSize>(&mut self, spill: Rc<Spill<K, V>>) -> Spilling<K, V> {

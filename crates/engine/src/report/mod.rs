@@ -91,6 +91,8 @@ pub struct ArchiveReport {
     pub bytes: u64,
     /// How much of that lies on top of older runs, and has yet to be merged with them.
     pub unmerged_bytes: u64,
+    /// How much of it belongs to tables that have lately had to spill, because the worker is beyond its memory budget.
+    pub spilled_bytes: u64,
 }
 
 impl std::iter::Sum for ArchiveReport {
@@ -99,6 +101,7 @@ impl std::iter::Sum for ArchiveReport {
             runs: a.runs + b.runs,
             bytes: a.bytes + b.bytes,
             unmerged_bytes: a.unmerged_bytes + b.unmerged_bytes,
+            spilled_bytes: a.spilled_bytes + b.spilled_bytes,
         })
     }
 }

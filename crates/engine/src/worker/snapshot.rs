@@ -17,7 +17,7 @@ use weir_store::AppenderOptions;
 
 use super::Reporter;
 use crate::checkpoint::{Fingerprints, Offsets, Transaction, WorkerSnapshot};
-use crate::dataflow::{Context, Dataflow, Saved, States, save};
+use crate::dataflow::{Context, Dataflow, Saved, States, save, spill};
 use crate::protocol::{Deployment, Failure, Progress, SnapshotCost};
 use crate::report::Counts;
 use crate::time::Position;
@@ -34,6 +34,8 @@ pub(super) async fn restore(context: &Context, states: &States, deployment: &Dep
     let descriptions = |name: &str| {
         Vec::from_iter(deployment.state.iter().filter(|part| part.name == name).map(|part| part.description.clone()))
     };
+    let bytes = states.iter().map(|(name, state)| state.bytes_if_restored(&descriptions(name))).sum();
+    let must_spill = spill::is_bursting(bytes, context.environment.settings.memory_budget as usize);
     let restore = async |(name, state): (&String, &Rc<dyn Saved>)| {
         let restored = async {
             let descriptions = descriptions(name);
@@ -41,6 +43,9 @@ pub(super) async fn restore(context: &Context, states: &States, deployment: &Dep
             if !descriptions.is_empty() && deployment.saved_by != context.environment.settings.program.digest {
                 tracing::info!("another program has saved `{name}`, so this one checks it first");
                 state.contents().check_saved(&descriptions).await?;
+            }
+            if must_spill && state.bytes_if_restored(&descriptions) > 0 {
+                return state.restore_spilled(descriptions).await;
             }
             state.restore(descriptions, memory).await
         };

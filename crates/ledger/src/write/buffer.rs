@@ -1,19 +1,22 @@
 //! Rows on their way into a transaction.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use weir_catalog::ledger::{ColumnSchema, ColumnType, TableSchema};
 
 use super::cells::Cells;
+use super::parked::Parked;
 use crate::column::Batch;
-use crate::error::RowError;
+use crate::error::{ReadError, RowError};
 use crate::file::{epoch_position, is_narrow, stored_columns};
 
 /// The longest `TEXT` or `BYTEA` value.
 const LONGEST_STRING: usize = 4 << 20;
-/// Keeps string offsets and row numbers within 32 bits. Keys are sorted all together; other cells go a file at a time.
-const MOST_KEY_BYTES: usize = 1 << 30;
-const MOST_ROWS: usize = 1 << 30;
+/// A part ends with the row that takes it to one of these. That keeps string offsets and row numbers within 32 bits: a
+/// part's keys are sorted all together, while other cells go a file at a time.
+const FULL_KEY_BYTES: usize = 512 << 20;
+const FULL_ROWS: usize = 1 << 30;
 
 /// The rows that one transaction writes to one table. Of several with the same key, the last wins.
 ///
@@ -30,6 +33,9 @@ const MOST_ROWS: usize = 1 << 30;
 #[derive(Clone, Debug)]
 pub struct RowBuffer {
     schema: Arc<TableSchema>,
+    /// The oldest parts. As a rule there is only one part, which is `cells`.
+    pub(super) parked: Vec<Parked>,
+    full: Vec<Cells>,
     /// The stored columns, but for the epoch.
     cells: Cells,
 }
@@ -39,19 +45,21 @@ impl RowBuffer {
     pub fn new(schema: impl Into<Arc<TableSchema>>) -> Self {
         let schema = schema.into();
         let kinds = stored_columns(&schema).take(epoch_position(&schema)).map(|(_, kind)| kind);
-        Self { cells: Cells::new(kinds.collect()), schema }
+        Self { cells: Cells::new(kinds.collect()), schema, parked: Vec::new(), full: Vec::new() }
     }
 
     /// Starts a row that is added, or that replaces the one with its key. Give a value for every column, in order.
     #[inline]
     pub fn upsert(&mut self) -> Row<'_> {
-        let Self { schema, cells } = self;
+        self.end_part_if_full();
+        let Self { schema, cells, .. } = self;
         Row { schema, cells, expected: &schema.columns, given: 0, deletes: false, problem: None }
     }
 
     /// Starts to delete a row. Give a value for every column of the key, in order.
     pub fn delete(&mut self) -> Row<'_> {
-        let Self { schema, cells } = self;
+        self.end_part_if_full();
+        let Self { schema, cells, .. } = self;
         let problem = (!schema.deletes).then_some(Problem::NoDeletes);
         Row { schema, cells, expected: &schema.columns[..schema.key_columns], given: 0, deletes: true, problem }
     }
@@ -63,21 +71,30 @@ impl RowBuffer {
 
     /// How many rows were written, counting every write of a key.
     pub fn rows(&self) -> usize {
-        self.cells.rows()
+        let parked = self.parked.iter().map(|part| part.rows);
+        parked.chain(self.full.iter().map(Cells::rows)).sum::<usize>() + self.cells.rows()
     }
 
     /// The memory that the rows take.
     pub fn bytes(&self) -> usize {
-        self.cells.bytes()
+        self.full.iter().map(Cells::bytes).sum::<usize>() + self.cells.bytes()
     }
 
-    /// Every row in the order of writing, for another store to take. If the table has deletes, a last column marks them.
-    pub fn batches(&self) -> impl Iterator<Item = Batch> {
-        self.cells.batches()
+    /// In how many parts the rows lie. There are several only if they were too many for one, or were [parked](crate::park).
+    pub fn parts(&self) -> usize {
+        self.parked.len() + self.full.len() + 1
+    }
+
+    /// Every row of one of its [parts](RowBuffer::parts) in the order of writing, for another store to take. If the table
+    /// has deletes, a last column marks them.
+    pub async fn batches(&self, part: usize) -> Result<impl Iterator<Item = Batch>, ReadError> {
+        Ok(Cells::batches(self.part(part).await?))
     }
 
     /// Forgets the rows, and keeps their memory for the next.
     pub fn clear(&mut self) {
+        self.parked.clear();
+        self.full.clear();
         self.cells.clear();
     }
 
@@ -87,8 +104,23 @@ impl RowBuffer {
         self.clear();
     }
 
-    pub(super) fn cells(&self) -> &Cells {
-        &self.cells
+    pub(super) async fn part(&self, part: usize) -> Result<Cow<'_, Cells>, ReadError> {
+        Ok(match self.parked.get(part) {
+            Some(parked) => Cow::Owned(parked.fetch().await?),
+            None => Cow::Borrowed(self.full.get(part - self.parked.len()).unwrap_or(&self.cells)),
+        })
+    }
+
+    pub(super) fn take_from_memory(&mut self) -> Vec<Cells> {
+        let last = (self.cells.rows() > 0).then(|| self.cells.take());
+        self.full.drain(..).chain(last).collect()
+    }
+
+    #[inline]
+    fn end_part_if_full(&mut self) {
+        if self.cells.key_bytes >= FULL_KEY_BYTES || self.cells.rows() == FULL_ROWS {
+            self.full.push(self.cells.take());
+        }
     }
 }
 
@@ -106,7 +138,6 @@ pub struct Row<'a> {
 #[derive(Clone, Copy)]
 enum Problem {
     NoDeletes,
-    Full,
     Count,
     Cell(usize, &'static str),
 }
@@ -172,7 +203,7 @@ impl Row<'_> {
     /// Adds the row to the buffer, if it suits the table.
     #[inline]
     pub fn finish(&mut self) -> Result<(), RowError> {
-        if self.problem.is_some() || self.given != self.expected.len() || self.cells.rows() == MOST_ROWS {
+        if self.problem.is_some() || self.given != self.expected.len() {
             return Err(self.error());
         }
         if self.schema.deletes {
@@ -209,8 +240,6 @@ impl Row<'_> {
             self.refuse(description);
         } else if value.len() > LONGEST_STRING {
             self.refuse("more than 4 MiB");
-        } else if self.cells.key_bytes > MOST_KEY_BYTES {
-            self.problem.get_or_insert(Problem::Full);
         } else {
             self.cells.key_bytes += if self.given <= self.schema.key_columns { value.len() } else { 0 };
             self.cells.push_string(value);
@@ -228,10 +257,8 @@ impl Row<'_> {
     #[cold]
     fn error(&self) -> RowError {
         let (schema, expected) = (self.schema, self.expected.len());
-        let otherwise = if self.given == expected { Problem::Full } else { Problem::Count };
-        let problem = match self.problem.unwrap_or(otherwise) {
+        let problem = match self.problem.unwrap_or(Problem::Count) {
             Problem::NoDeletes => "the table was declared without deletes".into(),
-            Problem::Full => "the transaction is too large; use more writers, or shorter epochs".into(),
             Problem::Count => format!("it needs {expected} values, and was given {}", self.given),
             Problem::Cell(position, given) => {
                 let column = &schema.columns[position];

@@ -3,8 +3,10 @@
 //! Rows leave in the order of their tokens, which is random. A row's cells lie side by side, a word each, so fetching
 //! it misses the processor's cache once, and not once for each column.
 
+use std::borrow::Cow;
 use std::hint::black_box;
 
+use serde::{Deserialize, Serialize};
 use weir_catalog::ledger::ColumnType;
 
 use crate::column::{Batch, Column, Strings, Values};
@@ -15,7 +17,7 @@ const GROUP_ROWS: usize = 128;
 /// A string's word is its place among the spilled bytes, above its length.
 const LENGTH_BITS: u32 = 24;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Cells {
     kinds: Vec<ColumnType>,
     /// A null is 0, which is the zero of every type.
@@ -35,6 +37,12 @@ impl Cells {
     pub fn new(kinds: Vec<ColumnType>) -> Self {
         let nulls = vec![Vec::new(); kinds.len()];
         Self { kinds, words: Vec::new(), spilled: Vec::new(), nulls, rows: 0, finished_bytes: 0, key_bytes: 0 }
+    }
+
+    /// Gives the rows, and leaves none.
+    pub fn take(&mut self) -> Cells {
+        let empty = Cells::new(self.kinds.clone());
+        std::mem::replace(self, empty)
     }
 
     #[inline]
@@ -100,13 +108,13 @@ impl Cells {
     }
 
     /// All rows in the order of their writing, as many at a time as one file takes.
-    pub fn batches(&self) -> impl Iterator<Item = Batch> {
+    pub fn batches(cells: Cow<'_, Cells>) -> impl Iterator<Item = Batch> {
         let mut done = 0;
         std::iter::from_fn(move || {
-            let next: Vec<u32> = (done as u32..self.rows.min(done + FILE_ROWS) as u32).collect();
-            let rows = self.rows_that_fit(&next);
+            let next: Vec<u32> = (done as u32..cells.rows.min(done + FILE_ROWS) as u32).collect();
+            let rows = cells.rows_that_fit(&next);
             done += rows;
-            (rows > 0).then(|| Batch { rows, columns: self.keys(&next[..rows], self.kinds.len()) })
+            (rows > 0).then(|| Batch { rows, columns: cells.keys(&next[..rows], cells.kinds.len()) })
         })
     }
 

@@ -3,13 +3,17 @@
 mod buffer;
 mod cells;
 mod extents;
+mod parked;
 mod sort;
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 pub use buffer::{Row, RowBuffer};
+use cells::Cells;
 pub(crate) use extents::EXTENTS;
 use extents::Extents;
+pub use parked::park;
 use weir_catalog::job::{Epoch, Generation};
 use weir_catalog::ledger::{
     Abort, CanDeclare, Commit, CommitMore, Declare, EpochDescription, Fence, Head, ListPrepared, Prepare, Progress,
@@ -20,6 +24,7 @@ use weir_runtime::Host;
 use weir_runtime::faults::{crash_point, reached};
 use weir_store::Store;
 
+use crate::ReadError;
 use crate::file::{FILE_ROWS, FileSink, encode};
 
 /// A process's handle for writing to the ledger. Clones are cheap.
@@ -61,6 +66,7 @@ impl Ledger {
         loop {
             let mut sink = FileSink::new(&self.extents.appender);
             let tables = self.stage(&buffers, &mut sink).await;
+            let tables = tables.map_err(|error| Refusal::Files(format!("parked rows cannot be read: {error}")))?;
             let written = sink.written();
             let last_extent = written.last().map(|span| span.extent);
 
@@ -137,20 +143,26 @@ impl Ledger {
     }
 
     /// Writes all buffers' files, as a rule in one append.
-    async fn stage(&self, buffers: &[&RowBuffer], sink: &mut FileSink<'_>) -> Vec<TableFiles> {
+    async fn stage(&self, buffers: &[&RowBuffer], sink: &mut FileSink<'_>) -> Result<Vec<TableFiles>, ReadError> {
         let mut counts = Vec::new();
         for buffer in buffers {
-            counts.push(self.encode(buffer, sink).await);
+            for part in 0..buffer.parts() {
+                let cells = buffer.part(part).await?;
+                if cells.rows() > 0 {
+                    counts.push((buffer.schema(), self.encode(buffer.schema(), &cells, sink).await));
+                }
+            }
         }
         let mut files = sink.stage().await.into_iter();
-        let tables = buffers.iter().zip(counts);
-        tables.map(|(buffer, count)| TableFiles::new(buffer.schema(), files.by_ref().take(count).collect())).collect()
+        let table =
+            |(schema, count): (&Arc<TableSchema>, _)| TableFiles::new(schema, files.by_ref().take(count).collect());
+        Ok(counts.into_iter().map(table).collect())
     }
 
-    /// Sorts and encodes a buffer, and returns how many files that made.
-    async fn encode(&self, buffer: &RowBuffer, sink: &mut FileSink<'_>) -> usize {
-        let (schema, tokenizer) = (buffer.schema(), self.meta.tokenizer());
-        let mut sorted = sort::in_order(&self.host, buffer, tokenizer).await;
+    /// Sorts and encodes one part of a buffer, and returns how many files that made.
+    async fn encode(&self, schema: &Arc<TableSchema>, cells: &Cells, sink: &mut FileSink<'_>) -> usize {
+        let tokenizer = self.meta.tokenizer();
+        let mut sorted = sort::in_order(&self.host, cells, schema.key_columns, tokenizer).await;
         let (mut rows, mut done, mut files) = (Vec::new(), 0, 0);
         loop {
             // A file takes under a millisecond, and this thread also runs the job and sends the process's heartbeats.
@@ -164,7 +176,7 @@ impl Ledger {
             if done == rows.len() {
                 return files;
             }
-            let file = encode(schema, buffer.cells().next_file(&rows[done..], schema.key_columns), &tokenizer);
+            let file = encode(schema, cells.next_file(&rows[done..], schema.key_columns), &tokenizer);
             (done, files) = (done + file.rows, files + 1);
             sink.push(file).await;
         }

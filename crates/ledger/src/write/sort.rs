@@ -3,7 +3,7 @@
 use weir_catalog::Tokenizer;
 use weir_runtime::Host;
 
-use super::RowBuffer;
+use super::cells::Cells;
 use crate::order::{Entry, entry, latest_of_entries, tokens};
 
 /// How many rows are dealt out between two chances for other tasks to run.
@@ -14,19 +14,19 @@ const BUCKET_ROWS: usize = 8 * 1024;
 /// The numbers of the rows that count, in order. Each item is sorted only when it is asked for.
 pub(super) async fn in_order<'a>(
     host: &Host,
-    buffer: &'a RowBuffer,
+    cells: &'a Cells,
+    key_columns: usize,
     tokenizer: Tokenizer,
 ) -> Box<dyn Iterator<Item = Vec<u32>> + 'a> {
-    let key_columns = buffer.schema().key_columns;
     if key_columns == 0 {
-        return Box::new(consecutive(buffer.rows(), BUCKET_ROWS));
+        return Box::new(consecutive(cells.rows(), BUCKET_ROWS));
     }
-    let mut all_tokens = Vec::with_capacity(buffer.rows());
-    for rows in consecutive(buffer.rows(), STEP_ROWS) {
+    let mut all_tokens = Vec::with_capacity(cells.rows());
+    for rows in consecutive(cells.rows(), STEP_ROWS) {
         host.yield_now().await;
-        all_tokens.extend(tokens(&buffer.cells().keys(&rows, 1)[0], &tokenizer));
+        all_tokens.extend(tokens(&cells.keys(&rows, 1)[0], &tokenizer));
     }
-    let keys = move |rows: &[u32]| buffer.cells().keys(rows, key_columns);
+    let keys = move |rows: &[u32]| cells.keys(rows, key_columns);
     let buckets = deal(host, &all_tokens).await;
     Box::new(buckets.into_iter().map(move |bucket| latest_of_entries(bucket, keys, &tokenizer)))
 }

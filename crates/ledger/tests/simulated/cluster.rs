@@ -27,6 +27,7 @@ pub struct Client {
     pub meta: Meta,
     pub ledger: Ledger,
     pub reader: Reader,
+    pub store: Store,
 }
 
 impl Cluster {
@@ -114,7 +115,7 @@ impl Client {
     fn new(host: Host, meta: Meta) -> Client {
         let store = Store::new(host.clone(), meta.clone());
         let ledger = Ledger::new(host.clone(), meta.clone(), store.clone());
-        Client { ledger, reader: Reader::new(host, meta.clone(), store), meta }
+        Client { ledger, reader: Reader::new(host, meta.clone(), store.clone()), meta, store }
     }
 
     pub async fn declare_job(&self) {

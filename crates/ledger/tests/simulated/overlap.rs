@@ -138,3 +138,30 @@ fn over_a_gigabyte_under_one_key_is_scanned() {
         assert_eq!(writers, Vec::from_iter((1..270).step_by(2).chain([269])));
     });
 }
+
+#[test]
+fn the_last_write_of_a_key_wins_though_earlier_ones_were_parked() {
+    weir_simulator::simulate(0, async |simulation| {
+        let cluster = Cluster::start(&simulation, 3, None).await;
+        let client = cluster.client(&simulation).await;
+        let table = TableSchema::new("documents").key("number", ColumnType::BigInt).column("part", ColumnType::BigInt);
+        client.ledger.declare(&table).await.unwrap();
+        let buffers = std::cell::RefCell::new(vec![RowBuffer::new(table)]);
+        for part in 0..4 {
+            weir_ledger::park(&buffers, &client.store).await;
+            assert_eq!(buffers.borrow()[0].bytes(), 0);
+            for number in part..10 {
+                buffers.borrow_mut()[0].upsert().integer(number).integer(part).finish().unwrap();
+            }
+            simulation.sleep(30 * SECOND).await;
+        }
+        client.ledger.prepare(id(1, 1, 0), &buffers.take()).await.unwrap();
+        client.commit(&describe(1, 0, &[id(1, 1, 0)])).await;
+        for name in ["documents", "documents_changes"] {
+            let scan = Scan { projection: Some(vec![0, 1]), ..Scan::of(name) };
+            let rows = client.reader.snapshot().await.rows(&scan).await.unwrap();
+            assert_eq!(rows.len(), 10);
+            assert!((0..10).all(|number| rows.contains(&[number, number.min(3)].map(Value::Integer).to_vec())));
+        }
+    });
+}

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir::ledger::Ledger;
+use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
 use weir::{Current, HeapSize, Interrupt, Operator, Output, Pipeline, Settings, Spilling, SpillingReplica};
 use weir_simulator::Simulation;
 use weir_testing::{TestCluster, run_with};
@@ -16,14 +16,31 @@ const VALUE_BYTES: usize = 64 << 10;
 const KEYS: u64 = 600;
 
 thread_local! {
-    /// The most bytes that the end of one epoch has had in memory on one worker.
-    static MOST_BYTES: Cell<usize> = const { Cell::new(0) };
+    /// How many values are in memory, and the most that have been.
+    static VALUES: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
+    /// The most output that a worker has had in memory.
+    static MOST_OUTPUT_BYTES: Cell<u64> = const { Cell::new(0) };
     /// While this is set, each look at a value takes time.
     static SLOWING: RefCell<Option<Simulation>> = const { RefCell::new(None) };
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Text(String);
+struct Text(String, #[serde(skip)] InMemory);
+
+struct InMemory;
+
+impl Default for InMemory {
+    fn default() -> InMemory {
+        VALUES.with(|values| values.update(|(now, most)| (now + 1, most.max(now + 1))));
+        InMemory
+    }
+}
+
+impl Drop for InMemory {
+    fn drop(&mut self) {
+        VALUES.with(|values| values.update(|(now, most)| (now - 1, most)));
+    }
+}
 
 impl HeapSize for Text {
     fn heap_bytes(&self) -> usize {
@@ -45,15 +62,41 @@ impl Operator for Hold {
 
     fn end_epoch(&mut self, output: &mut Output<Self>) -> weir::Result<()> {
         if self.1.get_recent(&0).is_some() {
-            let mut bytes = 0;
-            self.0.for_each_changed(|key, value| {
-                bytes += value.heap_bytes();
-                output.emit(key, ());
-            });
+            self.0.for_each_changed(|key, _| output.emit(key, ()));
             self.0.remove_changed_if(|_| true);
-            MOST_BYTES.set(MOST_BYTES.get().max(bytes));
         }
         Ok(())
+    }
+}
+
+/// Gathers a text for each key, and emits it at the end of the epoch, as a bill does its charges.
+struct Gather(Spilling<(u64, u64), Text>);
+
+impl Operator for Gather {
+    type Key = (u64, u64);
+    type Input = ();
+    type Output = String;
+
+    fn process(&mut self, key: Current<(u64, u64)>, (): &(), _: &mut Output<Self>) -> Result<(), Interrupt> {
+        self.0.get_mut(key)?.0 += &"x".repeat(VALUE_BYTES / 2);
+        Ok(())
+    }
+
+    fn end_epoch(&mut self, output: &mut Output<Self>) -> weir::Result<()> {
+        self.0.for_each_changed(|key, text| output.emit(key, std::mem::take(&mut text.0)));
+        Ok(())
+    }
+}
+
+struct Gathered(u64, String);
+
+impl Row for Gathered {
+    fn schema() -> TableSchema {
+        TableSchema::new("texts").column("number", ColumnType::BigInt).column("text", ColumnType::Text)
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        cells.integer(self.0 as i64).text(&self.1);
     }
 }
 
@@ -64,20 +107,49 @@ fn job(pipeline: &Pipeline) {
     let numbers = weir::log::read(pipeline, "numbers", number).key_by(|number| ((0, number), ()));
     let released = numbers.process("hold", |setup| {
         let hold = Hold(setup.spilling_state("held"), setup.read_spilling(&prices));
-        setup.revisit(&hold.0, &hold.1, |_: &Text, prices| {
+        let is_affected = |_: &Text, prices: &SpillingReplica<u64, Text>| {
             if let Some(simulation) = SLOWING.with_borrow(Clone::clone) {
                 simulation.keep_busy(Duration::from_millis(50));
             }
             prices.get_recent(&0).is_some()
+        };
+        setup.revisit(&hold.0, &hold.1, is_affected, |key, _, _, output| {
+            output.emit(key, ());
+            None
         });
         hold
     });
-    released.into_stream().map(|((_, number), ())| Counted(number, 1, [0; 2])).write_to(Ledger::new(pipeline).table());
+    let (ledger, (released, copies)) = (Ledger::new(pipeline), released.into_stream().tee());
+    released.map(|((_, number), ())| Counted(number, 1, [0; 2])).write_to(ledger.table());
+
+    let gathered = copies.key_by_unordered(|((_, number), ())| ((1, number / 2), ())).process("gather", |setup| {
+        let texts = setup.spilling_state("texts");
+        let end = |key: Current<_>, text: Text, output: &mut Output<Gather>| {
+            output.emit(key, text.0);
+            None
+        };
+        setup.spill_early(&texts, |text: &Text| !text.0.is_empty(), end);
+        Gather(texts)
+    });
+    let sink = ledger.sink();
+    let row = move |((_, number), text)| {
+        MOST_OUTPUT_BYTES.set(MOST_OUTPUT_BYTES.get().max(sink.buffered_bytes()));
+        Gathered(number, text)
+    };
+    gathered.into_stream().map(row).write_to(ledger.table());
 }
 
 fn run(test: impl AsyncFnOnce(&TestCluster) + 'static) {
     let (interval, memory_budget) = (Duration::from_secs(1), BUDGET as u64);
-    let settings = Settings { workers: 5, partitions: 4, interval, memory_budget, ..Settings::default() };
+    let settings = Settings {
+        workers: 5,
+        partitions: 4,
+        interval,
+        memory_budget,
+        batch_records: 8,
+        queue_bound: Some(weir::QueueBound::Bytes(40)),
+        ..Settings::default()
+    };
     run_with(settings, job, async |cluster| {
         cluster.send_all("numbers", (0..KEYS).map(|number| (number.to_string(), number.to_string()))).await;
         assert!(cluster.rows("counts").await.is_empty());
@@ -99,14 +171,17 @@ fn a_long_read_of_what_has_spilled_is_not_taken_for_a_stall() {
     });
 }
 
-// Expected to fail: known issue C4. All that one price releases is in memory at once.
 #[test]
-#[should_panic(expected = "were in memory at once")]
 fn one_price_releases_more_than_fits_in_memory() {
     run(async |cluster| {
+        VALUES.with(|values| values.update(|(now, _)| (now, now)));
         cluster.send("prices", "0", "0").await;
         assert_eq!(cluster.rows("counts").await.len() as u64, KEYS);
-        let most = MOST_BYTES.get();
-        assert!(most <= 4 * BUDGET, "with a budget of {BUDGET}, {most} bytes were in memory at once");
+        let mut expected = Vec::from_iter((0..KEYS / 2).map(|number| format!("{number} {}", "x".repeat(VALUE_BYTES))));
+        expected.sort();
+        assert!(cluster.rows("texts").await == expected, "a key was not ended once, with all of its records");
+        for most in [VALUES.get().1 * VALUE_BYTES, MOST_OUTPUT_BYTES.get() as usize] {
+            assert!(most <= 4 * BUDGET, "with a budget of {BUDGET}, {most} bytes were in memory at once");
+        }
     });
 }

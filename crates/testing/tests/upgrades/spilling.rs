@@ -111,6 +111,7 @@ fn most_keys_leave_memory_and_each_still_counts_once_through_a_crash() {
         cluster.commit().await;
         let (_, most) = VALUES.get();
         assert!(most < KEYS / 2, "of {} values, {most} were in memory at once", 4 * KEYS);
+        assert!(cluster.report().await.unwrap().workers.iter().all(|worker| worker.archives.spilled_bytes > 0));
 
         send(cluster, KEYS).await;
         cluster.crash_a_machine();
@@ -222,4 +223,28 @@ fn the_first_epoch_after_an_import_restates_each_key_once_though_most_have_spill
             assert!(cluster.rows("written").await == expected);
         });
     }
+}
+
+#[test]
+fn one_worker_takes_over_from_many_without_loading_all_that_they_had_in_memory() {
+    const KEYS: u64 = 1500;
+    run_with(settings(15), job, async |cluster| {
+        cluster.send_all("numbers", (0..KEYS).map(|number| (number.to_string(), number.to_string()))).await;
+        cluster.commit().await;
+        let processes = cluster.machines().iter().flat_map(|machine| machine.processes());
+        processes.filter(|process| process.name().starts_with("worker")).skip(1).for_each(|worker| worker.stop());
+        cluster.simulation().sleep(Duration::from_millis(1)).await;
+        VALUES.set((VALUES.get().0, 0));
+        cluster.send("numbers", "0", "0").await;
+        cluster.commit().await;
+        assert_eq!(cluster.report().await.unwrap().workers.len(), 1);
+        let most = VALUES.get().1;
+        assert!(most < KEYS / 5, "of {KEYS} values, {most} were in memory at once");
+
+        cluster.send_all("numbers", (1..KEYS).map(|number| (number.to_string(), number.to_string()))).await;
+        let rows = (0..KEYS).flat_map(|number| [1, 2].map(|count| format!("{number} {count} 0 0")));
+        let mut expected = Vec::from_iter(rows);
+        expected.sort();
+        assert!(cluster.rows("counts").await == expected);
+    });
 }

@@ -67,13 +67,19 @@ const EXPLANATIONS: &[Check] = &[
     workers::overloaded,
     causes::recent_recovery,
     causes::withheld_input,
+    workers::beyond_budget,
     workers::all_slow_to_answer,
     workers::all_busy,
     causes::slow_checkpoint,
 ];
 /// What the cluster rides out.
-const WEAKNESSES: &[Check] =
-    &[causes::ailing_machines, causes::missing_copies, causes::filling_disk, causes::other_problem];
+const WEAKNESSES: &[Check] = &[
+    causes::ailing_machines,
+    causes::missing_copies,
+    causes::filling_disk,
+    causes::other_problem,
+    workers::beyond_budget,
+];
 
 impl Diagnosis {
     /// Looks at nothing but `overview`.

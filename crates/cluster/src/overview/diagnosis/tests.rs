@@ -400,3 +400,16 @@ fn advice_names_nothing_that_cannot_apply() {
     assert!(advice(|it| _ = flood(it)).contains("Kafka transaction"));
     assert!(!advice(|it| flood(it).has_own_log = true).contains("Kafka transaction"));
 }
+
+#[test]
+fn a_job_that_is_beyond_its_budget_says_so() {
+    let spill = |overview: &mut Overview| job(overview).workers[2].archives.spilled_bytes = 1 << 30;
+    let clause = "the job's state has outgrown `worker_memory_mib` on worker 0 of m3, and spills to the stores.";
+    check(spill, Level::Warning, None, &format!("Output is on time, but {clause}"));
+    check(
+        |it| spill(late(it)),
+        Level::Critical,
+        None,
+        &format!("Output is late (45 s, promised 20 s) because {clause}"),
+    );
+}

@@ -6,7 +6,7 @@
 
 use weir_engine::report::{BusyWorker, HotKey, Load, WorkerReport};
 
-use super::{Finding, Overview, outlier, show, show_seconds};
+use super::{Finding, Overview, list, outlier, show, show_seconds};
 
 /// A worker at full load still answers within a few helpings of 20 ms.
 const SLOW_ANSWER_SECONDS: f64 = 0.15;
@@ -91,6 +91,17 @@ pub(super) fn all_busy(overview: &Overview) -> Option<Finding> {
     (mean >= MOSTLY_BUSY).then_some(())?;
     let clause = format!("there is more input than the workers can keep up with: they are {:.0}% busy", mean * 100.0);
     Finding::new(clause, "If the lag does not fall by itself, add workers.")
+}
+
+pub(super) fn beyond_budget(overview: &Overview) -> Option<Finding> {
+    let spilling = workers(overview).iter().filter(|worker| worker.archives.spilled_bytes > 0);
+    let names = Vec::from_iter(spilling.map(|worker| &*worker.name));
+    (!names.is_empty()).then_some(())?;
+    let clause =
+        format!("the job's state has outgrown `worker_memory_mib` on {}, and spills to the stores", list(&names));
+    let advice = "Results stay exact, but the job is slower. Add memory or workers, or find the producer that makes up \
+                  keys: the workers' logs name the tables.";
+    Finding::new(clause, advice)
 }
 
 fn workers(overview: &Overview) -> &[WorkerReport] {

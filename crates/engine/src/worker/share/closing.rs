@@ -6,10 +6,11 @@
 
 use std::time::Duration;
 
+use futures::future::LocalBoxFuture;
 use weir_catalog::job::Epoch;
 use weir_runtime::{Moment, faults};
 
-use super::Share;
+use super::{Share, buffered_bytes};
 use crate::dataflow::{Dataflow, spill};
 use crate::protocol::Stage;
 
@@ -75,6 +76,25 @@ impl Share {
         true
     }
 
+    /// An epoch that is closing cannot be cut short, so what it still brings about may have to leave memory now.
+    pub(super) fn spill_early(&self, dataflow: &Dataflow) {
+        if self.closing.get().is_some()
+            && spill::is_bursting(spill::table_bytes(&dataflow.states), self.memory_budget())
+            && let Some(bytes) = spill::allowance(&dataflow.states, self.memory_budget())
+        {
+            for placed in dataflow.nodes.iter().filter(|placed| placed.ended.get() < self.epoch.get()) {
+                self.context.call_as(&placed.name, || placed.node.spill_early(bytes));
+            }
+        }
+    }
+
+    /// The same for output: a wait, while a sink puts some of it aside.
+    pub(super) fn park_output(&self, dataflow: &Dataflow) -> Option<LocalBoxFuture<'static, ()>> {
+        let is_too_much = buffered_bytes(dataflow) > 2 * self.output_budget();
+        let mut sinks = dataflow.outline.sinks.values().filter(|sink| is_too_much && sink.buffered_bytes() > 0);
+        sinks.find_map(|sink| sink.make_room())
+    }
+
     fn pass_barrier(&self, dataflow: &Dataflow, closing: Closing) {
         let (clock, next) = (&self.context.clock, closing.stage.next());
         if closing.stage == Stage::SOURCES {
@@ -108,6 +128,9 @@ impl Share {
     fn end_nodes(&self, dataflow: &Dataflow, closing: Closing, later_work: Option<Duration>) -> Ending {
         let (epoch, nodes) = (self.epoch.get(), dataflow.nodes.iter().enumerate());
         for (place, placed) in nodes.filter(|(_, it)| it.stage == closing.stage && it.ended.get() < epoch) {
+            if placed.node.has_revisits() {
+                return self.serve_node(dataflow, place, later_work, |helping| placed.node.revisit(helping));
+            }
             if !placed.node.is_settled() {
                 self.context.run_as(&placed.name, || placed.node.advance(true).map(|_| ()));
                 dataflow.flush();
@@ -117,7 +140,10 @@ impl Share {
             }
             if let Some(watermark) = self.context.clock.due().filter(|&watermark| placed.node.is_due(watermark)) {
                 if !self.context.clock.leaves_timers(closing.stage, closing.is_curtailed) {
-                    return self.fire(dataflow, place, watermark, later_work);
+                    return self.serve_node(dataflow, place, later_work, |helping| {
+                        self.context.clock.note_fired();
+                        placed.node.fire(watermark, helping)
+                    });
                 }
                 faults::reached("timers-wait-for-the-next-epoch");
             }
@@ -132,8 +158,14 @@ impl Share {
         Ending::Done
     }
 
-    /// Timers are served like records: in helpings, only while there is room, and in turn with the later stages.
-    fn fire(&self, dataflow: &Dataflow, place: usize, watermark: i64, later_work: Option<Duration>) -> Ending {
+    /// Timers and revisits are served like records: in helpings, only while there is room, and in turn with the later stages.
+    fn serve_node(
+        &self,
+        dataflow: &Dataflow,
+        place: usize,
+        later_work: Option<Duration>,
+        work: impl FnOnce(usize) -> anyhow::Result<usize>,
+    ) -> Ending {
         let (placed, mut pace) = (&dataflow.nodes[place], self.firing_paces[place].borrow_mut());
         let has_room = self.exchange.borrow().has_room_after(placed.stage);
         let helping = pace.next_helping(has_room);
@@ -141,9 +173,8 @@ impl Share {
             return Ending::Waiting;
         }
         let (began, mut fired) = (self.now(), 0);
-        self.context.run_as(&placed.name, || placed.node.fire(watermark, helping).map(|count| fired = count));
+        self.context.run_as(&placed.name, || work(helping).map(|count| fired = count));
         dataflow.flush();
-        self.context.clock.note_fired();
         pace.served(fired, self.now() - began);
         Ending::Firing
     }

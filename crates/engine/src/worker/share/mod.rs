@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::task::{self, Poll};
 use std::time::Duration;
 
+use futures::FutureExt;
 use weir_catalog::job::{Epoch, Generation};
 use weir_runtime::Moment;
 
@@ -31,7 +32,7 @@ use crate::{Environment, Job};
 /// The loop lets sockets and timers have their turn after this long, or this many rounds.
 const TIME_SLICE: Duration = Duration::from_millis(1);
 const ROUNDS_IN_A_SLICE: usize = 32;
-/// An epoch is hurried at this much output, whatever the budget. A table's transaction takes twice that of keys.
+/// An epoch is hurried at this much output, whatever the budget.
 const MOST_BUFFERED_BYTES: u64 = 512 << 20;
 const FLUSH_PERIOD: Duration = Duration::from_millis(500);
 
@@ -141,11 +142,27 @@ impl Share {
         let restatements = std::mem::take(&mut self.dataflow.borrow_mut().restatements);
         // Later operators go first, so that what reaches them from earlier ones has the last word.
         for restatement in restatements.into_iter().rev().filter(|_| restored == Epoch(0)) {
-            let outcome = restatement.await;
+            let outcome = self.parking_output(restatement).await;
             self.context.check()?;
             outcome.map_err(|error| Failure::Other(format!("cannot read the imported state: {error:#}")))?;
         }
         Ok(())
+    }
+
+    /// Awaits `work`, and holds it up whenever its output has to leave memory.
+    async fn parking_output<T>(&self, mut work: impl Future<Output = T> + Unpin) -> T {
+        loop {
+            let step = poll_fn(|task| match work.poll_unpin(task) {
+                Poll::Ready(done) => Poll::Ready(Ok(done)),
+                Poll::Pending => {
+                    self.park_output(&self.dataflow.borrow()).map_or(Poll::Pending, |it| Poll::Ready(Err(it)))
+                }
+            });
+            match step.await {
+                Ok(done) => return done,
+                Err(parking) => parking.await,
+            }
+        }
     }
 
     async fn keep_flushing(&self) -> Infallible {
@@ -181,7 +198,8 @@ impl Share {
             })
             .await?;
             let congestion = self.dataflow.borrow().states.values().find_map(|state| state.congestion());
-            match congestion {
+            let parking = || self.closing.get().and_then(|_| self.park_output(&self.dataflow.borrow()));
+            match congestion.or_else(parking) {
                 Some(congestion) => self.waits.on_storage(congestion).await,
                 None => self.context.environment.host.yield_now().await,
             }
@@ -201,6 +219,7 @@ impl Share {
             }
         }
         has_worked |= self.close_stage(dataflow, later_work);
+        self.spill_early(dataflow);
         self.pack_parcels(dataflow, None);
         while let Some((peer, shipment)) = self.exchange.borrow_mut().poll_shipment() {
             peers.send(peer, shipment);
@@ -308,9 +327,7 @@ impl Share {
             self.has_caught_up.set(true);
             self.reporter.report(Progress::CaughtUp);
         }
-        let buffered_bytes: u64 = dataflow.outline.sinks.values().map(|sink| sink.buffered_bytes()).sum();
-        let is_over_budget =
-            buffered_bytes > (self.context.environment.settings.memory_budget / 2).min(MOST_BUFFERED_BYTES);
+        let is_over_budget = buffered_bytes(dataflow) > self.output_budget();
         let must_spill = spill::is_overgrown(&dataflow.states, self.memory_budget());
         match self.closing.get() {
             None if (is_over_budget || is_behind || must_spill) && !self.is_crowded.replace(true) => {
@@ -360,6 +377,10 @@ impl Share {
         self.context.environment.settings.memory_budget as usize
     }
 
+    fn output_budget(&self) -> u64 {
+        (self.context.environment.settings.memory_budget / 2).min(MOST_BUFFERED_BYTES)
+    }
+
     fn aligning(&self) -> Option<Stage> {
         self.closing.get().map(|closing| closing.stage)
     }
@@ -371,4 +392,8 @@ impl Share {
 
 fn backlog(dataflow: &Dataflow) -> Option<u64> {
     dataflow.inputs.iter().map(|(_, input)| input.backlog()).sum()
+}
+
+fn buffered_bytes(dataflow: &Dataflow) -> u64 {
+    dataflow.outline.sinks.values().map(|sink| sink.buffered_bytes()).sum()
 }
