@@ -24,3 +24,6 @@ A trigger would tell sooner, but sees neither files nor a user who disables it.
 
 **Cost.** One connection, and at most a twentieth of one of the server's processors. While a table is read, vacuum is held back, and `VACUUM FULL` of it waits, with the job behind it.
 An edit is found within 10 s, or within 20 times as long as reading all tables takes. Until then readers see it. Who edits on purpose must run `recount()`.
+
+**Attack.** The scrub stopped a sound job after workers had committed early, because the digest that it compares with was wrong: see [C12](C12-stranger-in-postgres.md). That is mended.
+Publishing, trimming, setting aside and vacuum beside a scrub were only read. Each changes rows and counts in one transaction, and the scrub reads both in one statement.

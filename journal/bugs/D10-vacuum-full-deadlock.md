@@ -20,3 +20,5 @@ it reads any table. The guard of [A25](A25-old-copy-rolls-back-epoch.md) needs o
 **Test.** `a_statement_that_comes_between_two_workers_costs_no_recovery` in `recovery.rs`. Seen to fail first.
 
 **Cost.** One more short connection every 2 s of a slow call.
+
+**Attack.** Making way let the waiting worker see the others' rows, which spoiled the table's digest: see [C12](C12-stranger-in-postgres.md). That is mended.

@@ -13,3 +13,5 @@ A sibling was one: a trigger `BEFORE` each row, a rule, or row security can chan
 `nothing_is_prepared_that_could_not_be_published` in `readiness.rs` has three more harms, and was seen to fail first.
 
 **Cost.** Such triggers, rules and row security are refused, even harmless ones. Triggers `AFTER` a row or for a statement are not.
+
+**Attack.** A trigger `AFTER INSERT` on `NAME_changes` was let through, and ran for undecided rows. It is now refused too: see [A25](A25-old-copy-rolls-back-epoch.md#attack-on-setting-an-epoch-aside).

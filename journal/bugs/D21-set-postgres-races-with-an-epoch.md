@@ -10,3 +10,5 @@ for ever because a check takes longer than an epoch. So the epoch is not compare
 **Test.** `crates/simulation/tests/settings.rs`, `a_copy_that_an_epoch_overtakes_is_refused_and_the_same_database_is_not`. Seen to fail first.
 
 **Cost.** Up to three checks in place of one, if epochs are shorter than a check. The voter's journal and the machine's folder have format 5, and the voters' protocol is `WME6`.
+
+**Attack.** Only read, for a bucket too. A copy that stands still cannot pass. One that a mirror keeps up to date can pass as the system itself, and the job then waits until the mirror has brought the last epoch.

@@ -13,3 +13,5 @@
 **Left.** The limit stays if one program opened the sink, a second took over before any epoch and never reached it, and a third drops it. Removing the limit altogether was tried. The simulator's seed 264 then stalled for good,
 since the second program's sink was broken, and going back from a broken program has to work. A broken sink and one that is down give the same errors.
 `going_back_clears_such_a_sink_though_a_second_program_has_never_reached_it` is expected to fail.
+
+**Attack.** Only read. A sink that opens and then fails for good now holds up going back, until a program in which it does nothing has taken over. That way on is documented, and needs nothing of the sink.

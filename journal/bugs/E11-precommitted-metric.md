@@ -9,3 +9,5 @@
 **Test.** `crates/cli/tests/operate/http/monitoring.rs`, `metrics_tell_of_a_stuck_commit_in_postgres`. Seen to fail first.
 
 **Cost.** One login to PostgreSQL for each scrape of a machine with a voter, at most once a second.
+
+**Attack.** Only read. Nothing was found.

@@ -18,4 +18,4 @@ and also checks that neither server's head has moved. The other test of that fil
 ## Another, of a silent server
 
 `a_slow_call_is_waited_for_and_a_silent_one_is_given_up` in `crates/testing/tests/sinks/postgres/failures.rs` failed once on overloaded cores: its call ended before it had seen the session idle in a transaction.
-Nothing held the call back, so one poll could run through all its statements. That is the likely cause, and 12 runs on one core did not show it again. A lock now holds the call, and the test prints an outcome that comes too early.
+Nothing held the call back, so one poll could run through all its statements. That was confirmed by giving the test's thread the idle priority, on one core beside a busy loop: in one of six runs the call had succeeded by its third poll. The new test passed its one complete run so. A lock now holds the call, and the test prints an outcome that comes too early.

@@ -1,5 +1,6 @@
 //! Rows in the binary format of `COPY`.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -22,9 +23,15 @@ const MINUS_INFINITY: i64 = i64::MIN;
 /// A row's `_order` is its writer, above its place among that writer's rows.
 const PLACE_BITS: u32 = 40;
 
+/// The values of `_order` that the rows of `writer` can have.
+pub(crate) fn orders_of(writer: u32) -> Range<i64> {
+    let first = i64::from(writer) << PLACE_BITS;
+    first..first + (1 << PLACE_BITS)
+}
+
 /// Copies each buffer into its table.
 pub(crate) async fn send(host: &Host, session: &Session, transaction: Transaction, all: &[RowBuffer]) -> Result<()> {
-    let mut encoder = Encoder { epoch: transaction.epoch.0 as i64, order: i64::from(transaction.writer) << PLACE_BITS };
+    let mut encoder = Encoder { epoch: transaction.epoch.0 as i64, order: orders_of(transaction.writer).start };
     for buffer in all.iter().filter(|buffer| buffer.rows() > 0) {
         let table = buffer.schema();
         let kinds = table.columns.iter().map(|column| column.kind).chain(table.deletes.then_some(ColumnType::Boolean));

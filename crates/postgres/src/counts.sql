@@ -29,12 +29,14 @@ CREATE FUNCTION add_to_count(relation text, added bigint, digests numeric) RETUR
     UPDATE counts SET total = total + $2, digest = digest + coalesce($3, 0) WHERE relation = $1 AND ($2 <> 0 OR $3 <> 0)
 $$;
 
--- The sum of the digests of a worker's own rows. Those of the others are not committed yet.
-CREATE FUNCTION digest_copied(relation text, epoch bigint) RETURNS numeric LANGUAGE plpgsql SET enable_seqscan = off AS $$
+-- The sum of the digests of a worker's own rows, whose `_order` is in `own`. Those of others may be committed already.
+CREATE FUNCTION digest_copied(relation text, epoch bigint, own int8range) RETURNS numeric LANGUAGE plpgsql
+SET enable_seqscan = off AS $$
 DECLARE
     digest numeric;
 BEGIN
-    EXECUTE format('SELECT sum(digest_of(_row)) FROM %I AS _row WHERE epoch = $1', relation) INTO digest USING epoch;
+    EXECUTE format('SELECT sum(digest_of(_row)) FROM %I AS _row WHERE epoch = $1 AND _order <@ $2', relation)
+    INTO digest USING epoch, own;
     RETURN digest;
 END $$;
 

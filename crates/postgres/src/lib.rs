@@ -46,6 +46,8 @@ pub struct PostgresSink {
     workers: Cell<usize>,
     /// One of the latest checkpoint's transactions, as the last recovery found it.
     decided: Cell<Option<Transaction>>,
+    /// Tells the last recovery from one with the same generation in a copy of the cluster.
+    recovery: Cell<u64>,
     /// Runs on a coordinator, from its first epoch on.
     scrub: OnceCell<Task<Infallible>>,
     buffers: Rc<RefCell<Vec<RowBuffer>>>,
@@ -63,8 +65,18 @@ impl PostgresSink {
     ) -> PostgresSink {
         let server = Rc::new(Server { host: host.clone(), connection: connection.clone() });
         let (owner, workers) = (Owner::new(realm, &connection.schema), Cell::new(settings.workers));
-        let (decided, scrub) = Default::default();
-        PostgresSink { server, owner, settings: settings.clone(), workers, decided, scrub, buffers, parking: None }
+        let (decided, recovery, scrub) = Default::default();
+        PostgresSink {
+            server,
+            owner,
+            settings: settings.clone(),
+            workers,
+            decided,
+            recovery,
+            scrub,
+            buffers,
+            parking: None,
+        }
     }
 
     /// Lets rows wait in `store`, if an epoch has more than fit in memory.
@@ -148,6 +160,7 @@ impl Sink for PostgresSink {
     async fn settle(&self, recovery: Recovery<'_>) -> Result<()> {
         self.workers.set(recovery.workers);
         self.decided.set(recovery.transactions.first().copied());
+        self.recovery.set(self.server.host.random());
         let schema = &self.server.connection.schema;
         let settle = async |session: &Session| recovery::settle(session, schema, &self.owner, recovery).await;
         self.server.call(&self.owner.coordinator(), settle).await
@@ -158,7 +171,7 @@ impl Sink for PostgresSink {
         let fence = async |session: &Session| {
             setup::check_server(session, self.workers.get()).await?;
             setup::claim_schema(session, schema, &self.owner).await?;
-            session.run(&format!("SELECT fence('{}', {})", self.owner, generation.0)).await?;
+            session.run(&format!("SELECT fence('{}', {}, {})", self.owner, generation.0, self.recovery.get())).await?;
             recovery::evict_writers(&self.server.host, session, &self.owner, generation).await?;
             if let Some(decided) = self.decided.get() {
                 recovery::take_back(session, &self.owner, generation, decided).await?;

@@ -34,6 +34,7 @@ BEGIN
             RAISE 'a rule, row security or a trigger BEFORE each row was added to `%`, and could change or drop rows: remove it', found_name;
         END IF;
     END LOOP;
+    PERFORM check_triggers();
 
     FOR found_name IN SELECT name FROM tables WHERE is_keyed LOOP
         EXECUTE format('SELECT %I(-1, 0, 0)', found_name || '_merge');

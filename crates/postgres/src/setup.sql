@@ -2,9 +2,10 @@
 
 -- One row. `head` is the newest epoch that is shown or skipped, and the changes of those up to `trimmed` are gone.
 -- `offered` is the generation whose next epoch may have been decided. With `is_decided`, it has been.
+-- `fenced_by` is a random number of the recovery that raised the fence.
 CREATE TABLE job (
     owner text NOT NULL, fence bigint NOT NULL, head bigint NOT NULL, trimmed bigint NOT NULL,
-    offered bigint, is_decided boolean NOT NULL DEFAULT false
+    offered bigint, is_decided boolean NOT NULL DEFAULT false, fenced_by numeric
 );
 INSERT INTO job VALUES ('{owner}', 0, 0, 0);
 
@@ -47,16 +48,22 @@ BEGIN
     END IF;
 END $$;
 
-CREATE FUNCTION fence(caller text, generation bigint) RETURNS void LANGUAGE plpgsql AS $$
+-- Copies of a cluster count their generations alike. Two with one number would take each other's transactions for their own.
+CREATE FUNCTION fence(caller text, generation bigint, recovery numeric) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM check_fence(job, caller, generation) FROM job FOR UPDATE;
-    UPDATE job SET fence = generation;
+    IF EXISTS (SELECT FROM job WHERE fence = generation AND fenced_by <> recovery) THEN
+        RAISE 'another copy of this cluster has begun generation % already', generation;
+    END IF;
+    UPDATE job SET fence = generation, fenced_by = recovery;
 END $$;
 
 -- Passes over the epochs that the job completed without this sink. `given` is the last that it had before them.
+-- Moving the head would show undecided rows, which are still here if recovery has cleaned up another server of this name.
 CREATE FUNCTION skip(caller text, generation bigint, given bigint, through bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM check_fence(job, caller, generation), check_head(job, given + 1) FROM job FOR UPDATE;
+    PERFORM discard(caller, generation);
     UPDATE job SET head = greatest(head, through);
 END $$;
 
@@ -70,7 +77,7 @@ BEGIN
         RAISE 'an epoch is about to be published, so nothing can be added to epoch %', epoch;
     END IF;
     -- An epoch that was decided in an older database could be published neither there nor in the right one.
-    PERFORM check_head(job, epoch) FROM job;
+    PERFORM check_head(job, epoch), check_triggers() FROM job;
 END $$;
 
 -- Shows an epoch whose transactions have been committed, and trims old changes. Calling it again does nothing.

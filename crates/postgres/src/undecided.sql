@@ -8,12 +8,27 @@ CREATE TABLE aside (generation bigint NOT NULL, epoch bigint NOT NULL, relation 
 -- The tables that workers write to.
 CREATE VIEW written AS SELECT 'receipts' AS relation UNION ALL SELECT name || '_changes' FROM tables;
 
+-- Taking rows out would not undo what a trigger did when they came. The type's third bit means INSERT.
+CREATE FUNCTION check_triggers() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    name text;
+BEGIN
+    FOR name IN SELECT relation FROM written, pg_trigger
+        WHERE tgrelid = to_regclass(quote_ident(relation)) AND tgtype & 4 = 4 AND NOT tgisinternal
+    LOOP
+        RAISE 'a trigger on `%` would also run for rows that are never shown: remove it, and read the views by `epoch`', name;
+    END LOOP;
+END $$;
+
 -- The last step before the decision.
 CREATE FUNCTION offer(caller text, generation bigint, epoch bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM FROM job FOR UPDATE;
     UPDATE job SET offered = NULL WHERE offered = generation;
     PERFORM admit(caller, generation, epoch);
+    IF EXISTS (SELECT FROM receipts WHERE receipts.generation <> offer.generation) THEN
+        RAISE 'it still has rows of another generation. Has its name led to another server since?';
+    END IF;
     UPDATE job SET offered = generation;
     DELETE FROM aside;
 END $$;

@@ -1,5 +1,6 @@
 //! A worker's transaction.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -53,12 +54,13 @@ pub(crate) async fn pre_commit(
 
 fn receipt(Transaction { generation, epoch, writer }: Transaction, rows: &[RowBuffer]) -> String {
     let names = || rows.iter().map(|rows| format!("'{}_changes'", rows.schema().name));
+    let Range { start, end } = copy::orders_of(writer);
     format!(
         "INSERT INTO receipts VALUES ({}, {}, {writer}, {}, {}, {})",
         generation.0,
         epoch.0,
         array("text", names()),
         array("bigint", rows.iter().map(RowBuffer::rows)),
-        array("numeric", names().map(|name| format!("digest_copied({name}, {})", epoch.0))),
+        array("numeric", names().map(|name| format!("digest_copied({name}, {}, '[{start},{end})')", epoch.0))),
     )
 }

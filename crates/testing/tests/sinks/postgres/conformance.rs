@@ -22,6 +22,8 @@ fn conform(server: Server) {
         let reader = RefCell::new(reader(&host, server.port).await);
         let store = Database { host, connection: connection(&server), server: RefCell::new(server), reader };
         println!("{} faults", check(&store.host, &store).await.unwrap());
+        // The scrub would find nothing.
+        store.server.borrow().query("UPDATE public_weir.counts SET place = NULL; SELECT public_weir.admit_copy()");
     });
 }
 

@@ -156,3 +156,21 @@ fn a_whole_copy_is_counted_once_and_rows_deleted_on_purpose_can_be_owned_up_to()
         job.sink.check_prepared(&both).await.unwrap();
     });
 }
+
+/// Workers commit before the decision if the server has no room to prepare, or if a statement waits for them.
+#[test]
+fn a_sound_table_is_not_refused_because_a_worker_saw_the_rows_of_another() {
+    let server = Server::start("max_prepared_transactions = 3");
+    on_real_host(async |host| {
+        let job = process(&host, &server, "weir");
+        job.fence(1).await.unwrap();
+        (0..3).for_each(|name| _ = server.query(&format!("BEGIN; PREPARE TRANSACTION '{name}'")));
+        for writer in [1, 0, 2] {
+            job.prepare(1, writer, |rows| churn(rows, writer.into())).await.unwrap();
+        }
+        job.commit(1, 3).await.unwrap();
+        // The scrub, or a move, has the tables counted.
+        server.query("UPDATE public_weir.counts SET place = NULL");
+        job.offer(transaction(2, 0), |rows| churn(rows, 2)).await.unwrap();
+    });
+}

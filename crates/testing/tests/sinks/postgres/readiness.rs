@@ -61,6 +61,28 @@ fn nothing_is_prepared_that_could_not_be_published() {
     });
 }
 
+/// Recovery commits an unfinished epoch and then deletes its rows, which does not undo what a trigger has done.
+#[test]
+fn a_trigger_gets_no_undecided_rows() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        job.fence(1).await.unwrap();
+        job.write_epoch(1, one_row).await;
+        server.query(
+            "CREATE TABLE outbox (number bigint); GRANT ALL ON outbox TO weir;
+             CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql
+             AS 'BEGIN INSERT INTO public.outbox VALUES (NEW.number); RETURN NULL; END';
+             CREATE TRIGGER own AFTER INSERT ON public_weir.numbers_changes FOR EACH ROW EXECUTE FUNCTION post()",
+        );
+        // Any worker may be the only one to get this far.
+        let outcomes = [job.prepare(2, 1, one_row).await, job.prepare(2, 0, one_row).await];
+        job.recover(2, 1, 1).await.unwrap();
+        assert_eq!(server.query("SELECT count(*) FROM outbox"), "0");
+        outcomes.into_iter().for_each(|outcome| assert_fails(outcome, "would also run for rows that are never shown"));
+    });
+}
+
 #[test]
 fn nothing_is_prepared_on_top_of_a_transaction_that_was_committed_by_hand() {
     let server = Server::start(SETTINGS);

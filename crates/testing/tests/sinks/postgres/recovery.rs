@@ -108,6 +108,84 @@ fn the_right_disks_go_on_after_a_snapshot_has_published_an_epoch_of_its_own() {
     });
 }
 
+/// The snapshot runs beside the real cluster, and both count on from generation 1.
+#[test]
+fn two_copies_of_a_cluster_cannot_both_begin_a_generation() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let [job, snapshot] = [(); 2].map(|()| Process::new(&host, &connection(&server), numbers()));
+        job.fence(1).await.unwrap();
+        job.write_epoch(1, one_row).await;
+        job.offer(transaction(2, 0), one_row).await.unwrap();
+        snapshot.recover(2, 1, 1).await.unwrap();
+
+        // The snapshot's worker has been let in, and is still copying when the real cluster recovers.
+        server.query(
+            "CREATE TABLE gate (); GRANT ALL ON gate TO weir;
+             CREATE FUNCTION pass() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN LOCK public.gate; RETURN true; END';
+             ALTER TABLE public_weir.numbers_changes ADD CHECK (number <> 7 OR pass()) NOT VALID",
+        );
+        let mut gate = meanwhile(&server, "postgres", "gate", "LOCK gate; SELECT pg_sleep(1000)");
+        until(&host, &server, "pg_stat_activity WHERE wait_event = 'PgSleep'").await;
+        let again = Transaction { generation: Generation(2), ..transaction(2, 0) };
+        let overtake = async {
+            until(&host, &server, "pg_locks WHERE NOT granted").await;
+            if job.recover(2, 1, 2).await.is_err() {
+                job.recover(3, 1, 2).await.unwrap();
+            }
+            server.query("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE application_name = 'gate'");
+        };
+        let (offer, ()) =
+            futures::join!(snapshot.offer(again, |rows| rows.upsert().integer(7).finish().unwrap()), overtake);
+        gate.wait().unwrap();
+        assert!(offer.is_err());
+        assert_fails(snapshot.recover(3, 2, 1).await, "is newer than this cluster");
+    });
+    assert_eq!(server.query("SELECT * FROM numbers ORDER BY epoch"), "1|1\n1|2");
+}
+
+/// Generation 1 has left a transaction. The server's name then led the next recovery's clean-up to another server.
+async fn miss_a_clean_up(job: &Process) {
+    job.fence(1).await.unwrap();
+    job.prepare(1, 0, one_row).await.unwrap();
+    job.fence(2).await.unwrap();
+}
+
+/// As an old worker does that makes way, or an old coordinator that settles.
+fn commit_what_was_left(server: &Server) {
+    let name = server.query("SELECT gid FROM pg_prepared_xacts WHERE gid LIKE '%:1:1:0'");
+    server.query(&format!("COMMIT PREPARED '{name}'"));
+}
+
+#[test]
+fn no_epoch_is_offered_beside_the_committed_rows_of_an_older_generation() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        miss_a_clean_up(&job).await;
+        let again = Transaction { generation: Generation(2), ..transaction(1, 0) };
+        job.sink.pre_commit(again).await.unwrap();
+        commit_what_was_left(&server);
+        assert_fails(job.sink.check_prepared(&[again]).await, "still has rows of another generation");
+
+        job.fence(3).await.unwrap();
+        job.sink.abort_before(Generation(3)).await.unwrap();
+        job.offer(Transaction { generation: Generation(3), ..again }, one_row).await.unwrap();
+    });
+}
+
+#[test]
+fn skipping_epochs_shows_no_undecided_rows() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        miss_a_clean_up(&job).await;
+        commit_what_was_left(&server);
+        job.sink.skip(weir::Skip { generation: Generation(2), after: Epoch(0), through: Epoch(5) }).await.unwrap();
+    });
+    assert_eq!(server.query("SELECT count(*) FROM numbers"), "0");
+}
+
 #[test]
 fn a_statement_that_comes_between_two_workers_costs_no_recovery() {
     let server = Server::start(SETTINGS);
