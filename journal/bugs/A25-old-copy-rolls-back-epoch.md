@@ -34,17 +34,16 @@ A witness in PostgreSQL before the decision only moves that moment. `the_right_d
 
 ## Attack on setting an epoch aside
 
-Committing what may be undecided had four siblings. Each was reproduced on a real server, by a test that was seen to fail, and is mended.
+Committing what may be undecided had five siblings. Each was reproduced on a real server, by a test that was seen to fail, and is mended.
 
 | what happened | fix | test |
 | --- | --- | --- |
 | A snapshot ran beside the real cluster, and both began the same generation. The snapshot's next recovery committed its own transaction into an epoch that was visible by then, so **readers saw rows twice** | The fence notes a random number of the recovery that raised it, and refuses another with that generation | `two_copies_of_a_cluster_cannot_both_begin_a_generation` in `recovery.rs` |
+| A clone of the running machines, memory and all, shared their generation without a recovery, with the same outcome | Receipts are unique, and a worker is admitted again once it has written its own | `a_clone_of_a_running_cluster_cannot_write_a_transaction_again` in `recovery.rs` |
 | A user's trigger on `NAME_changes` kept what it had done for an undecided epoch, and did it again at the replay | Every worker refuses a trigger for `INSERT` there, before it writes | `a_trigger_gets_no_undecided_rows` in `readiness.rs` |
 | The server's name led a recovery's clean-up elsewhere. Skipping epochs for a sink that was added again then showed undecided rows | `skip` takes them out first | `skipping_epochs_shows_no_undecided_rows` in `recovery.rs` |
 | After such a clean-up, an old transaction was committed late. The next epoch was offered, though `publish` refuses it for good | `offer` refuses beside receipts of another generation | `no_epoch_is_offered_beside_the_committed_rows_of_an_older_generation` in `recovery.rs` |
 
-**Cost.** Such triggers are refused, even harmless ones. Each worker asks the server's catalog once more in each epoch. `job` has one more column.
-
-Only read: two clones of *running processes*, memory and all, share their generation without a recovery, and nothing tells their transactions apart.
+**Cost.** Such triggers are refused, even harmless ones. Each worker is admitted twice in each epoch, which now also reads the server's catalog. `job` has one more column, and `receipts` an index.
 
 The argument that no fix is possible holds. Recovery could finish an offered epoch, if the catalog noted it first. But the snapshot would then write the next one, and the right disks would stop just the same.

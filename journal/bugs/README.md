@@ -100,7 +100,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D18](D18-slow-disk-and-slow-worker.md) | one slow disk of three, or one slow worker process, made output late | fixed in part |
 | [D19](D19-all-slow-alike.md) | machines that were all slow alike were convicted | fixed |
 | [D20](D20-two-machines-of-one-name.md) | two machines of one name caused recoveries without end | fixed |
-| [D21](D21-postgres-refuses-a-decided-epoch.md) | a trigger or a full disk in PostgreSQL was said to wedge a decided epoch | not a bug; triggers that change rows are now refused |
+| [D21](D21-postgres-refuses-a-decided-epoch.md) | a trigger or a full disk in PostgreSQL was said to wedge a decided epoch | not a bug; triggers that change rows, or would see undecided ones, are now refused |
 | [D21](D21-set-postgres-races-with-an-epoch.md) | `weir set postgres` led the job to a copy that an epoch had just overtaken | fixed |
 | [D21](D21-late-deaths-and-long-intervals.md) | after a recovery with a long interval, commits resumed late; a worker that dies late | fixed |
 | [D21](D21-restarts-and-supervisors.md) | a rolling restart onto another format stuck, and other halts of commands and supervisors | fixed |

@@ -15,7 +15,8 @@ CREATE TABLE tables (name text PRIMARY KEY, definition text NOT NULL, is_keyed b
 -- It says how many rows the transaction has for each table, and the sum of their digests.
 CREATE TABLE receipts (
     generation bigint NOT NULL, epoch bigint NOT NULL, writer bigint NOT NULL,
-    relations text[], totals bigint[], digests numeric[], written_at timestamptz DEFAULT clock_timestamp()
+    relations text[], totals bigint[], digests numeric[], written_at timestamptz DEFAULT clock_timestamp(),
+    UNIQUE (generation, epoch, writer)
 );
 
 CREATE TABLE epochs (epoch bigint PRIMARY KEY, committed_at timestamptz NOT NULL, generation bigint);

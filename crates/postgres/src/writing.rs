@@ -26,16 +26,18 @@ pub(crate) async fn pre_commit(
     rows: &[RowBuffer],
 ) -> Result<()> {
     let admission = format!("SELECT admit('{owner}', {}, {})", own.generation.0, own.epoch.0);
+    // The prepared transaction must keep no lock on `job`, which every other call needs.
+    let look = format!("SAVEPOINT look; {admission}; ROLLBACK TO look; RELEASE look");
     let write = async || {
-        // The prepared transaction must keep no lock on `job`, which every other call needs.
-        session.run(&format!("BEGIN; SAVEPOINT look; {admission}; ROLLBACK TO look; RELEASE look")).await?;
+        session.run(&format!("BEGIN; {look}")).await?;
         // No epoch is decided without this writer. The database may have been replaced since the last.
         if own.writer == 0 {
             let schemas = Vec::from_iter(rows.iter().map(|rows| Arc::clone(rows.schema())));
             readiness::rehearse_epoch(session, own, &schemas).await?;
         }
         copy::send(host, session, own, rows).await?;
-        session.run(&receipt(own, rows)).await
+        // A clone of this worker may write `own` too. Its receipt is in the way, until the head or the fence has moved.
+        session.run(&format!("{}; {look}", receipt(own, rows))).await
     };
     write().await?;
     faults::crash_point("postgres-before-prepare");

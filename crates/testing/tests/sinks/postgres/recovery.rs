@@ -108,6 +108,34 @@ fn the_right_disks_go_on_after_a_snapshot_has_published_an_epoch_of_its_own() {
     });
 }
 
+/// A worker of `copy` is let in to write epoch 2, and is still copying while the real cluster publishes it by `overtake`.
+async fn be_overtaken(
+    host: &Host,
+    server: &Server,
+    copy: &Process,
+    generation: u64,
+    overtake: impl Future<Output = ()>,
+) {
+    server.query(
+        "CREATE TABLE gate (); GRANT ALL ON gate TO weir;
+         CREATE FUNCTION pass() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN LOCK public.gate; RETURN true; END';
+         ALTER TABLE public_weir.numbers_changes ADD CHECK (number <> 7 OR pass()) NOT VALID",
+    );
+    let mut gate = meanwhile(server, "postgres", "gate", "LOCK gate; SELECT pg_sleep(1000)");
+    until(host, server, "pg_stat_activity WHERE wait_event = 'PgSleep'").await;
+    let overtake = async {
+        until(host, server, "pg_locks WHERE NOT granted").await;
+        overtake.await;
+        server.query("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE application_name = 'gate'");
+    };
+    let own = Transaction { generation: Generation(generation), ..transaction(2, 0) };
+    let (offer, ()) = futures::join!(copy.offer(own, |rows| rows.upsert().integer(7).finish().unwrap()), overtake);
+    gate.wait().unwrap();
+    assert!(offer.is_err());
+    assert_fails(copy.recover(generation + 1, generation, 1).await, "is newer than this cluster");
+    assert_eq!(server.query("SELECT * FROM numbers ORDER BY epoch"), "1|1\n1|2");
+}
+
 /// The snapshot runs beside the real cluster, and both count on from generation 1.
 #[test]
 fn two_copies_of_a_cluster_cannot_both_begin_a_generation() {
@@ -118,30 +146,29 @@ fn two_copies_of_a_cluster_cannot_both_begin_a_generation() {
         job.write_epoch(1, one_row).await;
         job.offer(transaction(2, 0), one_row).await.unwrap();
         snapshot.recover(2, 1, 1).await.unwrap();
-
-        // The snapshot's worker has been let in, and is still copying when the real cluster recovers.
-        server.query(
-            "CREATE TABLE gate (); GRANT ALL ON gate TO weir;
-             CREATE FUNCTION pass() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN LOCK public.gate; RETURN true; END';
-             ALTER TABLE public_weir.numbers_changes ADD CHECK (number <> 7 OR pass()) NOT VALID",
-        );
-        let mut gate = meanwhile(&server, "postgres", "gate", "LOCK gate; SELECT pg_sleep(1000)");
-        until(&host, &server, "pg_stat_activity WHERE wait_event = 'PgSleep'").await;
-        let again = Transaction { generation: Generation(2), ..transaction(2, 0) };
         let overtake = async {
-            until(&host, &server, "pg_locks WHERE NOT granted").await;
-            if job.recover(2, 1, 2).await.is_err() {
-                job.recover(3, 1, 2).await.unwrap();
-            }
-            server.query("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE application_name = 'gate'");
+            assert_fails(job.recover(2, 1, 2).await, "another copy of this cluster has begun generation 2");
+            job.recover(3, 1, 2).await.unwrap();
         };
-        let (offer, ()) =
-            futures::join!(snapshot.offer(again, |rows| rows.upsert().integer(7).finish().unwrap()), overtake);
-        gate.wait().unwrap();
-        assert!(offer.is_err());
-        assert_fails(snapshot.recover(3, 2, 1).await, "is newer than this cluster");
+        be_overtaken(&host, &server, &snapshot, 2, overtake).await;
     });
-    assert_eq!(server.query("SELECT * FROM numbers ORDER BY epoch"), "1|1\n1|2");
+}
+
+/// It was made with the machines' memory, so it shares their generation without any recovery.
+#[test]
+fn a_clone_of_a_running_cluster_cannot_write_a_transaction_again() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let [job, clone] = [(); 2].map(|()| Process::new(&host, &connection(&server), numbers()));
+        job.fence(1).await.unwrap();
+        job.write_epoch(1, one_row).await;
+        be_overtaken(&host, &server, &clone, 1, job.write_epoch(2, one_row)).await;
+
+        // A name that is taken stops it only while the first is still prepared.
+        job.prepare(3, 0, one_row).await.unwrap();
+        server.query(&format!("COMMIT PREPARED '{}'", server.query("SELECT gid FROM pg_prepared_xacts")));
+        assert_fails(clone.prepare(3, 0, one_row).await, "duplicate key");
+    });
 }
 
 /// Generation 1 has left a transaction. The server's name then led the next recovery's clean-up to another server.
