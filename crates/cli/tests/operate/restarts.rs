@@ -89,6 +89,28 @@ fn a_voter_of_three_moves_to_a_new_address_and_no_other_machine_restarts() {
 }
 
 #[test]
+fn voters_that_swap_addresses_are_followed_only_at_a_restart() {
+    let cluster = crate::upgrade::cluster(Layout::default());
+    let path = LocalCluster::config_path(cluster.dir());
+    ["m1", "m2"].into_iter().for_each(|machine| cluster.kill(machine).unwrap());
+    let mut file: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    let first = file["machine"][0]["ports"].clone();
+    file["machine"][0]["ports"] = std::mem::replace(&mut file["machine"][1]["ports"], first);
+    fs::write(&path, file.to_string()).unwrap();
+    ["m1", "m2"].into_iter().for_each(|machine| cluster.start(machine).unwrap());
+
+    let log = || fs::read_to_string(cluster.dir().join("m3/logs/machine.log")).unwrap();
+    for machine in ["m1", "m2"] {
+        let (refusal, news) = (format!("cannot follow the voter of {machine}"), format!("{machine} has moved"));
+        wait_until(|| log().contains(&refusal) || log().contains(&news));
+        assert!(!log().contains(&news), "m3 now has one address for two voters");
+    }
+    cluster.kill("m3").unwrap();
+    cluster.start("m3").unwrap();
+    goes_on(&LocalCluster::open_any(WEIR, cluster.dir()).unwrap());
+}
+
+#[test]
 fn the_status_warns_of_credentials_that_no_process_could_start_with() {
     let cluster = LocalCluster::temporary(WEIR, &one_machine(true)).unwrap();
     let is_told = || cluster.status().problems.iter().any(|it| it.starts_with("On m1, no process could start again"));

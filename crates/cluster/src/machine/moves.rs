@@ -6,7 +6,9 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use futures::future::join_all;
+use weir_runtime::Address;
 
 use super::{PROCESSES_PATH, Site};
 use crate::{Config, Machine, Process, Role};
@@ -36,13 +38,20 @@ impl Site {
         if !self.answers(new).await || self.answers(old).await {
             return;
         }
-        tracing::info!("{} has moved from {} to {}", old.name, old.host, new.host);
         if old.roles.contains(&Role::Meta)
-            && let Err(error) = self.redirections.add(&old.address(Role::Meta), &new.address(Role::Meta))
+            && let Err(error) = self.redirect(&old.address(Role::Meta), &new.address(Role::Meta))
         {
             return tracing::warn!("cannot follow the voter of {}: {error}", old.name);
         }
+        tracing::info!("{} has moved from {} to {}", old.name, old.host, new.host);
         self.note_address(Machine { host: new.host.clone(), ports: new.ports, ..old.clone() });
+    }
+
+    /// The list goes by address. So if `new` is still known as another voter's, the two would become one.
+    fn redirect(&self, old: &Address, new: &Address) -> Result<()> {
+        let is_taken = old != new && self.config().addresses(Role::Meta).contains(new);
+        ensure!(!is_taken, "{new} was another's address, so restart this machine");
+        Ok(self.redirections.add(old, new)?)
     }
 
     async fn answers(&self, machine: &Machine) -> bool {
