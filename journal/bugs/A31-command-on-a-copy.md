@@ -21,3 +21,6 @@ if none runs there while one of them answers from elsewhere. A file by itself is
 counts as an answer. The same test has these cases, and was seen to fail with the old program.
 
 **Attack.** `set`, `savepoint`, `verify` and `drain` were refused for a copy, and a link to the real folder worked. `a_change_whose_answer_is_lost_is_not_said_to_have_failed` now names its stand-in with `--config`, and checks the same messages.
+
+A machine that was started by hand with `--dir=m1`, or whose folder was a link to another disk, was not found, so every command with the `cluster.toml` beside it was refused. The folder's lock now tells too
+(`a_file_beside_the_folder_of_a_machine_that_was_started_by_hand_is_no_copy`, seen to fail first).

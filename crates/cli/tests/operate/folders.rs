@@ -121,6 +121,30 @@ fn a_command_for_a_copy_of_a_folder_leaves_the_original_alone() {
 }
 
 #[test]
+fn a_file_beside_the_folder_of_a_machine_that_was_started_by_hand_is_no_copy() {
+    let (cluster, disk) = (LocalCluster::temporary(WEIR, &one_machine(false)).unwrap(), tempfile::tempdir().unwrap());
+    cluster.down().unwrap();
+    fs::rename(cluster.dir().join("m1"), disk.path().join("m1")).unwrap();
+    std::os::unix::fs::symlink(disk.path().join("m1"), cluster.dir().join("m1")).unwrap();
+    // Its input ends with the test.
+    let mut machine = Command::new(WEIR);
+    machine.args(["machine", "--config=cluster.toml", "--name=m1", "--dir=m1", "--until-input-ends"]);
+    let mut machine = machine.current_dir(cluster.dir()).stdin(Stdio::piped()).spawn().unwrap();
+    crate::upgrade::wait_until(|| weir_cluster::Status::of(cluster.config()).problems.is_empty());
+    succeed(cluster.dir(), "settings --config cluster.toml");
+
+    // A copy that is made of hard links shares its lock.
+    let copy = disk.path().join("copy");
+    fs::create_dir_all(copy.join("m1")).unwrap();
+    for name in ["cluster.toml", "m1/owner", "m1/lock"] {
+        fs::hard_link(cluster.dir().join(name), copy.join(name)).unwrap();
+    }
+    fail(&copy, "settings --config cluster.toml", "the same cluster runs from another folder");
+    drop(machine.stdin.take());
+    machine.wait().unwrap();
+}
+
+#[test]
 fn a_cluster_is_found_in_its_folder_when_that_has_been_renamed() {
     let root = tempfile::tempdir().unwrap();
     let cluster = LocalCluster::create(WEIR, &root.path().join("old"), &one_machine(false)).unwrap();

@@ -11,7 +11,7 @@ use weir::program::OWN_IMAGE;
 use weir_runtime::real;
 
 use super::{HOST, LocalCluster};
-use crate::machine::PROCESSES_PATH;
+use crate::machine::{PROCESSES_PATH, is_folder, is_in_use};
 use crate::{Config, Machine, Peers, Process};
 
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -23,8 +23,8 @@ impl Config {
     /// those, and is refused if the machines run from others.
     pub fn load_for_command(path: &Path) -> Result<Config> {
         let (file, dir) = (Config::load(path)?, path.canonicalize()?.with_file_name(""));
-        let beside = Vec::from_iter(file.machines.iter().filter(|it| crate::machine::is_folder(&dir.join(&it.name))));
-        if !beside.is_empty() {
+        let beside = Vec::from_iter(file.machines.iter().filter(|it| is_folder(&dir.join(&it.name))));
+        if !beside.is_empty() && !beside.iter().any(|it| is_in_use(&dir.join(&it.name))) {
             let cluster = LocalCluster::described_by(file.clone(), OWN_IMAGE, &dir)?;
             cluster.refuse(cluster.elsewhere(beside))?;
         }

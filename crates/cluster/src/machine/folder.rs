@@ -3,6 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -70,6 +71,12 @@ impl Folder {
         }
         Ok(home)
     }
+}
+
+/// Whether a machine surely runs in `dir`, however it was started. A copy that is made of hard links shares its lock.
+pub(crate) fn is_in_use(dir: &Path) -> bool {
+    let Ok(lock) = File::open(dir.join(LOCK_FILE)) else { return false };
+    lock.metadata().is_ok_and(|it| it.nlink() == 1) && matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock))
 }
 
 /// Where the process `name` of the machine in `dir` writes its messages.

@@ -27,7 +27,7 @@ use weir_runtime::{Credentials, real};
 use converge::Ending;
 pub use disk::DiskReading;
 use folder::Folder;
-pub(crate) use folder::{log_path, open_log};
+pub(crate) use folder::{is_in_use, log_path, open_log};
 pub use gauge::Reading;
 use ownership::Owner;
 pub(crate) use ownership::is_folder;
