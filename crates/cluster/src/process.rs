@@ -42,6 +42,12 @@ impl Process {
         Stat::read(self.pid).is_some_and(|stat| stat.started == self.started)
     }
 
+    /// Whether all its threads have stopped. Each first ends the call to the kernel that it is in, such as a rename.
+    pub(crate) fn is_still(&self) -> bool {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
+        threads.filter_map(|thread| Stat::read(thread.file_name().to_str()?.parse().ok()?)).all(|stat| stat.paused)
+    }
+
     pub(crate) fn signal(&self, signal: Signal) {
         if let Some(pid) = Pid::from_raw(self.pid as i32).filter(|_| self.is_running()) {
             // It may have ended just now, which serves any purpose of the signal.

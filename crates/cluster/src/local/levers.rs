@@ -71,9 +71,10 @@ impl LocalCluster {
     pub fn back_up(&self, machine: &str) -> Result<Backup> {
         let copy = tempfile::Builder::new().prefix("backup-").tempdir_in(&self.dir)?;
         self.pause(machine)?;
-        let attempt = || copy_folder(&self.dir.join(machine), copy.path());
-        // A store may have been paused while the kernel was renaming its bookmark.
-        let copied = attempt().or_else(|_| fs::remove_dir_all(copy.path()).and_then(|()| attempt()));
+        let processes = self.processes_of(machine)?;
+        let still = crate::wait_for(PATIENCE, || processes.iter().all(Process::is_still).then_some(()));
+        let still = still.context("it does not stop");
+        let copied = still.and_then(|()| Ok(copy_folder(&self.dir.join(machine), copy.path())?));
         self.resume(machine)?;
         copied.with_context(|| format!("cannot copy the folder of {machine}"))?;
         Ok(Backup { machine: machine.to_owned(), copy })

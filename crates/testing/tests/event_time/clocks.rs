@@ -247,9 +247,17 @@ fn one_slow_clock_does_not_make_a_busy_partition_idle() {
                 cluster.simulation().sleep(SECOND).await;
             }
             expect_none_late(cluster).await;
-            // The report has what the workers said at their last poll, which may have been before that epoch.
-            cluster.simulation().sleep(SECOND / 2).await;
-            assert_eq!(cluster.report().await.unwrap().watermark_ms, Some(start + 56_000));
+            // The report has what the workers said at their last poll, so it may lag by that much. It must not overshoot.
+            let (simulation, due) = (cluster.simulation(), Some(start + 56_000));
+            let reported = async {
+                loop {
+                    match cluster.report().await.unwrap().watermark_ms {
+                        watermark if watermark >= due => return watermark,
+                        _ => simulation.sleep(SECOND / 100).await,
+                    }
+                }
+            };
+            assert_eq!(simulation.within(SECOND / 2, "the next poll", reported).await, due);
         });
     }
 }
