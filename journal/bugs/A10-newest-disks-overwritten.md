@@ -18,3 +18,5 @@ the fix, at its first seed because the cluster went on. The first reproduction n
 **Cost.** As for A9.
 
 **Attack.** Only read, but for the seeds of [A9](A9-three-old-disks.md), in which a fork seen by mistake would have halted the cluster.
+
+On real processes, the first reproduction still says `gone` now that replies wait for bookmarks.

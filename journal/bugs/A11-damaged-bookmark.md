@@ -20,3 +20,5 @@ catalog never started, and two of them halted the cluster again. Stores now take
 fifth that had kept its disk. The recipe now starts only four, so that the newest is heard
 (`once_a_loss_is_accepted_four_voters_go_on_from_the_newest_of_their_disks`, which fails if all five start together). Consent on only some voters was
 only read: the halt stays unless one of them comes to lead.
+
+On real processes, the first reproduction still says `gone` now that replies wait for bookmarks.

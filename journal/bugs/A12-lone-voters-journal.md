@@ -17,3 +17,5 @@ nothing, unless the operator accepts the loss. It seals each write before it ack
 
 **Attack.** The seals were only read. Accepting the loss left the machine's store unable to start, which is [mended](A11-damaged-bookmark.md). A
 journal that is cut short, or loses its end with all seals in it, is an old disk. The store's bookmark tells that, [however little is lost](A9-three-old-disks.md#the-last-moment).
+
+The synced seal was only read. The first reproduction still says `gone`.

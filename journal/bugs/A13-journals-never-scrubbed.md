@@ -15,3 +15,5 @@
 The real call is `posix_fadvise`, on Linux only, and does not reach a cache in the device.
 
 **Attack.** Only read, and run in the seeds of [A9](A9-three-old-disks.md).
+
+On real processes, `strace` shows the call succeed, and a running voter then reads its journal from the device. The first reproduction still says `gone`. No rot was put beneath a real cache.

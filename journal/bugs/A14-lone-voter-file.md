@@ -21,3 +21,5 @@ Its file, its commands and its messages are the same in both. The first must ack
 **Attack.** Such a machine went on acknowledging for ever, beside the real cluster. Now a lone voter that hears from a voter with a catalog of the
 same id answers nobody until it is restarted. The test above demands that too, and was seen to fail without it. The cost: a real cluster of one also
 stops, if others are founded by mistake from an edited copy of its file.
+
+The argument under **Left** holds, and both first reproductions still say `gone`.

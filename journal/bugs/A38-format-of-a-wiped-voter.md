@@ -15,7 +15,10 @@ while the others are down.
 **Cost.** One more exchange when a cluster is founded, and one restart of a voter that comes late to it.
 
 **Left.** If all voters but one have lost their disks and are formatted, and that one is down, they are a new cluster as far as any voter can tell.
-The stores' bookmarks then stop it before it gives an answer, so nothing is lost in silence. If the stores are gone too, it is bit for bit a new cluster with one machine late, which must start.
-That is "all disks that know more are in one silent zone" of [the windows](old-disks-windows.md), for which no fix is possible.
+The stores' bookmarks then stop it before it gives an answer, so nothing is lost in silence. If the stores are gone too, it is bit for bit a new cluster with one machine late, and starts as one.
+`four_voters_that_are_formatted_again_wait_for_the_fifth` is expected to fail.
 
 **Attack.** Only read. A founding journal is still the same bytes every time with seals and reaches in it, and the test passes with both changes.
+
+**Second attack.** This file said that no fix is possible, since a new cluster must start with one machine late. Nothing promises that, and one of three voters does not: on real processes, two that were formatted
+again waited for the third, and its files stayed as they were. To have five wait for all in `check_founding` would close it. That has not been tried.

@@ -46,3 +46,11 @@ where the stores of two zones need over 0.2 s for a round, the window of a secon
 
 **Left.** Most voters go back, and so does every store that had heard of the change. [No fix is possible](old-disks-windows.md).
 `a_last_moment_is_remembered_though_every_zone_that_took_part_in_it_loses_it` is expected to fail.
+
+**Attack.** The first reproductions of A9 to A14 all say `gone` on real processes. The last moment was also remembered just after a silent or dead leader, a store's restart, a failing disk and full disks
+(`the_last_moment_is_remembered_just_after_a_fault`). But **if all stores are up and slow, a command is acknowledged with no witness**, and is lost with the voters' last moment though no store has lost anything. That breaks P48.
+A fix for that is possible, so it counts as tried and failed. `stores_that_are_all_slow_and_lose_nothing_remember_the_last_moment` is expected to fail.
+
+Two changes of tests came with the fix. `one_slow_clock_does_not_make_a_busy_partition_idle` was wrong to read the report at once, which lags by a poll. It had gained a sleep, and now waits, for no longer, until the report reaches the same
+watermark, which it must not pass. And `back_up` copied a paused machine twice if the first copy failed. The race is real: in 5 of 1,500 pauses, a store's other threads still ran when its first had stopped. But a
+listing can also miss a renamed file without an error, so it now waits until all threads have stopped. No test forces that. Whatever else lists a running store's folder was read, and copes with files that vanish.

@@ -16,3 +16,5 @@ promise, so it now counts as empty under any slot of its cluster. Test: `only_a_
 The status warns a month ahead.
 
 **Cost.** A rolling restart cannot go back to a `weir` that lacks `check-machine`.
+
+**Attack.** Only read. A blank journal is written again under its new slot at the start, before the voter says anything.

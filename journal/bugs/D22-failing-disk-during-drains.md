@@ -13,3 +13,5 @@ a missing copy. The pause between a write's tries grows to a second too. So a wr
 The old seed was not replayed with the fix.
 
 **Cost.** None.
+
+**Attack.** Only read. Nothing was found.

@@ -16,3 +16,7 @@ demanded that a machine without a copy waits for the file. They now demand that 
 
 **Cost.** Billing takes 240 MB on each computer, unless that would leave under 512 MiB: then the status warns. Machines that share a computer share one copy until `weir` is replaced.
 Those that end with a test, a benchmark or the demo make none until then.
+
+**Attack.** On real processes. A stranger, a reader and a producer got no piece of a program, and an administrator no other file, whatever the path, digest or range. With one copy gone, one damaged, one unreadable and half a draft left over,
+all three were mended. A peer that lies was only read: the digest is checked. If the one copy of machines that share a computer is lost while all are down, and `weir` is replaced then too, the job waits and says why. `weir upgrade` then
+brought it back, with every bill right. The three changed tests are as strict: they still demand that no other file ever runs.

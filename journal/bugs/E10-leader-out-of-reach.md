@@ -16,3 +16,5 @@ program. The checker's `cuts`, seed 11, secured, now keeps P67.
 **Then.** A computer that reached only a minority still said that nothing could be written. The status now says so only if it knows that too few voters are left: it has seen
 their machines' processes, or their ports on this very computer are closed. Otherwise it says that it is not known, names the silent machines, and says that there is no quorum if they are down.
 `a_majority_that_is_out_of_reach_is_an_outage_only_if_it_is_known_to_be_down` was seen to fail with the old program.
+
+**Attack.** Only read. Nothing was found.

@@ -14,7 +14,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A6](A6-refounded-cluster-skips-input.md) | a cluster that was founded again skipped the start of its new log | fixed |
 | [A7](A7-verify-compared-no-bill.md) | `weir verify` passed bills that it had never compared | fixed |
 | [A8](A8-offset-goes-back.md) | a group's acknowledged offset was overwritten by an older one | fixed in part; no fix is possible for the rest |
-| [A9](A9-three-old-disks.md) | three old disks lost acknowledged records while two machines ran on | fixed in part; for the rest no fix is possible |
+| [A9](A9-three-old-disks.md) | three old disks lost acknowledged records while two machines ran on | fixed in part; tried and failed for slow stores; for the rest no fix is possible |
 | [A10](A10-newest-disks-overwritten.md) | putting the newest disks back overwrote them | fixed |
 | [A11](A11-damaged-bookmark.md) | one flipped bit in a bookmark halted the cluster for good | fixed |
 | [A12](A12-lone-voters-journal.md) | a lone voter took damage for a torn tail | fixed |
@@ -44,7 +44,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A36](A36-edited-copy.md) | a copy of PostgreSQL with edited values was accepted | fixed |
 | [A37](A37-verify-calls-a-right-ledger-wrong.md) | `weir verify` called a right ledger wrong | fixed |
 | [A38](A38-damaged-extent-name.md) | an extent's damaged name kept its store from starting | fixed |
-| [A38](A38-format-of-a-wiped-voter.md) | formatting voters that had lost their disks lost records | fixed |
+| [A38](A38-format-of-a-wiped-voter.md) | formatting voters that had lost their disks lost records | fixed in part |
 | [A38](A38-imported-ledger-lacks-quiet-bills.md) | after a savepoint's import, the ledger lacks the bills that do not change again | fixed |
 | [A38](A38-live-groups-offsets-expire.md) | a live group's offsets expired | fixed |
 | [A38](A38-new-partition-is-late.md) | a partition that joined had its first records rejected as late, and an added window was short | fixed |

@@ -22,3 +22,5 @@ go on, so the second does. The same holds for two machines of five, as long as c
 
 A zone that is only slow cannot be told from one that is away, except by waiting. Any limit on that wait leaves this case as it is, for a zone that is slower than the limit, and lets one slow
 machine set the pace of every command. So the last zone is not waited for at all.
+
+**Several zones were up, but took over 0.2 s.** That argument does not cover this: a longer wait would close it. One was [tried](A9-three-old-disks.md#the-last-moment), and a slow network then could not keep up.

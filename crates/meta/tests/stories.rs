@@ -429,6 +429,35 @@ fn a_second_machine_of_the_same_name_does_not_take_the_place_of_a_process_that_r
     });
 }
 
+async fn format_again(voters: &SimulatedVoters, slots: std::ops::Range<usize>) {
+    for slot in slots {
+        let (voter, identity) = (&voters.processes()[slot], voters.tool());
+        let settings = weir_meta::Settings::new(identity.cluster, identity.voters, slot);
+        voter.stop();
+        let formatter = voter.machine().client("formatter");
+        weir_meta::format(&formatter.host(), &settings).await.unwrap();
+        voter.disk().restore(&formatter.disk().image());
+        voter.start();
+    }
+}
+
+// Expected to fail: known issue A38.
+#[test]
+#[should_panic(expected = "an acknowledged command is gone")]
+fn four_voters_that_are_formatted_again_wait_for_the_fifth() {
+    check_seeds(0..1, async |simulation| {
+        let (_, voters, meta) = start(&simulation, 5).await;
+        meta.execute(Increment).await;
+        meta.leave().await;
+        voters.processes().iter().for_each(|voter| voter.stop());
+        format_again(&voters, 0..4).await;
+        let identity = voters.tool();
+        let newcomer = weir_meta::Voters::new(&simulation.host(), identity.cluster, &identity.voters);
+        let count = simulation.host().timeout(seconds(30), newcomer.query(Count)).await;
+        assert!(!matches!(count, Ok(Ok(0))), "an acknowledged command is gone");
+    });
+}
+
 #[test]
 fn voters_that_are_formatted_after_losing_their_disks_outvote_nobody() {
     check_seeds(0..10, async |simulation| {
@@ -438,15 +467,7 @@ fn voters_that_are_formatted_after_losing_their_disks_outvote_nobody() {
         meta.leave().await;
         machines[2].cut_power();
         let identity = voters.tool();
-        for slot in [0, 1] {
-            let settings = weir_meta::Settings::new(identity.cluster, identity.voters.clone(), slot);
-            voters.processes()[slot].stop();
-            let disk = voters.processes()[slot].disk();
-            let formatter = machines[slot].client("formatter");
-            weir_meta::format(&formatter.host(), &settings).await.unwrap();
-            disk.restore(&formatter.disk().image());
-            voters.processes()[slot].start();
-        }
+        format_again(&voters, 0..2).await;
         simulation.sleep(simulation.duration(Duration::ZERO..seconds(3))).await;
         machines[3..].iter().for_each(Machine::start);
 

@@ -8,7 +8,7 @@ use weir_catalog::counter::{Count, Increment};
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::sessions::Role;
 use weir_meta::{Identity, Meta, Voters};
-use weir_simulator::{DiskImage, Machine, Process, Simulation, check_seeds};
+use weir_simulator::{DiskFaults, DiskImage, Machine, Process, Simulation, check_seeds};
 use weir_store::{SimulatedCluster, Store};
 
 use crate::{MINUTE, SECOND, delete_bookmark, pattern, write_alone};
@@ -350,6 +350,53 @@ fn stores_in_any_two_zones_remember_the_last_moment_even_if_a_third_was_down() {
             simulation.sleep(simulation.duration(Duration::ZERO..3 * SECOND)).await;
         }
         moment.end_after(count_once).await;
+    });
+}
+
+#[test]
+fn the_last_moment_is_remembered_just_after_a_fault() {
+    check_seeds(0..100, async |simulation| {
+        let mut moment = LastMoment::of(&simulation, 5).await;
+        let (leader, other) = (moment.machines[0].clone(), simulation.pick(&moment.machines));
+        let fault = simulation.pick(&["silent leader", "dead leader", "restarted store", "failing disk", "full disks"]);
+        let set_faults = |machine: &Machine, faults| machine.process("store").disk().set_faults(faults);
+        match fault {
+            "silent leader" => leader.process("meta").pause(),
+            "dead leader" => leader.cut_power(),
+            "restarted store" => {
+                other.process("store").stop();
+                other.process("store").start();
+            }
+            "failing disk" => set_faults(&other, DiskFaults { errors: 0.5, ..DiskFaults::default() }),
+            _ => {
+                let full = DiskFaults { capacity: Some(0), ..DiskFaults::default() };
+                moment.machines.iter().for_each(|machine| set_faults(machine, full));
+            }
+        }
+        let earlier = simulation.pick(&[0, 1, 2, 5, 20, 100]);
+        for _ in 0..earlier {
+            moment.cluster.meta.execute(Increment).await;
+        }
+        moment.will_lose("meta", 5);
+        simulation.shuffle(&mut moment.machines);
+        moment.will_lose("store", 3);
+        moment.end_after(async |meta| count_once(meta).await + earlier).await;
+    });
+}
+
+// Expected to fail: known issue A9.
+#[test]
+#[should_panic(expected = "an acknowledged command is gone")]
+fn stores_that_are_all_slow_and_lose_nothing_remember_the_last_moment() {
+    check_seeds(0..10, async |simulation| {
+        let mut moment = LastMoment::of(&simulation, 5).await;
+        let slow = DiskFaults { delay: SECOND / 2, ..DiskFaults::default() };
+        moment.machines.iter().for_each(|machine| machine.process("store").disk().set_faults(slow));
+        for _ in 0..20 {
+            moment.cluster.meta.execute(Increment).await;
+        }
+        moment.will_lose("meta", 5);
+        moment.end_after(async |meta| count_once(meta).await + 20).await;
     });
 }
 
