@@ -50,3 +50,15 @@ Apache Kafka keeps no such time unless its topic has `LogAppendTime`. Waiting in
 
 A record less than `most_ahead` ahead is believed, as that setting says.
 No frozen promise is broken: each record is counted once or rejected once, and it takes at least two to make others late (P88).
+
+**Attack.** Two more ways were found on the simulator, and mended in `time/progress.rs`. Their tests are in `clocks.rs`, and both failed before.
+
+- The earlier of the two clocks always held. But a clock that the job is far ahead of gives way to ten leaps. So one slow clock, the broker's or the worker's, let a wrong
+  producer through though the other was right. For the broker's, the fix had caused that. Now the other clock holds then (`one_right_clock_shows_a_producers_to_be_wrong_though_the_other_is_slow`).
+- With all of Weir's clocks right, a producer wrote three hours ahead, and punctual records came after a silence of two. They were leaps too, bore out the wrong ones, and were late for
+  the next hour. Now a record bears out nothing beyond its own time (`punctual_records_after_a_silence_do_not_bear_out_leaps_that_lie_ahead_of_them`).
+  If the leaps after a silence are out of order, the watermark can so be one record later than it was.
+
+A copy of those rules then met 300,000 random mixes of punctual and fast producers, read at once or much later, and never ran ahead of the true time.
+Java's client and librdkafka read changed batches in all five codecs with their checksums on, and got each record's own timestamp and the right offsets by time.
+Retention and retried batches do not look at that field (only read). The argument that no fix exists for the rest stands.

@@ -106,6 +106,14 @@ impl Progress {
         }
     }
 
+    /// The `limits` for a record for which a second clock gives another `horizon`.
+    ///
+    /// The earlier one holds, unless the job is past it already. Then that clock is slow, and would stop nothing.
+    pub fn heed(&self, horizon: i64, limits: Limits) -> Limits {
+        let (earlier, later) = (horizon.min(limits.horizon), horizon.max(limits.horizon));
+        Limits { horizon: if self.known(limits) <= earlier { earlier } else { later }, ..limits }
+    }
+
     /// Whether no other record of this partition shows that time has come as far as `highest`.
     #[inline]
     pub fn is_in_doubt(&self) -> bool {
@@ -135,7 +143,8 @@ impl Progress {
         self.is_active = true;
         let now = limits.horizon - limits.most_ahead;
         let (highest, leaps) = if time <= limits.horizon {
-            (leaps.reach.min(limits.horizon), None)
+            // A record bears out no leap that lies ahead of it. That may be from a clock which has been set since.
+            (leaps.reach.min(time), None)
         } else if leaps.lowest <= now {
             // Their clock is still too far ahead. Following it to the horizon would make punctual records late.
             (leaps.reach.min(now), (leaps.reach > now).then_some(Leaps { lowest: now, ..leaps }))

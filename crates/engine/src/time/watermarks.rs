@@ -142,11 +142,8 @@ impl<A: Into<Arrival> + 'static, T: 'static, E: 'static> Stream<(A, Result<(i64,
                         Rejected::Future(time, value)
                     }
                     Ok((time, value)) => {
-                        progress.note(
-                            time,
-                            timestamp(time),
-                            appended_ms.map_or(limits, |then| times.as_of(then, limits)),
-                        );
+                        let limits = appended_ms.map_or(limits, |then| progress.heed(times.horizon(then), limits));
+                        progress.note(time, timestamp(time), limits);
                         return Some((time, value));
                     }
                     Err(error) => Rejected::Unreadable(error),
@@ -189,19 +186,17 @@ impl SourceTimes {
 
     fn limits(&self) -> Limits {
         let Watermarks { idle_after, most_ahead, .. } = self.watermarks;
-        let now_ms = self.context.environment.host.wall_clock_ms().max(self.founded_at_ms.get());
         Limits {
-            horizon: now_ms + milliseconds(most_ahead),
+            horizon: self.horizon(self.context.environment.host.wall_clock_ms()),
             watermark: self.context.clock.watermark(),
             most_ahead: milliseconds(most_ahead),
             confirmation: milliseconds(idle_after.min(most_ahead)),
         }
     }
 
-    /// The `limits` for a record that was appended at `then_ms`.
-    fn as_of(&self, then_ms: i64, limits: Limits) -> Limits {
-        let horizon = then_ms.max(self.founded_at_ms.get()).saturating_add(limits.most_ahead);
-        Limits { horizon: limits.horizon.min(horizon), ..limits }
+    /// The horizon of a clock that says `now_ms`.
+    fn horizon(&self, now_ms: i64) -> i64 {
+        now_ms.max(self.founded_at_ms.get()).saturating_add(milliseconds(self.watermarks.most_ahead))
     }
 
     /// What the partitions offer, now that they stand at a barrier.

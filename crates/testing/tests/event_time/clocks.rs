@@ -291,6 +291,51 @@ fn times_that_were_far_ahead_when_they_were_appended_are_not_believed_once_they_
     }
 }
 
+#[test]
+fn one_right_clock_shows_a_producers_to_be_wrong_though_the_other_is_slow() {
+    // The records are appended by the one clock, and read by the other.
+    for [broker, worker] in [[-24 * HOUR_MS, 0], [0, -24 * HOUR_MS]] {
+        run_with(settings(), counting(10 * SECOND), async move |cluster| {
+            let jump = |by| cluster.machines().iter().for_each(|machine| machine.jump_clock(by));
+            jump(48 * HOUR_MS);
+            let start = start_of(cluster) + 48 * HOUR_MS;
+            for time in [start, start + 1000] {
+                send_at(cluster, time).await;
+            }
+            cluster.commit().await;
+            rescale(cluster, 0);
+            jump(broker);
+            for second in 0..20 {
+                send_at(cluster, start + 3 * HOUR_MS + 1000 * second).await;
+            }
+            jump(worker - broker);
+            rescale(cluster, 5);
+            cluster.commit().await;
+            cluster.simulation().sleep(30 * SECOND).await;
+            send_at(cluster, start + 2000).await;
+            expect_none_late(cluster).await;
+        });
+    }
+}
+
+#[test]
+fn punctual_records_after_a_silence_do_not_bear_out_leaps_that_lie_ahead_of_them() {
+    run_with(settings(), counting(10 * SECOND), async |cluster| {
+        let start = start_of(cluster);
+        for time in [0, 1000, 3 * HOUR_MS, 3 * HOUR_MS + 60_000] {
+            send_at(cluster, start + time).await;
+        }
+        cluster.commit().await;
+        let silence = 2 * HOUR_MS + 600_000;
+        cluster.machines().iter().for_each(|machine| machine.jump_clock(silence));
+        for time in [0, 20_000, 40_000] {
+            send_at(cluster, start + silence + time).await;
+            cluster.simulation().sleep(20 * SECOND).await;
+        }
+        expect_none_late(cluster).await;
+    });
+}
+
 // Expected to fail: known issue A17.
 #[test]
 #[should_panic(expected = "punctual records were late")]
