@@ -17,3 +17,14 @@ to a table without a key, would count them twice.
 
 **Left.** The old `rejects` and `intervals` stay in the old ledger. They list the records of the old log, and the state does not have them all. Another job's tables
 start empty unless it calls `restate`: only the job knows which rows its state stands for.
+
+**Attack.** Nothing broke. A savepoint of 4 million bills and a million held meters was imported on four busy cores, and 2,000 of the keys changed in or just after the first epoch.
+Each time the totals were exact, and each key was in that epoch once.
+
+| into | first epoch after |
+| --- | --- |
+| one worker | 12 s |
+| three workers with a budget of 32 MiB, with four kills during that epoch. Each took 250 MB | 9 s |
+| PostgreSQL, with three workers | 75 s |
+
+So the first epoch takes as long as the sink needs for all those rows. An import with `--history` writes no row, as `billing.md` demands.

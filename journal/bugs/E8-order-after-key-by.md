@@ -15,3 +15,6 @@ that it covers (P1), within two intervals (P51). The engine cannot see into an o
 So is that of the first reproduction. `records_of_one_key_keep_their_partitions_order_through_the_first_exchange` holds `key_by` to its promise.
 
 **Cost.** A job with a second `key_by` must rename it, even if both have the same key. Its checkpoints still fit. `combine_by`, windows and joins never promised an order, and are as they were.
+
+**Attack.** The test fails with the refusal switched off. Merges, side outputs, broadcasts, windows and joins all carry their stage along, so none leads past the refusal, and
+no job or example in the documents is refused (only read).
