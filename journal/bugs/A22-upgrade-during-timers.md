@@ -18,3 +18,5 @@ reproduction passes. The clock's unit test of restaging asks the same by name, a
 **Attack.** That holds for an operator's timers (`a_window_that_has_fired_does_not_again_though_an_upgrade_leads_timers_into_it_while_they_fire`). But a window's results
 cannot be late. Led into a window that had fired, they opened it again, and it committed several results. Now the job fails before that, and says to go back to the
 old program until the timers have fired. `nor_does_it_though_an_upgrade_leads_another_window_into_it` saw the several results before.
+
+The refusal was [attacked](A38-new-partition-is-late.md#a-source-a-window-or-a-join-that-an-upgrade-adds) too. Both tests still demand all that they did before it.

@@ -37,3 +37,11 @@ They replace the two that were expected to fail, whose upgrades are now refused.
 **Cost.** Those refusals, also of a source that is empty: the old program takes one more checkpoint after the check. The checkpoint has format 8, and an exported savepoint 6.
 
 **Left.** After `--drop 'past of NAME'`, it is for the program to leave out the first results. An operator of the job's own starts empty, as any state does.
+
+**Attack.** Two more such upgrades were accepted, and are now refused. Both tests are in `event_time/upgrades.rs`, and failed before.
+
+- A window was given its records straight from the source, past another window that stayed. What that one held never arrived (`nor_is_an_input_led_past_an_operator_that_still_holds_some_of_it`).
+- A new source without watermarks got its times from `timed`, and all its past was late (`nor_does_a_window_get_a_new_source_whose_times_are_given_later`).
+
+Weir cannot see what an operator holds or passes on. So these also refuse an operator that holds nothing back, and a new source that is only looked up, until `--drop 'past of NAME'`.
+A window that a job makes itself from timers, and changed logic between the same parts, are still accepted (only read). The documents now say so.

@@ -146,6 +146,44 @@ fn nor_is_a_window_given_another_size_or_an_input_that_it_has_missed() {
     });
 }
 
+/// Counts the events by the second, and by the minute. If `is_chained`, it adds up the seconds' counts for that.
+fn seconds_and_minutes(is_chained: bool) -> impl Fn(&Pipeline) {
+    move |pipeline| {
+        let (events, rejected) = read(pipeline, "old", Watermarks::with_lateness(Duration::ZERO));
+        let (ones, copies) = events.filter(|event| event.key >= 0).map(|_| 1).tee();
+        let seconds = ones.window("seconds", Windows::tumbling(SECOND), |one| (0, one), |sum, more| *sum += more);
+        let counts = if is_chained { seconds.map(|(_, _, count)| count) } else { copies };
+        let minutes = counts.window("minutes", Windows::tumbling(60 * SECOND), |it| (0, it), |sum, more| *sum += more);
+        write(pipeline, [rejected, minutes.into_stream().map(|(_, (_, _, count))| format!("{count} in a minute"))]);
+    }
+}
+
+#[test]
+fn nor_is_an_input_led_past_an_operator_that_still_holds_some_of_it() {
+    run_with(settings(), seconds_and_minutes(true), async |cluster| {
+        send_times(cluster, "old", &[100, 200]).await;
+        cluster.commit().await;
+        refuse(cluster, seconds_and_minutes(false), &[], "minutes").await;
+        advance(cluster, "old", 60_000).await;
+        assert_eq!(cluster.rows("lines").await, ["2 in a minute"]);
+    });
+}
+
+#[test]
+fn nor_does_a_window_get_a_new_source_whose_times_are_given_later() {
+    let program = |pipeline: &Pipeline| {
+        let (old, rejected) = read(pipeline, "old", Watermarks::with_lateness(Duration::ZERO));
+        let (new, late) = weir::log::read(pipeline, "new", |_| Event { id: 0, time: 0, key: 0 }).timed(|it| it.time);
+        count(old.merge(new), Windows::tumbling(SECOND));
+        write(pipeline, [rejected, late.map(|_| "late".into())]);
+    };
+    run_with(settings(), counting(&["old"]), async move |cluster| {
+        close_the_first_window(cluster).await;
+        refuse(cluster, program, &[], "new").await;
+        upgrade(cluster, program, &["past of new"]).await;
+    });
+}
+
 #[test]
 fn nor_does_a_window_get_a_source_that_was_read_before_it_was_dropped() {
     let untimed = |pipeline: &Pipeline| write(pipeline, [weir::log::read(pipeline, "old", |_| String::new())]);
