@@ -29,3 +29,20 @@ shows nothing else. Nor is that different from a program that keeps a plain `u64
 Weir refuses such a type unless the job declares that its version is the same. `so_is_one_that_only_changes_what_the_same_bytes_mean` in `types.rs` is expected to fail.
 
 **Attack.** After the first step, a job with only an archive went on though all of its keys had moved. So each run has its last key in the manifest, and every restore tries that.
+
+Somebody else then attacked the third step.
+
+- **Mended: exports and imports went round it.** An export passes a table's values through the types of the program that runs now, and yet names the program that
+  took the savepoint. An import does the same, and its first checkpoint counts as the importer's own, so no worker ever checked it. Both changed real values in silence.
+  Both now check what another program has saved, and refuse. Such an export reads the state twice. `nor_does_a_program_with_such_a_change_export_what_another_has_saved`
+  and `nor_does_it_import_that` in `types.rs` each failed without their fix.
+- **Open: another order passes.** The argument above holds, but leaves a case out. Bytes are compared whatever their order, so a type that now reads a list back to front
+  passes, though it saves other bytes. To serde that is just what a sound hash set does, which must not be refused.
+  `a_change_that_only_puts_saved_bytes_in_another_order_is_noticed` is expected to fail.
+- **Open, and new with this step: a type that has always tidied what it reads stops every upgrade.** Nothing is lost, and the old program carries on. The new program finds the
+  same bytes and makes the same of them as after a real change, so only the old program could tell, by reading back each value that it saves. Such a type also changes
+  state at every restore. Not tried. `a_type_that_has_always_tidied_what_it_reads_can_be_upgraded` is expected to fail.
+- Billing with 1.7 GB of made-up history on one worker passed the check, with 8 s between two epochs. Kelvane's 200 GB on 120 workers is the same share, if the network
+  and the disks carry 4.4 GB for each machine in that time. At 125 MB/s it would be 36 s. That was not measured.
+- Only read: each read counts as a step, from a bucket too, so the rule of progress leaves a checking worker alone. No checkpoint completes until every worker has passed, and
+  until then the checkpoint names the old program, so a crash or another upgrade checks again.

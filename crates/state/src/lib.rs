@@ -26,7 +26,9 @@ pub use archive::{
 };
 pub use bucket::{Bucket, ObjectError, Objects};
 pub use depot::{Depot, DepotWriter};
-pub use encoding::{Assurance, EncodingError, Unfit, check_type, decode, encode, encode_checked, try_decode};
+pub use encoding::{
+    Assurance, EncodingError, Unfit, check_comes_back, check_type, decode, encode, encode_checked, try_decode,
+};
 pub use index::Hash32;
 pub use memory::{MemoryFiles, Traffic};
 pub use shape::Shape;

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde_json::Value;
 use weir_catalog::{Key, Token, TokenRange, Tokenizer};
 use weir_state::{
-    ArchiveManifest, Shape, Table, TableManifest, Unfit, check_archive, check_type, decode, encode, scan_archive,
+    ArchiveManifest, Shape, Table, TableManifest, Unfit, check_archive, check_comes_back, check_type, decode, encode,
+    scan_archive,
 };
 
 use super::{Cold, Context, Hot, decode_all};
@@ -38,6 +39,11 @@ pub(crate) trait Contents {
         Ok(())
     }
 
+    /// The same for an entry that another program has exported.
+    fn check_entry(&self, _entry: Entry<'_>) -> Result<()> {
+        Ok(())
+    }
+
     /// Where the keys lie that are `key`, or begin with it. `None` if no key of this type can be.
     fn locate(&self, key: &Value) -> Option<Token>;
 
@@ -63,6 +69,10 @@ impl<K: Key, V: Data> Contents for Hot<K, V> {
 
     async fn check_saved(&self, descriptions: &[Bytes]) -> Result<()> {
         Ok(Table::<K, V>::check(&self.context.storage, self.tokens, &decode_all(descriptions)?).await?)
+    }
+
+    fn check_entry(&self, entry: Entry<'_>) -> Result<()> {
+        check_entry::<K, V>(entry)
     }
 
     fn locate(&self, key: &Value) -> Option<Token> {
@@ -100,6 +110,10 @@ impl<K: Key, V: Data> Contents for Cold<K, V> {
 
     async fn check_saved(&self, descriptions: &[Bytes]) -> Result<()> {
         Ok(check_archive::<K, V>(&self.context.storage, self.context.tokens(), &decode_all(descriptions)?).await?)
+    }
+
+    fn check_entry(&self, entry: Entry<'_>) -> Result<()> {
+        check_entry::<K, V>(entry)
     }
 
     fn locate(&self, key: &Value) -> Option<Token> {
@@ -145,6 +159,10 @@ pub(super) async fn visit_table<K: Key, V: Data>(
         }
     }
     Ok(())
+}
+
+fn check_entry<K: Key, V: Data>(entry: Entry<'_>) -> Result<()> {
+    Ok(check_comes_back::<K>(entry.key).and(check_comes_back::<V>(entry.value))?)
 }
 
 fn owns(context: &Context, key: &impl Key) -> bool {

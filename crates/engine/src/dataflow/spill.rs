@@ -371,6 +371,10 @@ impl<K: Key, V: Data + HeapSize> Contents for Spill<K, V> {
         Ok(check_archive::<K, Option<V>>(&context.storage, *tokens, &archives).await?)
     }
 
+    fn check_entry(&self, entry: Entry<'_>) -> Result<()> {
+        self.hot.check_entry(entry)
+    }
+
     fn locate(&self, key: &Value) -> Option<Token> {
         self.hot.locate(key)
     }

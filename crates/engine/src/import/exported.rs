@@ -21,6 +21,7 @@ impl Import {
         origin.layout.admit(past, &layout, &BTreeSet::new()).context(
             "this program cannot carry on from the savepoint, so import with the one that took it, and then upgrade",
         )?;
+        self.is_foreign.set(origin.layout.program != layout.program);
         self.start.borrow_mut().clock = origin.clock.restaged(&origin.layout.stages, &layout.stages);
         // Only an identity can show that a source which comes back here is the one that was dropped there.
         let known = origin.former_sources.clone().into_iter().filter(|(_, former)| former.identity.is_some());
@@ -52,6 +53,10 @@ impl Import {
     /// Adds an exported entry to the state `name`, if its key is in this share.
     pub fn load(&self, name: &str, entry: Entry<'_>) -> Result<()> {
         let state = self.dataflow.states.get(name).with_context(|| format!("the job has no state called `{name}`"))?;
+        // The first checkpoint counts as this program's own, so no worker will check it.
+        if self.is_foreign.get() {
+            state.contents().check_entry(entry).with_context(|| format!("this program cannot import `{name}`"))?;
+        }
         state.contents().load(entry)
     }
 }

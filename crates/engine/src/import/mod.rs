@@ -11,7 +11,7 @@ mod exported;
 mod publishing;
 
 use std::any::{Any, type_name};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -47,6 +47,8 @@ pub struct Import {
     holds: RefCell<Holds>,
     /// The offsets of the sources that do not start at their beginning, and the clock.
     start: RefCell<Manifest>,
+    /// Whether it gets entries that another program has saved.
+    is_foreign: Cell<bool>,
 }
 
 /// A share that is durable, for as long as the [`Holds`] that came with it are kept. It may be sent to another thread.
@@ -177,8 +179,8 @@ pub async fn build_share(
     fill: impl AsyncFnOnce(&Import) -> Result<()>,
 ) -> Result<(BuiltShare, Holds)> {
     let context = Context::new(environment, WorkerIndex(share), shares);
-    let (dataflow, (opened, backlogs, holds, start)) = (job.instantiate(&context)?, Default::default());
-    let import = Import { context, dataflow, progress: Box::new(progress), opened, backlogs, holds, start };
+    let (dataflow, (opened, backlogs, holds, start, is_foreign)) = (job.instantiate(&context)?, Default::default());
+    let import = Import { context, dataflow, progress: Box::new(progress), opened, backlogs, holds, start, is_foreign };
     fill(&import).await?;
 
     import.dataflow.states.values().for_each(|state| state.freeze());

@@ -57,7 +57,12 @@ impl Export {
     pub async fn for_each(&self, state: &str, mut visit: impl FnMut(Entry<'_>) -> Result<()>) -> Result<()> {
         let contents = self.program.dataflow.states[state].contents();
         for part in self.manifest.state.iter().filter(|part| part.name == state) {
-            contents.scan(std::slice::from_ref(&part.description), part.tokens, &mut visit).await?;
+            let descriptions = std::slice::from_ref(&part.description);
+            // Entries pass through this program's types, and yet the export says that the other one saved them.
+            if self.manifest.layout.program != self.program.layout.program {
+                contents.check_saved(descriptions).await?;
+            }
+            contents.scan(descriptions, part.tokens, &mut visit).await?;
         }
         Ok(())
     }

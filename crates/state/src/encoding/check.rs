@@ -83,7 +83,7 @@ pub(crate) fn is_plain<T: DeserializeOwned>() -> bool {
 }
 
 /// Fails unless this program reads all that another has saved as `bytes`, and would save it so too.
-pub(crate) fn check_comes_back<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<(), StateError> {
+pub fn check_comes_back<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<(), StateError> {
     if comes_back::<T>(bytes) { Ok(()) } else { Err(StateError::TypeChanged(type_name::<T>())) }
 }
 

@@ -13,8 +13,8 @@ mod tests;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::check::{Assurance, Unfit, check_type, encode_checked};
-pub(crate) use self::check::{check_comes_back, encoder_for_saving, is_checked_when_saved, is_plain};
+pub use self::check::{Assurance, Unfit, check_comes_back, check_type, encode_checked};
+pub(crate) use self::check::{encoder_for_saving, is_checked_when_saved, is_plain};
 use self::decoder::Decoder;
 use self::encoder::Encoder;
 use crate::StateError;

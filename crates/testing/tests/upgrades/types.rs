@@ -1,12 +1,17 @@
 //! Types that serde can write, but that would not come back as they were.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
+use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
+use weir::import::Import;
 use weir::{Current, Data, Epoch, Interrupt, Key, Operator, Output, Pipeline, State, Token, Tokenizer};
-use weir::{Stream, Watermarks, Windows};
-use weir_testing::{TestCluster, run};
+use weir::{Job, Settings, Stream, Watermarks, Windows};
+use weir_engine::import::build_share;
+use weir_engine::stored::{Entry, Export, Origin};
+use weir_testing::{TestCluster, run, run_with};
 
 use crate::job::{NUMBERS, expect_rounds, note, send_round, settle, version, with};
 
@@ -398,4 +403,113 @@ fn one_that_only_real_values_show_stops_the_job_until_the_old_program_is_back() 
     }
     check(vouching::<Serial<false>>, vouching::<Serial<true>>());
     check(archiving::<Serial<false>>, archiving::<Serial<true>>());
+}
+
+/// The entries of `keep/notes` in the savepoint `kept`, as the program `digest` exports them.
+async fn export_notes(cluster: &TestCluster, job: Job, digest: Option<&str>) -> anyhow::Result<(Origin, Vec<Vec<u8>>)> {
+    let (mut tool, mut entries) = (cluster.tool(), Vec::new());
+    tool.settings.program.digest = digest.map(str::to_owned);
+    let export = Export::open(&tool, &job, "kept").await?;
+    let keep = |entry: Entry<'_>| {
+        entries.push(postcard::to_stdvec(&entry)?);
+        Ok(())
+    };
+    export.for_each("keep/notes", keep).await?;
+    Ok((export.origin(), entries))
+}
+
+#[test]
+fn nor_does_a_program_with_such_a_change_export_what_another_has_saved() {
+    run(vouching::<Serial<false>>(), async |cluster| {
+        send_round(cluster).await;
+        cluster.commit().await;
+        cluster.take_savepoint("kept").await.unwrap();
+        let refusal = export_notes(cluster, Job::new(vouching::<Serial<true>>()), Some("new")).await.err();
+        let refusal = format!("{:#}", refusal.expect("saved values were changed on their way out"));
+        assert!(refusal.contains("has changed inside"), "{refusal}");
+        let (_, entries) = export_notes(cluster, Job::new(vouching::<Serial<false>>()), Some("new")).await.unwrap();
+        assert_eq!(entries.len() as u64, NUMBERS);
+    });
+}
+
+#[test]
+fn nor_does_it_import_that() {
+    fn check<Old: Fn(&Pipeline) + 'static>(old: fn() -> Old, new: impl Fn(&Pipeline) + 'static) {
+        let exported = Rc::new(RefCell::new(None));
+        let slot = exported.clone();
+        run(old(), async move |cluster| {
+            send_round(cluster).await;
+            cluster.commit().await;
+            cluster.take_savepoint("kept").await.unwrap();
+            slot.replace(Some(export_notes(cluster, Job::new(old()), None).await.unwrap()));
+        });
+        run_with(Settings { awaits_import: true, ..Settings::default() }, old(), async move |cluster| {
+            let (mut tool, (origin, entries)) = (cluster.tool(), exported.take().unwrap());
+            tool.settings.program.digest = Some("new".into());
+            let fill = async |import: &Import| {
+                import.carry_on_from(&origin, true).await?;
+                entries.iter().try_for_each(|entry| import.load("keep/notes", postcard::from_bytes(entry)?))
+            };
+            let refusal = build_share(&tool, &Job::new(new), (0, 1), |_| (), fill).await.err();
+            let refusal = format!("{:#}", refusal.expect("saved values were changed on their way in"));
+            assert!(refusal.contains("has changed inside"), "{refusal}");
+            build_share(&tool, &Job::new(old()), (0, 1), |_| (), fill).await.unwrap();
+        });
+    }
+    check(vouching::<Serial<false>>, vouching::<Serial<true>>());
+    check(archiving::<Serial<false>>, archiving::<Serial<true>>());
+}
+
+/// A queue, which is read back to front if it `IS_TURNED`.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Vec<u64>", into = "Vec<u64>")]
+struct Queue<const IS_TURNED: bool>(Vec<u64>);
+
+impl<const IS_TURNED: bool> Default for Queue<IS_TURNED> {
+    fn default() -> Self {
+        Queue(vec![1, 2, 3])
+    }
+}
+
+impl<const IS_TURNED: bool> From<Vec<u64>> for Queue<IS_TURNED> {
+    fn from(saved: Vec<u64>) -> Self {
+        Queue(if IS_TURNED { saved.into_iter().rev().collect() } else { saved })
+    }
+}
+
+impl<const IS_TURNED: bool> From<Queue<IS_TURNED>> for Vec<u64> {
+    fn from(queue: Queue<IS_TURNED>) -> Vec<u64> {
+        queue.0
+    }
+}
+
+// Expected to fail: known issue A38. A sound hash set also saves what it has read in another order.
+#[test]
+#[should_panic(expected = "saved values were put in another order unnoticed")]
+fn a_change_that_only_puts_saved_bytes_in_another_order_is_noticed() {
+    run(vouching::<Queue<false>>(), async |cluster| {
+        cluster.expect_failures();
+        send_round(cluster).await;
+        cluster.commit().await;
+        if cluster.upgrade(vouching::<Queue<true>>(), &[]).await.is_ok() {
+            settle(cluster).await;
+            let problem = cluster.report().await.unwrap().problem.unwrap_or_default();
+            assert!(problem.contains("has changed inside"), "saved values were put in another order unnoticed");
+        }
+    });
+}
+
+// Expected to fail: known issue A38. The new program finds the same as it does after `Serial<false>`, which must stop it.
+#[test]
+#[should_panic(expected = "a type that is as it was stopped the job")]
+fn a_type_that_has_always_tidied_what_it_reads_can_be_upgraded() {
+    run(vouching::<Serial<true>>(), async |cluster| {
+        cluster.expect_failures();
+        send_round(cluster).await;
+        cluster.commit().await;
+        cluster.upgrade(vouching::<Serial<true>>(), &[]).await.unwrap();
+        settle(cluster).await;
+        let problem = cluster.report().await.unwrap().problem.unwrap_or_default();
+        assert!(!problem.contains("has changed inside"), "a type that is as it was stopped the job");
+    });
 }
