@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
-use weir::{Current, HeapSize, Interrupt, Operator, Output, Pipeline, Settings, Spilling, SpillingReplica};
+use weir::{Current, HeapSize, Interrupt, Operator, Output, Pipeline, Settings, Spilling, SpillingReplica, Stream};
 use weir_simulator::Simulation;
 use weir_testing::{TestCluster, run_with};
 
@@ -101,7 +101,7 @@ impl Row for Gathered {
 }
 
 /// One worker holds all numbers until the price 0 comes.
-fn job(pipeline: &Pipeline) {
+fn release(pipeline: &Pipeline) -> Stream<((u64, u64), ())> {
     let prices = weir::log::read(pipeline, "prices", number).key_by(|number| (number, ()));
     let prices = prices.spilling_broadcast("price list", |_: &mut Text, ()| {});
     let numbers = weir::log::read(pipeline, "numbers", number).key_by(|number| ((0, number), ()));
@@ -119,7 +119,15 @@ fn job(pipeline: &Pipeline) {
         });
         hold
     });
-    let (ledger, (released, copies)) = (Ledger::new(pipeline), released.into_stream().tee());
+    released.into_stream()
+}
+
+fn releasing(pipeline: &Pipeline) {
+    release(pipeline).map(|((_, number), ())| Counted(number, 1, [0; 2])).write_to(Ledger::new(pipeline).table());
+}
+
+fn gathering(pipeline: &Pipeline) {
+    let (ledger, (released, copies)) = (Ledger::new(pipeline), release(pipeline).tee());
     released.map(|((_, number), ())| Counted(number, 1, [0; 2])).write_to(ledger.table());
 
     let gathered = copies.key_by_unordered(|((_, number), ())| ((1, number / 2), ())).process("gather", |setup| {
@@ -139,17 +147,12 @@ fn job(pipeline: &Pipeline) {
     gathered.into_stream().map(row).write_to(ledger.table());
 }
 
-fn run(test: impl AsyncFnOnce(&TestCluster) + 'static) {
+fn settings() -> Settings {
     let (interval, memory_budget) = (Duration::from_secs(1), BUDGET as u64);
-    let settings = Settings {
-        workers: 5,
-        partitions: 4,
-        interval,
-        memory_budget,
-        batch_records: 8,
-        queue_bound: Some(weir::QueueBound::Bytes(40)),
-        ..Settings::default()
-    };
+    Settings { workers: 5, partitions: 4, interval, memory_budget, ..Settings::default() }
+}
+
+fn run(settings: Settings, job: fn(&Pipeline), test: impl AsyncFnOnce(&TestCluster) + 'static) {
     run_with(settings, job, async |cluster| {
         cluster.send_all("numbers", (0..KEYS).map(|number| (number.to_string(), number.to_string()))).await;
         assert!(cluster.rows("counts").await.is_empty());
@@ -159,7 +162,7 @@ fn run(test: impl AsyncFnOnce(&TestCluster) + 'static) {
 
 #[test]
 fn a_long_read_of_what_has_spilled_is_not_taken_for_a_stall() {
-    run(async |cluster| {
+    run(settings(), releasing, async |cluster| {
         let (simulation, generation) = (cluster.simulation(), cluster.report().await.unwrap().generation);
         let began = simulation.elapsed();
         SLOWING.set(Some(simulation.clone()));
@@ -173,7 +176,20 @@ fn a_long_read_of_what_has_spilled_is_not_taken_for_a_stall() {
 
 #[test]
 fn one_price_releases_more_than_fits_in_memory() {
-    run(async |cluster| {
+    run(settings(), releasing, async |cluster| {
+        VALUES.with(|values| values.update(|(now, _)| (now, now)));
+        cluster.send("prices", "0", "0").await;
+        assert_eq!(cluster.rows("counts").await.len() as u64, KEYS);
+        let most = VALUES.get().1 * VALUE_BYTES;
+        assert!(most <= 4 * BUDGET, "with a budget of {BUDGET}, {most} bytes were in memory at once");
+    });
+}
+
+#[test]
+fn what_it_releases_makes_more_state_and_output_than_fit_in_memory() {
+    // Nothing spills within a batch, and each of these records adds 32 KB.
+    let settings = Settings { batch_records: 8, queue_bound: Some(weir::QueueBound::Bytes(40)), ..settings() };
+    run(settings, gathering, async |cluster| {
         VALUES.with(|values| values.update(|(now, _)| (now, now)));
         cluster.send("prices", "0", "0").await;
         assert_eq!(cluster.rows("counts").await.len() as u64, KEYS);
