@@ -32,8 +32,8 @@ Weir refuses such a type unless the job declares that its version is the same. `
 
 Somebody else then attacked the third step.
 
-- **Mended: exports and imports went round it.** An export passes a table's values through the types of the program that runs now, and yet names the program that
-  took the savepoint. An import does the same, and its first checkpoint counts as the importer's own, so no worker ever checked it. Both changed real values in silence.
+- **Mended: exports and imports went round it.** The program that runs now may export a savepoint in place of the one that took it.
+  That passes a table's values through its types, and yet names the other. An import does the same, and its first checkpoint counts as the importer's own, so no worker ever checked it. Both changed real values in silence.
   Both now check what another program has saved, and refuse. Such an export reads the state twice. `nor_does_a_program_with_such_a_change_export_what_another_has_saved`
   and `nor_does_it_import_that` in `types.rs` each failed without their fix.
 - **Open: another order passes.** The argument above holds, but leaves a case out. Bytes are compared whatever their order, so a type that now reads a list back to front

@@ -45,7 +45,8 @@ budget of 64 MiB, that took the worker from 300 MB to 2 GB. An epoch that is clo
 - `simulation/tests/changes.rs`: `seeds_in_which_nearly_all_state_spills_pass` runs the storm against the oracle with room for 100 to 1,600
   bytes of tables, and with rescales, imports or a bucket. `those_seeds_notice_spilled_state_that_is_overlooked` plants two bugs. The other
   stories spill too, in about one seed of six.
-- `testing/tests/upgrades/revisits.rs`: `one_price_releases_more_than_fits_in_memory` bounds values and output. It failed before, and fails again if only
+- `testing/tests/upgrades/revisits.rs`: `one_price_releases_more_than_fits_in_memory` bounds values, and failed before.
+  `what_it_releases_makes_more_state_and_output_than_fit_in_memory` also bounds output, and fails if only
   early spilling or only parking is taken out. In `spilling.rs`, `one_worker_takes_over_from_many_without_loading_all_that_they_had_in_memory` failed without its fix.
   `the_last_write_of_a_key_wins_though_earlier_ones_were_parked` is in `ledger/tests/simulated/overlap.rs`, and `a_job_that_is_beyond_its_budget_says_so` in `cluster`.
   Parking has no test with PostgreSQL. The story above must reach early spills, parking and such restores, and catches two more planted bugs in them.
@@ -92,3 +93,17 @@ Somebody else read the first change line by line against `docs/billing.md`, and 
   drain and a fourth's disk failed, and that machine's broker chose the failed store again every second. It was not traced further.
 - `testing/tests/upgrades/revisits.rs`: `a_long_read_of_what_has_spilled_is_not_taken_for_a_stall` has one worker read for over 25 s.
 - Exports, and imports of them, were only read.
+
+A third person attacked the batches, early spills, parked rows and restores into the archives, and found no wrong row. Log lines that were added for the purpose showed
+which of these each run took. That matters: with 16 MiB, 400,000 meters on three workers parked nothing. In all runs each meter had usage in two months, all prices came late,
+and six workers became one or two before that.
+
+- The auditor found every row exact in three runs that took all of those paths. Just after rows had been parked, there died: a worker, and at the replay a store (550,000 meters);
+  all coordinators, and later two stores (400,000); a worker that wrote to PostgreSQL and a bucket (280,000).
+- The longest gap between commits was 24 s. The worst lag was 93 s, 12 s and 26 s. The first run shared four busy cores with the third, and its input had backed up before any price came.
+- The last run's savepoint was imported with 16 MiB, once by another program for the ledger, and once for PostgreSQL, and the worker was killed when it had parked
+  restated rows. Both times all 433,828 bills and all held usage were as in the old cluster, each written once.
+- A cluster and an export of `cd1716a`, whose bills lack the new field, were refused untouched.
+- The test of one price had been given smaller batches and queues for its second stage. Its first form is back beside that, and passes.
+- Only read: a scan that begins again after an error, and a rescale, which waits for the checkpoint and so never meets parked rows. Rows are parked in one write, of 1 GiB
+  with the default budget, and that counts as one step. If it takes over ten seconds the worker may be left out, until the limit has doubled enough.
