@@ -51,3 +51,12 @@ The voter's journal and the machine's folder have format 5.
 | [C13](C13-reader-moves-anothers-group.md) | A reader can take a group's id first | Not serious: the other is refused in so many words, and an administrator can delete the group |
 | [C14](C14-all-users-memory.md) | Users' room in the catalog added up | Serious, and mended above |
 | [C14](C14-all-users-memory.md) | So do 64 MiB of members and 128 MiB of reads on a broker | Not serious: each further GiB takes five or six hostile users whom an administrator has added. At worst a broker restarts, and it keeps nothing |
+
+## Attack
+
+- **Shares.** Three readers who filled the catalog also cut an administrator's room for holds to 256 KiB. Holds now keep their 16 MiB.
+  `readers_who_fill_the_catalog_take_no_room_from_an_administrators_holds` in `users.rs` was seen to fail. That greedy users shrink the others' shares stays, as the cost above:
+  nothing may be forgotten, so a bound on the sum must refuse somebody.
+- **Handshakes.** On a secured cluster, a command with a wrong `id` is told so, and one of `cd1716a` is told that the versions differ. The handshake has no new number of its own, but the voters' protocol has.
+  Under floods of TLS greetings and of false proofs, no commit took over 0.4 s, and a recovery at most 1.2 s. Those floods were too weak to slow `cd1716a` either.
+- **The verdicts of "not serious"** were only read. The weakest is the last: enough hostile users can still make a broker restart.

@@ -20,7 +20,8 @@ const EMPTY_LIFETIME_MS: u64 = 3 * 3_600_000;
 const NO_CONNECTION: u64 = u64::MAX;
 /// For the groups and offsets of one [`Payer`]. Any reader can commit them, and every voter keeps them in memory.
 const MOST_BYTES: usize = 16 << 20;
-/// For all payers together, since a large catalog holds the voters up. Beyond it, each has only [`SURE_BYTES`].
+/// For all payers together, since a large catalog holds the voters up. Beyond it, each has only [`SURE_BYTES`],
+/// but for holds, which only administrators make.
 const MOST_BYTES_OF_ALL: usize = 3 * MOST_BYTES;
 const SURE_BYTES: usize = 256 << 10;
 /// About what a group takes in memory, with the longest id and no offsets.
@@ -154,7 +155,7 @@ impl Groups {
         let added = kept.map(|(partition, after)| after.bytes().saturating_sub(paid(partition).unwrap_or(0)));
         let growth = added.sum::<usize>() + if known.is_some() { 0 } else { GROUP_BYTES };
         let is_crowded = self.used_bytes.values().sum::<usize>() + growth > MOST_BYTES_OF_ALL;
-        let share = if is_crowded { SURE_BYTES } else { MOST_BYTES };
+        let share = if is_crowded && !payer.for_holds { SURE_BYTES } else { MOST_BYTES };
         growth == 0 || self.used_bytes.get(&payer).unwrap_or(&0) + growth <= share
     }
 

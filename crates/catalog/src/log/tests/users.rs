@@ -120,6 +120,14 @@ fn holds_are_bounded_but_the_job_can_always_make_its_own() {
 }
 
 #[test]
+fn readers_who_fill_the_catalog_take_no_room_from_an_administrators_holds() {
+    let alone = flood(&mut Fixture::new(16), "ada", HOLD_PREFIX);
+    let mut log = Fixture::new(16);
+    ["a", "b", "c"].into_iter().for_each(|user| _ = flood(&mut log, user, user));
+    assert_eq!(flood(&mut log, "ada", HOLD_PREFIX), alone);
+}
+
+#[test]
 fn refused_batches_between_good_ones_do_not_make_the_index_outgrow_its_pages() {
     let mut log = Fixture::new(1);
     let stranger = Sequence { user: UserId::TRUSTED, producer: ProducerId(7), epoch: 0, first: 0 };
