@@ -29,3 +29,6 @@ cannot run without, and compares them with PostgreSQL too. A rule that is added 
 
 **Attack.** About 40 queries by hand against PostgreSQL 15, aimed at `columns.rs`: no column wanted of a union, window, limit, outer join,
 kept `WITH` or recursion. All agreed, and so did 2,500 drawn nestings of groups, joins, sets, limits, windows and subqueries. The three physical rules that were not read again were not read this time either.
+
+**Second attack.** The list of needed rules is checked against the sessions' own, so none can drop out unseen. About 9,000 drawn nestings of choices and subqueries, under groups, windows
+and joins, agreed with PostgreSQL 15 on a real cluster. The physical rules were not read.

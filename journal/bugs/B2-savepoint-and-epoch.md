@@ -15,5 +15,5 @@ compare drawn sequences with a real PostgreSQL, in both protocols. All were seen
 
 **Attack.** 500 drawn sequences of Bind, Execute, `SET`, savepoints and errors on named portals, against PostgreSQL 15. One value differed:
 `SHOW` gave the setting as of its Bind, and not its Execute. That is mended, with `show_gives_the_value_that_holds_when_its_portal_runs` in
-`transactions.rs`. The fault was seen with the old program, but that test was not run on it. Also, a portal that gives no rows is closed once it has run, so its name
+`transactions.rs`. The fault was seen with the old program, but that test was not run on it, whose formats its fixture cannot write. Also, a portal that gives no rows is closed once it has run, so its name
 is free earlier than in PostgreSQL, and running it again gives another error code. That changes no value.

@@ -14,3 +14,7 @@ The same describes `varchar(n)` and `name`.
 **Cost.** None.
 
 **Attack.** Unions, `VALUES`, outer joins with `USING`, choices and `lag` of mixed scales. None was described with a scale that would round it.
+
+**Second attack.** Quoted constants beside a `numeric(5, 1)` in choices, `VALUES`, unions and `lag` were described rightly. A column of `USING` was not: with two scales it kept one
+side's, and an inner join gave `1.5` where PostgreSQL gives `1.50`. It now follows PostgreSQL's rule. A recursive query now keeps what its first part declares, and fails with `42804`,
+as in PostgreSQL, if the second part declares something else. Four lines of `traps.sql`, of which three were seen to fail.

@@ -10,8 +10,9 @@ DataFusion goes to the partition's edge. Only aggregates of floats were taken to
 an aggregate joins texts, or takes values that can be equal and look different. The rest is refused.
 
 **Test.** `a_parameter_gets_the_type_that_postgresql_gives_it` in `crates/cli/tests/sql/sessions.rs` and lines of `traps.sql` were seen to fail.
-`two_readers_of_a_with_query_share_what_depends_on_order` was not run on the old code. The first reproductions now agree or are refused.
+`two_readers_of_a_with_query_share_what_depends_on_order` was seen to fail with the check of `string_agg` taken out. The first reproductions now agree or are refused.
 
 **Cost.** `(SELECT DISTINCT ON …) ORDER BY` is refused, and so is a parameter of type `bpchar`, `name` or `"char"` that PostgreSQL would cut.
 
-**Attack.** A few `RANGE` frames at both ends of `bigint`, and `WITH` queries that are read twice, agreed with PostgreSQL 15. The types of parameters were only read.
+**Attack.** A few `RANGE` frames at both ends of `bigint`, and `WITH` queries that are read twice, agreed with PostgreSQL 15. Of 4,000 drawn statements with parameters, none that both systems take
+got another type or answer, but for `text` in place of `name` or `varchar`. 260 are taken only here, such as one that never uses `$1`, or leaves a parameter's type open.

@@ -28,3 +28,7 @@ constants. They are now refused, and are in `a_query_of_the_catalog_computes_as_
 A negative number that met an `oid` in a `UNION`, or that was not a constant, still stayed negative: see above.
 `pg_attribute` lists no system columns, since the ledger has none. Of 63 cases of other people's clients, all 34 that passed before still pass.
 `\di`, `\dx`, `information_schema.views` and `pg_backend_pid()` gave an empty or made-up answer before, and are now errors.
+
+**Second attack.** About 15 queries with an `oid` agreed with PostgreSQL 15. Of about 40 with a `"char"` or a `name`, four were wrong, since PostgreSQL cuts a text to one byte or 63:
+in a recursive query (both types), in a column of `USING`, and in a comparison of a `name` with a constant. Now the text is cut, or the query is refused. Four more lines of
+`a_query_of_the_catalog_computes_as_postgresql_does`, which was seen to fail with them. Colliding numbers were only read.

@@ -23,8 +23,8 @@
 | A text with a zero byte was sent | `22021`, which names `convert_to` |
 
 **Test.** In `crates/cli/tests/sql`: `preparing_a_statement_picks_no_epoch`, `no_setting_is_ignored_in_silence`,
-`a_text_with_a_zero_byte_is_sent_only_as_bytes`, three more conditions in `epochs.rs`; and lines of `traps.sql`. Each was seen to fail, but for
-the endless recursion, which would not end. Also `a_moment_is_written_in_the_place_that_the_client_names`, and
+`a_text_with_a_zero_byte_is_sent_only_as_bytes`, three more conditions in `epochs.rs`; and lines of `traps.sql`. Each was seen to fail, the
+endless recursion by a timeout on a cluster of `3655775`. Also `a_moment_is_written_in_the_place_that_the_client_names`, and
 `a_case_skips_the_rows_of_a_subquery_that_it_does_not_choose` in `crates/dialect/tests/postgres/queries.rs`, which was an expected failure.
 
 **Cost.** The refusals above. One text with a zero byte fails every query that selects it as text. A subquery under a `CASE` now runs while the
@@ -39,3 +39,18 @@ so a limit on the rounds would only refuse right answers.
 
 **Attack.** About 35 queries with failing, empty and nested subqueries in conditions and choices lost no error and gave no wrong value.
 But docs/sql.md had weakened its promise about `CASE` to fit what is left. The promise is back, and kept. No driver at its defaults is refused when it connects. A client that names `lc_time`, `role` or `temp_buffers` now is.
+
+**Second attack.** Broken, and mended. A subquery that may give any of several rows, as with `LIMIT` and no `ORDER BY`, was run twice and gave two.
+
+| what showed | now |
+| --- | --- |
+| `CASE WHEN account = (SELECT … LIMIT 1) THEN (a correlated subquery)` gave `NULL`: the rows that choose were found with one account, and the `CASE` took another. The fix above had caused it | a subquery of one value that may vary is run once, and kept |
+| `(a correlated subquery over a LIMIT) > ANY (…)` gave `NULL`, and `IN` false, since each of their counts ran it again | such rows are kept too |
+| `CASE WHEN c THEN (a correlated subquery) IN (…)` was refused. The fix above had caused it | answered |
+
+The tests are `a_subquery_that_picks_any_row_picks_only_one` in `crates/cli/tests/sql/exactness.rs`, and `a_case_that_chooses_a_subquery_has_its_value_…` and one more line of
+`a_case_skips_…` in `queries.rs`. All were seen to fail. The cost is that the kept rows are in memory, and are computed while the query is planned.
+About 9,000 drawn nestings of choices and subqueries found nothing more. In 210 zones, every `timestamptz` was written as the right moment.
+
+The refusal of a subquery without an alias stands. The old docs/sql.md named the answer only as a difference from PostgreSQL 15, whose answer or an error is what is promised.
+Correlated `IN`s that are nested three deep can pass the 5 s of planning, and get `54001`. They did before too.

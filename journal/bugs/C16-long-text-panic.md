@@ -17,3 +17,6 @@ reproduction now gives `54000` and no panic.
 queries that work, and wider offsets would change nothing for the client, since such a query passes its 1 GiB of memory first. So Arrow's panic is taken for what it is,
 its report of a limit: the query gets `54000`, its backend is replaced as after a want of memory, and nothing is logged (`sql/src/backend/child.rs`). The task still unwinds.
 Before, that line could also keep a real panic out of the log for a minute. `a_long_text_that_a_join_repeats_is_refused_and_not_logged_as_a_bug` was an expected failure.
+
+**Second attack.** Seven ways to repeat a long text gave an answer or an error, and logged no panic. A hash join gives Arrow's own error, as `22000`. Only a panic whose
+message has "offset overflow" is left out of the log, and its backend is replaced, so it hides no later one. A panic that quoted those words from a client's own text would be left out too.

@@ -73,6 +73,11 @@ impl Typed {
         Type::of(&self.data_type)
     }
 
+    /// Whether PostgreSQL gives both one type, with the same digits or length.
+    pub fn is_declared_like(&self, other: &Typed) -> bool {
+        (self.kind(), self.declared) == (other.kind(), other.declared)
+    }
+
     pub fn is_constant(&self) -> bool {
         self.expr.as_literal().is_some()
     }
@@ -202,11 +207,12 @@ impl Typed {
         Self::compute("name", |text: &str| Ok(text[..text.floor_char_boundary(NAME_BYTES)].to_owned()), vec![self])
     }
 
-    /// If this is one of the catalog's `"char"`s, PostgreSQL would cut a `constant` beside it to one byte.
+    /// If this is a `"char"` or a `name`, PostgreSQL would cut a `constant` beside it to that length.
     pub fn refuse_cutting(&self, constant: &Typed) -> Result<()> {
-        match self.declared == Some(Declared::Char) && constant.text().is_some_and(|text| text.len() > 1) {
-            true => Err(unsupported("a \"char\" of several bytes")),
-            false => Ok(()),
+        match (self.declared, constant.text().map_or(0, str::len)) {
+            (Some(Declared::Char), 2..) => Err(unsupported("a \"char\" of several bytes")),
+            (Some(Declared::Name), length) if length > NAME_BYTES => Err(unsupported("a name of over 63 bytes")),
+            _ => Ok(()),
         }
     }
 

@@ -100,3 +100,24 @@ fn subqueries_over_the_ledger_are_not_approximated() {
     client.fails("SELECT (SELECT epoch FROM epochs)", "21000");
     client.fails("SELECT * FROM bills WHERE epoch = (SELECT epoch FROM epochs)", "21000");
 }
+
+/// SQL leaves open which account is picked. But whichever it is, no bill meets these conditions.
+#[test]
+fn a_subquery_that_picks_any_row_picks_only_one() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    let any = "(SELECT account FROM bills GROUP BY account LIMIT 1)";
+    let times_picked = format!("(SELECT count(*) FROM {any} x WHERE x.account = a.account)");
+    let month = "(SELECT max(month) FROM bills b WHERE b.account = a.account)";
+    for condition in [
+        format!("CASE WHEN account = {any} THEN {month} IS NULL END"),
+        format!("CASE WHEN {times_picked} > 0 THEN {month} NOT IN (SELECT month FROM bills) END"),
+        format!("({times_picked} > ANY (SELECT 0)) IS NULL"),
+    ] {
+        // The comment keeps the answer out of the cache.
+        for round in 0..10 {
+            let sql = format!("SELECT count(*) FROM bills a WHERE {condition} -- {round}");
+            assert_eq!(client.row(&sql), "0", "{sql}");
+        }
+    }
+}

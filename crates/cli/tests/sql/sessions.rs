@@ -215,6 +215,12 @@ fn a_query_of_the_catalog_computes_as_postgresql_does() {
         "(SELECT coalesce(nullif(relkind, 'r'), 'rabbit') FROM pg_class WHERE relname = 'pg_class')",
         "(SELECT first_value(relkind) OVER () = 'rabbit' FROM pg_class WHERE relname = 'pg_class')",
         "CASE WHEN oid > 0 THEN repeat('é', 40) ELSE nspname END",
+        "coalesce(nullif(nspname, nspname), repeat('x', 63)) = 'xxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxx'",
+        "(SELECT x FROM (SELECT current_user x) p RIGHT JOIN (SELECT repeat('x', 70) x) q USING (x))",
+        "(WITH RECURSIVE r (n) AS (SELECT current_user UNION ALL SELECT repeat(n, 70) FROM r WHERE length(n) < 63)
+         SELECT max(length(n)) FROM r)",
+        "(WITH RECURSIVE r (i, k) AS (SELECT 1, relkind FROM pg_class WHERE relname = 'pg_class'
+         UNION ALL SELECT 2, 'rabbit' FROM r WHERE i = 1) SELECT k FROM r WHERE i = 2)",
         "(SELECT relkind IN ('rabbit', 'x') FROM pg_class WHERE relname = 'pg_class')",
         "9223372036854775807 + 1",
         "(SELECT x + 1 FROM (SELECT '9223372036854775807'::bigint AS x FROM pg_namespace LIMIT 1) s)",

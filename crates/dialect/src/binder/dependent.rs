@@ -50,7 +50,10 @@ impl Binder<'_> {
     /// The columns that `expressions` read, themselves or through their subqueries.
     pub(super) fn columns_read<'e>(&self, expressions: impl IntoIterator<Item = &'e Planned>) -> BTreeSet<Column> {
         let each = |column: &Column| match self.dependent_of(column) {
-            Some(index) => self.outer_columns(&self.dependents[index]),
+            Some(index) => {
+                let dependent = &self.dependents[index];
+                &self.outer_columns(dependent) | &self.columns_read(&dependent.is_chosen)
+            }
             None => BTreeSet::from([column.clone()]),
         };
         expressions.into_iter().flat_map(Planned::column_refs).flat_map(each).collect()
@@ -91,8 +94,11 @@ impl Binder<'_> {
                 let mut is_chosen = dependent.is_chosen.clone().map(Typed::boolean);
                 let outer = share(self.extend(outer, &mut is_chosen)?)?;
                 let is_chosen = is_chosen.map(|column| column.expr);
-                let columns = self.outer_columns(dependent).into_iter().map(Planned::Column);
-                let columns: Vec<_> = columns.chain(is_chosen.clone()).collect();
+                // A nested subquery is chosen by the same ones, which might come out otherwise a second time.
+                let choosers = dependent.is_chosen.iter().flat_map(Planned::column_refs);
+                let mut columns = self.outer_columns(dependent);
+                columns.extend(choosers.filter(|column| self.dependent_of(column).is_some()).cloned());
+                let columns: Vec<_> = columns.into_iter().map(Planned::Column).chain(is_chosen.clone()).collect();
                 let distinct = self.provide(outer.clone(), &columns)?;
                 let distinct = self.filter(distinct, is_chosen.clone())?;
                 let distinct = self.without_negative_zeros(distinct, &columns)?;

@@ -218,7 +218,7 @@ pub(super) fn operator(name: &str, mut operands: Vec<Typed>) -> Result<Typed> {
     {
         operands = operands.into_iter().map(|operand| operand.cast(Type::Text)).collect::<Result<_>>()?;
     }
-    if let ([left, right], true) = (&operands[..], name != "||") {
+    if let ([left, right], true) = (&operands[..], matches!(name, "=" | "<>" | "!=" | "<" | "<=" | ">" | ">=")) {
         left.refuse_cutting(right)?;
         right.refuse_cutting(left)?;
     }

@@ -17,7 +17,6 @@ use super::names::{Scope, find, identifier, name_in};
 use super::plan::{columns_of, join};
 use super::{Binder, Relation, refuse_if};
 use crate::error::{Result, SqlState, unsupported};
-use crate::resolve::common_type;
 use crate::typed::Typed;
 use crate::types::Declared;
 
@@ -74,16 +73,17 @@ impl Binder<'_> {
             let missing =
                 || SqlState::UNKNOWN_COLUMN.error(format!("column \"{name}\" in USING is not in both tables"));
             let side = |scope: &Scope| find(&scope.columns, name)?.cloned().ok_or_else(missing);
-            let mut sides = vec![side(&left)?, side(&right)?];
+            let sides = vec![side(&left)?, side(&right)?];
             conditions.push(test("=", sides[0].clone(), sides[1].clone())?);
-            let common = common_type(sides.iter().map(Typed::kind))?;
+            let mut unified = Typed::unify(sides.clone())?;
+            let needs_no_cast = |at: usize| sides[at].is_declared_like(&unified[at]);
             let merged = match kind {
                 JoinType::Full => Typed::coalesce(sides)?,
-                JoinType::Inner if sides[0].kind() != Some(common) => sides.remove(1),
-                JoinType::Right => sides.remove(1),
-                _ => sides.remove(0),
+                JoinType::Inner if !needs_no_cast(0) && needs_no_cast(1) => unified.remove(1),
+                JoinType::Right => unified.remove(1),
+                _ => unified.remove(0),
             };
-            columns.push((name.clone(), merged.coerce(common)?));
+            columns.push((name.clone(), merged));
         }
         columns.extend([left.columns, right.columns].concat().into_iter().filter(|(name, _)| !shared.contains(name)));
         let scope = Scope { columns, tables: [left.tables, right.tables].concat() };

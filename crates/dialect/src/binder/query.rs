@@ -174,8 +174,8 @@ impl Binder<'_> {
             return Err(refused());
         };
         let mut first = self.set_expression(left)?;
-        // Later rounds are not held to what the first declares.
-        let widened = first.values.into_iter().map(|value| Ok(value.settled()?.with_own_scale().declared_as(None)));
+        let widened =
+            first.values.into_iter().map(|it| Ok(it.clone().settled()?.with_own_scale().declared_as(it.declared)));
         first.values = widened.collect::<Result<_>>()?;
         let mut first = self.finish(first)?;
         first.rename(&table.alias)?;
@@ -183,18 +183,20 @@ impl Binder<'_> {
         let fields =
             first.plan.schema().fields().iter().map(|field| Field::new(field.name(), field.data_type().clone(), true));
         let round = format!("{name}#{}", self.columns_named);
-        let previous =
+        let mut previous =
             self.scan(&round, Arc::new(CteWorkTable::new(&round, Schema::new(fields.collect::<Vec<_>>()).into())))?;
+        previous.values.iter_mut().zip(&first.values).for_each(|(value, column)| value.declared = column.declared);
         self.common_tables[slot].relation = Ok(Relation { names: first.names.clone(), ..previous });
         let next = self.set_expression(right)?;
         if next.values.len() != first.values.len() {
             return Err(SqlState::SYNTAX.error("each UNION query must have the same number of columns"));
         }
-        let values = next
-            .values
-            .into_iter()
-            .zip(&first.values)
-            .map(|(value, column)| Ok(value.coerce(column.kind().expect("it was settled"))?.with_own_scale()));
+        let values = next.values.into_iter().zip(&first.values).map(|(value, column)| {
+            let value = Typed::unify(vec![column.clone(), value])?.remove(1);
+            let message = "a recursive query's first part must have the type of the whole; cast its columns";
+            let is_alike = value.is_declared_like(column);
+            is_alike.then(|| value.with_own_scale()).ok_or_else(|| SqlState::TYPE_MISMATCH.error(message))
+        });
         let next = self.project(next.plan, &values.collect::<Result<Vec<_>>>()?, &first.values)?;
         // DataFusion runs the same operators again in each round, and most of them remember the last.
         let is_simple = |node: &LogicalPlan| match node {

@@ -58,7 +58,8 @@ impl Binder<'_> {
         // It is NULL if there is no row, but DataFusion would believe a column that is never NULL.
         let value = only(values)?;
         let nullable = named(try_cast(value.expr.clone(), value.data_type.clone()), &value);
-        let subquery = scalar_subquery(projection(plan, vec![nullable])?.into());
+        // It may be copied into a plan that is run apart, such as the one that finds the rows which choose a subquery.
+        let subquery = scalar_subquery(projection(share(plan)?, vec![nullable])?.into());
         Ok(Typed::new(subquery, value.data_type).declared_as(value.declared))
     }
 
@@ -112,6 +113,7 @@ impl Binder<'_> {
         quantifier: Quantifier,
         query: &ast::Query,
     ) -> Result<Planned> {
+        let first_nested = self.dependents.len();
         let values =
             self.expressions(if let Expr::Tuple(row) = value { &row[..] } else { std::slice::from_ref(value) })?;
         let query = self.open_query(query)?;
@@ -131,7 +133,11 @@ impl Binder<'_> {
             .map(|test| Ok(if negated { Planned::Not(test?.into()) } else { test? }))
             .collect::<Result<Vec<_>>>()?;
 
+        // Each count below reads these rows again, and works the nested subqueries out again.
         let input = share(input)?;
+        for nested in self.dependents[first_nested..].iter_mut().map(Rc::make_mut) {
+            nested.input = share(nested.input.clone())?;
+        }
         let count_where = |binder: &mut Self, more: Vec<Planned>| {
             let calls = vec![binder.count(Typed::constant(1i64))];
             let [count] = binder.depend(input.clone(), [conditions.clone(), more].concat(), calls);

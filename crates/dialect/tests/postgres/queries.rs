@@ -119,6 +119,7 @@ fn a_case_skips_the_rows_of_a_subquery_that_it_does_not_choose() {
         "CASE WHEN k IN (SELECT k FROM c WHERE k > 0) THEN (SELECT max(c.id / a.k) FROM c) END",
         "coalesce(CASE k WHEN 0 THEN 7 END, (SELECT max(c.id / a.k) FROM c))",
         "sum((SELECT max(c.id / a.k) FROM c)) FILTER (WHERE k <> 0)",
+        "CASE WHEN id <> 4 THEN (SELECT max(c.id / a.k) FROM c) IN (SELECT id FROM c) END",
         "coalesce(id, (SELECT max(c.id / a.k) FROM c))",
         "sum(CASE WHEN k <> 0 THEN (SELECT max(c.id / a.k) FROM c) END)",
         "(SELECT sum(CASE WHEN a.k <> c.k THEN (SELECT max(d.id / (a.k - c.k)) FROM c d) END) FROM c)",
@@ -138,4 +139,14 @@ fn a_case_skips_the_rows_of_a_subquery_that_it_does_not_choose() {
     }
     let chosen = "SELECT CASE WHEN k = 0 THEN (SELECT sum(c.id / a.k) FROM c) END FROM a";
     assert_eq!(pair.compare(chosen), Verdict::BothFail);
+}
+
+/// The condition is worked out twice: to find the rows that need the subquery, and to choose. A draw stands for any tie.
+#[test]
+fn a_case_that_chooses_a_subquery_has_its_value_though_the_condition_could_go_either_way() {
+    let pair = pair_with_tables();
+    let value = "CASE WHEN (SELECT random()) < 0.5 THEN (SELECT max(c.id + a.id) FROM c) ELSE 0 END";
+    for _ in 0..50 {
+        assert_eq!(pair.compare(&format!("SELECT count({value}) FROM a")), Verdict::Same);
+    }
 }

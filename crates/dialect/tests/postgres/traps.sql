@@ -729,3 +729,7 @@ SELECT coalesce(id) AS x, count(*) FROM a GROUP BY GROUPING SETS (x, id) -- refu
 SELECT (a.id / 3), ABS(id), count(*) FROM a GROUP BY ROLLUP (id / 3, abs("id"), id)
 SELECT id / 3 AS x, s::text, (SELECT s), count(*) FROM a GROUP BY GROUPING SETS ((x), (1, s), (a.id / 3, (s), id))
 SELECT count(*) FROM (SELECT 1)
+SELECT x FROM (SELECT 1.5::numeric(5, 1) x) p JOIN (SELECT 1.50 x) q USING (x)
+SELECT x FROM (SELECT 1::bigint x) p JOIN (SELECT 1.0::numeric(5, 1) x) q USING (x)
+WITH RECURSIVE r (i, n) AS (SELECT 1, 1.5::numeric(5, 1) UNION ALL SELECT i + 1, n * 1.11 FROM r WHERE i < 2) SELECT n FROM r
+WITH RECURSIVE r (i, n) AS (SELECT 1, 1.5::numeric(5, 1) UNION ALL SELECT i + 1, n FROM r WHERE i < 2) SELECT n FROM r
