@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
 
 use crate::client::describing;
-use crate::{Client, Error};
+use crate::{Client, Error, Metadata};
 
 /// By then Apache Kafka has closed the connection as idle, unless it is told otherwise.
 pub(crate) const LONGEST_ANSWER: Duration = Duration::from_secs(600);
@@ -58,6 +58,14 @@ impl Client {
     pub fn recall(&self, known: &KnownBrokers) {
         if let Some(own) = self.acquaintance.as_ref().filter(|it| it.brokers.borrow().configured == known.configured) {
             own.note_listed(&known.listed);
+        }
+    }
+
+    /// Until it has found its cluster, an answer that lacks the topic may be a stranger's. It would be asked first for ever.
+    pub(crate) fn turn_from(&self, stranger: &Metadata) {
+        if let Some(acquaintance) = self.acquaintance.as_ref().filter(|_| self.cluster_id().is_none()) {
+            self.start_over(acquaintance.brokers.borrow().configured.clone());
+            stranger.brokers.iter().for_each(|broker| self.suspect(broker));
         }
     }
 

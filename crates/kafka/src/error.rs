@@ -137,6 +137,9 @@ fn advice(code: ErrorCode) -> &'static str {
         }
         ErrorCode::ClusterAuthorizationFailed => ". Grant this user the right to produce",
         ErrorCode::GroupAuthorizationFailed => ". Grant this user Read on the group",
+        ErrorCode::CoordinatorNotAvailable => {
+            ". Apache Kafka has no groups until it has as many brokers as `offsets.topic.replication.factor` says"
+        }
         _ => "",
     }
 }

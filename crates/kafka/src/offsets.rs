@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kafka_protocol::messages::{
     BrokerId, FindCoordinatorRequest, GroupId, ListOffsetsRequest, OffsetCommitRequest, OffsetCommitResponse,
-    OffsetFetchRequest,
+    OffsetFetchRequest, OffsetFetchResponse,
     list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic},
     offset_commit_request::{OffsetCommitRequestPartition, OffsetCommitRequestTopic},
     offset_fetch_request::OffsetFetchRequestTopic,
@@ -78,21 +78,9 @@ impl Client {
 
     /// The offset that `group` last committed, if any, for each of `partitions`, in their order.
     pub async fn fetch_offsets(&self, group: &str, partitions: &[TopicPartition]) -> Result<Vec<Option<i64>>, Error> {
-        let topics = by_topic(partitions.iter().map(|partition| (partition, partition.partition)))
-            .map(|(name, numbers)| OffsetFetchRequestTopic::default().with_name(name).with_partition_indexes(numbers));
-        let request = OffsetFetchRequest::default().with_group_id(group_id(group)).with_topics(Some(topics.collect()));
+        let request = offsets_request(group, partitions);
         self.retry(async |limit| {
-            let response = self.ask(&self.coordinator(group, limit).await?, &request, limit).await?;
-            Error::check(response.error_code, format_args!("to give the offsets of `{group}`"))?;
-            let mut offsets = BTreeMap::new();
-            for topic in response.topics {
-                for answer in topic.partitions {
-                    Error::check(answer.error_code, format_args!("to give the offsets of `{group}`"))?;
-                    let partition = TopicPartition::new(topic.name.as_str(), answer.partition_index);
-                    offsets.insert(partition, answer.committed_offset);
-                }
-            }
-            Ok(partitions.iter().map(|key| offsets.get(key).copied().filter(|&offset| offset >= 0)).collect())
+            read_offsets(group, partitions, self.ask(&self.coordinator(group, limit).await?, &request, limit).await?)
         })
         .await
     }
@@ -124,6 +112,29 @@ impl Client {
         Error::check(found.error_code, format_args!("to find the coordinator of `{group}`"))?;
         broker_address(&found.host, found.port)
     }
+}
+
+pub(crate) fn offsets_request(group: &str, partitions: &[TopicPartition]) -> OffsetFetchRequest {
+    let topics = by_topic(partitions.iter().map(|partition| (partition, partition.partition)))
+        .map(|(name, numbers)| OffsetFetchRequestTopic::default().with_name(name).with_partition_indexes(numbers));
+    OffsetFetchRequest::default().with_group_id(group_id(group)).with_topics(Some(topics.collect()))
+}
+
+pub(crate) fn read_offsets(
+    group: &str,
+    partitions: &[TopicPartition],
+    response: OffsetFetchResponse,
+) -> Result<Vec<Option<i64>>, Error> {
+    Error::check(response.error_code, format_args!("to give the offsets of `{group}`"))?;
+    let mut offsets = BTreeMap::new();
+    for topic in response.topics {
+        for answer in topic.partitions {
+            Error::check(answer.error_code, format_args!("to give the offsets of `{group}`"))?;
+            let partition = TopicPartition::new(topic.name.as_str(), answer.partition_index);
+            offsets.insert(partition, answer.committed_offset);
+        }
+    }
+    Ok(partitions.iter().map(|key| offsets.get(key).copied().filter(|&offset| offset >= 0)).collect())
 }
 
 pub(crate) fn commit_request(group: &str, offsets: &[(TopicPartition, i64)]) -> OffsetCommitRequest {

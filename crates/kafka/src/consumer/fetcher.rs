@@ -89,6 +89,7 @@ impl Lanes for Fetcher {
     fn observe(&self, metadata: &Metadata) -> Result<(), Error> {
         let gone = self.settings.topic_ids.iter().find(|(name, id)| metadata.ids.get(*name) != Some(id));
         if let Some((name, _)) = gone {
+            self.client.turn_from(metadata);
             return Err(Error::TopicDeleted(name.clone()));
         }
         if !self.settings.topic_ids.is_empty() {

@@ -267,6 +267,23 @@ fn a_client_that_has_found_its_topic_talks_to_no_other_cluster() {
     });
 }
 
+/// A worker keeps its brokers from one generation to the next, and the last that has answered is its first choice.
+#[test]
+fn a_new_process_does_not_stay_with_another_cluster_at_a_configured_address() {
+    simulated(async |host, cluster| {
+        cluster.is_second_foreign.set(true);
+        let kafka = OutsideKafka { brokers: cluster.addresses.to_vec(), ..OutsideKafka::at(Address::new("", 0)) };
+        let kept = Client::outside(host, &kafka);
+        kept.suspect(&cluster.addresses[0]);
+        for expected in [Err(Error::TopicDeleted("topic".into())), Ok(3)] {
+            let client = Client::outside(host, &kafka).sharing_brokers_with(&kept);
+            let settings = ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), ..Default::default() };
+            let outcome = Consumer::new(&client, settings, vec![(TopicPartition::new("topic", 0), 0)]).next().await;
+            assert_eq!(outcome.map(|it| it.next_offset), expected);
+        }
+    });
+}
+
 #[test]
 fn a_client_finds_the_cluster_through_brokers_that_an_earlier_one_heard_of() {
     with_brokers(1, async |host, cluster| {
@@ -319,10 +336,14 @@ fn with_brokers(reachable: usize, test: impl AsyncFnOnce(&Host, &Cluster)) {
 
 /// Runs `test` in simulated time, while both brokers listen.
 fn simulated(test: impl AsyncFn(&Host, &Cluster) + 'static) {
+    simulated_for(Duration::from_secs(120), test);
+}
+
+fn simulated_for(limit: Duration, test: impl AsyncFn(&Host, &Cluster) + 'static) {
     weir_simulator::simulate(0, async move |simulation| {
         let host = simulation.host();
         let test = with_brokers_at(&host, [9092, 9093].map(|port| Address::new("story", port)), 2, &test);
-        host.timeout(Duration::from_secs(600), test).await.expect("the reader is stuck");
+        host.timeout(limit, test).await.expect("the reader is stuck");
     });
 }
 
@@ -358,6 +379,8 @@ struct Cluster {
     is_first_cut_off: Cell<bool>,
     /// The oldest offset that is left.
     start: Cell<i64>,
+    /// How many records each broker has got since the test began.
+    appended: Cell<i64>,
     /// Who wrote the records.
     producer: Cell<i64>,
     /// The epoch of the records from offset 3 on, if compaction has taken those at 2, which were of epoch 1.
@@ -390,6 +413,7 @@ impl Cluster {
             stale_answers,
             is_first_cut_off,
             start: Cell::new(0),
+            appended: Cell::new(0),
             producer: Cell::new(-1),
             epoch_after_gap: Cell::new(None),
             throttle: Cell::default(),
@@ -462,24 +486,27 @@ impl Cluster {
         self.descriptions.update(|count| count + 1);
         let is_stale = self.stale_answers.replace(self.stale_answers.get().saturating_sub(1)) > 0;
         let epoch = if is_stale { 0 } else { self.epoch_known_to(broker) };
-        let cluster = if broker == 1 && self.is_second_foreign.get() { "foreign" } else { "own" };
         let brokers = (0..).zip(&self.addresses).map(|(id, address)| {
             let broker = MetadataResponseBroker::default().with_node_id(BrokerId(id)).with_port(address.port.into());
             broker.with_host(StrBytes::from_string(address.host.clone()))
         });
+        if broker == 1 && self.is_second_foreign.get() {
+            let foreign = MetadataResponse::default().with_cluster_id(Some(StrBytes::from_static_str("foreign")));
+            return foreign.with_brokers(brokers.skip(1).collect());
+        }
         let partition =
             MetadataResponsePartition::default().with_leader_id(BrokerId(epoch.min(1))).with_leader_epoch(epoch);
         let partition = partition.with_replica_nodes(vec![BrokerId(0), BrokerId(1)]);
         let topic = MetadataResponseTopic::default().with_name(Some(topic_name("topic"))).with_topic_id(ID);
         let count = if broker == 1 && self.has_grown.get() { 2 } else { 1 };
         MetadataResponse::default()
-            .with_cluster_id(Some(StrBytes::from_static_str(cluster)))
+            .with_cluster_id(Some(StrBytes::from_static_str("own")))
             .with_brokers(brokers.collect())
             .with_topics(vec![topic.with_partitions(vec![partition; count])])
     }
 
     fn fetch(&self, broker: usize, request: &FetchRequest) -> FetchResponse {
-        let (wanted, end) = (&request.topics[0].partitions[0], ENDS[broker]);
+        let (wanted, end) = (&request.topics[0].partitions[0], ENDS[broker] + self.appended.get());
         let gap = self.epoch_after_gap.get().map_or(0, |epoch| i32::from(epoch.max(2)) - 1);
         let data = if (0..self.epoch_known_to(broker)).contains(&wanted.current_leader_epoch) {
             PartitionData::default().with_error_code(ErrorCode::FencedLeaderEpoch.code())

@@ -7,7 +7,8 @@
 //! commits go only by [`Lines`] that were open, and were checked, before the fetch was sent.
 //!
 //! Kafka lets a late commit undo a later one, which would look like a restore. So each is made in two groups in turn,
-//! and either one vouches for the log. A reader that was held up has at most one of the two on its way.
+//! and either one vouches for the log. A reader that was held up sets at most one back, however briefly that was: it
+//! leaves the second alone if a successor has been there.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -16,7 +17,7 @@ use std::time::Duration;
 use weir_runtime::{Address, Moment};
 
 use super::ConsumerSettings;
-use crate::offsets::{check_commit, commit_request};
+use crate::offsets::{check_commit, commit_request, offsets_request, read_offsets};
 use crate::{Client, Connection, Error, TopicPartition};
 
 /// Kafka itself gives a commit up after 5 s.
@@ -47,16 +48,21 @@ struct Watched {
     name: TopicPartition,
     testimony: RefCell<Option<Testimony>>,
     committed_at: Cell<Option<Moment>>,
+    /// What the second group had when it was last found to be ahead of a fetch.
+    ahead: Cell<Option<i64>>,
 }
 
 /// A connection to the coordinator of each group. There are none if the reader has no witness.
 #[derive(Default)]
 pub(super) struct Lines {
-    open: Vec<(String, Address, Connection)>,
+    open: Vec<Line>,
     last_commit: Option<Moment>,
     /// Set if Kafka has forgotten that a partition was read to its cursor. Nothing may be taken from the log then.
     pub restored: Option<Error>,
 }
+
+/// A group, its coordinator, and the connection to that.
+type Line = (String, Address, Connection);
 
 /// What one fetch has shown of a partition whose log is known to be the right one.
 pub(super) struct Seen {
@@ -73,6 +79,7 @@ impl Witness {
             name: name.clone(),
             testimony: settings.testimonies.get(name).cloned().into(),
             committed_at: Cell::new(None),
+            ahead: Cell::new(None),
         };
         let (group, partitions) = (settings.witness_group.clone(), assignment.iter().map(watch).collect());
         Witness { client: client.clone(), group, partitions, failing_since: Cell::new(None) }
@@ -96,7 +103,9 @@ impl Witness {
             if let Some(Testimony { group, offset }) = &mut *testimony.borrow_mut() {
                 // A restore that took only what was not read yet does no harm, but that must be committed again.
                 *offset = cursor.min(*offset);
-                by_group.entry(group.clone()).or_default().push((name.clone(), *offset));
+                if *offset > 0 {
+                    by_group.entry(group.clone()).or_default().push((name.clone(), *offset));
+                }
             }
         }
         for (group, offsets) in by_group {
@@ -118,7 +127,7 @@ impl Witness {
         Ok(Some(Error::Restored { partition: doubtful.swap_remove(0).0, group }))
     }
 
-    /// Commits what is new in `seen`, unless `deadline` passes first. Says whether it was in time.
+    /// Commits what is new in `seen`, unless `deadline` passes first or the groups have newer news. Says whether it did.
     pub async fn testify(&self, lines: &mut Lines, seen: &[Seen], deadline: Moment) -> Result<bool, Error> {
         let (Some(own), host) = (&self.group, &self.client.host) else { return Ok(true) };
         let due = Vec::from_iter(seen.iter().filter(|it| self.partitions[it.index].is_due(own, it, host.now())));
@@ -126,10 +135,11 @@ impl Witness {
             return Ok(true);
         }
         let offsets = Vec::from_iter(due.iter().map(|it| (self.partitions[it.index].name.clone(), it.end)));
-        for (group, broker, connection) in &mut lines.open {
-            if host.now() > deadline {
+        for (place, line) in lines.open.iter_mut().enumerate() {
+            if place > 0 && self.is_overtaken(line, &due).await? || host.now() > deadline {
                 return Ok(false);
             }
+            let (group, broker, connection) = line;
             let request = commit_request(group, &offsets);
             let answer = self.client.within(broker, COMMIT_PATIENCE, connection.call(&request)).await;
             answer.and_then(|answer| check_commit(group, &answer)).map_err(|cause| self.note_failure(group, cause))?;
@@ -141,6 +151,20 @@ impl Witness {
         self.failing_since.set(None);
         lines.last_commit = Some(host.now());
         Ok(true)
+    }
+
+    /// Whether a later fetch than that of `due` may have been committed to the group. If this reader's next fetch
+    /// finds the group as it was, then it is the log that has become shorter, and the group must follow.
+    async fn is_overtaken(&self, (group, broker, connection): &mut Line, due: &[&Seen]) -> Result<bool, Error> {
+        let partitions = Vec::from_iter(due.iter().map(|it| self.partitions[it.index].name.clone()));
+        let request = offsets_request(group, &partitions);
+        let answer = self.client.within(broker, COMMIT_PATIENCE, connection.call(&request)).await;
+        let found = answer.and_then(|answer| read_offsets(group, &partitions, answer));
+        let mut is_overtaken = false;
+        for (seen, found) in due.iter().zip(found.map_err(|cause| self.note_failure(group, cause))?) {
+            is_overtaken |= found > Some(seen.end) && self.partitions[seen.index].ahead.replace(found) != found;
+        }
+        Ok(is_overtaken)
     }
 
     /// Lets records gather, if the next of them would need a commit too soon after the last.

@@ -115,6 +115,23 @@ fn a_request_that_is_held_up_with_its_whole_connection_undoes_no_later_one() {
     });
 }
 
+// Expected to fail: known issue A8. The broker reads no more of a connection until it has answered the first requests.
+#[test]
+#[should_panic(expected = "the offset went back")]
+fn a_request_that_is_held_up_behind_a_thousand_others_undoes_no_later_one() {
+    weir_simulator::simulate(0, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        set(&world, 200).await;
+        simulation.sleep(seconds(5)).await;
+        let mut given_up = world.connect().await;
+        for _ in 0..1100 {
+            given_up.send(&commit(100)).await.unwrap();
+        }
+        simulation.sleep(seconds(30)).await;
+        assert_eq!(committed(&world).await, Some(200), "the offset went back");
+    });
+}
+
 // Expected to fail: known issue A8. The broker gets just what it would from a client that sets an offset back.
 #[test]
 #[should_panic(expected = "the offset went back")]

@@ -56,6 +56,16 @@ fn a_reader_says_so_if_it_needs_its_group_and_gets_no_answer() {
     });
 }
 
+/// So answers a lone broker with Kafka's default settings, for ever.
+#[test]
+fn a_kafka_that_has_no_groups_is_not_read_and_the_error_names_the_setting() {
+    simulated(async |host, cluster| {
+        cluster.group.error.set(Some(ErrorCode::CoordinatorNotAvailable));
+        let error = open(host, cluster, settings(), 0).next().await.unwrap_err().to_string();
+        assert!(error.contains("offsets.topic.replication.factor"), "{error}");
+    });
+}
+
 #[test]
 fn a_restore_is_noticed_though_the_reader_stopped_before_it_had_committed() {
     simulated(async |host, cluster| {
@@ -117,6 +127,78 @@ fn a_late_commit_of_a_reader_that_was_replaced_is_not_taken_for_a_restore() {
     }
 }
 
+/// A worker is replaced after a second of silence, which is well within a fetch's time limit.
+#[test]
+fn a_reader_that_was_held_up_for_a_moment_does_not_set_both_groups_back() {
+    simulated(async |host, cluster| {
+        cluster.reply_time.set(Duration::from_millis(1500));
+        let held_up = open(host, cluster, settings(), 0);
+        while cluster.fetches.get() == 0 {
+            host.sleep(FETCH_TIME).await;
+        }
+        cluster.reply_time.take();
+        cluster.appended.set(3);
+        let mut successor = open(host, cluster, settings(), 0);
+        assert_eq!(successor.next().await.unwrap().next_offset, 6);
+        let kept = keep(&successor, 6);
+        drop(successor);
+        // The other hears that it was replaced before its next fetch is answered.
+        cluster.fetch_time.set(Duration::from_secs(10));
+        host.sleep(Duration::from_secs(2)).await;
+        drop(held_up);
+        cluster.fetch_time.set(FETCH_TIME);
+        assert_eq!(open(host, cluster, kept, 6).next().await.map(|it| it.next_offset), Ok(6));
+    });
+}
+
+/// Otherwise the groups would vouch for any records that come to lie there.
+#[test]
+fn the_groups_go_back_with_a_log_that_has_lost_only_what_was_not_read() {
+    simulated(async |host, cluster| {
+        let groups = |offset| BTreeMap::from(["witness", "witness-spare"].map(|group| (group.to_owned(), offset)));
+        cluster.group.offsets.replace(groups(100));
+        read_three(host, cluster, false).await;
+        assert_eq!(cluster.group.offsets.take(), groups(3));
+    });
+}
+
+#[test]
+fn a_reader_that_has_given_nothing_needs_no_witness() {
+    simulated(async |host, cluster| {
+        let mut consumer = open(host, cluster, settings(), 0);
+        while consumer.testimony(0, 0).is_none() {
+            host.sleep(FETCH_TIME).await;
+        }
+        let testimonies = [(TopicPartition::new("topic", 0), consumer.testimony(0, 0).unwrap())].into();
+        cluster.group.offsets.take();
+        consumer = open(host, cluster, ConsumerSettings { testimonies, ..settings() }, 0);
+        assert_eq!(consumer.next().await.map(|it| it.next_offset), Ok(3));
+    });
+}
+
+#[test]
+fn a_quiet_partition_keeps_its_groups_from_expiring() {
+    simulated(async |host, cluster| {
+        let mut consumer = open(host, cluster, settings(), 0);
+        consumer.next().await.unwrap();
+        cluster.group.offsets.take();
+        while cluster.group.offsets.borrow().len() < 2 {
+            _ = host.timeout(Duration::from_secs(1), consumer.next()).await;
+        }
+    });
+}
+
+// Expected to fail: known issue A35. Kafka answers just as after a restore, if the last batch was then written again.
+#[test]
+#[should_panic(expected = "Restored")]
+fn a_job_goes_on_though_it_was_down_until_its_groups_expired() {
+    simulated(async |host, cluster| {
+        let kept = read_three(host, cluster, true).await;
+        cluster.group.offsets.take();
+        resume(host, cluster, kept).await.unwrap();
+    });
+}
+
 #[test]
 fn a_reader_gives_nothing_and_says_so_while_its_commits_fail() {
     simulated(async |host, cluster| {
@@ -128,14 +210,19 @@ fn a_reader_gives_nothing_and_says_so_while_its_commits_fail() {
 
 /// Gives what a checkpoint would keep.
 async fn read_three(host: &Host, cluster: &Cluster, waits_for_commit: bool) -> ConsumerSettings {
-    let (mut consumer, partition) = (open(host, cluster, settings(), 0), TopicPartition::new("topic", 0));
+    let mut consumer = open(host, cluster, settings(), 0);
     assert_eq!(consumer.next().await.unwrap().next_offset, 3);
     while waits_for_commit && consumer.testimony(0, 3).is_none() {
         host.sleep(FETCH_TIME).await;
     }
+    keep(&consumer, 3)
+}
+
+fn keep(consumer: &Consumer, offset: i64) -> ConsumerSettings {
+    let partition = TopicPartition::new("topic", 0);
     ConsumerSettings {
-        fingerprints: [(partition.clone(), consumer.fingerprint(0, 3).unwrap())].into(),
-        testimonies: consumer.testimony(0, 3).map(|it| (partition, it)).into_iter().collect(),
+        fingerprints: [(partition.clone(), consumer.fingerprint(0, offset).unwrap())].into(),
+        testimonies: consumer.testimony(0, offset).map(|it| (partition, it)).into_iter().collect(),
         ..settings()
     }
 }
