@@ -15,3 +15,5 @@ Compaction would change those numbers, so no checkpoint falls inside such a batc
 **Cost.** Two comparisons for each record, and a pass over one plain batch for each source at a barrier. An odd batch delays a barrier by the time that its records take.
 
 **Attack.** Only read, for a wrong count, a record that spans steps, and a checkpoint inside a batch. Nothing was found.
+
+The barrier's wait was only read too, for a wait that cannot end, and for a batch that spans reads. Nothing was found. The first reproduction finds nothing once its broker [has groups](A35-restore-of-kafka.md). As it is, the job reads nothing, and it reports that as the bug.

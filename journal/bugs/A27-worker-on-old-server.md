@@ -14,3 +14,5 @@ Both were seen to fail first. The first reproduction now finds nothing.
 **Cost.** One GET of 4 KiB for each new object, and one more round trip to the bucket before each decision. An idle worker makes a PUT in each epoch, as a busy one does. The workers' messages are `WEN6`.
 
 **Attack.** The first fix missed the coordinator of an idle job. That is the second test.
+
+The idle workers' objects were only read. The first reproduction still finds nothing, and `cli/tests/s3.rs` passes.

@@ -17,6 +17,7 @@ In event time, commits now wait while a listed broker does not answer the coordi
 
 **Attack.** At first the checkpoint went ahead after a second without an answer, or after an error, so the result rested on a timeout. Now it is given up.
 `it_waits_too_if_the_coordinator_cannot_ask_for_new_partitions` failed before.
+Beside a real job in event time, a broker without any replica was paused, and then killed. Results stopped for 9.5 s and for 8.1 s, and all 435 records were counted. Only read: a dead broker stays listed while Kafka has no controller, and results wait that long.
 
 ## A source, a window or a join that an upgrade adds
 

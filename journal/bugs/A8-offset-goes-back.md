@@ -34,3 +34,7 @@ Java's client, librdkafka and the job wait for an answer first.
   must connect again to commit a partition for the first time after anybody's deletion, and `each_kafka_request_needs_its_own_right` connects it after the reader's turn.
 
 `no_client_of_an_open_cluster_can_delete_the_jobs_hold` had been given a wait of 2 s. It now has none, and asks the group's coordinator, as Kafka requires.
+
+On the rule for a connection that is held up whole: both first reproductions find nothing. The second sets its case up only once, since it begins each try by setting the offset back in a connection's first request.
+With that request sent twice, it finds nothing in 21 tries. The argument under **Left** holds, but there is a third way for such a client: the broker reads only about a thousand requests ahead of its answers, and takes those behind them for answered.
+`a_request_that_is_held_up_behind_a_thousand_others_undoes_no_later_one` is expected to fail. It was not tried to mend, since the same client gets through in the first way. Real clients that seek back were not tried.

@@ -21,3 +21,5 @@ A fingerprint now also says which epoch came before its own, and where that ende
 **Left.** The job still stops, though nothing is lost, if retention has also passed the beginning of the epochs that the replica lacks. No fix is possible: after an unclean election, the older leader's records would have lain just there.
 With those deleted, the replica answers the same in both runs, and in one of them going on would skip records. `a_replica_that_never_heard_of_a_compacted_epoch_is_read_though_retention_has_passed_its_beginning` is expected to fail.
 It also stops if more than 64 epochs in a row are compacted away.
+
+**Attack on that.** Only read, and the argument holds. The first reproduction finds nothing once its broker [has groups](A35-restore-of-kafka.md).

@@ -30,3 +30,5 @@ Each of those tests was seen to fail without its fix.
 
 **Not changed.** Commands give up and say so, and are not tried again. The limits of ports on their callers are a defence. A repair halves its pieces until they fit.
 Between the cluster's own processes, 3 s for a connection, 3 s for a voter's answer (20 s for a lone one) and 32 s for a store's are what makes a machine count as down. They were only read.
+
+**Attack.** The three first reproductions find nothing, the quota's once its broker [has groups](A35-restore-of-kafka.md). The two tests of slow listings pass with eight more seeds. The limits of 3 s and 32 s were not tried.

@@ -18,3 +18,7 @@ The checkpoint has format 8, and the workers' messages are `WEN6`.
 
 **Attack.** The third reproduction still showed a worker that read nothing and said nothing. A reader of Apache Kafka now fails if no broker says for 15 s who leads, so the status names the cause.
 Time in which its thread computes does not count. `a_reader_says_so_if_no_broker_answers` was seen to fail first, and that reproduction now finds nothing. The rest was only read.
+
+**A second attack** found that keeping the brokers had made a new bug. A worker that started while another cluster had one of the configured addresses asked that first in every generation, and said for ever that the topic was deleted.
+Until it has found its cluster, a reader that misses its topic now starts over, and asks those brokers last. `a_new_process_does_not_stay_with_another_cluster_at_a_configured_address` was seen to fail first.
+On real processes, four workers had read nothing after 70 s, and now go on in under 30 s. The three first reproductions find nothing once their own broker [has the groups](A35-restore-of-kafka.md).

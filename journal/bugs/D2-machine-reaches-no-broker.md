@@ -19,3 +19,7 @@ and the first is taken back. For Apache Kafka the worker's machine is left out o
   (`partitions_whose_leader_greets_but_hangs_are_read_in_the_end` in `crates/testing/tests/sources/hung_reads.rs`). The cost: where a fetch takes over 7 s, sound machines can be left out for a while.
 - **The coordinator's machine does not reach Apache Kafka.** Its recoveries fail, so it now [gives way](D1-machine-reaches-no-store.md), and its successor leaves the machine out.
   `every_partition_is_read_though_the_coordinators_machine_does_not_reach_the_source` in `crates/testing/tests/sinks/out_of_reach.rs` has a source that behaves so. It was not run without the fix, nor with a real Kafka.
+
+**A reader that gives up.** One of Apache Kafka fails after 15 s of silence. Where checkpoints took over 0.6 s, that was before its partition counted as starved, at every try, and the commits in between cleared its machine's strikes.
+So its partitions were never read. A worker that fails after an outside partition has gone unanswered for 10 s is now blamed as if that had starved.
+`every_partition_is_read_though_checkpoints_are_slow_and_the_reader_that_is_cut_off_gives_up` in `out_of_reach.rs` was seen to fail first.

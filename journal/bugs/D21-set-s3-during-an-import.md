@@ -9,3 +9,5 @@
 **Test.** `the_job_is_not_led_to_another_bucket_while_an_import_writes_or_has_staged_a_part` in `catalog/src/job/tests.rs`. It was seen to fail first.
 
 **Cost.** A change of `postgres` waits for the import too. The refusal says how to do without it.
+
+**Attack.** Only read, for a change between its check and the end of an import, and for parts that the coordinator joins. Nothing was found. `cli/tests/import.rs` passes.

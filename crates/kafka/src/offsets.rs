@@ -99,9 +99,18 @@ impl Client {
         }
     }
 
-    pub(crate) async fn connect_to_coordinator(&self, group: &str) -> Result<(Address, Connection), Error> {
+    /// It calls `note_refusal` whenever Kafka says that there is none, which it would say to any machine.
+    pub(crate) async fn connect_to_coordinator(
+        &self,
+        group: &str,
+        note_refusal: &dyn Fn(),
+    ) -> Result<(Address, Connection), Error> {
         self.retry(async |limit| {
-            let broker = self.coordinator(group, limit).await?;
+            let found = self.coordinator(group, limit).await;
+            if matches!(found, Err(Error::Refused { .. })) {
+                note_refusal();
+            }
+            let broker = found?;
             self.talk(&broker, limit, async |connection| Ok((broker.clone(), connection))).await
         })
         .await

@@ -209,10 +209,13 @@ impl Fetcher {
             order.iter().map(|&i| ((self.partitions[i].topic.as_str(), self.partitions[i].partition), i)).collect();
         let mut connection = self.connect(broker).await?;
         // A greeting excuses a slow fetch, but not one that has run out of time twice.
-        if self.patience_with(broker) < self.settings.patience * 4 {
-            order.iter().for_each(|&index| self.ends.note_answer(index));
-        }
-        let mut lines = self.witness.open(order.iter().map(|&index| (index, self.cursors[index].get().0))).await?;
+        let note_answer = || {
+            if self.patience_with(broker) < self.settings.patience * 4 {
+                order.iter().for_each(|&index| self.ends.note_answer(index));
+            }
+        };
+        let cursors = order.iter().map(|&index| (index, self.cursors[index].get().0));
+        let mut lines = self.witness.open(cursors, &note_answer).await?;
         let version = if self.settings.topic_ids.is_empty() { FetchRequest::VERSION } else { FETCH_BY_ID };
         let wanted = |&index: &usize| Some((index, Proof::Wanted(self.last_read[index].borrow().clone()?)));
         let mut unproven: Unproven = order.iter().filter_map(wanted).collect();

@@ -90,13 +90,20 @@ impl Witness {
     }
 
     /// For a new connection to the partitions' broker. It asks the groups whether they still have the `cursors`.
-    pub async fn open(&self, cursors: impl Iterator<Item = (usize, i64)>) -> Result<Lines, Error> {
+    ///
+    /// It calls `note_answer` once it is clear that this machine is not cut off from their coordinators.
+    pub async fn open(
+        &self,
+        cursors: impl Iterator<Item = (usize, i64)>,
+        note_answer: &dyn Fn(),
+    ) -> Result<Lines, Error> {
         let mut lines = Lines::default();
         for group in self.group.iter().flat_map(|group| both(group)) {
-            let opened = self.client.unless_silent(self.client.connect_to_coordinator(&group)).await;
+            let opened = self.client.unless_silent(self.client.connect_to_coordinator(&group, note_answer)).await;
             let (broker, connection) = opened.map_err(|cause| unwitnessed(&group, cause))?;
             lines.open.push((group, broker, connection));
         }
+        note_answer();
         let mut by_group: BTreeMap<String, Vec<_>> = BTreeMap::new();
         for (index, cursor) in cursors {
             let Watched { name, testimony, .. } = &self.partitions[index];

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
 use weir::ledger::Ledger;
@@ -79,6 +79,25 @@ fn every_partition_is_read_though_the_coordinators_machine_does_not_reach_the_so
     check(Firewall::HidesSource, Victim::Coordinator);
 }
 
+/// As a reader of Apache Kafka does. The job commits between its failures.
+#[test]
+fn every_partition_is_read_though_checkpoints_are_slow_and_the_reader_that_is_cut_off_gives_up() {
+    check_seeds(0..3, async |simulation| {
+        let (cluster, outside) = start(&simulation, Firewall::HidesSource).await;
+        outside.commit_time.set(SECOND * 2);
+        outside.reader_patience.set(Some(SECOND * 15));
+        simulation.sleep(SECOND * 10).await;
+        let coordinator = outside.coordinator.take();
+        let machine = cluster.machines().iter().find(|it| it.name() != coordinator).unwrap();
+        outside.cut_off.replace(vec![machine.name().to_owned()]);
+        simulation.sleep(SECOND).await;
+        for _ in 0..4 {
+            expect_commits(&cluster, &outside).await;
+            simulation.sleep(SECOND * 8).await;
+        }
+    });
+}
+
 #[test]
 fn no_machine_is_left_out_for_a_sink_that_fails_all() {
     check_seeds(0..6, async |simulation| {
@@ -108,8 +127,16 @@ fn commits_that_take_long_everywhere_get_done() {
 }
 
 async fn start(simulation: &Simulation, firewall: Firewall) -> (TestCluster, Outside) {
-    let (coordinator, cut_off, commit_time, least_offset) = Default::default();
-    let outside = Outside { simulation: simulation.clone(), firewall, coordinator, cut_off, commit_time, least_offset };
+    let (coordinator, cut_off, commit_time, least_offset, reader_patience) = Default::default();
+    let outside = Outside {
+        simulation: simulation.clone(),
+        firewall,
+        coordinator,
+        cut_off,
+        commit_time,
+        least_offset,
+        reader_patience,
+    };
     let system = outside.clone();
     let cluster = TestCluster::on(simulation.clone(), move |pipeline| {
         let ledger = Ledger::new(pipeline);
@@ -166,6 +193,8 @@ struct Outside {
     commit_time: Rc<Cell<Duration>>,
     /// Of the last commit.
     least_offset: Rc<Cell<i64>>,
+    /// For how long a reader may be cut off before it fails, if it ever does.
+    reader_patience: Rc<Cell<Option<Duration>>>,
 }
 
 impl Outside {
@@ -226,15 +255,23 @@ impl Source for Outside {
     type Reader = Share;
 
     fn open(&self, offsets: BTreeMap<u32, i64>) -> Share {
-        Share(self.clone(), offsets.into())
+        Share(self.clone(), offsets.into(), self.simulation.elapsed())
     }
 }
 
-struct Share(Outside, RefCell<BTreeMap<u32, i64>>);
+/// With its offsets, and when it last reached the source.
+struct Share(Outside, RefCell<BTreeMap<u32, i64>>, Duration);
 
 impl Reader<Number> for Share {
     fn poll_read(&mut self, _: &mut Context<'_>, _: &mut Vec<Number>) -> Poll<Result<()>> {
-        Poll::Pending
+        let now = self.0.simulation.elapsed();
+        if !self.0.has(Firewall::HidesSource) {
+            self.2 = now;
+        }
+        match self.0.reader_patience.get() {
+            Some(patience) if now - self.2 >= patience => Poll::Ready(Err(anyhow!("it is silent"))),
+            _ => Poll::Pending,
+        }
     }
 
     fn offsets(&self, _: usize) -> BTreeMap<u32, i64> {

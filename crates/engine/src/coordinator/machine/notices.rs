@@ -104,6 +104,7 @@ impl Coordinator {
             (Progress::Failed(failure), _) => {
                 let cause = format!("on {}, {failure}", run.name(worker));
                 let machine = run.members[worker.0].node.machine.clone();
+                self.blame_starved_reader(now, &machine);
                 self.strike(now, machine);
                 self.fail(now, Setback { cause, fault: Fault::Job });
             }

@@ -317,14 +317,36 @@ impl Coordinator {
             && self.progress.blame.note(now, failures.clone()) >= times
             && let Some(leave_out) = self.find_culprits(now, &failures)
         {
-            // From the machine that is at fault, a recovery may never end.
-            if leave_out.machines.contains(&self.progress.own_machine) {
-                self.leave_out(leave_out);
-            } else {
-                self.progress.pending = Some((leave_out, now));
-            }
+            self.leave_out_soon(now, leave_out);
         }
         self.fail(now, Setback { cause, fault: Fault::Cluster });
+    }
+
+    /// For a worker of `machine` that has failed. A reader of an outside system gives up by itself, which may be before
+    /// its partition counts as starved. Strikes do not find it either, since the job commits meanwhile.
+    pub(super) fn blame_starved_reader(&mut self, now: Moment, machine: &str) {
+        let Phase::Running(Run { standstill: Standstill { starved, .. }, .. }) = &self.phase else { return };
+        let is_starved = starved.iter().any(|((source, partition, _, parties), waited)| {
+            let is_outside = matches!(self.progress.brokers.server_of(source, *partition), Server::Outside);
+            is_outside && parties.contains(machine) && *waited >= STALL
+        });
+        if is_starved {
+            let failures: BTreeSet<_> =
+                starved.iter().filter(|(_, waited)| **waited >= STALL / 2).map(|(key, _)| key.3.clone()).collect();
+            self.progress.blame.note(now, failures.clone());
+            if let Some(leave_out) = self.find_culprits(now, &failures) {
+                self.leave_out_soon(now, leave_out);
+            }
+        }
+    }
+
+    fn leave_out_soon(&mut self, now: Moment, leave_out: LeaveOut) {
+        // From the machine that is at fault, a recovery may never end.
+        if leave_out.machines.contains(&self.progress.own_machine) {
+            self.leave_out(leave_out);
+        } else {
+            self.progress.pending = Some((leave_out, now));
+        }
     }
 
     fn find_culprits(&self, now: Moment, failures: &BTreeSet<Parties>) -> Option<LeaveOut> {

@@ -56,6 +56,22 @@ fn a_reader_says_so_if_it_needs_its_group_and_gets_no_answer() {
     });
 }
 
+/// The job then goes on without that machine. That would not help if the groups have no coordinator at all.
+#[test]
+fn a_partition_is_unanswered_if_its_reader_alone_is_cut_off_from_the_groups() {
+    for error in [None, Some(ErrorCode::CoordinatorNotAvailable)] {
+        simulated(async move |host, cluster| {
+            cluster.group.is_out_of_reach.set(true);
+            cluster.group.error.set(error);
+            let consumer = open(host, cluster, settings(), 0);
+            for _ in 0..14 {
+                host.sleep(Duration::from_secs(1)).await;
+                assert_eq!(consumer.is_unanswered(0), error.is_none());
+            }
+        });
+    }
+}
+
 /// So answers a lone broker with Kafka's default settings, for ever.
 #[test]
 fn a_kafka_that_has_no_groups_is_not_read_and_the_error_names_the_setting() {
@@ -254,6 +270,7 @@ fn open(host: &Host, cluster: &Cluster, settings: ConsumerSettings, offset: i64)
 #[derive(Default)]
 pub(super) struct Group {
     offsets: RefCell<BTreeMap<String, i64>>,
+    is_out_of_reach: Cell<bool>,
     commit_error: Cell<Option<ErrorCode>>,
     /// What they say when they are asked for its coordinator.
     error: Cell<Option<ErrorCode>>,
@@ -266,7 +283,7 @@ impl Group {
             ApiKey::FindCoordinator => FindCoordinatorResponse::default()
                 .with_error_code(self.error.get().map_or(0, |error| error.code()))
                 .with_host(StrBytes::from_string(broker.host.clone()))
-                .with_port(broker.port.into())
+                .with_port(if self.is_out_of_reach.get() { 1 } else { broker.port.into() })
                 .encode(answer, version),
             ApiKey::OffsetCommit => {
                 let request = OffsetCommitRequest::decode(&mut request, version).unwrap();
