@@ -13,6 +13,10 @@ Both were seen to fail first. The first reproduction now finds nothing.
 
 **Cost.** One GET of 4 KiB for each new object, and one more round trip to the bucket before each decision. An idle worker makes a PUT in each epoch, as a busy one does. The workers' messages are `WEN6`.
 
+**Left.** The servers may part after the workers have written and before the coordinator has. That one checkpoint completes, with its manifest on the wrong server. The second test showed it once other
+changes had moved its checkpoints. It now names its moment, and `nor_does_one_whose_workers_wrote_before_the_servers_parted` has the other moment, and is expected to fail.
+Not tried: keep manifests in the stores. The coordinator would then write no object, and idle workers would need to write none.
+
 **Attack.** The first fix missed the coordinator of an idle job. That is the second test.
 
 The idle workers' objects were only read. The first reproduction still finds nothing, and `cli/tests/s3.rs` passes.

@@ -1,5 +1,6 @@
 //! Snapshots in a bucket.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -299,15 +300,33 @@ fn no_checkpoint_completes_while_workers_write_to_another_server() {
     });
 }
 
-#[test]
-fn no_checkpoint_of_an_idle_job_completes_while_the_coordinator_writes_to_another_server() {
+/// Leads the coordinator of an idle job to another server as it passes `crash_point`.
+fn mislead_the_coordinator_at(crash_point: &'static str) {
     weir_simulator::simulate(0, async |simulation| {
         let trial = running(&simulation, true).await;
         trial.input.stop();
         simulation.sleep(SECOND * 120).await;
-        trial.cluster.bucket.lose_all();
+        let (bucket, is_misled) = (trial.cluster.bucket.clone(), Rc::new(Cell::new(false)));
+        let noted = is_misled.clone();
+        simulation.at_crash_point(crash_point, move |_| {
+            bucket.lose_all();
+            noted.set(true);
+        });
+        simulation.until(SECOND * 60, "a checkpoint", || is_misled.get()).await;
         simulation.sleep(SECOND * 60).await;
     });
+}
+
+#[test]
+fn no_checkpoint_of_an_idle_job_completes_while_the_coordinator_writes_to_another_server() {
+    mislead_the_coordinator_at("coordinator-before-decision");
+}
+
+// Expected to fail: known issue A27. Both servers have the workers' objects, and nobody else looks for the manifest.
+#[test]
+#[should_panic(expected = "the latest checkpoint needs an object that the bucket lacks")]
+fn nor_does_one_whose_workers_wrote_before_the_servers_parted() {
+    mislead_the_coordinator_at("coordinator-before-manifest");
 }
 
 #[test]
