@@ -17,3 +17,4 @@ All versions of one key fall in one pass, however many there are. So once a pass
 
 **Attack.** `passes_keep_deletes_nulls_and_epochs_apart` scans and merges in several passes with deletes, nulls, a key of text, a projection and a range of epochs.
 It found nothing. Only read: the 256 MiB are for each piece of a scan, so a query that reads several pieces side by side may still reach its own limit on memory, and fail.
+The dropping of old versions was only skimmed.

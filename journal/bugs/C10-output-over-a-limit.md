@@ -18,3 +18,5 @@ table's buffer begins another part at 512 MiB of keys (`ledger/src/write/buffer.
 **Cost.** With a budget over 1 GiB, epochs of a backlog are shorter. The workers' messages are `WEN6`.
 
 **Attack.** Of the first fix, read: full parcels go out before their channel's open one and its barrier, and cells place their text with more than 32 bits.
+Of the later ones: the test of a gigabyte of keys failed with its parts in the wrong order, but passed with no new part begun at all, so it now checks that too.
+Shipments in pieces were not attacked.

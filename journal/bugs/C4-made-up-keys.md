@@ -105,5 +105,8 @@ and six workers became one or two before that.
   restated rows. Both times all 433,828 bills and all held usage were as in the old cluster, each written once.
 - A cluster and an export of `cd1716a`, whose bills lack the new field, were refused untouched.
 - The test of one price had been given smaller batches and queues for its second stage. Its first form is back beside that, and passes.
-- Only read: a scan that begins again after an error, and a rescale, which waits for the checkpoint and so never meets parked rows. Rows are parked in one write, of 1 GiB
+- The tests of parked rows' order and of the status each failed when that was broken on purpose.
+- With the first three tries of every revisit's scan broken off, `revisits.rs` and 100 seeds of the story passed. One more seed was too slow for the story's limit:
+  it went on committing, but the pauses between tries made its epochs take up to 3.7 s.
+- Only read: a rescale, which waits for the checkpoint and so never meets parked rows. Rows are parked in one write, of 1 GiB
   with the default budget, and that counts as one step. If it takes over ten seconds the worker may be left out, until the limit has doubled enough.

@@ -66,6 +66,7 @@ fn a_transaction_may_have_over_a_gigabyte_of_text_beside_its_keys() {
 fn a_transaction_may_have_over_a_gigabyte_of_keys() {
     let mut buffer = RowBuffer::new(TableSchema::new("documents").key("name", ColumnType::Bytes));
     (0..260).for_each(|number| buffer.upsert().bytes(&vec![(number / 2) as u8; 4 << 20]).finish().unwrap());
+    assert!(buffer.parts() > 1, "keys that are sorted together must fit in 32-bit offsets");
     let batches = (0..buffer.parts()).flat_map(|part| buffer.batches(part).now_or_never().unwrap().unwrap());
     let first_bytes = batches.flat_map(|batch| batch.to_rows()).map(|row| match &row[0] {
         weir_ledger::Value::String(name) => name[0],
