@@ -45,3 +45,18 @@ So were the three tests of `crates/testing/tests/sinks/out_of_reach.rs` that wer
 **Cost.** The coordinators' protocol is `WJR6`. A commit or a recovery that takes over 10 s on every machine is begun anew by up to a few coordinators, until the patience has grown: that can treble it, once.
 While a sink without `check` is down for all, or the job is refused for good, coordinators take turns, ever more rarely. A job that keeps failing is tried on fewer workers, by turns.
 The broker's rule stays apart from the coordinator's, since the log knows nothing of the engine.
+
+## The attack on the second fix
+
+Three failures of seeds had vanished when other changes reshuffled them. Stories that aim at their cases were run over more seeds, and two causes were still there.
+
+- **A coordinator that found its own machine stuck only gave way.** Its successor knew nothing of that, and by then a machine that had been found first was back. Of 60 new seeds of
+  `both_machines_of_a_zone_reach_no_other_store`, three committed nothing for a minute. It now leaves its machine out, along with those found before, once other machines have shown that the stores,
+  the sources and the sinks work. All pass now. `a_coordinator_that_finds_its_own_machine_second_leaves_both_out` was seen to fail first.
+  The cost: if a sink without `check` hangs for all, and only the coordinator's machine has output for it, that machine is left out for 20 s.
+- **Any write of a worker counted as a step of its checkpoint.** A worker whose pre-commit was stuck went on with the next epoch, and its archives with writing to the bucket, so it never seemed stuck.
+  Of 200 seeds of `the_coordinators_machine_is_hindered_while_nearly_all_state_spills`, four failed so. Once the state is saved, only the sinks' own writes now count (`worker/snapshot.rs`).
+  `a_worker_whose_output_is_stuck_is_not_excused_by_its_other_writes` failed in 6 of its 16 seeds on earlier code with the same way of counting.
+- **Lost large packets on the coordinator's machine** are half of those 200 seeds, and none of them failed. The seed that had shown it could not be replayed, so its cause stays inferred.
+
+**Left.** The limit doubles with each machine that is found. So by the numbers, three stuck machines of one zone that show one after another take over a minute. That was not run.

@@ -4,7 +4,7 @@
 
 **Cause.** A suspect's store is preferred to a missing copy. And only machines are judged: a process that is slow still makes progress.
 
-**Fix.** A suspect's store that holds a write up for 250 ms, and four times as long as the other two copies, is not available to that process for a minute, just like one that has not answered
+**Fix.** A suspect's store that holds a write up for 250 ms, and four times as long as the other two copies, is not available to that process for 15 s, just like one that has not answered
 (`store/client/open_extent.rs`). Where three copies are demanded and there is no other store, it is still waited for.
 
 A worker also reports its processor time. Its machine is left out, as in [D1](D1-machine-reaches-no-store.md), if output is late while that worker is at work most of the time, gets under an eighth
@@ -20,3 +20,8 @@ The benchmark of skew sleeps in place of working, so it now counts that as proce
 
 **Left.** A worker that is stopped for 300 ms at a time misses its beats, is dropped, and is taken back, with a commit between. No generation lasts long enough for the new rule, and losses count only until the next commit.
 That gave 30 s of lag in 45 s (`bugs/liveness/slow_worker_is_never_left_out.py`, expected to fail). Not yet tried: count a machine's lost workers over a minute, commit or not.
+
+**Attack.** A suspect's store that had failed or held up one write was shunned for a minute, mended or not. Meanwhile records were acknowledged on two copies though a third could be had, against the promise.
+That is the likely cause of seed 95 of `seeds_with_a_bucket_pass` on earlier code, where a store had failed the writer 33 s before. It is now tried again after 15 s, like any other store.
+`a_suspects_store_that_is_prompt_again_soon_takes_the_third_copy` in `progress.rs` was seen to fail first. The cost is 250 ms for one write in each 15 s.
+With stores in four zones or more, three copies are demanded as before (A16). The rule for starved workers was only read.

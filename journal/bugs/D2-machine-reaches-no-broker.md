@@ -23,3 +23,5 @@ and the first is taken back. For Apache Kafka the worker's machine is left out o
 **A reader that gives up.** One of Apache Kafka fails after 15 s of silence. Where checkpoints took over 0.6 s, that was before its partition counted as starved, at every try, and the commits in between cleared its machine's strikes.
 So its partitions were never read. A worker that fails after an outside partition has gone unanswered for 10 s is now blamed as if that had starved.
 `every_partition_is_read_though_checkpoints_are_slow_and_the_reader_that_is_cut_off_gives_up` in `out_of_reach.rs` was seen to fail first.
+
+**The second attack.** Only read, and not tried with a slow Apache Kafka. A tie between the two ends of a failure can fall on the same sound machine again, if its 20 s are over by then. No case was found in which that stops the job.

@@ -98,7 +98,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D17](D17-shorter-retention-frees-nothing.md) | a shorter retention freed nothing of the last 100 minutes while the job was stuck | fixed |
 | [D18](D18-lone-voter-steps-down.md) | a lone voter with a slow disk stepped down at every write | fixed |
 | [D18](D18-slow-disk-and-slow-worker.md) | one slow disk of three, or one slow worker process, made output late | fixed in part |
-| [D19](D19-all-slow-alike.md) | machines that were all slow alike were convicted | fixed |
+| [D19](D19-all-slow-alike.md) | machines that were all slow alike were convicted | fixed in part |
 | [D20](D20-two-machines-of-one-name.md) | two machines of one name caused recoveries without end | fixed |
 | [D21](D21-postgres-refuses-a-decided-epoch.md) | a trigger or a full disk in PostgreSQL was said to wedge a decided epoch | not a bug; triggers that change rows, or would see undecided ones, are now refused |
 | [D21](D21-set-postgres-races-with-an-epoch.md) | `weir set postgres` led the job to a copy that an epoch had just overtaken | fixed |

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use weir_catalog::health::ListSuspects;
+use weir_catalog::extents::Confirmed;
+use weir_catalog::health::{LeaveOut, ListSuspects};
 use weir_catalog::job::{CurrentCoordinator, LatestCheckpoint};
 use weir_catalog::log::Survey;
 use weir_catalog::sessions::{ListSessions, Role};
@@ -295,6 +296,57 @@ fn both_machines_of_a_zone_reach_no_other_store() {
     });
 }
 
+/// The first holds up a checkpoint, and the coordinator's own machine the next try.
+#[test]
+fn a_coordinator_that_finds_its_own_machine_second_leaves_both_out() {
+    check_seeds(0..3, async |simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        let (cluster, own) = (&trial.cluster, coordinator(&simulation, &trial.cluster).await);
+        let first = cluster.machines.iter().find(|it| it.name() != own.name()).unwrap();
+        simulation.sleep(SECOND * 5).await;
+        let hinder = |machine| Hindrance::Firewall(Port::Store).impose(&simulation, cluster, machine);
+        hinder(first);
+        until_suspects(&simulation, cluster, 30, |suspects| suspects == [first.name()]).await;
+        hinder(&own);
+        until_suspects(&simulation, cluster, 30, |suspects| suspects.len() == 2).await;
+        trial.expect_to_catch_up().await;
+    });
+}
+
+/// It goes on with the next epoch meanwhile, and its archives with writing to the bucket.
+#[test]
+fn a_worker_whose_output_is_stuck_is_not_excused_by_its_other_writes() {
+    check_seeds(0..16, async |simulation| {
+        let mut shape = Shape { has_bucket: true, ..Shape::usual(2) };
+        (shape.job.memory_budget, shape.job.batch_records) = (4 << 10, 3);
+        let trial = start_as(&simulation, shape, 5, SECOND).await;
+        let (cluster, victim) = (&trial.cluster, &trial.cluster.machines[1]);
+        simulation.sleep(SECOND * 10).await;
+        Hindrance::Firewall(Port::Store).impose(&simulation, cluster, victim);
+        until_suspects(&simulation, cluster, 20, |suspects| suspects == [victim.name()]).await;
+        trial.expect_progress().await;
+    });
+}
+
+/// A worker that spills also waits for the stores between checkpoints.
+#[test]
+fn the_coordinators_machine_is_hindered_while_nearly_all_state_spills() {
+    check_seeds(0..8, async |simulation| {
+        let mut shape = Shape::draw_for(&simulation, 5, 5);
+        (shape.job.memory_budget, shape.has_bucket) = (simulation.pick(&[4 << 10, 16 << 10]), simulation.chance(0.25));
+        simulation.plant("tables-have-little-room");
+        let trial = Trial::start(&simulation, shape).await;
+        trial.expect_progress().await;
+        simulation.sleep(simulation.duration(SECOND * 5..SECOND * 15)).await;
+        let hindrance = [Hindrance::Firewall(Port::Store), Hindrance::WrongMtu][simulation.seed() as usize % 2];
+        hindrance.impose(&simulation, &trial.cluster, &coordinator(&simulation, &trial.cluster).await);
+        for _ in 0..3 {
+            trial.expect_progress().await;
+            simulation.sleep(SECOND * 12).await;
+        }
+    });
+}
+
 /// Coordinators that gave way in turn would commit nothing. An epoch takes two minutes.
 #[test]
 fn the_job_creeps_on_while_all_disks_are_very_slow() {
@@ -401,6 +453,32 @@ fn one_slow_disk_of_three_holds_up_no_epochs() {
     });
 }
 
+/// A machine may stay a suspect for minutes after its store has been mended.
+#[test]
+fn a_suspects_store_that_is_prompt_again_soon_takes_the_third_copy() {
+    check_seeds(0..2, async |simulation| {
+        let trial = start(&simulation, 3, 3, SECOND).await;
+        let victim = &trial.cluster.machines[2];
+        let tool = weir_meta::Meta::join(&simulation.host(), trial.cluster.tool()).await;
+        let keep_out = async |seconds: u32| {
+            for _ in 0..seconds {
+                tool.execute(LeaveOut { machines: [victim.name().to_owned()].into(), ..LeaveOut::default() }).await;
+                simulation.sleep(SECOND).await;
+            }
+        };
+        let disk = victim.process("store").disk();
+        keep_out(3).await;
+        // It lags, or does not answer at all.
+        let delay = SECOND * [1, 5][simulation.seed() as usize % 2];
+        disk.set_faults(DiskFaults { delay, ..DiskFaults::default() });
+        keep_out(8).await;
+        disk.set_faults(DiskFaults::default());
+        keep_out(20).await;
+        simulation.on_fact(|Confirmed { span, copies }| assert_eq!(copies.len(), 3, "{span} have too few copies"));
+        keep_out(10).await;
+    });
+}
+
 #[test]
 fn nobody_is_left_out_while_all_links_are_very_slow() {
     check_seeds(0..8, async |simulation| {
@@ -409,6 +487,19 @@ fn nobody_is_left_out_while_all_links_are_very_slow() {
         trial.cluster.machines.iter().for_each(|machine| machine.set_link_delay(SECOND / 10));
         simulation.sleep(SECOND * 130).await;
         trial.expect_to_catch_up().await;
+        assert!(simulation.times_reached("machine-is-left-out") == 0, "a machine was left out");
+    });
+}
+
+// Expected to fail: known issue D19. Partitions go unread for so long that sound machines are blamed.
+#[test]
+#[should_panic(expected = "a machine was left out")]
+fn nobody_is_left_out_while_a_round_trip_takes_most_of_a_second() {
+    check_seeds(0..24, async |simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        simulation.sleep(SECOND * 5).await;
+        trial.cluster.machines.iter().for_each(|machine| machine.set_link_delay(SECOND / 5));
+        simulation.sleep(SECOND * 130).await;
         assert!(simulation.times_reached("machine-is-left-out") == 0, "a machine was left out");
     });
 }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{LocalBoxFuture, try_join_all};
+use futures::future::{FutureExt, LocalBoxFuture, try_join_all};
 use weir_catalog::extents::ExtentId;
 use weir_catalog::job::Epoch;
 use weir_runtime::{Host, Task, faults};
@@ -65,6 +65,8 @@ struct Uploader {
     reporter: Reporter,
     appender: DepotWriter,
     is_busy: Cell<bool>,
+    /// How many writes the sinks have made since the state was saved, while they are all that is awaited.
+    writes_of_sinks: Cell<Option<u64>>,
     /// Keeps the latest snapshot's files alive until the catalog does.
     holds: RefCell<Holds>,
 }
@@ -83,8 +85,8 @@ struct Taken {
 impl Snapshots {
     pub fn new(context: &Rc<Context>, reporter: Reporter) -> Snapshots {
         let appender = context.environment.depot().appender(EXTENTS);
-        let (is_busy, holds) = Default::default();
-        let uploader = Uploader { context: context.clone(), reporter, appender, is_busy, holds };
+        let (is_busy, writes_of_sinks, holds) = Default::default();
+        let uploader = Uploader { context: context.clone(), reporter, appender, is_busy, writes_of_sinks, holds };
         Snapshots { uploader: Rc::new(uploader), uploading: RefCell::new(None) }
     }
 
@@ -114,6 +116,12 @@ impl Snapshots {
 
     pub fn is_uploading(&self) -> bool {
         self.uploader.is_busy.get()
+    }
+
+    /// Counts the writes that may help the checkpoint. Those that archives make for the next epoch must not hide a
+    /// sink that is stuck.
+    pub fn writes(&self) -> u64 {
+        self.uploader.writes_of_sinks.get().unwrap_or(self.uploader.context.environment.store.tally().writes.get())
     }
 
     /// Lets go of the latest snapshot's files, which its complete checkpoint now references.
@@ -150,7 +158,16 @@ impl Uploader {
                     Err(Failure::Other(format!("the sink `{sink}` cannot pre-commit {}: {error:#}", transaction.epoch)))
                 }
             }));
-        let (saved, transactions) = futures::try_join!(save(&self.context, &self.appender, &states), pre_commits)?;
+        let (mut pre_commits, writes) = (pin!(pre_commits), &self.context.environment.store.tally().writes);
+        let pre_commits = poll_fn(|task| {
+            let before = writes.get();
+            let outcome = pre_commits.as_mut().poll(task);
+            self.writes_of_sinks.update(|count| Some(count? + writes.get() - before));
+            outcome
+        });
+        let saving = save(&self.context, &self.appender, &states).inspect(|_| self.writes_of_sinks.set(Some(0)));
+        let (saved, transactions) = futures::try_join!(saving, pre_commits)?;
+        self.writes_of_sinks.take();
         self.holds.borrow_mut().add(&saved.holds);
         let sample = if saved.table_bytes == 0 { self.write_sample().await } else { None };
         faults::crash_point("worker-after-snapshot");

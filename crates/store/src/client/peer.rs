@@ -194,18 +194,13 @@ impl Peer {
         if can_be_spared {
             self.longer_limit.take();
         }
-        let time = match self.fitness.get() {
-            _ if waited < PING => PING,
-            Fitness::Fit => MEMORY,
-            Fitness::Suspect | Fitness::Down => FAILED_STORE,
-        };
-        self.avoided_until.set(self.host.now() + time);
+        self.avoided_until.set(self.host.now() + if waited < PING { PING } else { MEMORY });
     }
 
     /// Takes it for unavailable, because it is a suspect and has held up a write that the other copies have.
     pub(super) fn give_up(&self) -> Failure {
         reached("suspect-store-is-given-up");
-        self.avoided_until.set(self.host.now() + FAILED_STORE);
+        self.avoided_until.set(self.host.now() + MEMORY);
         self.demote();
         Failure::Demoted(self.address())
     }

@@ -213,16 +213,19 @@ impl Coordinator {
             return;
         };
         let Phase::Running(run) = &mut self.phase else { return };
-        if !run.standstill.still.is_overdue(limit, &leave_out.machines, false, &mut self.effects) {
+        // Its own recovery would not show whether the sinks work for others, so the probe must.
+        let is_own = leave_out.machines.contains(&self.progress.own_machine);
+        if !run.standstill.still.is_overdue(limit, &leave_out.machines, is_own, &mut self.effects) {
             return;
-        }
-        // Its own recovery would not show whether others fare better. Another coordinator's does.
-        if leave_out.machines.contains(&self.progress.own_machine) {
-            self.effects.push_back(Effect::GiveWay);
         }
         self.progress.blame.note(now, failures);
         self.progress.doublings += 1;
-        self.progress.pending = Some((leave_out, now));
+        if is_own {
+            // That ends its lead. If it only gave way, its successor would have to find them all anew.
+            self.leave_out(leave_out);
+        } else {
+            self.progress.pending = Some((leave_out, now));
+        }
         self.fail(now, Setback { cause, fault: Fault::Cluster });
     }
 

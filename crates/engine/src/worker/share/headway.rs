@@ -42,7 +42,7 @@ impl Share {
         let mut silent_peers = waits.dialling.borrow().clone();
         silent_peers.extend(self.peers.get().into_iter().flat_map(Peers::silent));
         Headway {
-            steps: waits.closing_rounds.get() + reads + tally.writes.get(),
+            steps: waits.closing_rounds.get() + reads + self.snapshots.writes(),
             waits_for_storage: waits.is_on_storage.get()
                 || self.snapshots.is_uploading()
                 || dataflow.nodes.iter().any(|placed| !placed.node.is_settled()),
