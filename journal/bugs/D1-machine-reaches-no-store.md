@@ -60,3 +60,4 @@ Three failures of seeds had vanished when other changes reshuffled them. Stories
 - **Lost large packets on the coordinator's machine** are half of those 200 seeds, and none of them failed. The seed that had shown it could not be replayed, so its cause stays inferred.
 
 **Left.** The limit doubles with each machine that is found. So by the numbers, three stuck machines of one zone that show one after another take over a minute. That was not run.
+Beside the suite, 340 seeds of these aimed stories were run. No campaign of new seeds was, for want of time.

@@ -23,3 +23,7 @@ While they are, it now waits for up to 8 s (`log/broker.rs`). `nobody_is_left_ou
 **The second attack.** With 20% of packets lost on all machines, nobody was left out in 6 seeds. With 200 ms at each end, sound machines were in 3 seeds of 6.
 In the one that was looked into, a checkpoint took 9 s, and a partition went unread for the 40 s that D2's rule then allows. Why its fetches got no answer was not found, and no fix was tried.
 `nobody_is_left_out_while_a_round_trip_takes_most_of_a_second` in `progress.rs` is expected to fail.
+
+Seed 5 of `nobody_is_left_out_while_all_links_are_very_slow` failed once all fixes were merged, and the test was wrong. An acknowledgement took about 2 s on those links, and the log answered every request.
+But the drawn producers had their five requests under way all the time, and so could not send what they made. The test now demands that each partition takes each producer's next record,
+and that all which the log has is billed, in the same minute. Its seeds and its faults are the same.

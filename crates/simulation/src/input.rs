@@ -1,7 +1,7 @@
 //! Producers and consumers of the log, and the record of what they sent and saw.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -130,6 +130,16 @@ impl Input {
 
     pub(crate) fn wake(&self) {
         self.history.borrow_mut().is_resting = false;
+    }
+
+    /// The records that are in the log, and those that are next in line, for each producer and partition.
+    pub(crate) fn logged_or_next(&self) -> Vec<usize> {
+        let (history, mut lines) = (self.history.borrow(), BTreeSet::new());
+        let is_wanted = |&number: &usize| {
+            let Sent { message, producer, position, .. } = &history.sent[number];
+            position.is_some() || lines.insert((*producer, message.topic, message.partition))
+        };
+        (0..history.sent.len()).filter(is_wanted).collect()
     }
 
     /// Sends no new records. Those under way are still retried.

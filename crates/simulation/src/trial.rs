@@ -227,12 +227,28 @@ impl Trial {
 
     /// Demands that every record sent so far, in every partition, is in an epoch that a reader sees within a minute.
     pub async fn expect_to_catch_up(&self) {
-        let (sent, start) = (self.input.sent(), self.simulation.elapsed());
-        let is_logged = || (0..sent).rev().all(|number| self.input.position_of(number).is_some());
+        self.expect_billed(Vec::from_iter(0..self.input.sent())).await;
+    }
+
+    /// The same where a producer may send more than its five requests in a round trip can carry. Of the records that
+    /// wait at one producer for one partition, only the first counts.
+    pub async fn expect_to_keep_up_with_the_log(&self) {
+        let numbers = self.input.logged_or_next();
+        tracing::info!(
+            "{} of {} records wait at their producers",
+            self.input.sent() - numbers.len(),
+            self.input.sent()
+        );
+        self.expect_billed(numbers).await;
+    }
+
+    async fn expect_billed(&self, numbers: Vec<usize>) {
+        let (start, numbers) = (self.simulation.elapsed(), || numbers.iter().rev().copied());
+        let is_logged = || numbers().all(|number| self.input.position_of(number).is_some());
         self.simulation.until(PROMISED_RECOVERY, "the log to take all that was sent", is_logged).await;
         let left = PROMISED_RECOVERY.saturating_sub(self.simulation.elapsed() - start);
         let is_billed = |number| self.input.position_of(number).is_some_and(|position| self.output.covers(position));
-        let is_caught_up = || (0..sent).rev().all(is_billed);
+        let is_caught_up = || numbers().all(is_billed);
         self.expect_epoch(left, "an epoch that covers all that was sent", is_caught_up).await;
     }
 

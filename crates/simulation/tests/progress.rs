@@ -486,7 +486,7 @@ fn nobody_is_left_out_while_all_links_are_very_slow() {
         simulation.sleep(SECOND * 5).await;
         trial.cluster.machines.iter().for_each(|machine| machine.set_link_delay(SECOND / 10));
         simulation.sleep(SECOND * 130).await;
-        trial.expect_to_catch_up().await;
+        trial.expect_to_keep_up_with_the_log().await;
         assert!(simulation.times_reached("machine-is-left-out") == 0, "a machine was left out");
     });
 }
