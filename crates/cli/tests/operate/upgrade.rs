@@ -276,7 +276,7 @@ fn a_savepoint_can_be_looked_into_and_starts_another_cluster() {
 
     let bill = |readings: i64| {
         let total = json!({"usage": {"readings": readings, "milli_wh": 100 * readings}, "amount": 700 * readings});
-        json!([{"key": [5, 197001], "slot": null, "value": {"total": total}}])
+        json!([{"key": [5, 197001], "slot": null, "value": {"total": total, "posted": null}}])
     };
     assert_eq!(states(dir, "accumulate 5")[0]["entries"], bill(5));
     assert_eq!(states(dir, "accumulate/bills 5,197001 --savepoint january")[0]["entries"], bill(4));
