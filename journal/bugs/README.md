@@ -108,6 +108,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D21](D21-no-way-on-after-lost-input.md) | no command lets the job go on after its input is lost | not a bug |
 | [D21](D21-set-s3-during-an-import.md) | `weir set s3` was accepted during an import | fixed |
 | [D22](D22-failing-disk-during-drains.md) | a broker kept choosing its own failed store while other machines were drained | fixed |
+| [D23](D23-one-cut-several-recoveries.md) | machines that lose a zone together may cost a recovery each | open, not yet tried |
 | [E1](E1-changes-that-never-return.md) | changes waited for machines that were down, and for an import | fixed |
 | [E2](E2-a-new-address.md) | the recipe for a new address took the quorum away | fixed |
 | [E3](E3-drained-before-it-joined.md) | a machine that was drained before it joined left files short of copies | fixed |
