@@ -36,3 +36,21 @@ Nothing here was reproduced. None of it can lose or repeat a record: these chang
 
 Since then, the pause in `a_leading_broker_without_workers_reaches_no_other_store` counts towards its 60 s. And the tests in `meta/tests/sockets.rs` have folders of their own: one stalled on
 the bookmark that its earlier run had left in the shared one, which a store now refuses as another's.
+
+## Tests that changed after `cd1716a`
+
+These too were only read.
+
+| Test | Verdict |
+|---|---|
+| `nobody_is_left_out_while_all_links_are_very_slow` | **Weaker.** The old one was wrong to demand that any drawn producer catches up, even one with batches of 200 bytes. But the new one excuses all producers, and has no floor for the log's rate. It should keep the old demand for those whose windows suffice. It still demands more than at `cd1716a`. [A9](A9-three-old-disks.md)'s wait is an unlikely cause: a round trip takes 0.4 s there, so the stores are late after one round and are not waited for. Nobody has recorded that seed's times without it. |
+| The tests of `aad7ea5` | All are new. None was changed. |
+| `no_checkpoint_of_an_idle_job_completes_while_the_coordinator_writes_to_another_server` | **A real bug**, still open as [A27](A27-worker-on-old-server.md). The old test met one moment by chance. The two new ones name a moment each, with the same check. No record says that the one which passes was seen to fail in its new form. |
+| `lost_zone.rs` | **A real bug, and the test is weaker**, as [D23](D23-one-cut-several-recoveries.md) says. The old one was not wrong, and no fix was tried. One generation is still demanded for one victim, is expected to fail for three, and is not demanded for two. |
+| `a_savepoint_can_be_looked_into_and_starts_another_cluster` | As strict. A bill has gained `posted`, which must be null in a checkpoint, and the whole value is still compared. |
+| `one_slow_clock_does_not_make_a_busy_partition_idle` | The old one was wrong: the report lags by a poll. The new one demands the same watermark, within the half second that the sleep took. |
+| `back_up`, in the tests and in the promise checker | The old ones were wrong to copy while threads still ran. No demand changed. If the threads do not stop, the tests' fails, and the checker's copies after 5 s as it did before. |
+| The foreign broker in `kafka/src/consumer/leader_tests.rs` | As strict. It now lacks the topic, but both older tests that use it would still fail without the check of the cluster's id. The limit of `a_fetch_may_take_a_quarter_of_a_minute` moved into `simulated`, where it went from 600 s to 120 s for the other tests, but for one. |
+| The reader in `out_of_reach.rs` | As strict. It gives up only in the new test. |
+| `postgres_conforms`, and `a_transaction_may_have_over_a_gigabyte_of_keys` | Stricter. Each gained a check and lost none. |
+| `upgrades/revisits.rs` | Stricter. `d977899` had given both tests smaller batches and queues. They have the usual ones again, and the small ones have a test of their own. |
