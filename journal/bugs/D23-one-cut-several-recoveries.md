@@ -8,4 +8,4 @@
 **Fix.** Not yet tried. The judge could alert all probers at the first late ping, and hold a verdict back while another is about to fall.
 
 **Test.** `machines_that_lose_a_zone_together_cost_one_generation` keeps the demand, and is expected to fail. The old test keeps its seeds, faults and other limits. While this is open it allows
-a generation for each victim, all within 10 s of the cut. For two or three victims that is weaker than it was: put `generations == 1` back with the fix.
+three victims a generation each, all within 10 s of the cut. That is weaker than it was: put `generations == 1` back with the fix.

@@ -54,3 +54,5 @@ These too were only read.
 | The reader in `out_of_reach.rs` | As strict. It gives up only in the new test. |
 | `postgres_conforms`, and `a_transaction_may_have_over_a_gigabyte_of_keys` | Stricter. Each gained a check and lost none. |
 | `upgrades/revisits.rs` | Stricter. `d977899` had given both tests smaller batches and queues. They have the usual ones again, and the small ones have a test of their own. |
+
+Since then, the first test excuses only producers with batches of 200 bytes, and `lost_zone.rs` demands one generation for two victims again.

@@ -44,6 +44,8 @@ pub(crate) struct History {
     /// The last record that the consumer saw from each producer in each partition.
     last_seen: BTreeMap<(usize, Topic, i32), usize>,
     unanswered: usize,
+    /// The producers whose batches hold only a record or two.
+    cramped: BTreeSet<usize>,
     /// Whether the drawn producers are idle for now.
     is_resting: bool,
 }
@@ -58,6 +60,8 @@ const STEADY_RECORDS_A_PERIOD: usize = 20;
 
 /// The number of the producer that writes to the partitions that [`Input::grow`] adds.
 const GROWTH_PRODUCER: usize = 5;
+
+const CRAMPED_BATCH_BYTES: usize = 200;
 
 /// The orders for the steady producer.
 #[derive(Default)]
@@ -132,12 +136,14 @@ impl Input {
         self.history.borrow_mut().is_resting = false;
     }
 
-    /// The records that are in the log, and those that are next in line, for each producer and partition.
+    /// All records, but for those that wait behind another for the same partition at a producer with tiny batches.
     pub(crate) fn logged_or_next(&self) -> Vec<usize> {
         let (history, mut lines) = (self.history.borrow(), BTreeSet::new());
         let is_wanted = |&number: &usize| {
             let Sent { message, producer, position, .. } = &history.sent[number];
-            position.is_some() || lines.insert((*producer, message.topic, message.partition))
+            position.is_some()
+                || !history.cramped.contains(producer)
+                || lines.insert((*producer, message.topic, message.partition))
         };
         (0..history.sent.len()).filter(is_wanted).collect()
     }
@@ -314,10 +320,13 @@ impl Clients {
         let simulation = &self.simulation;
         let settings = ProducerSettings {
             linger: Duration::from_millis(simulation.pick(&[0, 50, 300])),
-            batch_bytes: simulation.pick(&[200, 2000, 256 << 10]),
+            batch_bytes: simulation.pick(&[CRAMPED_BATCH_BYTES, 2000, 256 << 10]),
             compression: simulation.pick(&[Compression::None, Compression::None, Lz4, Lz4, Lz4, Gzip, Snappy, Zstd]),
             ..ProducerSettings::default()
         };
+        if settings.batch_bytes == CRAMPED_BATCH_BYTES {
+            self.history.borrow_mut().cramped.insert(producer_number);
+        }
         let producer = self.producer(settings).await;
         let (longest_gap, largest_burst) = (simulation.pick(&[400, 1500, 4000]), simulation.pick(&[2, 8, 30]));
         while self.is_sending.get() {

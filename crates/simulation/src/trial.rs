@@ -230,8 +230,8 @@ impl Trial {
         self.expect_billed(Vec::from_iter(0..self.input.sent())).await;
     }
 
-    /// The same where a producer may send more than its five requests in a round trip can carry. Of the records that
-    /// wait at one producer for one partition, only the first counts.
+    /// The same where a producer with tiny batches makes more than five requests in a round trip can carry. Of the records
+    /// that wait at such a producer for one partition, only the first counts.
     pub async fn expect_to_keep_up_with_the_log(&self) {
         let numbers = self.input.logged_or_next();
         tracing::info!(
