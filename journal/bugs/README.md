@@ -132,5 +132,6 @@ Also:
 - [The windows that old disks leave](old-disks-windows.md)
 - [A writer kept a slow store whose verdict came while it was opening its first extent](verdict-before-first-contact.md)
 - [Two copies of the job's program were made at once](two-copies-of-a-program-at-once.md)
+- [A rolling restart cut off the answer to an upgrade](restart-cuts-off-an-upgrade.md)
 - [A test of two PostgreSQL servers failed now and then](two-servers-test-was-flaky.md)
 - [What the fixes cost the standard run](what-the-fixes-cost.md)

@@ -7,6 +7,7 @@ use std::future::pending;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -50,7 +51,20 @@ async fn prepare(site: &Site, launcher: &Launcher) -> Result<()> {
     site.keep_own_image(&launcher.command).await.context("the job needs the `weir` that runs now")?;
     // A process of its own that does not run may be waiting for just this.
     until_whole(site, |_| true).await;
+    until_upgrades_are_answered(site).await;
     rehearse(site, launcher).await
+}
+
+/// An upgrade may be just what has let the restart go on, and its caller must hear that it was made.
+async fn until_upgrades_are_answered(site: &Site) {
+    loop {
+        let were_answered = Rc::strong_count(&site.upgrading) == 1;
+        // Another thread sends the answer.
+        site.host.sleep(CHECK_PAUSE).await;
+        if were_answered {
+            return;
+        }
+    }
 }
 
 async fn until_whole(site: &Site, is_ready: impl Fn(&Status) -> bool) {

@@ -60,6 +60,8 @@ pub struct Site {
     pub(crate) programs: Programs,
     pub(super) redirections: Redirections,
     pub(super) restart_hindrance: RefCell<Option<String>>,
+    /// Each upgrade that this machine has yet to answer holds a clone.
+    pub(crate) upgrading: Rc<()>,
     /// Bounds the processes that check a change.
     pub(crate) checking: Semaphore,
     /// Bounds those that look up a key. Readers start these, so no change waits for them.
@@ -99,6 +101,7 @@ impl Site {
             programs: Programs::default(),
             redirections: Redirections::new()?,
             restart_hindrance: RefCell::default(),
+            upgrading: Default::default(),
             file: RefCell::new(launcher.file.clone()),
             checking: Semaphore::new(MOST_QUESTIONS),
             looking: Semaphore::new(MOST_QUESTIONS),
