@@ -14,4 +14,21 @@
 
 So the median is 18% lower. The computer was a virtual one, which waited for its processors more in the later commit's runs, so that figure is rough.
 Which fix costs what was not measured. The likely ones are [A34](A34-fetch-gives-old-end.md), which has every fetch ask the voters, and [C4](C4-made-up-keys.md).
-The time to recover was not compared.
+
+## The time to recover
+
+Three runs of each commit in turn, on a computer that ran nothing else. Every bill was right in all twelve.
+
+    weir bench --seed 2702 --interval 1s --seconds 40 --warmup 10 --fault pause --fault-machine leader
+    weir bench --seed 2702 --workers 120 --seconds 60 --warmup 10 --fault wipe --fault-at 29.7s
+
+| | | `3655775` | `6ce34e4` |
+| --- | --- | --- | --- |
+| the voters' leader freezes, with 1 s checkpoints | worst lag, s | 3.5, 3.0, 3.4 | 3.3, 3.3, 2.7 |
+| | the recovery itself, s | 1.03, 0.78, 0.78 | 0.88, 0.86, 0.80 |
+| | thousand readings per CPU-second | 445, 464, 494 | 411, 465, 449 |
+| the coordinator's machine is destroyed, with 120 workers | worst lag, s | 12.8, 12.9, 13.1 | 13.5, 12.9, 13.2 |
+| | the recovery itself, s | 0.96, 0.97, 1.01 | 1.19, 1.04, 0.99 |
+| | thousand readings per CPU-second | 312, 312, 298 | 251, 306, 269 |
+
+So a recovery takes about as long as it did.
