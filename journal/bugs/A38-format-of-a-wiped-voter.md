@@ -6,19 +6,16 @@ One formatted voter alone is harmless: it is an old disk, which the boot gate ma
 
 **Cause.** A formatted voter reports an empty log as its true one, where one with an empty folder reports nothing.
 
-**Fix.** A formatted voter says and writes nothing until as many others as the gate needs have told their status. If any has begun a term,
+**Fix.** A formatted voter says and writes nothing until all the others have told their status. If any has begun a term,
 it deletes its journal and starts as an empty one (`meta/src/server/founding.rs`). Asking in `weir format` was tried first, and cannot tell
 while the others are down.
 
 **Test.** `meta/tests/stories.rs`: `voters_that_are_formatted_after_losing_their_disks_outvote_nobody`, seen to fail with the fix taken out.
 
-**Cost.** One more exchange when a cluster is founded, and one restart of a voter that comes late to it.
-
-**Left.** If all voters but one have lost their disks and are formatted, and that one is down, they are a new cluster as far as any voter can tell.
-The stores' bookmarks then stop it before it gives an answer, so nothing is lost in silence. If the stores are gone too, it is bit for bit a new cluster with one machine late, and starts as one.
-`four_voters_that_are_formatted_again_wait_for_the_fifth` is expected to fail.
+**Cost.** A new cluster does not start until all of its voters answer. The voters' logs say whom they wait for. A voter that is slow to hear the others may restart once.
 
 **Attack.** Only read. A founding journal is still the same bytes every time with seals and reaches in it, and the test passes with both changes.
 
-**Second attack.** This file said that no fix is possible, since a new cluster must start with one machine late. Nothing promises that, and one of three voters does not: on real processes, two that were formatted
-again waited for the third, and its files stayed as they were. To have five wait for all in `check_founding` would close it. That has not been tried.
+**Second attack.** At first a formatted voter asked only as many others as the gate needs. So four of five that were formatted again served an empty cluster while the fifth was down.
+This file said that no fix is possible, since a new cluster must start with one machine late. But nothing promises that, and one of three voters never did. Now it asks all.
+`four_voters_that_are_formatted_again_wait_for_the_fifth` failed before. `a_founding_ends_well_whenever_its_voters_crash` guards the cost.

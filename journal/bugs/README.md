@@ -44,7 +44,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A36](A36-edited-copy.md) | a copy of PostgreSQL with edited values was accepted | fixed |
 | [A37](A37-verify-calls-a-right-ledger-wrong.md) | `weir verify` called a right ledger wrong | fixed |
 | [A38](A38-damaged-extent-name.md) | an extent's damaged name kept its store from starting | fixed |
-| [A38](A38-format-of-a-wiped-voter.md) | formatting voters that had lost their disks lost records | fixed in part |
+| [A38](A38-format-of-a-wiped-voter.md) | formatting voters that had lost their disks lost records | fixed |
 | [A38](A38-imported-ledger-lacks-quiet-bills.md) | after a savepoint's import, the ledger lacks the bills that do not change again | fixed |
 | [A38](A38-live-groups-offsets-expire.md) | a live group's offsets expired | fixed |
 | [A38](A38-new-partition-is-late.md) | a partition that joined had its first records rejected as late, and an added window was short | fixed |

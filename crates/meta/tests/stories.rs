@@ -441,11 +441,9 @@ async fn format_again(voters: &SimulatedVoters, slots: std::ops::Range<usize>) {
     }
 }
 
-// Expected to fail: known issue A38.
 #[test]
-#[should_panic(expected = "an acknowledged command is gone")]
 fn four_voters_that_are_formatted_again_wait_for_the_fifth() {
-    check_seeds(0..1, async |simulation| {
+    check_seeds(0..10, async |simulation| {
         let (_, voters, meta) = start(&simulation, 5).await;
         meta.execute(Increment).await;
         meta.leave().await;
@@ -455,6 +453,29 @@ fn four_voters_that_are_formatted_again_wait_for_the_fifth() {
         let newcomer = weir_meta::Voters::new(&simulation.host(), identity.cluster, &identity.voters);
         let count = simulation.host().timeout(seconds(30), newcomer.query(Count)).await;
         assert!(!matches!(count, Ok(Ok(0))), "an acknowledged command is gone");
+
+        voters.processes()[4].start();
+        let count = simulation.host().timeout(seconds(30), newcomer.query(Count)).await;
+        assert!(!matches!(count, Ok(Ok(0))), "an acknowledged command is gone");
+    });
+}
+
+#[test]
+fn a_founding_ends_well_whenever_its_voters_crash() {
+    check_seeds(0..200, async |simulation| {
+        let size = simulation.pick(&[3, 5]);
+        let machines = Vec::from_iter((1..=size).map(|number| simulation.machine(&format!("m{number}"))));
+        let voters = SimulatedVoters::start(&simulation, &machines).await;
+        voters.processes().iter().for_each(|voter| voter.stop());
+        format_again(&voters, 0..size).await;
+        for _ in 0..simulation.pick(&[1, 2, 10]) {
+            let (machine, most) = (simulation.pick(&machines), seconds(1) / simulation.pick(&[1, 10, 100]));
+            simulation.sleep(simulation.duration(Duration::ZERO..most)).await;
+            machine.cut_power();
+            simulation.sleep(simulation.duration(Duration::ZERO..3 * most)).await;
+            machine.start();
+        }
+        simulation.within(seconds(30), "a whole cluster", voters.whole()).await;
     });
 }
 

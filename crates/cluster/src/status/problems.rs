@@ -180,7 +180,10 @@ pub(super) fn explain_no_quorum(votes: &[Option<VoterStatus>]) -> String {
     }
     let answering = votes.iter().flatten().count();
     let ready = votes.iter().flatten().filter(|vote| !vote.is_catching_up).count();
-    let advice = if answering < votes.len() {
+    let is_new = answering > 0 && votes.iter().flatten().all(|vote| vote.term == 0);
+    let advice = if answering < votes.len() && is_new {
+        "Start the machines that are down: voters that were formatted, or have empty disks, wait for all the others."
+    } else if answering < votes.len() {
         "Start the machines that are down: a voter that has restarted waits for a majority of the others."
     } else {
         "If this lasts, the cluster was never formatted, or too many voters lost their disks: see logs/meta.log."
