@@ -61,3 +61,15 @@ Three failures of seeds had vanished when other changes reshuffled them. Stories
 
 **Left.** The limit doubles with each machine that is found. So by the numbers, three stuck machines of one zone that show one after another take over a minute. That was not run.
 Beside the suite, 340 seeds of these aimed stories were run. No campaign of new seeds was, for want of time.
+
+## A stuck worker hid its machine's stuck broker
+
+**How it showed.** In one seed of `a_worker_whose_output_is_stuck_is_not_excused_by_its_other_writes`, the machine was not left out within 20 s.
+
+**Cause.** Its broker was stuck first, and its worker had nothing to write for 9 s. The broker's rule needed a checkpoint that was on time at the *end* of its wait. By then the worker held them up, and the coordinator's wait had only begun. So the two waits added up.
+
+**Fix.** A checkpoint that was on time at any point of the wait has shown that others can write, and the broker remembers that (`log/stall.rs`).
+
+**Test.** `a_stuck_broker_is_left_out_though_checkpoints_stop_a_little_later` in `progress.rs`, seen to fail first. The seed that showed it has since been shifted by other changes.
+
+**Cost.** If a broker is stuck alone for some seconds and then all stores are, its machine is left out for 20 s.

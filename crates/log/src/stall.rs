@@ -40,7 +40,9 @@ pub(crate) async fn watch(broker: Rc<Broker>) {
     }
 }
 
-/// Waits until the flush that `began` then has ended, or has stalled while one checkpoint followed another on time.
+/// Waits until the flush that `began` then has ended, or has stalled though one checkpoint followed another on time.
+///
+/// One is enough, since a worker of this machine may well hold up the next.
 async fn is_stuck_alone(Broker { host, meta, staging, .. }: &Broker, began: Moment) -> bool {
     let Some(settings) = meta.query(ReadSettings).await else { return false };
     let (mut latest, mut changed_at) = (meta.query(LatestCheckpoint).await, None);
@@ -53,8 +55,9 @@ async fn is_stuck_alone(Broker { host, meta, staging, .. }: &Broker, began: Mome
         }
         // If checkpoints are late by any sizeable part of the wait, all stores are slow, and this flush is just unlucky.
         let is_on_time = |at: Moment| now - at <= settings.interval + (now - began) / STALL_FACTOR;
-        if changed_at.replace(now).is_some_and(is_on_time) && now - watched_from >= STALL {
-            return true;
+        if changed_at.replace(now).is_some_and(is_on_time) {
+            host.sleep(STALL.saturating_sub(now - watched_from)).await;
+            return staging.flushing_since.get() == Some(began);
         }
     }
 }

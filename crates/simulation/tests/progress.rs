@@ -163,6 +163,27 @@ fn a_leading_broker_without_workers_reaches_no_other_store() {
     });
 }
 
+/// They do if a worker of its machine gets stuck too, once it has something to write.
+#[test]
+fn a_stuck_broker_is_left_out_though_checkpoints_stop_a_little_later() {
+    check_seeds(0..4, async |simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        let cluster = &trial.cluster;
+        simulation.sleep(SECOND * 5).await;
+        let victim = &leading_broker(&simulation, cluster).await;
+        ["worker0", "coordinator", "ledger"].iter().for_each(|name| victim.process(name).stop());
+        trial.expect_progress().await;
+        let failed = simulation.times_reached("append-failed");
+        Hindrance::Firewall(Port::Store).impose(&simulation, cluster, victim);
+        simulation
+            .until(SECOND * 60, "a write to get stuck", || simulation.times_reached("append-failed") > failed)
+            .await;
+        simulation.sleep(SECOND * 3).await;
+        cluster.machines.iter().for_each(|machine| machine.process("coordinator").stop());
+        until_suspects(&simulation, cluster, 10, |suspects| suspects == [victim.name()]).await;
+    });
+}
+
 #[test]
 fn the_voters_leader_is_cut_from_the_machines_without_voters() {
     check_seeds(0..6, async |simulation| {
