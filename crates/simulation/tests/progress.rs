@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_catalog::extents::Confirmed;
+use weir_catalog::extents::{Census, Confirmed};
 use weir_catalog::health::{LeaveOut, ListSuspects};
 use weir_catalog::job::{CurrentCoordinator, LatestCheckpoint};
 use weir_catalog::log::Survey;
@@ -470,6 +470,25 @@ fn one_slow_disk_of_three_holds_up_no_epochs() {
         let epochs = epoch().await - before;
         assert!(epochs >= 60, "only {epochs} epochs were committed");
         set_delay(Duration::ZERO);
+        trial.finish().await;
+    });
+}
+
+#[test]
+fn what_is_written_without_a_slow_third_store_is_reported_and_survives_the_loss_of_either_other() {
+    check_seeds(0..6, async |simulation| {
+        let trial = start(&simulation, 3, 3, SECOND).await;
+        let cluster = &trial.cluster;
+        let (slow, lost) = (&cluster.machines[2], &cluster.machines[simulation.seed() as usize % 2]);
+        slow.process("store").disk().set_faults(DiskFaults { delay: SECOND, ..DiskFaults::default() });
+        until_suspects(&simulation, cluster, 20, |suspects| suspects == [slow.name()]).await;
+        simulation.sleep(simulation.duration(SECOND * 5..SECOND * 25)).await;
+        assert!(simulation.times_reached("suspect-store-is-given-up") > 0);
+        assert!(cluster.query(Census).await.missing_copies > 0, "the missing copies are not reported");
+        lost.wipe();
+        trial.expect_progress().await;
+        slow.process("store").disk().set_faults(DiskFaults::default());
+        lost.start();
         trial.finish().await;
     });
 }
