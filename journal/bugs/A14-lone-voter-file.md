@@ -22,4 +22,4 @@ Its file, its commands and its messages are the same in both. The first must ack
 same id answers nobody until it is restarted. The test above demands that too, and was seen to fail without it. The cost: a real cluster of one also
 stops, if others are founded by mistake from an edited copy of its file.
 
-The argument under **Left** holds, and both first reproductions still say `gone`.
+[Waiting for all voters](A38-format-of-a-wiped-voter.md) at a founding does not help, since this one knows of no other. The argument under **Left** holds, and both first reproductions still say `gone`.

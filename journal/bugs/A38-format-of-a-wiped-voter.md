@@ -17,5 +17,5 @@ while the others are down.
 **Attack.** Only read. A founding journal is still the same bytes every time with seals and reaches in it, and the test passes with both changes.
 
 **Second attack.** At first a formatted voter asked only as many others as the gate needs. So four of five that were formatted again served an empty cluster while the fifth was down.
-This file said that no fix is possible, since a new cluster must start with one machine late. But nothing promises that, and one of three voters never did. Now it asks all.
+This file said that no fix is possible, since a new cluster must start with one machine late. But nothing promises that: commits must *resume*, in a cluster that was whole. And one of three voters never did. Now it asks all.
 `four_voters_that_are_formatted_again_wait_for_the_fifth` failed before. `a_founding_ends_well_whenever_its_voters_crash` guards the cost.

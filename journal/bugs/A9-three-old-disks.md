@@ -40,17 +40,47 @@ We did not wait for the other two *voters*. That needs a gate which waits for ev
 **Cost.** A third sync in series for each record: a rename and a sync of the folder on every store, shared by all replies that wait together. The slowest zone is not waited for, but the second slowest is, for up to 0.3 s.
 In the simulator that about doubles the time of a command, to 12 ms. The leader exchanges a message with each store in each round, which was not measured on a large cluster. The voters' protocol is `WME6`.
 
-Some tests of time then failed, and each changed the system. With a wait of half a second, a cluster whose round trips all take 300 ms could not keep up, so the wait is shorter, and late stores are spared the rounds. **So
-where the stores of two zones need over 0.2 s for a round, the window of a second or so is back.** A recovery repeated a finished commit batch by batch, and now stops at the first answer that it is visible
+Some tests of time then failed, and each changed the system. With a wait of half a second, a cluster whose round trips all take 300 ms could not keep up, so the wait is shorter, and late stores are spared the rounds. That
+left [slow stores](#slow-stores) out. A recovery repeated a finished commit batch by batch, and now stops at the first answer that it is visible
 (`a_crowd_restores_at_once_after_the_voters_leader_falls_silent`). And [two races in the stores' client](verdict-before-first-contact.md) showed.
 
 **Left.** Most voters go back, and so does every store that had heard of the change. [No fix is possible](old-disks-windows.md).
 `a_last_moment_is_remembered_though_every_zone_that_took_part_in_it_loses_it` is expected to fail.
 
 **Attack.** The first reproductions of A9 to A14 all say `gone` on real processes. The last moment was also remembered just after a silent or dead leader, a store's restart, a failing disk and full disks
-(`the_last_moment_is_remembered_just_after_a_fault`). But **if all stores are up and slow, a command is acknowledged with no witness**, and is lost with the voters' last moment though no store has lost anything. That breaks P48.
-A fix for that is possible, so it counts as tried and failed. `stores_that_are_all_slow_and_lose_nothing_remember_the_last_moment` is expected to fail.
+(`the_last_moment_is_remembered_just_after_a_fault`). But it was not with [slow stores](#slow-stores).
 
 Two changes of tests came with the fix. `one_slow_clock_does_not_make_a_busy_partition_idle` was wrong to read the report at once, which lags by a poll. It had gained a sleep, and now waits, for no longer, until the report reaches the same
 watermark, which it must not pass. And `back_up` copied a paused machine twice if the first copy failed. The race is real: in 5 of 1,500 pauses, a store's other threads still ran when its first had stopped. But a
 listing can also miss a renamed file without an error, so it now waits until all threads have stopped. No test forces that. Whatever else lists a running store's folder was read, and copes with files that vanish.
+
+## Slow stores
+
+**How it showed.** With all stores up but slow, a command was acknowledged with no witness. It was lost with the voters' last moment, though no store had lost anything. That broke P48.
+So did slow links, stuck disks, and three stores of five that were down.
+
+**Cause.** Every round ended after 0.3 s, whoever had answered. It had to, since all replies waited alike, the status's too.
+
+**Fix.** No time ends a round now (`meta/src/server/witnesses.rs`). It needs the stores of all zones but one. Or it needs as many as a write does, while each of the others is *excused*: it is down, or silent, or far behind those.
+A store that is still syncing calls every 0.1 s, and silence is measured against its last round trip, so neither a slow disk nor a slow link passes for it.
+
+Only *promises* wait for that however long it takes: records, offsets, checkpoints, epochs and the operator's changes, and the queries that tell of them (`stakes.rs`). Housekeeping and the status wait 0.3 s at most, and not at all while rounds are slow.
+
+A caller that asked again would need a later round each time. So while rounds are slow, a reply goes to the caller's library at once as `Unwitnessed`, which keeps it back and asks only whether its index is witnessed.
+Up to four slow rounds overlap, so that a slow link costs one round trip and not two. A coordinator that the stores keep waiting for seconds blames nobody meanwhile.
+
+**Test.** In `old_disks.rs`. These were expected failures, and seen to fail: `stores_that_are_all_slow_and_lose_nothing_remember_the_last_moment`, `stores_on_slow_links_in_any_two_zones_remember_the_last_moment` and
+`stores_that_are_all_stuck_and_lose_nothing_remember_the_last_moment`. The last now lets the command go unanswered. The other tests there of slow stores, and of stores that are mostly away, were run only with the fix.
+`while_no_store_can_witness_a_command_no_reader_is_told_of_it_but_the_status_answers` guards the cost.
+
+**Cost.** The second slowest zone's disks and links set the pace of every promise. When a second zone falls silent, promises stop once for 0.6 s, and for 2.5 s if its disk gets stuck and no verdict comes.
+While fewer stores work than a write needs, no offset is committed and no change is reported as made. Once one of those waits, or the voters' leader changes, readers get errors too. The voters' protocol is `WME7`.
+
+A record now takes four round trips between machines where they are slow, and took three. With round trips of 0.4 s, a busy producer then waited over 3 s, and resent for ever (`nobody_is_left_out_while_all_links_are_very_slow`).
+Weir's own producer now allows a broker more time if its last answer was slow (`kafka/src/producer/lane.rs`). Others need a longer `request.timeout.ms` on such links.
+
+**Tried.** A longer limit for all replies. With 5 s, a job whose disks all take up to 3 s got no further for a minute, since each of its many small commands and queries paid for a round or two.
+And suspects were excused at once, which gave up P48 for two disks that take half a second.
+
+**Left.** Stores that were excused, in two zones or more, may be the only ones to keep their disks. [That clashes with the promises of progress](old-disks-windows.md).
+`stores_in_two_zones_that_were_both_away_remember_the_last_moment` is expected to fail.

@@ -14,7 +14,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A6](A6-refounded-cluster-skips-input.md) | a cluster that was founded again skipped the start of its new log | fixed |
 | [A7](A7-verify-compared-no-bill.md) | `weir verify` passed bills that it had never compared | fixed |
 | [A8](A8-offset-goes-back.md) | a group's acknowledged offset was overwritten by an older one | fixed in part; no fix is possible for the rest |
-| [A9](A9-three-old-disks.md) | three old disks lost acknowledged records while two machines ran on | fixed in part; tried and failed for slow stores; for the rest no fix is possible |
+| [A9](A9-three-old-disks.md) | three old disks lost acknowledged records while two machines ran on | fixed in part; for the rest no fix is possible |
 | [A10](A10-newest-disks-overwritten.md) | putting the newest disks back overwrote them | fixed |
 | [A11](A11-damaged-bookmark.md) | one flipped bit in a bookmark halted the cluster for good | fixed |
 | [A12](A12-lone-voters-journal.md) | a lone voter took damage for a torn tail | fixed |

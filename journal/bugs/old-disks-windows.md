@@ -23,4 +23,10 @@ go on, so the second does. The same holds for two machines of five, as long as c
 A zone that is only slow cannot be told from one that is away, except by waiting. Any limit on that wait leaves this case as it is, for a zone that is slower than the limit, and lets one slow
 machine set the pace of every command. So the last zone is not waited for at all.
 
-**Several zones were up, but took over 0.2 s.** That argument does not cover this: a longer wait would close it. One was [tried](A9-three-old-disks.md#the-last-moment), and a slow network then could not keep up.
+**Most stores were slow, stuck or away.** Closed: [promises wait for them](A9-three-old-disks.md#slow-stores), for however long. No write could be quicker, so nothing is promised of that time.
+
+**Enough stores for a write were well, and those of two other zones were down, silent or far slower. Only these kept their disks.** No protocol can keep P48 here along with P34 and P53. The brief has commits resume within 60 s of a crash
+whenever enough workers are alive, whatever else is away or stuck. And the job must do without a silent or slow machine within seconds. So a record is acknowledged that neither zone has on its disk. Then the other disks lose it. Every disk is now
+as in a run in which the record was never sent, and that run must go on (P39). It would not help to tell those stores that they are left out: they would note the same in both runs.
+
+The limits (0.6 s of silence, 2.5 s behind) are a choice, and the promises would allow some seconds more. Longer ones would make this case rarer and each such fault dearer. None removes it.

@@ -2,20 +2,24 @@
 //!
 //! The note is the name of an empty file. A rename cannot be torn, and needs no room on the disk.
 
+use std::cell::Cell;
 use std::io;
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tokio::sync::Notify;
 use weir_catalog::sessions::ClusterId;
 use weir_catalog::timelines::Position;
 use weir_runtime::{Disk, Host};
 
+use crate::protocol::WITNESS_CALLS;
 use crate::{CheckedNames, Vitals, is_of_another_store, mark_of_store};
 
 const NAMES: CheckedNames = CheckedNames::BOOKMARKS;
 /// How often the bookmark is moved, if the catalog has changed and the leader does not ask for it.
 const PERIOD: Duration = Duration::from_secs(1);
+/// While the leader waits for a slow disk, it is told this often that the store is still there.
+const SIGN_OF_LIFE: Duration = Duration::from_millis(100);
 
 /// Whether a file in a store's folder is its bookmark, and not a copy.
 pub fn is_bookmark(file_name: &str) -> bool {
@@ -46,15 +50,33 @@ impl Bookmark {
 
     /// Keeps the bookmark at `latest`. That also shows how quick the disk of an idle store is.
     ///
-    /// `witness` tells the leader the index that is synced, and returns when the leader needs a later one.
-    pub async fn follow(mut self, vitals: &Vitals, latest: impl Fn() -> Position, witness: impl AsyncFn(u64)) {
-        loop {
-            self.catch_up(vitals, &latest).await;
-            let mut needed = pin!(witness(self.synced.index));
-            while self.host.timeout(PERIOD, &mut needed).await.is_err() {
+    /// `witness` tells the leader the index that is synced, and whether it is still on its way to the one that was asked
+    /// for. If not, it returns when the leader needs a later one.
+    pub async fn follow(mut self, vitals: &Vitals, latest: impl Fn() -> Position, witness: impl AsyncFn(u64, bool)) {
+        let (host, synced, is_needed, has_moved) = (self.host.clone(), Cell::new(0), Notify::new(), Notify::new());
+        let keep_moving = async {
+            loop {
                 self.catch_up(vitals, &latest).await;
+                synced.set(self.synced.index);
+                has_moved.notify_waiters();
+                _ = host.timeout(PERIOD, is_needed.notified()).await;
             }
-        }
+        };
+        let keep_telling = async || {
+            let mut asked = 0;
+            loop {
+                witness(synced.get(), synced.get() < asked).await;
+                asked = latest().index;
+                let moving = async {
+                    while synced.get() < asked {
+                        is_needed.notify_one();
+                        has_moved.notified().await;
+                    }
+                };
+                _ = host.timeout(SIGN_OF_LIFE, moving).await;
+            }
+        };
+        futures::future::join(keep_moving, futures::future::join_all((0..WITNESS_CALLS).map(|_| keep_telling()))).await;
     }
 
     async fn catch_up(&mut self, vitals: &Vitals, latest: impl Fn() -> Position) {

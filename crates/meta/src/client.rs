@@ -162,6 +162,11 @@ impl Meta {
         self.shared.last_sign_of_life.get()
     }
 
+    /// When the stores last kept a reply waiting for seconds. They then do so for everybody.
+    pub fn held_up_at(&self) -> Option<Moment> {
+        self.shared.voters.held_up_at.get()
+    }
+
     /// The [index](weir_catalog::Context::index) of a change that is known to have been applied. Beats keep it recent.
     pub fn known_index(&self) -> u64 {
         self.shared.voters.seen.get().index
@@ -262,7 +267,7 @@ impl Shared {
     }
 
     async fn keep_in_touch(self: Rc<Self>, bookmark: Option<Bookmark>) {
-        let witness = async |index| drop(self.ask(Ask::Witness { index }, Bytes::new()).await);
+        let witness = async |index, is_moving| drop(self.ask(Ask::Witness { index, is_moving }, Bytes::new()).await);
         let keep_bookmark = bookmark.map(|bookmark| bookmark.follow(&self.vitals, || self.voters.seen.get(), witness));
         futures::future::join(self.beat(), OptionFuture::from(keep_bookmark)).await;
     }

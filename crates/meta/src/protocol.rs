@@ -13,7 +13,7 @@ use weir_runtime::rpc::Service;
 pub(crate) struct MetaService;
 
 impl Service for MetaService {
-    const TAG: [u8; 4] = *b"WME6";
+    const TAG: [u8; 4] = *b"WME7";
     // A snapshot of the catalog travels as one message.
     const LARGEST_MESSAGE: usize = 1 << 30;
     type Request = Request;
@@ -64,8 +64,11 @@ pub(crate) enum Ask {
     Query,
     /// The payload is a query, to be answered once the answer has another digest.
     Watch { unlike: u128 },
-    /// A store has synced its bookmark at this index. It is answered when the leader needs a later one.
-    Witness { index: u64 },
+    /// A store has synced its bookmark at this index. It is answered when the leader needs a later one, or at
+    /// once if it `is_moving` it already.
+    Witness { index: u64, is_moving: bool },
+    /// Is answered once the stores have witnessed this index. See [`Reply::Unwitnessed`].
+    Witnessed { index: u64 },
 }
 
 impl Ask {
@@ -86,6 +89,9 @@ pub enum Urgency {
     Among(u16),
 }
 
+/// How many [calls](Ask::Witness) a store has under way, so that the next round need not wait for a slow link.
+pub(crate) const WITNESS_CALLS: usize = 4;
+
 /// The longest that the leader holds back a command that [can wait](Urgency::CanWait).
 pub(crate) const GATHERING: Duration = Duration::from_millis(25);
 
@@ -96,6 +102,9 @@ pub(crate) enum Reply {
     Retry(Option<usize>),
     /// What came of it, as of this change.
     Outcome(Position, Outcome),
+    /// The same, but it counts only once this index is [witnessed](Ask::Witnessed). Were the caller to lose patience
+    /// and start again, it would need a later one each time.
+    Unwitnessed(Position, Outcome, u64),
 }
 
 /// How one voter is doing, by its own account.

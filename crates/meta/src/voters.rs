@@ -11,7 +11,7 @@ use weir_catalog::changes::{Outcome, Rewound};
 use weir_catalog::sessions::{ClusterId, SessionId};
 use weir_catalog::timelines::Position;
 use weir_runtime::rpc::Client;
-use weir_runtime::{Address, Backoff, Host};
+use weir_runtime::{Address, Backoff, Host, Moment};
 
 use crate::protocol::{Ask, Caller, LONGEST_WATCH, MetaService, Reply, Request, digest, encode};
 use crate::{Crowd, VoterStatus};
@@ -20,6 +20,8 @@ use crate::{Crowd, VoterStatus};
 const SUSPICION: Duration = Duration::from_millis(400);
 /// After a watch without a session has heard nothing for this long, it makes sure that it is asking the leader.
 const QUIET_WATCH: Duration = Duration::from_secs(10);
+/// Witnesses that take longer than this hold up all work.
+const SLOW_WITNESSES: Duration = Duration::from_secs(2);
 const SEARCH_PAUSE: Duration = Duration::from_millis(100);
 const SEARCH_LIMIT: Duration = Duration::from_secs(2);
 
@@ -36,6 +38,8 @@ pub struct Voters {
     searching: Mutex<()>,
     pub(crate) seen: Cell<Position>,
     pub(crate) crowd: Cell<Crowd>,
+    /// When a request was last found waiting for [slow witnesses](SLOW_WITNESSES).
+    pub(crate) held_up_at: Cell<Option<Moment>>,
 }
 
 impl Voters {
@@ -51,6 +55,7 @@ impl Voters {
             searching: Mutex::new(()),
             seen: Cell::default(),
             crowd: Cell::new(Crowd::NONE),
+            held_up_at: Cell::new(None),
         }
     }
 
@@ -127,15 +132,13 @@ impl Voters {
         let began = self.host.now();
         loop {
             let (slot, started) = (self.guess.get(), self.host.now());
-            let caller = Caller { session, seen: self.seen.get(), knows_several: self.clients.len() > 1 };
-            let request = Request::Leader(caller, ask);
             let reply = tokio::select! {
                 biased;
-                reply = self.clients[slot].call(&request, vec![payload.clone()], held + limit) => reply.ok(),
+                reply = self.ask_once(slot, session, ask, payload.clone(), held + limit) => reply,
                 () = self.leader_found_elsewhere(slot) => continue,
             };
             let hint = match reply {
-                Some((Reply::Outcome(position, outcome), _)) => {
+                Some(Reply::Outcome(position, outcome)) => {
                     // A store's bookmark must stay in the history that was lost.
                     if !matches!(outcome, Outcome::Halted(_)) {
                         self.seen.set(self.seen.get().max(position));
@@ -143,7 +146,7 @@ impl Voters {
                     self.note_leader(slot);
                     return outcome;
                 }
-                Some((Reply::Retry(hint), _)) => hint.filter(|&hint| hint < self.clients.len()),
+                Some(Reply::Retry(hint)) => hint.filter(|&hint| hint < self.clients.len()),
                 _ => None,
             };
             // If our list has the voters in the wrong order, hints go round in a circle. The search tries all others.
@@ -156,6 +159,35 @@ impl Voters {
                 limit = patience.next_pause();
             }
             let _ = self.host.timeout(pauses.next_pause(), self.leader_moved.notified()).await;
+        }
+    }
+
+    /// Asks the voter in `slot`, and stays with it for as long as it says that it waits for witnesses.
+    async fn ask_once(
+        &self,
+        slot: usize,
+        session: Option<SessionId>,
+        ask: Ask,
+        payload: Bytes,
+        limit: Duration,
+    ) -> Option<Reply> {
+        let call = async |ask, payload, seen, limit| {
+            let caller = Caller { session, seen, knows_several: self.clients.len() > 1 };
+            Some(self.clients[slot].call(&Request::Leader(caller, ask), payload, limit).await.ok()?.0)
+        };
+        let reply = call(ask, vec![payload], self.seen.get(), limit).await?;
+        let Reply::Unwitnessed(position, outcome, index) = reply else { return Some(reply) };
+        let began = self.host.now();
+        loop {
+            // The leader holds this one for part of that time.
+            match call(Ask::Witnessed { index }, Vec::new(), self.seen.get().max(position), 2 * limit).await? {
+                Reply::Unwitnessed(..) if self.host.now() - began >= SLOW_WITNESSES => {
+                    self.held_up_at.set(Some(self.host.now()));
+                }
+                Reply::Unwitnessed(..) => {}
+                Reply::Outcome(_, Outcome::Done) => return Some(Reply::Outcome(position, outcome)),
+                reply => return Some(reply),
+            }
         }
     }
 

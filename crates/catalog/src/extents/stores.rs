@@ -91,6 +91,13 @@ impl Extents {
         (others.iter().map(|(_, store)| store.machine.as_str()).collect(), is_one_zone)
     }
 
+    /// Whether the stores of the machines that are `chosen` could take a write between them. Of two, one will do.
+    pub fn are_enough_to_witness(&self, chosen: impl Fn(&str) -> bool) -> bool {
+        let stores = self.each_store().filter(|(_, store)| chosen(&store.machine));
+        let needed = if self.layout.machines > 2 { self.layout.fewest_copies() } else { 1 };
+        self.independent(stores, |(id, _)| *id).len() >= needed
+    }
+
     pub(super) fn store_of(&self, session: SessionId) -> Option<StoreId> {
         self.each_store().find_map(|(id, store)| (store.session == session).then_some(id))
     }

@@ -63,7 +63,8 @@ impl GivingWay {
     }
 }
 
-/// Whether the voters have just answered.
+/// Whether the voters have just answered, and are not kept waiting by the stores.
 pub(super) fn has_catalog(Environment { host, meta, .. }: &Environment) -> bool {
     host.now() - meta.last_contact() < 3 * SILENT_MACHINE
+        && meta.held_up_at().is_none_or(|at| host.now() - at >= SILENT_MACHINE)
 }

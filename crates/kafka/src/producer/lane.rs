@@ -3,6 +3,7 @@
 use std::cell::RefMut;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
+use std::time::Duration;
 
 use kafka_protocol::messages::{
     ProduceRequest, ProduceResponse,
@@ -28,11 +29,14 @@ struct Lane<'a> {
     in_flight: VecDeque<(Moment, Vec<usize>)>,
     /// When the open batches must be sent, however small.
     linger_until: Option<Moment>,
+    /// How long an answer may take. It grows with the last answer's time, since resending only adds to a slow broker's work.
+    patience: Duration,
 }
 
 impl Lanes for Shared {
     async fn serve(&self, broker: &Address, partitions: Vec<usize>, due_at: &DueAt) -> Result<(), Error> {
-        let lane = Lane { shared: self, partitions: partitions.into(), in_flight: VecDeque::new(), linger_until: None };
+        let (partitions, patience) = (partitions.into(), self.settings.request_timeout);
+        let lane = Lane { shared: self, partitions, in_flight: VecDeque::new(), linger_until: None, patience };
         lane.run(broker, due_at).await
     }
 }
@@ -50,7 +54,7 @@ impl Lane<'_> {
                 client.within(broker, settings.request_timeout, connection.send(&self.next_request())).await?;
             }
             due_at.set(self.in_flight.front().map(|(sent_at, _)| *sent_at));
-            let give_up_at = due_at.get().map(|sent_at| sent_at + settings.request_timeout);
+            let give_up_at = due_at.get().map(|sent_at| sent_at + self.patience);
             let has_room = self.in_flight.len() < MAX_IN_FLIGHT;
             let sleep_until = async |moment: Option<Moment>| match moment {
                 Some(moment) => client.host.sleep_until(moment).await,
@@ -107,13 +111,15 @@ impl Lane<'_> {
             by_topic(entries).map(|(name, all)| TopicProduceData::default().with_name(name).with_partition_data(all));
         ProduceRequest::default()
             .with_acks(-1)
-            .with_timeout_ms(settings.request_timeout.as_millis() as i32)
+            .with_timeout_ms(self.patience.as_millis() as i32)
             .with_topic_data(topics.collect())
     }
 
     /// Reports the fates in the answer to the oldest request. Any error ends the lane, and the next one resends.
     fn settle(&mut self, response: ProduceResponse) -> Result<(), Error> {
-        let (_, sent) = self.in_flight.pop_front().ok_or_else(|| Error::unanswered("an answer came unasked"))?;
+        let (sent_at, sent) = self.in_flight.pop_front().ok_or_else(|| Error::unanswered("an answer came unasked"))?;
+        let (took, least) = (self.shared.client.host.now() - sent_at, self.shared.settings.request_timeout);
+        self.patience = (took * 5 / 2).clamp(least, least * 4);
         let answers: BTreeMap<_, _> = (response.responses.iter())
             .flat_map(|topic| topic.partition_responses.iter().map(|one| ((topic.name.as_str(), one.index), one)))
             .collect();

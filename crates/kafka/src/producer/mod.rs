@@ -35,7 +35,8 @@ pub struct ProducerSettings {
     pub batch_bytes: usize,
     /// The size of unacknowledged records, before compression, at which `send` waits.
     pub buffer_bytes: usize,
-    /// How long a broker may be silent before the producer looks for another, and resends.
+    /// How long a broker may be silent before the producer looks for another, and resends. One whose answers have
+    /// been slow gets up to four times that.
     pub request_timeout: Duration,
     /// The codec.
     pub compression: Compression,

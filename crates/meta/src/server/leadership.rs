@@ -11,6 +11,7 @@ use weir_health::{ConnectionId, Judge, timeouts};
 use weir_runtime::faults::{planted, reached};
 
 use super::Settings;
+use super::stakes::Stake;
 use super::voter::{Call, Responder, State, respond};
 use super::vouching::Vouching;
 use super::witnesses::Witnesses;
@@ -60,13 +61,14 @@ struct Round {
 }
 
 enum Read {
-    Query(Box<AnyQuery>, Responder),
+    Query(Box<AnyQuery>, Stake, Responder),
     /// A caller has seen a change that the leader lacks. Either the leader is deposed, or the log has gone backwards.
     Doubt(Position, Responder),
 }
 
 struct Watch {
     query: AnyQuery,
+    stake: Stake,
     unlike: u128,
     responder: Responder,
     expires_at_tick: u64,
@@ -147,11 +149,12 @@ impl Leadership {
                 let orders = self.judge.take_report(&state.catalog, caller.session.unwrap_or_default(), &report);
                 respond(responder, state.position(), Outcome::Replied(encode(&orders)));
             }
-            Ask::Witness { index } => {
+            Ask::Witness { index, is_moving } => {
                 if let Some(session) = caller.session.and_then(|session| state.catalog.sessions.get(session)) {
-                    self.witnesses.hear(&session.node.machine, index, responder, state.position());
+                    self.witnesses.hear(&session.node.machine, index, is_moving, responder, state.position());
                 }
             }
+            Ask::Witnessed { index } => self.witnesses.hold_until(index, responder, state.position()),
             // An entry that cannot be read would stop every voter.
             Ask::Change(_) if postcard::from_bytes::<Change>(&payload).is_err() => {}
             Ask::Change(urgency) => {
@@ -166,13 +169,16 @@ impl Leadership {
                 }
             }
             Ask::Query => {
-                self.next_reads.extend(postcard::from_bytes(&payload).map(|query| Read::Query(query, responder)));
+                let Ok(query) = postcard::from_bytes::<Box<AnyQuery>>(&payload) else { return };
+                let stake = Stake::of_query(&query, caller.session.is_some());
+                self.next_reads.push(Read::Query(query, stake, responder));
             }
             Ask::Watch { unlike } => {
                 let Ok(query) = postcard::from_bytes(&payload) else { return };
+                let stake = Stake::of_query(&query, caller.session.is_some());
                 let expires_at_tick = self.ticks + WATCH_TICKS;
                 let watch =
-                    Watch { query, unlike, responder, expires_at_tick, checked_at_index: 0, check_from_tick: 0 };
+                    Watch { query, stake, unlike, responder, expires_at_tick, checked_at_index: 0, check_from_tick: 0 };
                 let watches = self.watches.entry(connection).or_default();
                 watches.push_back(watch);
                 if let Some(oldest) = (watches.len() > MOST_WATCHES).then(|| watches.pop_front()).flatten() {
@@ -246,20 +252,18 @@ impl Leadership {
         (is_suspect || is_stuck) && (!was_suspect || self.ticks >= NEEDED_SUSPECT_TICKS)
     }
 
-    pub fn applied(&mut self, id: LogId, position: Position, outcome: Outcome, needs_witnesses: bool) {
-        if needs_witnesses {
-            self.witnesses.needed = position.index;
-        }
+    pub fn applied(&mut self, id: LogId, position: Position, outcome: Outcome, stake: Stake) {
+        self.witnesses.note(stake, position);
         if let Some(responder) = self.proposals.remove(&id) {
-            self.tell(responder, position, outcome);
+            self.tell(stake, responder, position, outcome);
         }
     }
 
     /// Every reply to a command, a query or a watch passes here.
-    fn tell(&mut self, responder: Responder, position: Position, outcome: Outcome) {
+    fn tell(&mut self, stake: Stake, responder: Responder, position: Position, outcome: Outcome) {
         // A store needs a session before it can witness, and the plan before it can start.
         if matches!(outcome, Outcome::Replied(_)) && self.vouching.is_none() {
-            self.witnesses.hold(responder, position, outcome);
+            self.witnesses.hold(stake, responder, position, outcome);
         } else {
             respond(responder, position, outcome);
         }
@@ -295,7 +299,9 @@ impl Leadership {
             let check = |watch| if is_due(&watch) { watch.check(state, self.ticks, &mut answers) } else { Some(watch) };
             *watches = std::mem::take(watches).into_iter().filter_map(check).collect();
         }
-        answers.into_iter().for_each(|(responder, outcome)| self.tell(responder, state.position(), outcome));
+        for (stake, responder, outcome) in answers {
+            self.tell(stake, responder, state.position(), outcome);
+        }
         self.witnesses.settle(&state.catalog, state.position());
     }
 
@@ -304,8 +310,9 @@ impl Leadership {
         let Some(round) = self.round.take_if(is_ripe) else { return };
         for read in round.reads {
             match read {
-                Read::Query(query, responder) => {
-                    self.tell(responder, state.position(), Outcome::Replied(query.answer(&state.catalog).into()));
+                Read::Query(query, stake, responder) => {
+                    let outcome = Outcome::Replied(query.answer(&state.catalog).into());
+                    self.tell(stake, responder, state.position(), outcome);
                 }
                 // The caller asks again.
                 Read::Doubt(seen, _responder) => {
@@ -320,12 +327,12 @@ impl Leadership {
 
 impl Watch {
     /// Adds to `answers`, or gives the watch back.
-    fn check(self, state: &State, tick: u64, answers: &mut Vec<(Responder, Outcome)>) -> Option<Watch> {
+    fn check(self, state: &State, tick: u64, answers: &mut Vec<(Stake, Responder, Outcome)>) -> Option<Watch> {
         let answer = self.query.answer(&state.catalog);
         if digest(&answer) != self.unlike {
-            answers.push((self.responder, Outcome::Replied(answer.into())));
+            answers.push((self.stake, self.responder, Outcome::Replied(answer.into())));
         } else if self.expires_at_tick <= tick {
-            answers.push((self.responder, Outcome::Done));
+            answers.push((self.stake, self.responder, Outcome::Done));
         } else {
             // A new watch hears of the first change at once.
             let check_from_tick = if self.checked_at_index == 0 { tick } else { tick + 1 };

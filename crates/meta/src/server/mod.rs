@@ -3,6 +3,7 @@
 mod founding;
 mod journal;
 mod leadership;
+mod stakes;
 mod voter;
 mod vouching;
 mod witnesses;

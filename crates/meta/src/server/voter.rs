@@ -8,7 +8,7 @@ use weir_health::ConnectionId;
 
 use super::Settings;
 use super::leadership::Leadership;
-use super::witnesses::needs_witnesses;
+use super::stakes::Stake;
 use crate::VoterStatus;
 use crate::protocol::{Ask, Caller, Reply, encode};
 
@@ -206,10 +206,10 @@ impl Voter {
         let (Ok(stamp_ms), Ok(running_ms)) = (entry.try_get_i64_le(), entry.try_get_u64_le()) else { return };
         self.state.catalog.pass_time_to(running_ms);
         let change = postcard::from_bytes(entry).expect(FOREIGN);
-        let needs_witnesses = needs_witnesses(&change);
+        let stake = Stake::of_change(&change);
         let outcome = self.state.catalog.apply(id.index, stamp_ms, change);
         if let Some(leadership) = &mut self.leadership {
-            leadership.applied(id, self.state.position(), outcome, needs_witnesses);
+            leadership.applied(id, self.state.position(), outcome, stake);
         }
     }
 }

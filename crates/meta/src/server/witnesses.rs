@@ -3,131 +3,206 @@
 //! A commit needs only a majority of the voters. If just those disks go back, even by a moment, no other voter may know
 //! of it. The stores' bookmarks then stop the cluster: see `vouching.rs`.
 //!
-//! Replies share *rounds*, one at a time. A round is over once the stores of all zones but one have their bookmark
-//! there, so a slow machine holds nobody up. Commits must go on with more than that away, so it is also over after a
-//! time. The stores that missed it are then *late*, and are not waited for until they keep up again.
+//! Replies share *rounds*, which overlap only while they are slow. A round is over once the stores of all zones but one have their bookmark
+//! there, so a slow machine holds nobody up. Commits must go on with more than that away. So it is also over once as
+//! many stores have it as a write needs, and all others are *excused*. No time ends a round: if all stores are slow or
+//! stuck, promises wait for them. Only [housekeeping](Stake::Housekeeping) does not.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use weir_catalog::changes::{Change, Outcome};
+use weir_catalog::Catalog;
+use weir_catalog::changes::Outcome;
+use weir_catalog::sessions::Role;
 use weir_catalog::timelines::Position;
-use weir_catalog::{AnyCommand, Catalog};
 use weir_runtime::faults::reached;
 
 use super::leadership::WATCH_TICKS;
+use super::stakes::Stake;
 use super::voter::{Responder, respond};
+use crate::protocol::{Reply, WITNESS_CALLS};
 
-/// The longest round. A reply may wait for two, and its caller asks again after a second.
-const PATIENCE_TICKS: u64 = 3;
-/// A new leader's first rounds may last until then, since the stores have to find it.
-const FINDING_TICKS: u64 = 8;
-/// A late store takes no part in rounds, which would only add to its load. It is tried this often.
-const RETRY_TICKS: u64 = 5;
-/// It is back once it answers this soon.
-const PROMPT_TICKS: u64 = 1;
+/// Housekeeping waits for no round that lasts this long, nor for the one after it.
+const SLOW_ROUND_TICKS: u64 = 3;
+/// A store is silent once it has not called back for this long, and for [`SILENCE_FACTOR`] times what it took last.
+/// One whose disk is slow keeps calling.
+const SILENCE_TICKS: u64 = 6;
+const SILENCE_FACTOR: u64 = 3;
+/// A store that is this far behind enough others is taken to be stuck, though the judge has not said so.
+const STUCK_TICKS: u64 = 25;
+/// A caller that waits for slow witnesses is told so this often.
+const HOLDING_TICKS: u64 = 6;
 
 #[derive(Default)]
 pub(super) struct Witnesses {
     /// By machine.
     stores: BTreeMap<String, Witness>,
-    /// The index of the last change that [needs witnesses](needs_witnesses).
-    pub needed: u64,
+    /// The indexes of the last change that was more than a step, and of the last promise.
+    needed: u64,
+    promised: u64,
+    /// The last index for which a reply has wanted a round.
+    wanted: u64,
     /// The indexes of the last round that began, and of the last that is over.
     asked: u64,
     witnessed: u64,
-    asked_at_tick: u64,
+    /// The index of each round that is under way, and the tick at which it began. The oldest is first.
+    rounds: VecDeque<(u64, u64)>,
+    is_slow: bool,
     ticks: u64,
     has_news: bool,
-    /// Replies, oldest first, each with the index that it waits for.
-    held: VecDeque<(u64, Responder, Position, Outcome)>,
+    /// In the order of the indexes that they wait for.
+    held: VecDeque<Held>,
+}
+
+struct Held {
+    index: u64,
+    /// The index that it waits for however slow the rounds are.
+    promised: u64,
+    /// From this tick on, its caller is told what it waits for, if the rounds are slow.
+    due_tick: u64,
+    responder: Responder,
+    position: Position,
+    outcome: Outcome,
 }
 
 #[derive(Default)]
 struct Witness {
     /// The index that it has last said to be synced in its bookmark.
     index: u64,
-    /// Its call, while it waits for the next round.
-    call: Option<Responder>,
-    woken_at_tick: u64,
-    is_late: bool,
-}
-
-/// The steps of a write need none. Its bytes count only once a later command names them, and that one's cover them.
-pub(super) fn needs_witnesses(change: &Change) -> bool {
-    use AnyCommand::{AllocateExtent, ConfirmSpan, DropHold};
-    let Change::Submit(submission) = change else { return true };
-    !matches!(submission.command, AllocateExtent(_) | ConfirmSpan(_) | DropHold(_))
+    /// The index that it has last been told to move it to.
+    told: u64,
+    /// Its calls that wait for a round, the newest last.
+    calls: Vec<Responder>,
+    /// When each of its other calls was answered, the oldest first. And how long the last took to come back.
+    woken_at_ticks: VecDeque<u64>,
+    heard_at_tick: u64,
+    took_ticks: u64,
+    /// The oldest index that it lacks though enough others have it, and since when.
+    behind: Option<(u64, u64)>,
 }
 
 impl Witnesses {
     /// For a leader whose catalog is at `position`. Its predecessor may have had no time to get that witnessed.
     pub fn new(position: Position) -> Witnesses {
-        Witnesses { needed: position.index, ..Witnesses::default() }
+        Witnesses { needed: position.index, promised: position.index, ..Witnesses::default() }
+    }
+
+    /// Notes the change that has just been applied.
+    pub fn note(&mut self, stake: Stake, position: Position) {
+        if stake > Stake::Step {
+            self.needed = position.index;
+        }
+        if stake == Stake::Promise {
+            self.promised = position.index;
+        }
     }
 
     /// Answers once the changes so far have been witnessed.
-    pub fn hold(&mut self, responder: Responder, position: Position, outcome: Outcome) {
-        self.held.push_back((self.needed, responder, position, outcome));
+    pub fn hold(&mut self, stake: Stake, responder: Responder, position: Position, outcome: Outcome) {
+        let promised = if stake >= Stake::Telling { self.promised } else { 0 };
+        self.insert(Held { index: self.needed, promised, due_tick: 0, responder, position, outcome });
     }
 
-    /// Takes a store's word that its bookmark is at `index`, and answers when it should move on.
-    pub fn hear(&mut self, machine: &str, index: u64, responder: Responder, position: Position) {
+    /// Answers once those up to `index` have.
+    pub fn hold_until(&mut self, index: u64, responder: Responder, position: Position) {
+        let (index, due_tick, outcome) = (index.min(position.index), self.ticks + HOLDING_TICKS, Outcome::Done);
+        self.insert(Held { index, promised: index, due_tick, responder, position, outcome });
+    }
+
+    fn insert(&mut self, mut held: Held) {
+        self.wanted = self.wanted.max(held.index);
+        if self.is_slow {
+            held.index = held.promised;
+            if held.index > self.witnessed && self.ticks >= held.due_tick {
+                return drop(held.responder.send(Reply::Unwitnessed(held.position, held.outcome, held.index)));
+            }
+        }
+        self.held.insert(self.held.partition_point(|other| other.index <= held.index), held);
+    }
+
+    /// Takes a store's word that its bookmark is at `index`, and answers when it should move on, or `is_moving`.
+    pub fn hear(&mut self, machine: &str, index: u64, is_moving: bool, responder: Responder, position: Position) {
         let store = self.stores.entry(machine.to_owned()).or_default();
-        store.is_late &= self.ticks - store.woken_at_tick > PROMPT_TICKS;
-        store.wake(position, self.ticks);
-        (store.index, store.call, self.has_news) = (index, Some(responder), true);
-        if index < self.asked && !store.is_late {
+        store.took_ticks = store.woken_at_ticks.pop_front().map_or(0, |tick| self.ticks - tick);
+        store.behind.take_if(|(lacking, _)| *lacking <= index);
+        (store.index, store.heard_at_tick, self.has_news) = (index, self.ticks, true);
+        store.calls.push(responder);
+        if store.calls.len() >= WITNESS_CALLS {
+            // None is under way, or these are a new connection's. So what it was told may have been lost.
+            store.calls.drain(..store.calls.len() - WITNESS_CALLS);
+            store.woken_at_ticks.clear();
+            store.told = index;
+        }
+        if is_moving || store.told < self.asked {
             store.wake(position, self.ticks);
         }
     }
 
     pub fn tick(&mut self, position: Position) {
         (self.ticks, self.has_news) = (self.ticks + 1, true);
-        for store in self.stores.values_mut() {
-            if self.ticks.is_multiple_of(if store.is_late { RETRY_TICKS } else { WATCH_TICKS }) {
-                store.wake(position, self.ticks);
-            }
+        for store in self.stores.values_mut().filter(|_| self.ticks.is_multiple_of(WATCH_TICKS)) {
+            (0..WITNESS_CALLS).for_each(|_| store.wake(position, self.ticks));
         }
+        self.is_slow |= self.rounds.front().is_some_and(|(_, tick)| self.ticks >= tick + SLOW_ROUND_TICKS);
+        std::mem::take(&mut self.held).into_iter().for_each(|held| self.insert(held));
     }
 
     /// Ends and begins rounds, and sends the replies that may go.
     pub fn settle(&mut self, catalog: &Catalog, position: Position) {
         loop {
-            if self.witnessed < self.asked && std::mem::take(&mut self.has_news) && self.is_round_over(catalog) {
-                self.witnessed = self.asked;
+            let has_news = std::mem::take(&mut self.has_news);
+            while let Some(&(index, tick)) = self.rounds.front().filter(|_| has_news)
+                && self.is_round_over(catalog, index)
+            {
+                self.rounds.pop_front();
+                (self.witnessed, self.is_slow) = (index, self.ticks >= tick + SLOW_ROUND_TICKS);
             }
-            let ripe = self.held.partition_point(|(index, ..)| *index <= self.witnessed);
-            self.held.drain(..ripe).for_each(|(_, responder, position, outcome)| respond(responder, position, outcome));
-            if self.held.is_empty() || self.witnessed < self.asked {
+            let ripe = self.held.partition_point(|held| held.index <= self.witnessed);
+            self.held.drain(..ripe).for_each(|held| respond(held.responder, held.position, held.outcome));
+            let may_overlap = |tick| self.is_slow && tick < self.ticks && self.rounds.len() < WITNESS_CALLS;
+            if self.wanted <= self.asked || !self.rounds.back().is_none_or(|(_, tick)| may_overlap(*tick)) {
                 return;
             }
-            (self.asked, self.asked_at_tick, self.has_news) = (position.index, self.ticks, true);
-            self.stores.values_mut().filter(|store| !store.is_late).for_each(|store| store.wake(position, self.ticks));
+            (self.asked, self.has_news) = (position.index, true);
+            self.rounds.push_back((self.asked, self.ticks));
+            self.stores.values_mut().for_each(|store| store.wake(position, self.ticks));
         }
     }
 
-    /// If it is over only because its time is up, this notes who was late.
-    fn is_round_over(&mut self, catalog: &Catalog) -> bool {
-        let has_it = |machine: &str| self.stores.get(machine).is_some_and(|store| store.index >= self.asked);
-        let (awaited, is_one_zone) = catalog.extents.stores_other_than(has_it);
-        let have_enough = is_one_zone && self.stores.values().any(|store| store.index >= self.asked);
-        let is_late = |machine: &&str| self.stores.get(*machine).is_some_and(|store| store.is_late);
-        if !have_enough && !awaited.iter().all(is_late) {
-            if self.ticks < FINDING_TICKS.max(self.asked_at_tick + PATIENCE_TICKS) {
-                return false;
-            }
-            reached("stores-are-late-to-witness");
-            awaited.into_iter().for_each(|machine| self.stores.entry(machine.to_owned()).or_default().is_late = true);
+    /// Whether `index` has its witnesses. This also notes who is behind.
+    fn is_round_over(&mut self, catalog: &Catalog, index: u64) -> bool {
+        let has_it = |machine: &str| self.stores.get(machine).is_some_and(|store| store.index >= index);
+        if !catalog.extents.are_enough_to_witness(has_it) {
+            return !catalog.extents.has_stores();
         }
-        true
+        let (awaited, is_one_zone) = catalog.extents.stores_other_than(has_it);
+        if is_one_zone {
+            return true;
+        }
+        for machine in &awaited {
+            self.stores.entry((*machine).to_owned()).or_default().behind.get_or_insert((index, self.ticks));
+        }
+        let is_up = |machine| catalog.sessions.up(Role::Store).any(|session| session.node.machine == machine);
+        let is_over = awaited.iter().all(|machine| self.stores[*machine].is_excused(self.ticks) || !is_up(*machine));
+        if is_over {
+            reached("stores-are-late-to-witness");
+        }
+        is_over
     }
 }
 
 impl Witness {
+    /// Whether it is silent or stuck.
+    fn is_excused(&self, now: u64) -> bool {
+        let patience = SILENCE_TICKS.max(SILENCE_FACTOR * self.took_ticks);
+        self.woken_at_ticks.front().is_some_and(|tick| now >= self.heard_at_tick.max(*tick) + patience)
+            || self.behind.is_some_and(|(_, tick)| now >= tick + STUCK_TICKS)
+    }
+
     /// Has it move its bookmark to `position`, and call again.
     fn wake(&mut self, position: Position, tick: u64) {
-        if let Some(call) = self.call.take() {
-            self.woken_at_tick = tick;
+        if let Some(call) = self.calls.pop() {
+            self.told = position.index;
+            self.woken_at_ticks.push_back(tick);
             respond(call, position, Outcome::Done);
         }
     }

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use weir_catalog::counter::{Count, Increment};
+use weir_catalog::extents::Census;
+use weir_catalog::ledger::Head;
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::sessions::Role;
 use weir_meta::{Identity, Meta, Voters};
@@ -384,9 +386,7 @@ fn the_last_moment_is_remembered_just_after_a_fault() {
     });
 }
 
-// Expected to fail: known issue A9.
 #[test]
-#[should_panic(expected = "an acknowledged command is gone")]
 fn stores_that_are_all_slow_and_lose_nothing_remember_the_last_moment() {
     check_seeds(0..10, async |simulation| {
         let mut moment = LastMoment::of(&simulation, 5).await;
@@ -397,6 +397,128 @@ fn stores_that_are_all_slow_and_lose_nothing_remember_the_last_moment() {
         }
         moment.will_lose("meta", 5);
         moment.end_after(async |meta| count_once(meta).await + 20).await;
+    });
+}
+
+#[test]
+fn slow_stores_in_any_two_zones_remember_the_last_moment() {
+    check_seeds(0..100, async |simulation| {
+        let mut moment = LastMoment::of(&simulation, 5).await;
+        simulation.shuffle(&mut moment.machines);
+        let slow = DiskFaults { delay: simulation.pick(&[SECOND / 4, SECOND / 2]), ..DiskFaults::default() };
+        let slowed = &moment.machines[simulation.pick(&[0, 3])..];
+        slowed.iter().for_each(|machine| machine.process("store").disk().set_faults(slow));
+        let earlier = simulation.pick(&[0, 1, 20]);
+        for _ in 0..earlier {
+            moment.cluster.meta.execute(Increment).await;
+        }
+        moment.will_lose("meta", 5);
+        moment.will_lose("store", 3);
+        moment.end_after(async |meta| count_once(meta).await + earlier).await;
+    });
+}
+
+/// Slows all links, counts for a while, and ends with the loss of all voters' last moment, and of so many stores'.
+async fn lose_a_moment_on_slow_links(simulation: Simulation, stores: usize) {
+    let mut moment = LastMoment::of(&simulation, 5).await;
+    if simulation.chance(0.5) {
+        moment.machines[0].process("store").pause();
+    }
+    moment.machines.iter().for_each(|machine| machine.set_link_delay(SECOND / 10));
+    for _ in 0..20 {
+        moment.cluster.meta.execute(Increment).await;
+    }
+    moment.will_lose("meta", 5);
+    moment.will_lose("store", stores);
+    moment.end_after(async |meta| count_once(meta).await + 20).await;
+}
+
+#[test]
+fn stores_on_slow_links_that_lose_nothing_remember_the_last_moment() {
+    check_seeds(0..20, async |simulation| lose_a_moment_on_slow_links(simulation, 0).await);
+}
+
+#[test]
+fn stores_on_slow_links_in_any_two_zones_remember_the_last_moment() {
+    check_seeds(0..20, async |simulation| lose_a_moment_on_slow_links(simulation, 3).await);
+}
+
+/// Each waits for up to two rounds, which is longer than a caller waits for a silent leader.
+#[test]
+fn commands_that_overlap_get_their_replies_from_slow_stores() {
+    check_seeds(0..10, async |simulation| {
+        let SimulatedCluster { machines, meta, .. } = SimulatedCluster::start(&simulation, 5).await;
+        let slow = DiskFaults { delay: SECOND, ..DiskFaults::default() };
+        machines.iter().for_each(|machine| machine.process("store").disk().set_faults(slow));
+        let count = async |number| {
+            simulation.sleep(SECOND / 4 * number).await;
+            simulation.within(12 * SECOND, "a reply", meta.execute(Increment)).await;
+        };
+        futures::future::join_all((0..100).map(count)).await;
+    });
+}
+
+/// Counts if the cluster lets it within `limit`.
+async fn try_to_count(simulation: &Simulation, meta: &Meta, limit: Duration) -> u64 {
+    simulation.host().timeout(limit, count_once(meta)).await.unwrap_or(0)
+}
+
+#[test]
+fn stores_that_are_all_stuck_and_lose_nothing_remember_the_last_moment() {
+    check_seeds(0..10, async |simulation| {
+        let mut moment = LastMoment::of(&simulation, 5).await;
+        let set_delay = |machines: &[Machine], delay| {
+            let faults = DiskFaults { delay, ..DiskFaults::default() };
+            machines.iter().for_each(|machine| machine.process("store").disk().set_faults(faults));
+        };
+        let machines = moment.machines.clone();
+        set_delay(&machines, simulation.pick(&[8 * SECOND, 600 * MINUTE]));
+        moment.will_lose("meta", 5);
+        let count = async |meta: &Meta| {
+            let count = try_to_count(&simulation, meta, MINUTE).await;
+            set_delay(&machines, Duration::ZERO);
+            count
+        };
+        moment.end_after(count).await;
+    });
+}
+
+/// No write could be made then, so nothing is gained by doing without them.
+#[test]
+fn stores_that_are_mostly_away_and_lose_nothing_remember_the_last_moment() {
+    check_seeds(0..10, async |simulation| {
+        let mut moment = LastMoment::of(&simulation, 5).await;
+        let present = simulation.pick(&[0, 1, 2]);
+        moment.machines[present..].iter().for_each(|machine| machine.process("store").stop());
+        moment.will_lose("meta", 5);
+        moment.will_lose("store", present);
+        moment.end_after(async |meta| try_to_count(&simulation, meta, 20 * SECOND).await).await;
+    });
+}
+
+#[test]
+fn while_no_store_can_witness_a_command_no_reader_is_told_of_it_but_the_status_answers() {
+    check_seeds(0..5, async |simulation| {
+        let SimulatedCluster { machines, voters, meta, .. } = SimulatedCluster::start(&simulation, 5).await;
+        machines.iter().for_each(|machine| machine.process("store").pause());
+        assert_eq!(try_to_count(&simulation, &meta, 10 * SECOND).await, 0);
+        assert!(simulation.host().timeout(10 * SECOND, meta.query(Count)).await.is_err());
+        let status = async { (voters.observer().query(Census).await, voters.observer().query(Head).await) };
+        _ = simulation.within(SECOND / 10, "the status", status).await;
+        machines.iter().for_each(Machine::resume);
+        assert_eq!(simulation.within(5 * SECOND, "a count", meta.query(Count)).await, 1);
+    });
+}
+
+// Expected to fail: known issue A9. Commits must go on without both.
+#[test]
+#[should_panic(expected = "an acknowledged command is gone")]
+fn stores_in_two_zones_that_were_both_away_remember_the_last_moment() {
+    check_seeds(0..1, async |simulation| {
+        let mut moment = LastMoment::of(&simulation, 5).await;
+        moment.machines[3..].iter().for_each(Machine::cut_power);
+        ["meta", "store"].into_iter().for_each(|role| moment.will_lose(role, 3));
+        moment.end_after(count_once).await;
     });
 }
 

@@ -1,0 +1,71 @@
+//! What is at stake in a reply, which decides how long it waits for [witnesses](super::witnesses).
+
+use weir_catalog::changes::Change;
+use weir_catalog::{AnyCommand, AnyQuery};
+
+/// Each waits for all that the ones before it wait for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stake {
+    /// A step of a write. Its bytes count only once a later command names them, and that one's witnesses cover them.
+    Step,
+    /// The cluster's own housekeeping, and its status. These must go on while the stores do not.
+    Housekeeping,
+    /// It may tell of a promise.
+    Telling,
+    /// Somebody outside will rely on it: a record, an offset, an epoch, or a change that the operator has asked for.
+    Promise,
+}
+
+impl Stake {
+    pub fn of_change(change: &Change) -> Stake {
+        use AnyCommand::*;
+        let Change::Submit(submission) = change else { return Stake::Housekeeping };
+        // No wildcard, so that a new command must be given its place.
+        match submission.command {
+            AllocateExtent(_) | ConfirmSpan(_) | DropHold(_) => Stake::Step,
+            Doubt(_) | JoinAsStore(_) | StoreReady(_) | GiveUpOnStore(_) | ReportDamage(_) | ClaimRepairs(_)
+            | FinishRepair(_) | AbandonRepair(_) | ClaimMoves(_) | NarrowJobHold(_) | SpreadLeaders(_) | Declare(_)
+            | Prepare(_) | Fence(_) | Abort(_) | Pin(_) | Unpin(_) | Claim(_) | Abandon(_) | InstallMerge(_)
+            | InstallArchive(_) | ClaimJob(_) | OfferFirstProgram(_) | WriteDiary(_) | AllocateObject(_) | Enact(_)
+            | Restarted(_) | LeaveOut(_) | TakeAllBack(_) | GiveWay(_) | OpenSinks(_) | CloseSinks(_) => {
+                Stake::Housekeeping
+            }
+            // It gives the checkpoint whose transactions the coordinator will commit.
+            BeginGeneration(_) => Stake::Telling,
+            AddPartitions(_)
+            | Append(_)
+            | CommitOffsets(_)
+            | CreateTopic(_)
+            | DeleteGroup(_)
+            | NewProducer(_)
+            | Commit(_)
+            | CommitMore(_)
+            | SkipEpochs(_)
+            | CompleteCheckpoint(_)
+            | BeginImport(_)
+            | ImportCheckpoint(_)
+            | StagePart(_)
+            | DiscardParts(_)
+            | Upgrade(_)
+            | TakeSavepoint(_)
+            | DeleteSavepoint(_)
+            | ChangePlan(_)
+            | Found(_)
+            | ChangeSettings(_)
+            | Increment(_) => Stake::Promise,
+        }
+    }
+
+    pub fn of_query(query: &AnyQuery, has_session: bool) -> Stake {
+        use AnyQuery::*;
+        match query {
+            // It only asks whether the layout has changed.
+            Glance(glance) if glance.0.is_empty() => Stake::Housekeeping,
+            CommittedOffsets(_) | FindRecords(_) | Glance(_) | ReadView(_) | LatestCheckpoint(_)
+            | ListSavepoints(_) | DeadObjects(_) | Count(_) => Stake::Telling,
+            // Those who only look on, as the status does, ask these without a session.
+            Survey(_) | Head(_) | JobState(_) if has_session => Stake::Telling,
+            _ => Stake::Housekeeping,
+        }
+    }
+}
