@@ -54,7 +54,7 @@ For lack of time, 7200005, 7100006 and 7100007 were not run. They had passed bef
 
 ## The checker
 
-The first four runs and the control had six cores to themselves, and the others shared them, up to three at a time. The wait is the longest through which enough was alive, in seconds.
+The first four runs and the control had six cores to themselves, and the others shared them, up to three at a time. `expiry-19` ran beside the changed copies. The wait is the longest through which enough was alive, in seconds.
 
 | run | faults | longest wait | broken |
 | --- | --- | --- | --- |
