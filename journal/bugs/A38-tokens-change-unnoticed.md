@@ -36,12 +36,16 @@ Somebody else then attacked the third step.
   That passes a table's values through its types, and yet names the other. An import does the same, and its first checkpoint counts as the importer's own, so no worker ever checked it. Both changed real values in silence.
   Both now check what another program has saved, and refuse. Such an export reads the state twice. `nor_does_a_program_with_such_a_change_export_what_another_has_saved`
   and `nor_does_it_import_that` in `types.rs` each failed without their fix.
-- **Open: another order passes.** The argument above holds, but leaves a case out. Bytes are compared whatever their order, so a type that now reads a list back to front
-  passes, though it saves other bytes. To serde that is just what a sound hash set does, which must not be refused.
-  `a_change_that_only_puts_saved_bytes_in_another_order_is_noticed` is expected to fail.
-- **Open, and new with this step: a type that has always tidied what it reads stops every upgrade.** Nothing is lost, and the old program carries on. The new program finds the
-  same bytes and makes the same of them as after a real change, so only the old program could tell, by reading back each value that it saves. Such a type also changes
-  state at every restore. Not tried. `a_type_that_has_always_tidied_what_it_reads_can_be_upgraded` is expected to fail.
+- **Mended: another order passed.** Bytes are compared whatever their order, since a sound hash set must not be refused. So a type that began to read a list back to front passed.
+  The echoes now also say whether a type saves made-up lists of 16 elements in the order that it was given, which no hash set does. If that changes, the upgrade is refused before anything else does.
+  `a_change_that_only_puts_saved_bytes_in_another_order_is_noticed` failed before, and `a_type_that_has_never_kept_an_order_can_be_upgraded` guards the hash set. A `Vec` can now no longer become a set, nor the other way.
+  A change from one order of the type's own to another still passes, as does one that only real lists show: a hash set with a new hasher looks the same.
+- **Mended, and caused by this step: a type that had always tidied what it read stopped every upgrade.** The new program found the same bytes, and made the same of them, as after a real change.
+  Only the old program can tell. So it now reads back each value of a type with code of its own as it saves it, and saves what it has made of that (`encode_tidied` in `state/src/encoding/check.rs`).
+  `a_type_that_has_always_tidied_what_it_reads_can_be_upgraded` failed before. So did `one_that_stops_tidying_reads_what_the_old_program_would_have`, which was a wrong answer.
+  It costs a decode and an encode for each such value that is saved, in billing for contracts and prices. A value that cannot be read back now fails the job at once, and not at its next restore. No format changes.
+  Two kinds of type still stop every upgrade, with nothing lost: one that changes a value again at each reading, and one that tidies an archive's key. To save other bytes for them would change what the job reads.
+  `nor_does_one_that_is_never_done_with_tidying_stop_the_job` is expected to fail.
 - Billing with 1.7 GB of made-up history on one worker passed the check, with 8 s between two epochs. Kelvane's 200 GB on 120 workers is the same share, if the network
   and the disks carry 4.4 GB for each machine in that time. At 125 MB/s it would be 36 s. That was not measured.
 - Only read: each read counts as a step, from a bucket too, so the rule of progress leaves a checking worker alone. No checkpoint completes until every worker has passed, and

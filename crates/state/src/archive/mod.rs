@@ -21,7 +21,6 @@ mod scan;
 mod tree;
 mod writer;
 
-use std::marker::PhantomData;
 use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
@@ -37,7 +36,9 @@ use self::position::Position;
 pub use self::scan::{check_archive, scan_archive, scan_archive_in_steps};
 use self::tree::Tree;
 use crate::Storage;
-use crate::encoding::{decode, encode, encode_checked, expect_end, is_checked_when_saved};
+use crate::encoding::{
+    decode, encode, encoder_for_archived_keys, encoder_for_saving, expect_end, is_checked_when_saved,
+};
 
 /// A map from a key and a *slot*, which is usually a time, to a value. It may be far larger than memory.
 ///
@@ -46,11 +47,12 @@ pub struct Archive<K, V> {
     tree: Rc<Tree>,
     /// Room to encode a key and a value in.
     scratch: Vec<u8>,
-    /// Whether each put is read back, since the types may have values that do not decode.
-    checks_puts: bool,
+    /// How each put is read back, if the types may have values that do not come back.
+    checks: Option<(Encoder<K>, Encoder<V>)>,
     _background: Vec<Task>,
-    types: PhantomData<fn(K, V)>,
 }
+
+type Encoder<T> = fn(&T, &mut Vec<u8>);
 
 /// What an [`Archive`] can say without waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,8 +125,8 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         let tree = Rc::new(Tree::new(storage.clone(), range, options, manifest::inherit(manifests, range)));
         let mut background = vec![storage.host.spawn(flush::run(tree.clone()))];
         background.extend((0..compaction::LANES).map(|_| storage.host.spawn(compaction::run(tree.clone()))));
-        let checks_puts = is_checked_when_saved::<(K, V)>();
-        Archive { tree, scratch: Vec::new(), checks_puts, _background: background, types: PhantomData }
+        let checks = is_checked_when_saved::<(K, V)>().then(|| (encoder_for_archived_keys(), encoder_for_saving()));
+        Archive { tree, scratch: Vec::new(), checks, _background: background }
     }
 
     /// The value of `key` at `slot`, as far as memory knows.
@@ -149,16 +151,14 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         let token = key.token(&self.tree.storage.tokenizer);
         assert!(self.tree.range.contains(token), "key {key:?} belongs to another worker");
         self.scratch.clear();
-        if self.checks_puts {
-            encode_checked(key, &mut self.scratch)
-        } else {
-            encode(key, &mut self.scratch)
+        match self.checks {
+            Some((encode_key, _)) => encode_key(key, &mut self.scratch),
+            None => encode(key, &mut self.scratch),
         }
         let key_bytes = self.scratch.len();
-        if self.checks_puts {
-            encode_checked(value, &mut self.scratch)
-        } else {
-            encode(value, &mut self.scratch)
+        match self.checks {
+            Some((_, encode_value)) => encode_value(value, &mut self.scratch),
+            None => encode(value, &mut self.scratch),
         }
         let (key, value) = self.scratch.split_at(key_bytes);
         self.tree.put(Position::new(token, key, slot), value);

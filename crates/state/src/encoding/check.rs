@@ -22,6 +22,8 @@ pub enum Assurance {
     Partial,
     /// Nothing is misread. But it has an enum, whose last variants may be ones that can only be written.
     NeverMisread,
+    /// Made-up values come back. But the type's own code reads them, and may tidy real ones.
+    Converted,
     /// Every value comes back.
     Full,
 }
@@ -54,6 +56,7 @@ fn try_type<T: Serialize + DeserializeOwned>() -> Result<Assurance, Unfit> {
         _ if trial.is_unsupported => Err(Unfit(type_name::<T>())),
         _ if trial.has_gaps => Ok(Assurance::Partial),
         _ if trial.has_enum => Ok(Assurance::NeverMisread),
+        _ if !is_plain::<T>() => Ok(Assurance::Converted),
         _ => Ok(Assurance::Full),
     }
 }
@@ -69,13 +72,38 @@ pub fn encode_checked<T: Serialize + DeserializeOwned>(value: &T, out: &mut Vec<
     assert!(comes_back::<T>(&out[start..]), "{}", Unfit(type_name::<T>()));
 }
 
+/// Like [`encode`], but for a value that its type tidies as it reads, this writes the tidy form. So what is saved says
+/// what this program makes of it, and [`check_comes_back`] tells whether another agrees.
+///
+/// # Panics
+/// If the value cannot be read.
+#[inline(never)]
+fn encode_tidied<T: Serialize + DeserializeOwned>(value: &T, out: &mut Vec<u8>) {
+    let start = out.len();
+    encode(value, out);
+    let Some(tidy) = saved_again::<T>(&out[start..]) else { panic!("{}", Unfit(type_name::<T>())) };
+    // If reading changed that too, this program would get another value than it does now.
+    if !are_alike(&tidy, &out[start..]) && comes_back::<T>(&tidy) {
+        out.truncate(start);
+        out.extend(tidy);
+    }
+}
+
 /// A checkpoint that cannot be read is found out too late, so saving takes nothing on trust.
 pub(crate) fn is_checked_when_saved<T: Serialize + DeserializeOwned + 'static>() -> bool {
     !matches!(check_type::<T>(), Ok(Assurance::Full))
 }
 
 pub(crate) fn encoder_for_saving<T: Serialize + DeserializeOwned + 'static>() -> fn(&T, &mut Vec<u8>) {
-    if is_checked_when_saved::<T>() { encode_checked } else { encode }
+    match check_type::<T>() {
+        Ok(Assurance::Converted) => encode_tidied,
+        _ => encoder_for_archived_keys(),
+    }
+}
+
+/// An archive looks for a key by its bytes, so those are never tidied.
+pub(crate) fn encoder_for_archived_keys<T: Serialize + DeserializeOwned + 'static>() -> fn(&T, &mut Vec<u8>) {
+    if matches!(check_type::<T>(), Ok(Assurance::Full | Assurance::Converted)) { encode } else { encode_checked }
 }
 
 pub(crate) fn is_plain<T: DeserializeOwned>() -> bool {
@@ -89,10 +117,18 @@ pub fn check_comes_back<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result
 
 /// Whether all of `bytes` decode, to a value that is encoded as them.
 fn comes_back<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> bool {
+    saved_again::<T>(bytes).is_some_and(|again| are_alike(&again, bytes))
+}
+
+fn saved_again<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<Vec<u8>> {
     let (mut rest, mut again) = (bytes, Vec::with_capacity(bytes.len() + 8));
-    let is_read = take::<T>(&mut rest).and_then(|value| try_encode(&value, &mut again)).is_ok() && rest.is_empty();
-    // A hash map has its entries in another order each time.
-    is_read && (again == bytes || counts(&again) == counts(bytes))
+    take::<T>(&mut rest).and_then(|value| try_encode(&value, &mut again)).ok()?;
+    rest.is_empty().then_some(again)
+}
+
+/// A hash map has its entries in another order each time.
+fn are_alike(one: &[u8], other: &[u8]) -> bool {
+    one == other || counts(one) == counts(other)
 }
 
 fn counts(bytes: &[u8]) -> [usize; 256] {

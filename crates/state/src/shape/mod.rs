@@ -44,6 +44,8 @@ impl Shape {
 
     /// A checksum of what `T` saves for each made-up value that it has read, by that value's number. Types of one shape
     /// are given the same values, so this shows what their own code does to them.
+    ///
+    /// A checksum overlooks order. So the numbers from 128 on say whether long lists keep theirs.
     pub fn echoes<T: Serialize + DeserializeOwned>() -> BTreeMap<u8, u64> {
         let echo = |sample: T| {
             let mut bytes = Vec::new();
@@ -53,7 +55,10 @@ impl Shape {
             Tokenizer::new(0).bytes(&bytes).0
         };
         let echo = |sample| catch_unwind(AssertUnwindSafe(|| echo(sample))).ok();
-        (0..).zip(tracer::samples()).filter_map(|(number, sample)| Some((number, echo(sample?)?))).collect()
+        let echoes = (0..).zip(tracer::samples()).filter_map(|(number, sample)| Some((number, echo(sample?)?)));
+        let orders =
+            (128..).zip(tracer::keeps_order::<T>()).filter_map(|(number, is_kept)| Some((number, is_kept?.into())));
+        echoes.chain(orders).collect()
     }
 
     /// Whether any type of this shape reads saved bytes alike.

@@ -6,12 +6,13 @@ use std::any::type_name;
 use std::marker::PhantomData;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use serde::Serialize;
 use serde::de::value::U32Deserializer;
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Visitor};
 use weir_catalog::Tokenizer;
 
 use super::{BYTES, ENUM, Shape};
-use crate::EncodingError;
+use crate::{EncodingError, encode};
 
 const MOST_PASSES: usize = 4096;
 /// How far a type that contains itself is followed, in search of a value that ends.
@@ -21,6 +22,8 @@ const DEEPEST_PART: usize = 32;
 const SAMPLES: usize = 12;
 /// The first samples have small numbers, for types that refuse large ones.
 const SMALL_SAMPLES: usize = 4;
+/// So many that no hash set keeps their order by chance.
+const LONG_LIST: usize = 16;
 /// How many values a type is tried on beyond those that trace it, with choices and numbers left to chance.
 const RANDOM_TRIES: usize = 256;
 
@@ -40,6 +43,20 @@ pub(super) fn trace<T: DeserializeOwned>() -> Shape {
 pub(super) fn samples<T: DeserializeOwned>() -> impl Iterator<Item = Option<T>> {
     let walks = (0..SAMPLES).map(|sample| Walk { pass: sample, sample, ..Walk::default() });
     walks.map_while(|walk| make(&mut Node::default(), walk)).map(Result::ok)
+}
+
+/// Whether `T` saves the numbers and texts of a sample with long lists in the order in which it was given them.
+/// `None` for each sample that it refuses.
+pub(super) fn keeps_order<T: Serialize + DeserializeOwned>() -> impl Iterator<Item = Option<bool>> {
+    let try_sample = |sample| {
+        let (node, walk) = (&mut Node::default(), &mut Walk { pass: sample, sample, ..Walk::default() });
+        walk.given = Some(Vec::new());
+        let mut saved = Vec::new();
+        encode(&Tracer { node, walk, depth: 0 }.make(PhantomData::<T>).ok()?, &mut saved);
+        let mut saved = saved.into_iter();
+        Some(walk.given.take()?.into_iter().all(|given| saved.any(|byte| byte == given)))
+    };
+    (SMALL_SAMPLES..SAMPLES).map_while(move |sample| catch_unwind(AssertUnwindSafe(|| try_sample(sample))).ok())
 }
 
 /// What came of trying a type on made-up values.
@@ -147,9 +164,16 @@ struct Walk {
     within: Vec<&'static str>,
     /// How many of them lie within themselves.
     repeats: usize,
+    /// The encoded numbers and texts so far, in a walk that makes long lists.
+    given: Option<Vec<u8>>,
 }
 
 impl Walk {
+    fn give<T: Serialize>(&mut self, value: T) -> T {
+        self.given.iter_mut().for_each(|given| encode(&value, given));
+        value
+    }
+
     fn draw(&mut self) -> u64 {
         let chance = self.chance();
         match self.sample {
@@ -201,11 +225,12 @@ impl<'a> Tracer<'a> {
         if self.walk.is_random {
             return self.walk.repeats == 0 && !self.walk.chance().is_multiple_of(4);
         }
-        self.walk.repeats == 0 && !self.node.is_seen() && self.node.visits % 2 == 1
+        // In a long list, each element must differ from the others.
+        self.walk.repeats == 0 && (self.walk.given.is_some() || !self.node.is_seen() && self.node.visits % 2 == 1)
     }
 
     fn elements(self, count: usize) -> Elements<'a> {
-        Elements { tracer: self, places: 0..count }
+        Elements { tracer: self, places: Vec::from_iter(0..count).into_iter() }
     }
 
     /// Runs `make` for the named type `T`. Within itself, `T` is only noted as such.
@@ -246,7 +271,7 @@ macro_rules! plain {
         fn $method<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
             self.note($kind, NO_PARTS);
             let $number = self.walk.draw();
-            visitor.$visit($value)
+            visitor.$visit(self.walk.give($value))
         }
     )*};
 }
@@ -299,8 +324,9 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
     fn deserialize_seq<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
         self.compose::<V::Value>();
         self.note("list", ["element"]);
-        let count = usize::from(self.is_filled());
-        visitor.visit_seq(self.elements(count))
+        let is_long = self.walk.given.is_some() && self.node.visits == 1;
+        let count = usize::from(self.is_filled()) * if is_long { LONG_LIST } else { 1 };
+        visitor.visit_seq(Elements { tracer: self, places: vec![0; count].into_iter() })
     }
 
     fn deserialize_map<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
@@ -371,7 +397,7 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
 /// Makes one value of each of some parts.
 struct Elements<'a> {
     tracer: Tracer<'a>,
-    places: std::ops::Range<usize>,
+    places: std::vec::IntoIter<usize>,
 }
 
 impl<'de> de::SeqAccess<'de> for Elements<'_> {

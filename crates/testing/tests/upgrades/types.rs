@@ -483,33 +483,85 @@ impl<const IS_TURNED: bool> From<Queue<IS_TURNED>> for Vec<u64> {
     }
 }
 
-// Expected to fail: known issue A38. A sound hash set also saves what it has read in another order.
 #[test]
-#[should_panic(expected = "saved values were put in another order unnoticed")]
 fn a_change_that_only_puts_saved_bytes_in_another_order_is_noticed() {
-    run(vouching::<Queue<false>>(), async |cluster| {
-        cluster.expect_failures();
-        send_round(cluster).await;
-        cluster.commit().await;
-        if cluster.upgrade(vouching::<Queue<true>>(), &[]).await.is_ok() {
-            settle(cluster).await;
-            let problem = cluster.report().await.unwrap().problem.unwrap_or_default();
-            assert!(problem.contains("has changed inside"), "saved values were put in another order unnoticed");
-        }
-    });
+    check_inner_change_is_refused::<Queue<false>, Queue<true>>();
 }
 
-// Expected to fail: known issue A38. The new program finds the same as it does after `Serial<false>`, which must stop it.
-#[test]
-#[should_panic(expected = "a type that is as it was stopped the job")]
-fn a_type_that_has_always_tidied_what_it_reads_can_be_upgraded() {
-    run(vouching::<Serial<true>>(), async |cluster| {
+/// Saved as a list, in an order of its own each time.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(transparent)]
+struct Unordered(std::collections::HashSet<u64>);
+
+impl Default for Unordered {
+    fn default() -> Self {
+        Unordered((0..100).collect())
+    }
+}
+
+fn check_upgrade_goes_on(old: impl Fn(&Pipeline) + 'static, new: impl Fn(&Pipeline) + 'static) {
+    run(old, async move |cluster| {
         cluster.expect_failures();
         send_round(cluster).await;
         cluster.commit().await;
-        cluster.upgrade(vouching::<Serial<true>>(), &[]).await.unwrap();
+        cluster.upgrade(new, &[]).await.unwrap();
         settle(cluster).await;
         let problem = cluster.report().await.unwrap().problem.unwrap_or_default();
         assert!(!problem.contains("has changed inside"), "a type that is as it was stopped the job");
+        send_round(cluster).await;
+        expect_rounds(cluster, 2).await;
+    });
+}
+
+#[test]
+fn a_type_that_has_never_kept_an_order_can_be_upgraded() {
+    check_upgrade_goes_on(vouching::<Unordered>(), vouching::<Unordered>());
+}
+
+#[test]
+fn a_type_that_has_always_tidied_what_it_reads_can_be_upgraded() {
+    check_upgrade_goes_on(vouching::<Serial<true>>(), vouching::<Serial<true>>());
+    check_upgrade_goes_on(archiving::<Serial<true>>(), archiving::<Serial<true>>());
+}
+
+/// A name that loses one `acme/` each time that it is read.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "String", into = "String")]
+struct Peeled(String);
+
+impl Default for Peeled {
+    fn default() -> Self {
+        Peeled("acme/acme/7".into())
+    }
+}
+
+impl From<String> for Peeled {
+    fn from(saved: String) -> Self {
+        Peeled(saved.replacen("acme/", "", 1))
+    }
+}
+
+impl From<Peeled> for String {
+    fn from(name: Peeled) -> String {
+        name.0
+    }
+}
+
+// Expected to fail: known issue A38. To save what it makes of a value would change what it reads.
+#[test]
+#[should_panic(expected = "a type that is as it was stopped the job")]
+fn nor_does_one_that_is_never_done_with_tidying_stop_the_job() {
+    check_upgrade_goes_on(archiving::<Peeled>(), archiving::<Peeled>());
+}
+
+#[test]
+fn one_that_stops_tidying_reads_what_the_old_program_would_have() {
+    run(vouching::<Serial<true>>(), async |cluster| {
+        send_round(cluster).await;
+        cluster.commit().await;
+        cluster.take_savepoint("kept").await.unwrap();
+        let (_, old) = export_notes(cluster, Job::new(vouching::<Serial<true>>()), None).await.unwrap();
+        let (_, new) = export_notes(cluster, Job::new(vouching::<Serial<false>>()), Some("new")).await.unwrap();
+        assert!(new == old, "saved values were misread unnoticed");
     });
 }
