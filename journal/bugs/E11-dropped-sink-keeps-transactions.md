@@ -10,8 +10,10 @@
 
 **Cost.** The upgrade and the job wait for such a sink as for any other. docs/changing.md has the way on if it is gone for good.
 
-**Left.** The limit stays if one program opened the sink, a second took over before any epoch and never reached it, and a third drops it. Removing the limit altogether was tried. The simulator's seed 264 then stalled for good,
-since the second program's sink was broken, and going back from a broken program has to work. A broken sink and one that is down give the same errors.
-`going_back_clears_such_a_sink_though_a_second_program_has_never_reached_it` is expected to fail.
+**The rest.** The limit at first stayed if one program opened the sink, a second took over before any epoch and never reached it, and a third dropped it. Without any limit the simulator's seed 264 stalled for good,
+since the second program's sink was broken, and going back from a broken program has to work. A broken sink and one that is down give the same errors, so now a person decides.
+The upgrade waits, and the status says that `--drop 'transactions of NAME'` brings the limit back. The simulator's operator gives that for its faulty sink alone.
+`going_back_clears_such_a_sink_though_a_second_program_has_never_reached_it` and `going_back_leaves_its_transactions_behind_only_when_it_is_told_to` both failed before.
+It costs one more command to go back from such a program.
 
 **Attack.** Only read. A sink that opens and then fails for good now holds up going back, until a program in which it does nothing has taken over. That way on is documented, and needs nothing of the sink.

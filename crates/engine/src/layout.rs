@@ -103,6 +103,11 @@ pub(crate) fn sink_part(name: &str) -> String {
     format!("{SINK}{name}")
 }
 
+/// What an upgrade calls the undecided transactions that the sink `name` may have when it is dropped.
+pub(crate) fn transactions_part(name: &str) -> String {
+    format!("transactions of {name}")
+}
+
 /// The name of the state that says how far in event time the source `name` has come.
 pub(crate) fn watermarks_part(name: &str) -> String {
     format!("{name}/watermarks")

@@ -24,11 +24,11 @@ use super::inputs::Inputs;
 use super::machine::Event;
 use crate::checkpoint::{Manifest, Offsets};
 use crate::dataflow::Outline;
-use crate::layout::Layout;
+use crate::layout::{Layout, transactions_part};
 use crate::stored::misfit;
 use crate::{Commit, Environment, Recovery, Sink, Skip};
 
-/// For how long an upgrade waits for a sink that it drops, if that is owed no epoch and never worked in this program.
+/// For how long an upgrade waits for a sink that it drops, if it may leave that with transactions.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(15);
 
 pub(super) struct Committer {
@@ -141,10 +141,17 @@ impl Committer {
                 commit_to(name, &**sink, manifest).await?;
                 sink.abort_before(generation).await
             };
+            let waits = format!("the upgrade waits until the sink `{name}` is closed");
             if manifest.transactions.contains_key(name) || !meta.query(JobState).await.has_inherited_sinks() {
-                close.await.with_context(|| format!("the upgrade waits until the sink `{name}` is closed"))?;
+                close.await.context(waits)?;
+                continue;
+            }
+            // It is owed no epoch, and has never worked in this program. Only a person can tell whether it ever will.
+            let part = transactions_part(name);
+            if !meta.query(JobRelease).await.next.is_some_and(|next| next.drops.contains(&part)) {
+                let advice = format!("If this program cannot do that, upgrade again with `--drop '{part}'`");
+                close.await.with_context(|| format!("{waits}. {advice}, and abort those by hand"))?;
             } else if !matches!(host.timeout(CLOSING_PATIENCE, close).await, Ok(Ok(()))) {
-                // This program's code for it may be broken, and going back must not depend on that.
                 tracing::warn!("the sink `{name}` may be left with pre-committed transactions: abort them by hand");
             }
         }

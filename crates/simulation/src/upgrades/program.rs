@@ -84,7 +84,8 @@ impl Program {
             .flat_map(|topic| [topic.to_owned(), format!("{topic}/watermarks"), format!("expired records of {topic}")]);
         let states = [format!("counts/windows of {WINDOW_MS} ms every {WINDOW_MS} ms"), "gauge/timers".to_owned()];
         let pasts = TOPICS.into_iter().chain(["counts"]).map(|part| format!("past of {part}"));
-        sources.chain(OPTIONAL_SINKS.map(|sink| format!("sink {sink}"))).chain(states).chain(pasts).collect()
+        let sinks = OPTIONAL_SINKS.map(|sink| format!("sink {sink}"));
+        sources.chain(sinks).chain([format!("transactions of {FAULTY}")]).chain(states).chain(pasts).collect()
     }
 
     pub fn lay_out(&self, pipeline: &Pipeline, rules: Rules, stores: &Rc<Stores>) {

@@ -122,33 +122,53 @@ fn going_back_clears_such_a_sink_though_it_is_down_for_a_while() {
     go_back_during_an_outage(1);
 }
 
-// Expected to fail: known issue E11. The second program's sink may just as well be broken for good.
 #[test]
-#[should_panic(expected = "a transaction is left")]
 fn going_back_clears_such_a_sink_though_a_second_program_has_never_reached_it() {
     go_back_during_an_outage(2);
 }
 
-/// So many `programs` in turn have a sink that goes down in its first epoch.
+/// To Weir, a program whose sink is broken for good looks the same.
+#[test]
+fn going_back_leaves_its_transactions_behind_only_when_it_is_told_to() {
+    run(without_ledger, async |cluster| {
+        let sink = add_a_sink_that_collapses(cluster, 2).await;
+        cluster.upgrade(without_ledger, &[]).await.unwrap();
+        cluster.simulation().sleep(30 * SECOND).await;
+        let stalled = cluster.report().await.unwrap();
+        let problem = stalled.problem.unwrap_or_default();
+        assert!(problem.contains("--drop 'transactions of collapsing'"), "{problem}");
+
+        cluster.upgrade(without_ledger, &["transactions of collapsing"]).await.unwrap();
+        count_a_round(cluster).await;
+        assert!(cluster.report().await.unwrap().committed > stalled.committed && sink.has_pending.get());
+    });
+}
+
 fn go_back_during_an_outage(programs: usize) {
     run(without_ledger, async move |cluster| {
-        cluster.expect_failures();
-        let sink = Rc::new(Collapsing::default());
-        let added = sink.clone();
-        let with_sink = move |pipeline: &Pipeline| {
-            without_ledger(pipeline);
-            pipeline.sink("collapsing", added.clone());
-        };
-        for _ in 0..programs {
-            cluster.upgrade(with_sink.clone(), &[]).await.unwrap();
-            cluster.simulation().until(60 * SECOND, "a pre-commit", || sink.is_down.get()).await;
-        }
+        let sink = add_a_sink_that_collapses(cluster, programs).await;
         cluster.upgrade(without_ledger, &[]).await.unwrap();
         cluster.simulation().sleep(30 * SECOND).await;
         sink.is_down.set(false);
         count_a_round(cluster).await;
         assert!(!sink.has_pending.get(), "a transaction is left");
     });
+}
+
+/// So many `programs` in turn have a sink that goes down in its first epoch.
+async fn add_a_sink_that_collapses(cluster: &TestCluster, programs: usize) -> Rc<Collapsing> {
+    cluster.expect_failures();
+    let sink = Rc::new(Collapsing::default());
+    let added = sink.clone();
+    let with_sink = move |pipeline: &Pipeline| {
+        without_ledger(pipeline);
+        pipeline.sink("collapsing", added.clone());
+    };
+    for _ in 0..programs {
+        cluster.upgrade(with_sink.clone(), &[]).await.unwrap();
+        cluster.simulation().until(60 * SECOND, "a pre-commit", || sink.is_down.get()).await;
+    }
+    sink
 }
 
 /// Goes down as it takes a transaction.
