@@ -2,12 +2,14 @@
 
 **How it showed.** `a_rolling_restart_says_that_it_waits_for_a_job_that_cannot_run` failed once: `weir upgrade` said "this machine is stopping", though the upgrade was made.
 
-**Cause.** The upgrade mended the job, so the restart that had waited for it went on. The machine that owed the answer restarted before the first checkpoint.
+**Cause.** The upgrade mended the job, so the restart that had waited for it went on. The machine that owed the answer restarted before the first checkpoint. Any other change could be cut off so.
 
-**Fix.** A machine takes its turn only once it has answered its upgrades (`cluster/src/machine/restart.rs`).
+**Fix.** The console's bridge counts the work of every route that changes something (`cluster/src/machine/requests.rs`). A restart first waits for a moment without any.
+Whenever a machine stops of its own accord, it then refuses new changes, says that it is not ready, and answers the rest. Each wait ends after two minutes.
 
-**Test.** That test, unchanged. No test forces the race, and nobody has attacked the fix.
+**Test.** `a_rolling_restart_lets_every_change_be_answered_even_one_that_begins_in_the_last_moment` in `cli/tests/operate/restarts.rs` holds one change up before the restart, and one during its last check.
+It failed with the first fix, which waited only for upgrades.
 
-**Cost.** Each machine's restart begins 0.3 s later, or when the upgrade ends.
+**Cost.** Each machine stops 0.1 s later, or when its changes end.
 
-**Left.** Any other request, and an upgrade that begins in the last moment, is cut off as by a crash.
+**Left.** A change that outlasts both waits is cut off as by a crash, and its command says that the outcome is unknown.

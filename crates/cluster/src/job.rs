@@ -72,7 +72,6 @@ pub async fn upgrade(site: &Site, Upgrade { path, drops, is_rehearsal }: Upgrade
         Path::new(&path).is_absolute(),
         "give the program's absolute path, which must be the same on every machine"
     );
-    let _unanswered = site.upgrading.clone();
     let here = site.machine().name;
     let image =
         site.programs.read(Path::new(&path)).await.with_context(|| format!("nothing was changed: on {here}"))?;

@@ -9,8 +9,8 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, oneshot};
 use weir_cluster::machine::Site;
 
-use crate::Failure;
 use crate::guard::MOST_OF_A_ROUTE;
+use crate::{Access, Failure};
 
 /// Enough for all that the routes admit at once, and for changes besides.
 const MOST_RUNNING: usize = 32 * MOST_OF_A_ROUTE;
@@ -20,19 +20,29 @@ type Errand = Box<dyn FnOnce(Rc<Site>) -> LocalBoxFuture<'static, ()> + Send>;
 
 /// Sends work to the machine's thread.
 #[derive(Clone)]
-pub(crate) struct Bridge(mpsc::Sender<Errand>);
+pub(crate) struct Bridge {
+    errands: mpsc::Sender<Errand>,
+    /// Whether the work may change something, so that the machine must not stop before it has answered.
+    is_for_changes: bool,
+}
 
 impl Bridge {
     /// The future does the work, and ends when the last bridge is dropped.
     pub fn to(site: Rc<Site>) -> (Bridge, impl Future<Output = ()>) {
         let (sender, mut receiver) = mpsc::channel::<Errand>(MOST_WAITING);
         let errands = futures::stream::poll_fn(move |context| receiver.poll_recv(context));
-        (Bridge(sender), errands.for_each_concurrent(MOST_RUNNING, move |errand| errand(site.clone())))
+        let bridge = Bridge { errands: sender, is_for_changes: false };
+        (bridge, errands.for_each_concurrent(MOST_RUNNING, move |errand| errand(site.clone())))
     }
 
     /// One whose machine has stopped.
     pub fn to_nowhere() -> Bridge {
-        Bridge(mpsc::channel(1).0)
+        Bridge { errands: mpsc::channel(1).0, is_for_changes: false }
+    }
+
+    /// The same bridge, for a route that has this `access`.
+    pub fn for_route(&self, access: Access) -> Bridge {
+        Bridge { errands: self.errands.clone(), is_for_changes: access == Access::Administer }
     }
 
     /// Runs `work` on the machine's thread. It is cancelled if the client leaves, as if the machine had crashed.
@@ -41,18 +51,26 @@ impl Bridge {
         T: Send + 'static,
         Work: Future<Output = T> + 'static,
     {
-        let (mut sender, answer) = oneshot::channel();
+        let ((mut sender, answer), is_change) = (oneshot::channel(), self.is_for_changes);
         let errand: Errand = Box::new(move |site| {
             Box::pin(async move {
+                let unanswered = is_change.then(|| site.requests.take());
+                if let Some(None) = unanswered {
+                    let refusal =
+                        Failure::unavailable("this machine is stopping, and nothing was changed: ask another");
+                    return drop(sender.send((Err(refusal), None)));
+                }
                 tokio::select! {
                     biased;
                     () = sender.closed() => {}
-                    outcome = contain(async { work(site).await }) => drop(sender.send(outcome)),
+                    outcome = contain(async { work(site).await }) => drop(sender.send((outcome, unanswered.flatten()))),
                 }
             })
         });
-        self.0.try_send(errand).map_err(|_| Failure::unavailable("this machine has too many requests: try again"))?;
-        answer.await.map_err(|_| Failure::unavailable("this machine is stopping: ask another"))?
+        self.errands
+            .try_send(errand)
+            .map_err(|_| Failure::unavailable("this machine has too many requests: try again"))?;
+        answer.await.map_err(|_| Failure::unavailable("this machine is stopping: ask another"))?.0
     }
 }
 

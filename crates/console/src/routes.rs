@@ -67,9 +67,9 @@ impl Routes {
     }
 
     pub fn into_router(self, guard: Arc<Guard>, bridge: Bridge) -> Router {
-        let add = |router: Router<Bridge>, (route, handler): (Route, MethodRouter<Bridge>)| {
+        let add = |router: Router, (route, handler): (Route, MethodRouter<Bridge>)| {
             let admit = from_fn_with_state(Admission::new(guard.clone(), route.access), guard::admit);
-            router.route(route.path, handler.route_layer(admit))
+            router.route(route.path, handler.route_layer(admit).with_state(bridge.for_route(route.access)))
         };
         (self.0.into_iter().fold(Router::new(), add))
             .fallback(async || Failure::new(StatusCode::NOT_FOUND, "there is no such page"))
@@ -77,6 +77,5 @@ impl Routes {
                 Failure::new(StatusCode::METHOD_NOT_ALLOWED, "pages are read with GET, and changes are made with POST")
             })
             .layer(from_fn_with_state(guard, guard::screen))
-            .with_state(bridge)
     }
 }

@@ -2,10 +2,13 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::path::Path;
 use std::process::Command;
+use std::thread::JoinHandle;
 use std::time::Duration;
 
-use weir_cluster::{Layout, LocalCluster, Role, Status};
+use weir_cluster::settings::{Changed, Set};
+use weir_cluster::{Config, Layout, LocalCluster, Role, Status};
 use weir_console::Client;
 
 use crate::command::{WEIR, fail, succeed};
@@ -49,6 +52,73 @@ fn a_rolling_restart_follows_a_link_and_leaves_the_machines_up_if_that_weir_woul
     succeed(&dir, "restart --dir . --timeout 120s");
     let store = cluster.process("m1", Role::Store).unwrap();
     assert!(fs::read_link(format!("/proc/{}/exe", store.pid)).unwrap().ends_with("next"));
+}
+
+/// Makes a program `name` that leaves the file `NAME.began`, and ends when there is a `NAME.end`. As a machine, it is `weir`.
+fn compile_waiting(files: &Path, name: &str) {
+    let path = files.join(name);
+    let (began, end) = (path.with_extension("began"), path.with_extension("end"));
+    let body = format!(
+        r#"if std::env::args().nth(1).is_some_and(|word| word == "machine") {{
+            _ = std::os::unix::process::CommandExt::exec(std::process::Command::new({WEIR:?}).args(std::env::args().skip(1)));
+        }}
+        std::fs::write({began:?}, "").unwrap();
+        while std::fs::exists({began:?}).unwrap() && !std::fs::exists({end:?}).unwrap() {{
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }}"#
+    );
+    compile(&path, &body);
+}
+
+#[test]
+fn a_rolling_restart_lets_every_change_be_answered_even_one_that_begins_in_the_last_moment() {
+    let folder = tempfile::tempdir().unwrap();
+    let (files, link, dir) = (folder.path(), folder.path().join("weir"), folder.path().join("data"));
+    ["early", "late", "next"].into_iter().for_each(|name| compile_waiting(files, name));
+    fs::write(files.join("systems"), "[postgres]\nhost = 'old'\ndatabase = 'weir'\nuser = 'weir'\n").unwrap();
+    let layout =
+        Layout { connections: Config::load_connections(&files.join("systems")).unwrap(), ..one_machine(false) };
+    let cluster = LocalCluster::create(WEIR, &dir, &layout).unwrap().stopping_on_drop().unwrap();
+    symlink(WEIR, &link).unwrap();
+    assert!(Command::new(&link).args(["up", "--dir"]).arg(&dir).status().unwrap().success());
+    fs::remove_file(&link).unwrap();
+    symlink("next", &link).unwrap();
+    let store = cluster.process("m1", Role::Store).unwrap();
+
+    let has_begun = |name: &str| files.join(name).with_extension("began").exists();
+    let end = |name: &str| fs::write(files.join(name).with_extension("end"), "").unwrap();
+    let has_logged = |words| fs::read_to_string(dir.join("m1/logs/machine.log")).unwrap().contains(words);
+    // The machine is busy with it for as long as its checker runs.
+    let change = |checker: &str| {
+        let (config, checker) = (cluster.config().clone(), Some(files.join(checker)));
+        let request = Set { name: "postgres.host".into(), value: "new".into(), patience: None, checker };
+        let post = move || Client::new(&config, None)?.post::<_, Changed>("/api/settings/set", &request);
+        std::thread::spawn(move || format!("{:#}", post().unwrap_err()))
+    };
+    let expect = |change: JoinHandle<String>, words| {
+        let answer = change.join().unwrap();
+        assert!(answer.contains(words), "{answer}");
+    };
+
+    let early = change("early");
+    wait_until(|| has_begun("early"));
+    fail(&dir, "restart --dir . --timeout 0s", "not done yet");
+    wait_until(|| has_logged("the rolling restart waits for") || has_begun("next"));
+    assert!(!has_begun("next"), "the restart went on beside a change");
+    end("early");
+    expect(early, "it gave no answer");
+
+    // The machine has found the cluster whole, and only waits to hear that the next `weir` would start.
+    wait_until(|| has_begun("next"));
+    let late = change("late");
+    wait_until(|| has_begun("late"));
+    end("next");
+    wait_until(|| has_logged("takes no more changes") || late.is_finished());
+    expect(change("early"), "nothing was changed");
+    end("late");
+    expect(late, "it gave no answer");
+    wait_until(|| !store.is_running());
+    cluster.wait_until_whole(PATIENCE).unwrap();
 }
 
 #[test]

@@ -84,6 +84,7 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
             running.remove(Role::Meta.name());
         }
     };
+    site.requests.close(&site.host).await;
     drop(running);
     loop {
         site.host.sleep(Duration::from_millis(20)).await;

@@ -7,13 +7,13 @@ use std::future::pending;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use weir_catalog::plan::{Restarted, Revision};
 use weir_meta::{Identity, Meta};
 
+use super::requests::ANSWER_PATIENCE;
 use super::{Launcher, Site};
 use crate::{Role, Status};
 
@@ -49,22 +49,14 @@ pub(super) async fn take_turn(site: &Site, launcher: &Launcher, restart: Option<
 
 async fn prepare(site: &Site, launcher: &Launcher) -> Result<()> {
     site.keep_own_image(&launcher.command).await.context("the job needs the `weir` that runs now")?;
-    // A process of its own that does not run may be waiting for just this.
-    until_whole(site, |_| true).await;
-    until_upgrades_are_answered(site).await;
-    rehearse(site, launcher).await
-}
-
-/// An upgrade may be just what has let the restart go on, and its caller must hear that it was made.
-async fn until_upgrades_are_answered(site: &Site) {
-    loop {
-        let were_answered = Rc::strong_count(&site.upgrading) == 1;
-        // Another thread sends the answer.
-        site.host.sleep(CHECK_PAUSE).await;
-        if were_answered {
-            return;
-        }
+    // The machine still takes changes meanwhile, since one that is under way may send it another.
+    if !site.requests.are_answered() {
+        tracing::info!("the rolling restart waits for the changes that this machine has yet to answer");
     }
+    let deadline = site.host.now() + ANSWER_PATIENCE;
+    // A process of its own that does not run may be waiting for just this.
+    until_whole(site, |_| site.requests.are_answered() || site.host.now() > deadline).await;
+    rehearse(site, launcher).await
 }
 
 async fn until_whole(site: &Site, is_ready: impl Fn(&Status) -> bool) {

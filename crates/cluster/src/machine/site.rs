@@ -60,8 +60,8 @@ pub struct Site {
     pub(crate) programs: Programs,
     pub(super) redirections: Redirections,
     pub(super) restart_hindrance: RefCell<Option<String>>,
-    /// Each upgrade that this machine has yet to answer holds a clone.
-    pub(crate) upgrading: Rc<()>,
+    /// The changes that it has yet to answer.
+    pub requests: super::Requests,
     /// Bounds the processes that check a change.
     pub(crate) checking: Semaphore,
     /// Bounds those that look up a key. Readers start these, so no change waits for them.
@@ -101,7 +101,7 @@ impl Site {
             programs: Programs::default(),
             redirections: Redirections::new()?,
             restart_hindrance: RefCell::default(),
-            upgrading: Default::default(),
+            requests: Default::default(),
             file: RefCell::new(launcher.file.clone()),
             checking: Semaphore::new(MOST_QUESTIONS),
             looking: Semaphore::new(MOST_QUESTIONS),
@@ -202,6 +202,9 @@ impl Site {
 
     /// Why clients had better use another machine, if they had. This costs the voters one small query.
     pub async fn hindrance(&self) -> Option<&'static str> {
+        if self.requests.take().is_none() {
+            return Some("this machine is about to stop");
+        }
         let processes = self.processes();
         let is_running = |role: &Role| processes.iter().any(|process| process.role == *role && !process.paused);
         if !self.machine().roles.iter().all(is_running) {
