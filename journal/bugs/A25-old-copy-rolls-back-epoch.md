@@ -47,3 +47,17 @@ Committing what may be undecided had five siblings. Each was reproduced on a rea
 **Cost.** Such triggers are refused, even harmless ones. Each worker is admitted twice in each epoch, which now also reads the server's catalog. `job` has one more column, and `receipts` an index.
 
 The argument that no fix is possible holds. Recovery could finish an offered epoch, if the catalog noted it first. But the snapshot would then write the next one, and the right disks would stop just the same.
+
+## Attack on those five mends
+
+Two had a sibling. Both were reproduced on a real server, by a test that was seen to fail, and are mended.
+
+| what happened | fix | test |
+| --- | --- | --- |
+| A trigger for `DELETE` on `NAME_changes`, as one that keeps expired changes, got the undecided rows that a recovery took out | It is refused like one for `INSERT`, and recovery refuses to delete beside either | `nor_does_one_that_runs_when_they_are_deleted` in `readiness.rs` |
+| Clones with the same memory can draw the same random number, and then both began one generation | The server draws it | `nor_can_two_that_draw_the_same_random_numbers` in `recovery.rs` |
+
+**Cost.** Those triggers are refused, and a recovery has one more query.
+
+Only read, and nothing found: a trigger that is added between a worker's two admissions, clones that each win some of an epoch's writers, a publication that overtakes a snapshot's fence,
+and `skip` beside an epoch that was set aside. The tests that those mends changed are as strict as before.

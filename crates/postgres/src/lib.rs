@@ -160,9 +160,12 @@ impl Sink for PostgresSink {
     async fn settle(&self, recovery: Recovery<'_>) -> Result<()> {
         self.workers.set(recovery.workers);
         self.decided.set(recovery.transactions.first().copied());
-        self.recovery.set(self.server.host.random());
         let schema = &self.server.connection.schema;
-        let settle = async |session: &Session| recovery::settle(session, schema, &self.owner, recovery).await;
+        let settle = async |session: &Session| {
+            // A clone of this process, memory and all, would draw the same number as it does.
+            self.recovery.set(session.run("SELECT (random() * 1e15)::bigint").await?[0][0].parse()?);
+            recovery::settle(session, schema, &self.owner, recovery).await
+        };
         self.server.call(&self.owner.coordinator(), settle).await
     }
 

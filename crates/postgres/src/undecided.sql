@@ -8,13 +8,13 @@ CREATE TABLE aside (generation bigint NOT NULL, epoch bigint NOT NULL, relation 
 -- The tables that workers write to.
 CREATE VIEW written AS SELECT 'receipts' AS relation UNION ALL SELECT name || '_changes' FROM tables;
 
--- Taking rows out would not undo what a trigger did when they came. The type's third bit means INSERT.
+-- Undecided rows come and go, and nothing would undo what a trigger did with them. In its type, 4 is INSERT and 8 DELETE.
 CREATE FUNCTION check_triggers() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     name text;
 BEGIN
     FOR name IN SELECT relation FROM written, pg_trigger
-        WHERE tgrelid = to_regclass(quote_ident(relation)) AND tgtype & 4 = 4 AND NOT tgisinternal
+        WHERE tgrelid = to_regclass(quote_ident(relation)) AND tgtype & 12 <> 0 AND NOT tgisinternal
     LOOP
         RAISE 'a trigger on `%` would also run for rows that are never shown: remove it, and read the views by `epoch`', name;
     END LOOP;
@@ -48,6 +48,7 @@ BEGIN
         RETURN;
     END IF;
     SELECT array_agg(DISTINCT epoch) INTO stray_epochs FROM receipts WHERE epoch > state.head;
+    PERFORM check_triggers() WHERE stray_epochs IS NOT NULL;
     FOR name IN SELECT relation FROM written WHERE stray_epochs IS NOT NULL LOOP
         EXECUTE format(
             'WITH gone AS (DELETE FROM %1$I AS _row WHERE epoch = ANY ($1) RETURNING epoch, CASE WHEN $2 IS NOT NULL THEN _row::text END AS line)

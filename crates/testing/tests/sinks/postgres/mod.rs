@@ -1,5 +1,6 @@
 //! The PostgreSQL sink, against a real server.
 
+mod cloned;
 mod conformance;
 mod copies;
 mod failures;

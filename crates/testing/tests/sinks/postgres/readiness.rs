@@ -83,6 +83,33 @@ fn a_trigger_gets_no_undecided_rows() {
     });
 }
 
+/// As one would that keeps the changes which expire. It is added while the job is down, so no worker has seen it.
+#[test]
+fn nor_does_one_that_runs_when_they_are_deleted() {
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let job = Process::new(&host, &connection(&server), numbers());
+        job.fence(1).await.unwrap();
+        job.write_epoch(1, one_row).await;
+        job.prepare(2, 0, one_row).await.unwrap();
+        // Adding it waits for the prepared transaction, which a recovery commits first of all.
+        server.query(&format!("COMMIT PREPARED '{}'", server.query("SELECT gid FROM pg_prepared_xacts")));
+        server.query(
+            "CREATE TABLE history (number bigint); GRANT ALL ON history TO weir;
+             CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql
+             AS 'BEGIN INSERT INTO public.history VALUES (OLD.number); RETURN NULL; END';
+             CREATE TRIGGER own AFTER DELETE ON public_weir.numbers_changes FOR EACH ROW EXECUTE FUNCTION keep()",
+        );
+        let outcomes = [job.prepare(2, 1, one_row).await, job.recover(2, 1, 1).await];
+        assert_eq!(server.query("SELECT count(*) FROM history"), "0");
+        outcomes.into_iter().for_each(|outcome| assert_fails(outcome, "would also run for rows that are never shown"));
+
+        server.query("DROP TRIGGER own ON public_weir.numbers_changes");
+        job.recover(3, 1, 1).await.unwrap();
+        assert_eq!(server.query("SELECT epoch FROM public_weir.numbers_changes"), "1");
+    });
+}
+
 #[test]
 fn nothing_is_prepared_on_top_of_a_transaction_that_was_committed_by_hand() {
     let server = Server::start(SETTINGS);

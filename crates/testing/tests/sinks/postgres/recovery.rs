@@ -4,6 +4,14 @@ use weir_testing::conformance::sink::on_real_host;
 
 use super::*;
 
+/// A cluster that has published its first epoch, and a copy of it.
+async fn job_and_copy(host: &Host, server: &Server, table: TableSchema, fill: fn(&mut RowBuffer)) -> [Process; 2] {
+    let [job, copy] = [(); 2].map(|()| Process::new(host, &connection(server), table.clone()));
+    job.fence(1).await.unwrap();
+    job.write_epoch(1, fill).await;
+    [job, copy]
+}
+
 #[test]
 fn a_cluster_with_old_disks_changes_nothing_however_high_its_generation_climbs() {
     let server = Server::start(SETTINGS);
@@ -44,9 +52,7 @@ fn a_snapshot_of_running_voters_leaves_the_epoch_alone_during_which_it_was_taken
         rows.delete().text("none").timestamp(0).finish().unwrap();
     };
     on_real_host(async |host| {
-        let [job, snapshot] = [(); 2].map(|()| Process::new(&host, &connection(&server), table.clone()));
-        job.fence(1).await.unwrap();
-        job.write_epoch(1, |_| ()).await;
+        let [job, snapshot] = job_and_copy(&host, &server, table, |_| ()).await;
         // The snapshot is taken, and then epoch 2 is decided. The snapshot is started first, and then the right disks.
         job.offer(transaction(2, 0), fill).await.unwrap();
         snapshot.recover(2, 1, 1).await.unwrap();
@@ -62,9 +68,7 @@ fn a_snapshot_of_running_voters_leaves_the_epoch_alone_during_which_it_was_taken
 fn a_snapshot_of_running_voters_changes_nothing_once_the_commit_has_begun() {
     let server = Server::start(SETTINGS);
     on_real_host(async |host| {
-        let [job, snapshot] = [(); 2].map(|()| Process::new(&host, &connection(&server), numbers()));
-        job.fence(1).await.unwrap();
-        job.write_epoch(1, one_row).await;
+        let [job, snapshot] = job_and_copy(&host, &server, numbers(), one_row).await;
         job.offer(transaction(2, 0), one_row).await.unwrap();
         server.query("ALTER TABLE public_weir.epochs ADD CONSTRAINT halt CHECK (epoch < 2)");
         assert_fails(job.commit(2, 1).await, "halt");
@@ -137,21 +141,27 @@ async fn be_overtaken(
 }
 
 /// The snapshot runs beside the real cluster, and both count on from generation 1.
+async fn begin_a_generation_twice(host: &Host) {
+    let server = Server::start(SETTINGS);
+    let [job, snapshot] = job_and_copy(host, &server, numbers(), one_row).await;
+    job.offer(transaction(2, 0), one_row).await.unwrap();
+    snapshot.recover(2, 1, 1).await.unwrap();
+    let overtake = async {
+        assert_fails(job.recover(2, 1, 2).await, "another copy of this cluster has begun generation 2");
+        job.recover(3, 1, 2).await.unwrap();
+    };
+    be_overtaken(host, &server, &snapshot, 2, overtake).await;
+}
+
 #[test]
 fn two_copies_of_a_cluster_cannot_both_begin_a_generation() {
-    let server = Server::start(SETTINGS);
-    on_real_host(async |host| {
-        let [job, snapshot] = [(); 2].map(|()| Process::new(&host, &connection(&server), numbers()));
-        job.fence(1).await.unwrap();
-        job.write_epoch(1, one_row).await;
-        job.offer(transaction(2, 0), one_row).await.unwrap();
-        snapshot.recover(2, 1, 1).await.unwrap();
-        let overtake = async {
-            assert_fails(job.recover(2, 1, 2).await, "another copy of this cluster has begun generation 2");
-            job.recover(3, 1, 2).await.unwrap();
-        };
-        be_overtaken(&host, &server, &snapshot, 2, overtake).await;
-    });
+    on_real_host(async |host| begin_a_generation_twice(&host).await);
+}
+
+/// Clones that were made with the machines' memory have the same random numbers to come.
+#[test]
+fn nor_can_two_that_draw_the_same_random_numbers() {
+    on_real_host(async |host| begin_a_generation_twice(&cloned::host(host)).await);
 }
 
 /// It was made with the machines' memory, so it shares their generation without any recovery.
@@ -159,9 +169,7 @@ fn two_copies_of_a_cluster_cannot_both_begin_a_generation() {
 fn a_clone_of_a_running_cluster_cannot_write_a_transaction_again() {
     let server = Server::start(SETTINGS);
     on_real_host(async |host| {
-        let [job, clone] = [(); 2].map(|()| Process::new(&host, &connection(&server), numbers()));
-        job.fence(1).await.unwrap();
-        job.write_epoch(1, one_row).await;
+        let [job, clone] = job_and_copy(&host, &server, numbers(), one_row).await;
         be_overtaken(&host, &server, &clone, 1, job.write_epoch(2, one_row)).await;
 
         // A name that is taken stops it only while the first is still prepared.
