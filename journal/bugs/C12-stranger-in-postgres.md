@@ -17,7 +17,7 @@
 **Fix.** A worker whose `PREPARE TRANSACTION` is refused for either reason writes its rows again, and commits them (`postgres/src/writing.rs`). The views hide them until the head moves,
 and recovery takes them out as it does for [A25](A25-old-copy-rolls-back-epoch.md).
 
-**Test.** `a_stranger_who_prepares_many_transactions_does_not_stop_the_job` in `roles.rs`. Seen to fail first. `postgres_conforms_without_room_to_prepare`, which is run by hand, puts both ways under the suite's faults.
+**Test.** `a_stranger_who_prepares_many_transactions_does_not_stop_the_job` in `roles.rs`. Seen to fail first. `postgres_conforms_without_room_to_prepare` puts both ways under the suite's faults.
 
 **Cost.** Rows are copied twice while there is no room, and a worker keeps all of its buffers until it has prepared. The server's connections can still be used up, but for that PostgreSQL has `CONNECTION LIMIT`.
 

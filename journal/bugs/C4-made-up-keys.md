@@ -49,7 +49,8 @@ budget of 64 MiB, that took the worker from 300 MB to 2 GB. An epoch that is clo
   `what_it_releases_makes_more_state_and_output_than_fit_in_memory` also bounds output, and fails if only
   early spilling or only parking is taken out. In `spilling.rs`, `one_worker_takes_over_from_many_without_loading_all_that_they_had_in_memory` failed without its fix.
   `the_last_write_of_a_key_wins_though_earlier_ones_were_parked` is in `ledger/tests/simulated/overlap.rs`, and `a_job_that_is_beyond_its_budget_says_so` in `cluster`.
-  Parking has no test with PostgreSQL. The story above must reach early spills, parking and such restores, and catches two more planted bugs in them.
+  `cli/tests/operate/parking.rs` takes parked rows to PostgreSQL, with and without room to prepare.
+  The story above must reach early spills, parking and such restores, and catches two more planted bugs in them.
 - The same 3 million meters are now released with 451 MB at most, and no more slowly. The auditor passed twice more on `backfill`, with 400,000 and
   600,000 meters, 16 MiB a worker, all prices late, a rescale to a third of the workers or less, and killed workers. Its limits on lag and on gaps were off: the worst lag was 62 s.
 - That story first made the whole budget so small. One seed then took over 300 s to cover the log, since an epoch had room for one row of
@@ -79,6 +80,9 @@ budget of 64 MiB, that took the worker from 300 MB to 2 GB. An epoch that is clo
 - A history's open intervals are imported in memory, a part at a time, as before.
 - A sink of the job's own keeps an epoch's output in memory, unless it has a `Sink::make_room`.
 - `State`, windows and timers do not spill.
+- Restated records that change workers wait in memory, all at once, since a worker restates before it exchanges anything. Nothing is lost, but such a job may be unable to start from an import.
+  Billing and `jobs/stock` write theirs from the same stage. A fix was not tried: the exchanges would have to run while sources and the barrier wait for every worker's restating.
+  `restated_records_wait_for_room_on_their_way_to_another_worker` in `spilling.rs` is expected to fail.
 
 ## Attack
 

@@ -16,6 +16,7 @@ mod jars;
 mod lost_programs;
 mod moves;
 mod odd_input;
+mod parking;
 mod programs;
 mod restarts;
 mod settings;

@@ -20,7 +20,8 @@ impl<K: Key, V: Data> State<K, V> {
     /// once, with the first epoch.
     ///
     /// A new cluster's tables are empty. So an operator that keeps a row for each key needs this, or the rows of keys
-    /// that never change again would be missing.
+    /// that never change again would be missing. Write them from the same stage: records that change workers first
+    /// wait in memory until all are emitted.
     ///
     /// ```
     /// # use weir_engine::*;

@@ -87,14 +87,9 @@ fn every_partition_is_read_though_checkpoints_are_slow_and_the_reader_that_is_cu
         outside.commit_time.set(SECOND * 2);
         outside.reader_patience.set(Some(SECOND * 15));
         simulation.sleep(SECOND * 10).await;
-        let coordinator = outside.coordinator.take();
-        let machine = cluster.machines().iter().find(|it| it.name() != coordinator).unwrap();
-        outside.cut_off.replace(vec![machine.name().to_owned()]);
+        cut_off(&cluster, &outside, Victim::Worker).await;
         simulation.sleep(SECOND).await;
-        for _ in 0..4 {
-            expect_commits(&cluster, &outside).await;
-            simulation.sleep(SECOND * 8).await;
-        }
+        expect_lasting_commits(&cluster, &outside, 4).await;
     });
 }
 
@@ -154,20 +149,28 @@ async fn start(simulation: &Simulation, firewall: Firewall) -> (TestCluster, Out
 fn check(firewall: Firewall, victim: Victim) {
     check_seeds(0..3, async move |simulation| {
         let (cluster, outside) = start(&simulation, firewall).await;
-        let coordinator = outside.coordinator.take();
-        let machine = cluster.machines().iter().find(|it| (it.name() == coordinator) == (victim != Victim::Worker));
-        let machine = machine.unwrap();
-        if victim == Victim::LoneCoordinator {
-            machine.processes().iter().filter(|it| it.name().starts_with("worker")).for_each(|it| it.stop());
-            simulation.sleep(SECOND * 10).await;
-        }
-        outside.cut_off.replace(vec![machine.name().to_owned()]);
+        cut_off(&cluster, &outside, victim).await;
         // That is long enough for the machine to be tried again.
-        for _ in 0..8 {
-            expect_commits(&cluster, &outside).await;
-            simulation.sleep(SECOND * 8).await;
-        }
+        expect_lasting_commits(&cluster, &outside, 8).await;
     });
+}
+
+async fn cut_off(cluster: &TestCluster, outside: &Outside, victim: Victim) {
+    let coordinator = outside.coordinator.take();
+    let machine = cluster.machines().iter().find(|it| (it.name() == coordinator) == (victim != Victim::Worker));
+    let machine = machine.unwrap();
+    if victim == Victim::LoneCoordinator {
+        machine.processes().iter().filter(|it| it.name().starts_with("worker")).for_each(|it| it.stop());
+        outside.simulation.sleep(SECOND * 10).await;
+    }
+    outside.cut_off.replace(vec![machine.name().to_owned()]);
+}
+
+async fn expect_lasting_commits(cluster: &TestCluster, outside: &Outside, rounds: usize) {
+    for _ in 0..rounds {
+        expect_commits(cluster, outside).await;
+        outside.simulation.sleep(SECOND * 8).await;
+    }
 }
 
 async fn expect_commits(cluster: &TestCluster, outside: &Outside) {

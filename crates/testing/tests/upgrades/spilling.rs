@@ -225,6 +225,37 @@ fn the_first_epoch_after_an_import_restates_each_key_once_though_most_have_spill
     }
 }
 
+// Expected to fail: known issue C4. A worker restates before it exchanges anything, so nothing holds it up.
+#[test]
+#[should_panic(expected = "waited in memory at once")]
+fn restated_records_wait_for_room_on_their_way_to_another_worker() {
+    thread_local! {
+        /// How many are on their way, and the most that have been.
+        static SENT: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
+    }
+    fn job(pipeline: &Pipeline) {
+        let counts = counts(pipeline, |setup| {
+            let counts = setup.spilling_state::<Count>("counts");
+            counts.restate(setup, |key, count, output| {
+                SENT.set((SENT.get().0 + 1, SENT.get().1.max(SENT.get().0 + 1)));
+                output.emit(key, count.0);
+            });
+            Counter(counts)
+        });
+        let arrive = |(next, count): (u64, i64)| {
+            SENT.set((SENT.get().0 - 1, SENT.get().1));
+            Counted(next - 1, count, [0; 2])
+        };
+        let moved = counts.key_by_unordered(|(number, count)| (number + 1, count));
+        moved.into_stream().map(arrive).write_to(Ledger::new(pipeline).table());
+    }
+    after_moving(job, async |cluster| {
+        assert_eq!(cluster.rows("counts").await.len() as u64, EXPORTED_KEYS);
+        let (_, most) = SENT.get();
+        assert!(most < EXPORTED_KEYS / 5, "of {EXPORTED_KEYS} restated records, {most} waited in memory at once");
+    });
+}
+
 #[test]
 fn one_worker_takes_over_from_many_without_loading_all_that_they_had_in_memory() {
     const KEYS: u64 = 1500;

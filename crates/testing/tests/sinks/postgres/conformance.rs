@@ -10,7 +10,6 @@ fn postgres_conforms() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn postgres_conforms_without_room_to_prepare() {
     let server = Server::start("max_prepared_transactions = 5");
     (0..4).for_each(|name| _ = server.query(&format!("BEGIN; PREPARE TRANSACTION '{name}'")));
