@@ -49,7 +49,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A38](A38-live-groups-offsets-expire.md) | a live group's offsets expired | fixed |
 | [A38](A38-new-partition-is-late.md) | a partition that joined had its first records rejected as late, and an added window was short | fixed |
 | [A38](A38-postgres-views-and-times.md) | `DELETE` worked through PostgreSQL's views, and distinct times became one key | fixed |
-| [A38](A38-tokens-change-unnoticed.md) | an upgrade changed tokens, or the inside of a vouched type, unnoticed | fixed in part; no fix is possible for the rest |
+| [A38](A38-tokens-change-unnoticed.md) | an upgrade changed tokens, or the inside of a vouched type, unnoticed | fixed in part; no fix is possible for a change of meaning |
 | [B1](B1-dropped-group-keys.md) | a key of GROUP BY was dropped after a join | fixed |
 | [B2](B2-savepoint-and-epoch.md) | after ROLLBACK TO, a reader read by settings that were undone | fixed |
 | [B3](B3-failed-message-keeps-sets.md) | a message that failed kept its SETs | fixed |
@@ -62,7 +62,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [C2](C2-removed-user-kafka.md) | a removed user kept its rights through requests that it had queued | fixed |
 | [C2](C2-removed-user-sql.md) | a removed user went on querying the ledger | fixed |
 | [C3](C3-root-changes-credentials.md) | a user that root removed could still log in | fixed |
-| [C4](C4-made-up-keys.md) | made-up meters or prices stopped billing for good | fixed |
+| [C4](C4-made-up-keys.md) | made-up meters or prices stopped billing for good | fixed for billing; in part for what other jobs restate |
 | [C5](C5-login-flood.md) | a flood of TLS greetings held up the job | fixed |
 | [C6](C6-odd-host.md) | one odd host ended every machine | fixed |
 | [C7](C7-long-failure-message.md) | one long failure message broke the status and swelled the voters | fixed |
@@ -122,7 +122,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [E9](E9-chaos-without-a-voter.md) | `weir chaos` broke off with more than five machines | fixed |
 | [E10](E10-leader-out-of-reach.md) | the status said that nothing could be written, while writes succeeded | fixed |
 | [E11](E11-commands-that-broke-their-word.md) | an unfinished import was "Imported", `weir restart` ran the old `weir`, and lesser false reports | fixed |
-| [E11](E11-dropped-sink-keeps-transactions.md) | a dropped sink was left with transactions to abort by hand | fixed in part; the rest was tried and failed |
+| [E11](E11-dropped-sink-keeps-transactions.md) | a dropped sink was left with transactions to abort by hand | fixed |
 | [E11](E11-precommitted-metric.md) | `weir_precommitted_transactions` was 0 with PostgreSQL | fixed |
 
 Also:
