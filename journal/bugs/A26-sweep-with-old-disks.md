@@ -11,8 +11,27 @@ first repeats the check: it deletes nothing, and reports, while the bucket has a
 
 **Cost.** One more LIST for each sweep. The voter's journal has format 4.
 
-**Left.** Two copies of a cluster that start from the same state and run at once still name the same objects, and overwrite each other's. The documents forbid that, but nothing stops it.
-A copy is bit for bit a restart, so only the bucket can tell. It would take conditional uploads, which Weir does not ask of a server now, and a comparison of the bytes after each upload that is repeated. That was not tried.
-`what_a_running_copy_of_the_cluster_has_written_is_not_overwritten` is expected to fail.
-
 **Attack.** Only read. Nothing was found.
+
+## A copy that runs beside the original
+
+**How it showed.** Two copies that started from the same state named the same objects, and overwrote each other's with valid checksums. So a restore could read the other's state.
+
+**Cause.** An id was only a counter. And each sweep took every id up to its own counter for its own, and deleted shared history that the other still needed.
+Conditional uploads would have mended only the first.
+
+**Fix.** An id ends in 24 bits that the writer draws for each object, mixed with its clock's nanoseconds, so even a clone of running machines draws others. The catalog remembers the ids since the last sweep.
+A sweep that has found dead objects uploads a flag, lists the flags and a page of what is new, and deletes only if all of that is its own (`state/src/bucket/copies.rs`). So at most one copy ever deletes, and it stops once it meets the other's objects.
+A cluster that sees the other's objects beyond its own counter gives up its checkpoints, and its recovery refuses. The one that is ahead goes on, and says what to delete. No conditional writes are needed.
+A first form kept the flags among the objects, and never got to them if objects came faster than they were listed. `a_job_recovers_and_sweeps_beside_listings_that_take_minutes` showed that.
+
+**Test.** `crates/simulation/tests/traps/bucket_copies.rs`: `a_cluster_that_is_ahead_of_its_copy_goes_on_and_harms_nothing` and `a_cluster_that_is_behind_its_copy_stops_and_harms_nothing`.
+In `bucket.rs`: `a_sweep_shows_itself_and_looks_for_a_copy_before_it_deletes`. All three were seen to fail without the fix. The copy is an earlier run of the same seed: no test has two clusters running at once.
+
+**Cost.** One PUT, two LISTs and three commands for each page of a sweep that has dead objects, in place of one LIST for each sweep. While a copy's objects are there, nothing is deleted, no vanished object is noticed, and each checkpoint costs a LIST.
+While sweeps are held up, the catalog grows by 10 bytes for each object. Ids and the voter's journal have changed.
+Two objects with the same count get the same name once in 16 million, which can happen only until one of the copies has stopped.
+
+**Left, and why no fix is possible.** A copy that sweeps before the original has written anything takes the folder over. The original then stops and says so, and its last checkpoint may be gone.
+Take a cluster that is stopped and started again, and a copy of its disks that is started in its place. Both have the same disks and meet the same bucket, and the first must delete what is dead (P86). So the copy does too.
+`a_cluster_that_stood_still_goes_on_after_its_copy_has_swept` is expected to fail.

@@ -151,6 +151,7 @@ commands! {
 
     // Objects.
     extents::AllocateObject,
+    extents::ClaimObjects,
 
     // The plan.
     plan::ChangePlan,
@@ -217,6 +218,8 @@ queries! {
     // Objects.
     extents::DeadObjects,
     extents::LastObject,
+    extents::ClaimedObjects,
+    extents::ForeignObjects,
 
     // The plan.
     plan::ReadPlan,

@@ -39,7 +39,7 @@ pub use balance::{Appetite, CanMove, ClaimMoves, Prospect};
 pub use drain::{Load, LoadOf};
 pub use duties::{Duties, DutiesSince, Duty, News, NewsFor};
 pub use fitness::{Fitness, UnfitStores};
-pub use objects::{AllocateObject, DeadObjects, LastObject};
+pub use objects::{AllocateObject, ClaimObjects, ClaimedObjects, DeadObjects, ForeignObjects, LastObject};
 pub use placement::Layout;
 pub use reading::{Census, Health, ListCopies, Locate, Location, Replica};
 pub use repair::{AbandonRepair, CanRepair, ClaimRepairs, FinishRepair, Repair, ReportDamage};
@@ -72,6 +72,10 @@ pub struct Extents {
     moves: BTreeMap<ExtentId, Move>,
     last_extent: ExtentId,
     last_object: u64,
+    /// No object up to this one counts as a copy's.
+    claimed_objects: ExtentId,
+    /// The objects that were named after that one, alive or not.
+    unclaimed_objects: BTreeSet<ExtentId>,
     last_copy: CopyId,
 }
 

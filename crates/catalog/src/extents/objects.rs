@@ -2,16 +2,22 @@
 //!
 //! Such an *object* is a sealed extent with no copies. It is held, referenced and forgotten like any other, so the
 //! catalog alone says which objects count, and the bucket needs neither locks nor conditional writes.
+//!
+//! A copy of the cluster counts its objects just as the original does. So an id ends in random bits, and the catalog
+//! remembers the newest ids, by which it tells its own objects from a copy's.
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::planted;
 
-use super::{Extent, ExtentId};
+use super::{Extent, ExtentId, Extents};
 use crate::{Catalog, Command, Context, Query};
 
-/// Set in the id of an object. The rest comes from a counter that only objects move: the log of a cluster with old
+/// Set in the id of an object. Next comes a counter that only objects move: the log of a cluster with old
 /// disks goes on making extents, and must not make the bucket's newer objects look dead.
-const OBJECT_MARK: u64 = 1 << 48;
+const OBJECT_MARK: u64 = 1 << 63;
+/// How many of an id's last bits are random. That leaves the counter enough for 170 years at 100 objects a second.
+const RANDOM_BITS: u32 = 24;
+const RANDOM_PART: u64 = (1 << RANDOM_BITS) - 1;
 
 impl ExtentId {
     /// Whether its bytes lie in a bucket.
@@ -20,16 +26,27 @@ impl ExtentId {
     }
 }
 
-/// Names a new object, which the sender's session then holds. It comes before the upload.
+impl Extents {
+    fn newest_object(&self, random: u64) -> ExtentId {
+        ExtentId(OBJECT_MARK | self.last_object << RANDOM_BITS | random & RANDOM_PART)
+    }
+
+    fn owns(&self, object: ExtentId) -> bool {
+        object <= self.claimed_objects || self.unclaimed_objects.contains(&object)
+    }
+}
+
+/// Names a new object, with the help of a random number. The sender's session then holds it. It comes before the upload.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AllocateObject;
+pub struct AllocateObject(pub u64);
 
 impl Command for AllocateObject {
     type Reply = ExtentId;
 
     fn apply(self, Catalog { extents, .. }: &mut Catalog, context: &Context) -> ExtentId {
         extents.last_object += 1;
-        let id = ExtentId(extents.last_object | OBJECT_MARK);
+        let id = extents.newest_object(self.0);
+        extents.unclaimed_objects.insert(id);
         let copies = Vec::new();
         let extent =
             Extent { confirmed_bytes: 0, is_open: false, references: 1, copies, failed_repairs: 0, queued_at: None };
@@ -39,7 +56,7 @@ impl Command for AllocateObject {
     }
 }
 
-/// Asks for the id that the newest object has, or would have if there were one.
+/// Asks for the highest id that an object may have by now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LastObject;
 
@@ -47,11 +64,50 @@ impl Query for LastObject {
     type Reply = ExtentId;
 
     fn answer(&self, catalog: &Catalog) -> ExtentId {
-        ExtentId(catalog.extents.last_object | OBJECT_MARK)
+        catalog.extents.newest_object(RANDOM_PART)
     }
 }
 
-/// Asks which of some objects were once allocated, and are now neither held nor referenced.
+/// Takes every id up to this one for the cluster's own, because no copy's object was found after it had been uploaded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClaimObjects(pub ExtentId);
+
+impl Command for ClaimObjects {
+    type Reply = ();
+
+    fn apply(self, Catalog { extents, .. }: &mut Catalog, _: &Context) {
+        if extents.unclaimed_objects.contains(&self.0) {
+            extents.claimed_objects = self.0;
+            extents.unclaimed_objects.retain(|id| *id > self.0);
+        }
+    }
+}
+
+/// Asks how far [`ClaimObjects`] has got.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClaimedObjects;
+
+impl Query for ClaimedObjects {
+    type Reply = ExtentId;
+
+    fn answer(&self, catalog: &Catalog) -> ExtentId {
+        catalog.extents.claimed_objects
+    }
+}
+
+/// Asks which of some objects this catalog has neither named nor claimed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForeignObjects(pub Vec<ExtentId>);
+
+impl Query for ForeignObjects {
+    type Reply = Vec<ExtentId>;
+
+    fn answer(&self, catalog: &Catalog) -> Vec<ExtentId> {
+        self.0.iter().copied().filter(|&id| id.is_object() && !catalog.extents.owns(id)).collect()
+    }
+}
+
+/// Asks which of some objects are the cluster's own, and are now neither held nor referenced.
 ///
 /// No command revives an extent, so the answer stays true for ever: anybody may act on it, however late.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,9 +117,8 @@ impl Query for DeadObjects {
     type Reply = Vec<ExtentId>;
 
     fn answer(&self, Catalog { extents, job, .. }: &Catalog) -> Vec<ExtentId> {
-        let was_allocated = |id: ExtentId| id.is_object() && id.0 ^ OBJECT_MARK <= extents.last_object;
         let ignores_holds = planted("sweep-ignores-holds");
         let is_alive = |id| if ignores_holds { job.references().any(|it| it == id) } else { extents.contains(id) };
-        self.0.iter().copied().filter(|&id| was_allocated(id) && !is_alive(id)).collect()
+        self.0.iter().copied().filter(|&id| id.is_object() && extents.owns(id) && !is_alive(id)).collect()
     }
 }

@@ -200,6 +200,9 @@ impl Committer {
 
     /// The bucket's name may lead a worker, or this process, to another server, whose objects the next recovery would not find.
     async fn check_state(&self, manifest: &Manifest) -> anyhow::Result<()> {
+        if let Some(bucket) = &self.environment.bucket {
+            bucket.give_way().await?;
+        }
         let new = &manifest.extents() - &*self.known_extents.borrow();
         self.environment.check_objects(&new | &manifest.samples).await.with_context(|| {
             format!("{} is given up. Does the bucket's name lead to the same server on every machine?", manifest.epoch)

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::extents::{ExtentId, Span};
+use weir_catalog::extents::{ExtentId, LastObject, Span};
 use weir_catalog::job::JobState;
 use weir_meta::Meta;
 use weir_simulation::{Administrator, Shape, Trial, story_with_bucket};
@@ -160,7 +160,7 @@ fn a_job_does_not_start_on_a_bucket_that_knows_more_than_the_voters() {
         let trial = running(&simulation, true).await;
         let bucket = &trial.cluster.bucket;
         let newest = bucket.with_contents(|contents| contents.keys().next_back().cloned()).unwrap();
-        let of_lost_future = newest.replace("/00010000", "/00010001");
+        let of_lost_future = newest.replace("/8000", "/8001");
         bucket.with_contents(|contents| contents.insert(of_lost_future.clone(), Bytes::new()));
         expect_refusal(&simulation, &trial, "is newer than the catalog").await;
 
@@ -193,11 +193,14 @@ fn reads_share_requests_and_a_sweep_takes_only_what_is_dead() {
         // More than a page of them.
         futures::future::join_all((0..1100).map(|_| bucket.write_parts(&[]))).await;
         let name = bucket.name_of(held.span.extent);
-        let strangers = [format!("{name}.copy"), format!("other-{name}"), name.replace("/0001", "/0001f")];
+        let strangers = [format!("{name}.copy"), format!("other-{name}"), name.replace("/8000", "/08001")];
         objects.with_contents(|contents| contents.extend(strangers.clone().map(|name| (name, Bytes::new()))));
         simulation.sleep(SECOND * 10).await;
         bucket.sweep().await;
-        let left = objects.with_contents(|contents| contents.keys().cloned().collect::<Vec<_>>());
+        let mut left = objects.with_contents(|contents| contents.clone());
+        let flags = left.extract_if(.., |name, _| name.contains("/0-sweep-")).count();
+        assert_eq!(flags, 1);
+        let left = Vec::from_iter(left.into_keys());
         assert!(left.len() == 4 && left.contains(&name) && strangers.iter().all(|it| left.contains(it)), "{left:?}");
     });
 }
@@ -259,7 +262,8 @@ fn nothing_is_swept_from_a_bucket_that_knows_more_than_the_voters() {
         let store = Store::new(host.clone(), meta.clone());
         let bucket = Bucket::new(host.clone(), meta, store.clone(), Rc::new(objects.clone()));
         // Dead here, but the newer history may have gone on to use it.
-        let last = bucket.write_parts(&[]).await.span.extent;
+        bucket.write_parts(&[]).await;
+        let last = trial.cluster.query(LastObject).await;
         objects.with_contents(|contents| contents.insert(bucket.name_of(ExtentId(last.0 + 1)), Bytes::new()));
         store.appender(Default::default()).write_parts(&[Bytes::from_static(b"a record")]).await;
 
@@ -271,18 +275,28 @@ fn nothing_is_swept_from_a_bucket_that_knows_more_than_the_voters() {
     });
 }
 
-// Expected to fail: known issue A26. The simulated bucket notices.
+/// Two copies may sweep at once, before either has written anything else. Each must leave a sign, and then look for one.
 #[test]
-#[should_panic(expected = "was used twice")]
-fn what_a_running_copy_of_the_cluster_has_written_is_not_overwritten() {
-    weir_simulator::simulate(0, async |simulation| {
+fn a_sweep_shows_itself_and_looks_for_a_copy_before_it_deletes() {
+    check_seeds(0..2, async |simulation| {
         let trial = running(&simulation, false).await;
         let (host, objects) = (simulation.host(), &trial.cluster.bucket);
         let meta = Meta::join(&host, trial.cluster.tool()).await;
         let bucket = Bucket::new(host.clone(), meta.clone(), Store::new(host.clone(), meta), Rc::new(objects.clone()));
-        let next = bucket.name_of(ExtentId(bucket.write_parts(&[]).await.span.extent.0 + 1));
-        objects.with_contents(|contents| contents.insert(next, Bytes::new()));
-        let _ = host.timeout(SECOND * 30, bucket.write_parts(&[Bytes::from_static(b"state")])).await;
+        let dead = bucket.write_parts(&[]).await.span.extent;
+        let theirs = ExtentId(dead.0 ^ 1);
+        simulation.sleep(SECOND * 10).await;
+
+        let copy = async {
+            while objects.with_contents(|contents| contents.len()) == 1 {
+                simulation.sleep(Duration::from_micros(50)).await;
+            }
+            let their_flag = bucket.name_of(theirs).replace('/', "/0-sweep-");
+            objects.with_contents(|contents| contents.insert(their_flag, Bytes::new()));
+        };
+        let (swept, _) = futures::join!(host.timeout(SECOND * 30, bucket.sweep()), host.timeout(SECOND * 5, copy));
+        let left = objects.with_contents(|contents| Vec::from_iter(contents.keys().cloned()));
+        assert!(swept.is_err() && left.len() == 3, "{left:?}");
     });
 }
 

@@ -3,6 +3,7 @@
 //! `journal/traps.md` lists them. Each story ends with [`Trial::finish`], which checks every epoch against the oracle.
 
 mod bucket;
+mod bucket_copies;
 mod decisions;
 mod snapshots;
 mod testing;

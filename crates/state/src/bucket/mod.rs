@@ -4,6 +4,7 @@
 //! is written whole and never changed, in the store's own format of checksummed blocks. So all that is asked of the
 //! bucket is that an upload which it has acknowledged can be read back.
 
+mod copies;
 mod reading;
 mod retry;
 mod sweep;
@@ -66,6 +67,8 @@ pub struct Bucket {
     folder: Rc<str>,
     reads: Rc<Semaphore>,
     troubles: Rc<Troubles>,
+    /// Whether a sweep is held up by objects of a copy of the cluster.
+    is_shared: Rc<Cell<bool>>,
     /// How long [`Bucket::check`] waits. It doubles each time that it runs out.
     check_patience: Rc<Cell<Duration>>,
     check_straggler: Rc<Cell<Straggler<'static, Vec<String>>>>,
@@ -77,8 +80,8 @@ impl Bucket {
         let folder = format!("weir-{:016x}", meta.cluster().fingerprint()).into();
         let reads = Rc::new(Semaphore::new(READS_IN_FLIGHT));
         let check_patience = Rc::new(Cell::new(retry::LEAST_PATIENCE));
-        let (troubles, check_straggler) = Default::default();
-        Bucket { host, meta, store, objects, folder, reads, troubles, check_patience, check_straggler }
+        let (troubles, is_shared, check_straggler) = Default::default();
+        Bucket { host, meta, store, objects, folder, reads, troubles, is_shared, check_patience, check_straggler }
     }
 
     /// Makes `parts` durable as one new object, however long that takes.

@@ -3,7 +3,8 @@
 //! A sweep lists the bucket, and deletes what the catalog says is dead. That is for ever, so a sweep needs no fence
 //! and no grace period, and a deletion may land at any time. An upload that lands after its object has died is
 //! simply found by a later sweep. But a catalog from old disks may take for dead what its lost future went on to use,
-//! so nothing is deleted while the bucket has an object that the catalog never named.
+//! so nothing is deleted while the bucket has an object that the catalog never named. The same goes for a
+//! [copy](super::copies) that runs beside this cluster.
 //!
 //! It also notices objects that somebody else has deleted, which a job may otherwise not read until its next recovery.
 
@@ -11,7 +12,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use weir_catalog::extents::{DeadObjects, ExtentId, LastObject, Span};
+use weir_catalog::extents::{DeadObjects, ExtentId, Span};
 use weir_runtime::faults::crash_point;
 
 use super::{Bucket, PAGE};
@@ -32,7 +33,6 @@ impl Bucket {
     pub async fn keep_sweeping(self, period: Duration) -> Infallible {
         let (mut seen, mut vanished) = (BTreeSet::new(), BTreeSet::new());
         loop {
-            self.until_catalog_is_newest().await;
             let Swept { pages, kept } = self.sweep().await;
             vanished.extend(seen.difference(&kept));
             seen = kept;
@@ -44,26 +44,18 @@ impl Bucket {
         }
     }
 
-    async fn until_catalog_is_newest(&self) {
-        loop {
-            let after = self.name_of(self.meta.query(LastObject).await);
-            let names = self.insist("list", 0, || self.objects.list(&self.folder, Some(&after), PAGE)).await;
-            let Err(newer) = self.check_none_newer(&names).await else { return };
-            self.troubles.note_loss(self.host.now(), newer.0);
-            self.host.sleep(SEARCH_PAUSE).await;
-        }
-    }
-
     /// Deletes every object that is dead by now.
     pub async fn sweep(&self) -> Swept {
         let (mut after, mut swept) = (None, Swept { pages: 1, kept: BTreeSet::new() });
         loop {
             let mut names = self.insist("list", 0, || self.objects.list(&self.folder, after.as_deref(), PAGE)).await;
             let listed: Vec<_> = names.iter().filter_map(|name| self.object_called(name)).collect();
+            self.keep_away_from_copy(&listed).await;
             let dead = self.meta.query(DeadObjects(listed.clone())).await;
             swept.kept.extend(listed.into_iter().filter(|object| object.is_object() && !dead.contains(object)));
             if !dead.is_empty() {
-                let dead: Vec<_> = dead.iter().map(|object| self.name_of(*object)).collect();
+                let mut dead: Vec<_> = dead.iter().map(|object| self.name_of(*object)).collect();
+                dead.extend(self.claim().await);
                 crash_point("bucket-before-delete");
                 self.insist("delete from", 0, || self.objects.delete(&dead)).await;
                 crash_point("bucket-after-delete");

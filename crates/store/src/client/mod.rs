@@ -61,9 +61,11 @@ impl Store {
     /// Names and holds an extent whose bytes the caller will keep in a bucket. It may be cancelled.
     pub async fn allocate_object(&self) -> Hold {
         self.tally.writes.update(|count| count + 1);
+        // A clone of a running machine draws the same numbers, but not in the same nanosecond.
+        let command = AllocateObject(self.host.random() ^ u64::from(self.host.now().since_start().subsec_nanos()));
         // The command may apply after the caller has gone, and somebody must then let go of the hold.
         let (host, meta, (sender, hold)) = (self.host.clone(), self.meta.clone(), oneshot::channel());
-        let allocate = async move { sender.send(Hold::new(host, meta.clone(), meta.execute(AllocateObject).await)) };
+        let allocate = async move { sender.send(Hold::new(host, meta.clone(), meta.execute(command).await)) };
         self.host.spawn(allocate).detach();
         match hold.await {
             Ok(hold) => hold,

@@ -1,0 +1,109 @@
+//! Keeping out of the way of a copy of the cluster that uses the same folder.
+//!
+//! The two name their new objects differently, but share the older ones, and what is dead in one may be needed by the
+//! other. So whoever has found dead objects first uploads a *flag*, then looks for objects that are not its own, and
+//! deletes only if there are none. Of two that do so, the later sees the other's flag, or a newer one: a flag is
+//! deleted only once a higher one is there, and listings go upwards. So at most one of them ever deletes.
+//!
+//! Flags sort before all objects. So they are found at once, even if objects come faster than they can be listed.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_catalog::extents::{ClaimObjects, ClaimedObjects, ExtentId, ForeignObjects};
+
+use super::{Bucket, ObjectError, PAGE};
+
+/// How often a copy's objects are looked for while they are there. They are the bucket's problem for somewhat longer.
+const PAUSE: Duration = Duration::from_secs(5);
+const FLAG: &[u8] = b"Weir wrote this before it deleted objects here. If a copy of the cluster finds it, that copy \
+    deletes nothing. The next sweep replaces it.\n";
+
+/// What a look for a copy has found.
+struct Sighting {
+    /// The names of flags and objects that are not this cluster's.
+    foreign: Vec<String>,
+    flags: Vec<ExtentId>,
+    /// The last object that was looked at, if there may be more.
+    cut_at: Option<ExtentId>,
+}
+
+impl Bucket {
+    /// Fails if a sweep has met a copy of the cluster, and that has got further. So one of the two stops.
+    pub async fn give_way(&self) -> Result<(), ObjectError> {
+        if self.is_shared.get() { self.check().await } else { Ok(()) }
+    }
+
+    /// Waits for the right to delete what was found dead before this call. Gives the old flags, which may go too.
+    pub(super) async fn claim(&self) -> Vec<String> {
+        let flag = self.store.allocate_object().await.extent();
+        let name = self.name_of_flag(flag);
+        self.insist("write to", 0, || self.objects.put(&name, vec![Bytes::from_static(FLAG)])).await;
+        let Sighting { flags, cut_at, .. } = self.until_alone().await;
+        self.meta.execute(ClaimObjects(cut_at.map_or(flag, |last| last.min(flag)))).await;
+        flags.into_iter().filter(|old| *old < flag).map(|old| self.name_of_flag(old)).collect()
+    }
+
+    /// Waits while there is a foreign object among `listed`. A flag would only hold up the other's sweeps.
+    pub(super) async fn keep_away_from_copy(&self, listed: &[ExtentId]) {
+        if !self.meta.query(ForeignObjects(listed.to_vec())).await.is_empty() {
+            self.until_alone().await;
+        }
+    }
+
+    async fn until_alone(&self) -> Sighting {
+        let mut logged = Vec::new();
+        loop {
+            let sighting = self.look_for_copy().await;
+            let foreign = &sighting.foreign;
+            self.is_shared.set(!foreign.is_empty());
+            let Some(first) = foreign.first() else { return sighting };
+            let problem = match self.check_none_newer(foreign).await {
+                Err(newer) => newer.0,
+                Ok(()) => format!(
+                    "a copy of this cluster has written {first} in {}, so nothing is deleted there. Stop the copy for \
+                     good, and delete its objects, which the coordinator's log lists",
+                    self.objects.location()
+                ),
+            };
+            self.troubles.note_loss(self.host.now(), problem);
+            if *foreign != logged {
+                tracing::warn!("this cluster has not written these objects: {}", foreign.join(" "));
+                logged = sighting.foreign;
+            }
+            self.host.sleep(PAUSE).await;
+        }
+    }
+
+    /// Looks at all flags, and at the first page of the objects that are not yet claimed.
+    async fn look_for_copy(&self) -> Sighting {
+        let after = self.name_of(self.meta.query(ClaimedObjects).await);
+        let listing = self.insist("list", 0, || self.objects.list(&self.folder, Some(&after), PAGE));
+        let (names, flags) = futures::join!(listing, self.flags());
+        let listed = Vec::from_iter(names.iter().filter_map(|name| self.object_called(name)));
+        let cut_at = (names.len() == PAGE).then(|| listed.last().copied().unwrap_or_default());
+        let foreign = self.meta.query(ForeignObjects([&flags[..], &listed].concat())).await;
+        let name_of = |id| if flags.contains(&id) { self.name_of_flag(id) } else { self.name_of(id) };
+        Sighting { foreign: foreign.into_iter().map(name_of).collect(), flags, cut_at }
+    }
+
+    async fn flags(&self) -> Vec<ExtentId> {
+        let flag_called = |name: &String| {
+            let flag = ExtentId(u64::from_str_radix(name.rsplit('-').next()?, 16).ok()?);
+            (self.name_of_flag(flag) == *name).then_some(flag)
+        };
+        let (mut after, mut flags) = (self.name_of_flag(ExtentId(0)), Vec::new());
+        loop {
+            let mut names = self.insist("list", 0, || self.objects.list(&self.folder, Some(&after), PAGE)).await;
+            flags.extend(names.iter().filter_map(flag_called));
+            if names.len() < PAGE || names[PAGE - 1] > self.name_of_flag(ExtentId(u64::MAX)) {
+                return flags;
+            }
+            after = names.swap_remove(PAGE - 1);
+        }
+    }
+
+    fn name_of_flag(&self, flag: ExtentId) -> String {
+        format!("{}/0-sweep-{:016x}", self.folder, flag.0)
+    }
+}
