@@ -21,7 +21,7 @@ first repeats the check: it deletes nothing, and reports, while the bucket has a
 Conditional uploads would have mended only the first.
 
 **Fix.** An id ends in 24 bits that the writer draws for each object, mixed with its clock's nanoseconds, so even a clone of running machines draws others. The catalog remembers the ids since the last sweep.
-A sweep that has found dead objects uploads a flag, lists the flags and a page of what is new, and deletes only if all of that is its own (`state/src/bucket/copies.rs`). So at most one copy ever deletes, and it stops once it meets the other's objects.
+A sweep that has found dead objects uploads a flag, lists the flags and all that is new, and deletes only if all of that is its own (`state/src/bucket/copies.rs`). So at most one copy ever deletes, and it stops once it meets the other's objects.
 A cluster that sees the other's objects beyond its own counter gives up its checkpoints, and its recovery refuses. The one that is ahead goes on, and says what to delete. No conditional writes are needed.
 A first form kept the flags among the objects, and never got to them if objects came faster than they were listed. `a_job_recovers_and_sweeps_beside_listings_that_take_minutes` showed that.
 
@@ -29,8 +29,15 @@ A first form kept the flags among the objects, and never got to them if objects 
 In `bucket.rs`: `a_sweep_shows_itself_and_looks_for_a_copy_before_it_deletes`. All three were seen to fail without the fix. The copy is an earlier run of the same seed: no test has two clusters running at once.
 
 **Cost.** One PUT, two LISTs and three commands for each page of a sweep that has dead objects, in place of one LIST for each sweep. While a copy's objects are there, nothing is deleted, no vanished object is noticed, and each checkpoint costs a LIST.
-While sweeps are held up, the catalog grows by 10 bytes for each object. Ids and the voter's journal have changed.
+While sweeps are held up, the catalog grows by 10 bytes for each object. Ids have changed, so the voter's journal and the machine's folder have format 6, and the voters' protocol is `WME7`.
+A bucket that refuses uploads, as one that is over its quota does, is no longer swept.
 Two objects with the same count get the same name once in 16 million, which can happen only until one of the copies has stopped.
+
+**Attack.** By somebody who did not write it.
+
+- **A sweep looked at only 1,000 of the objects that were not yet claimed.** Behind more, it missed a newer history that had left no flag, and deleted, which the first fix had prevented. It now lists them all, several pages at once: one after another, they failed the test of slow listings.
+  `a_sweep_looks_for_another_history_behind_pages_of_its_own_objects` was seen to fail first.
+- Only read: an upload of the cluster's own never counts as a copy's, however late it lands. A late one of the copy's holds up the sweeps again, and the status says so. Nothing in the bucket says which of the two is the original, so either may be the one that stops.
 
 **Left, and why no fix is possible.** A copy that sweeps before the original has written anything takes the folder over. The original then stops and says so, and its last checkpoint may be gone.
 Take a cluster that is stopped and started again, and a copy of its disks that is started in its place. Both have the same disks and meet the same bucket, and the first must delete what is dead (P86). So the copy does too.

@@ -18,7 +18,7 @@ fn mark<T: DeserializeOwned>() -> u16 {
 #[test]
 fn a_format_that_changes_gets_a_new_version() {
     let formats = [
-        ("the voter's journal 5, the machine's folder 5, WME7", vec![mark::<Catalog>(), mark::<AnyCommand>()]),
+        ("the voter's journal 6, the machine's folder 6, WME7", vec![mark::<Catalog>(), mark::<AnyCommand>()]),
         ("WME7", vec![mark::<AnyQuery>()]),
         ("the checkpoint 8", vec![mark::<Manifest>()]),
         ("the exported savepoint 6", vec![mark::<Origin>()]),

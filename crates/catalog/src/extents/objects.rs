@@ -83,15 +83,15 @@ impl Command for ClaimObjects {
     }
 }
 
-/// Asks how far [`ClaimObjects`] has got.
+/// Asks how far [`ClaimObjects`] has got. Every 900th id from there on follows, so a page after each lists them all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClaimedObjects;
 
 impl Query for ClaimedObjects {
-    type Reply = ExtentId;
+    type Reply = Vec<ExtentId>;
 
-    fn answer(&self, catalog: &Catalog) -> ExtentId {
-        catalog.extents.claimed_objects
+    fn answer(&self, Catalog { extents, .. }: &Catalog) -> Vec<ExtentId> {
+        std::iter::once(&extents.claimed_objects).chain(&extents.unclaimed_objects).step_by(900).copied().collect()
     }
 }
 

@@ -275,6 +275,27 @@ fn nothing_is_swept_from_a_bucket_that_knows_more_than_the_voters() {
     });
 }
 
+/// The other history has deleted nothing, so it has left no flag.
+#[test]
+fn a_sweep_looks_for_another_history_behind_pages_of_its_own_objects() {
+    check_seeds(0..1, async |simulation| {
+        let trial = running(&simulation, false).await;
+        let (host, objects) = (simulation.host(), &trial.cluster.bucket);
+        let meta = Meta::join(&host, trial.cluster.tool()).await;
+        let bucket = Bucket::new(host.clone(), meta.clone(), Store::new(host.clone(), meta), Rc::new(objects.clone()));
+        futures::future::join_all((0..2100).map(|_| bucket.write_parts(&[]))).await;
+        let theirs = bucket.name_of(ExtentId(trial.cluster.query(LastObject).await.0 + 1));
+        objects.with_contents(|contents| contents.insert(theirs.clone(), Bytes::new()));
+        simulation.sleep(SECOND * 10).await;
+        assert!(host.timeout(SECOND * 30, bucket.sweep()).await.is_err());
+        assert_eq!(objects.ids().len(), 2101);
+
+        objects.with_contents(|contents| contents.remove(&theirs));
+        bucket.sweep().await;
+        assert_eq!(objects.ids(), []);
+    });
+}
+
 /// Two copies may sweep at once, before either has written anything else. Each must leave a sign, and then look for one.
 #[test]
 fn a_sweep_shows_itself_and_looks_for_a_copy_before_it_deletes() {

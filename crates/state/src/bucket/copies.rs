@@ -10,9 +10,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use weir_catalog::extents::{ClaimObjects, ClaimedObjects, ExtentId, ForeignObjects};
 
-use super::{Bucket, ObjectError, PAGE};
+use super::{Bucket, ObjectError, PAGE, READS_IN_FLIGHT};
 
 /// How often a copy's objects are looked for while they are there. They are the bucket's problem for somewhat longer.
 const PAUSE: Duration = Duration::from_secs(5);
@@ -24,8 +25,6 @@ struct Sighting {
     /// The names of flags and objects that are not this cluster's.
     foreign: Vec<String>,
     flags: Vec<ExtentId>,
-    /// The last object that was looked at, if there may be more.
-    cut_at: Option<ExtentId>,
 }
 
 impl Bucket {
@@ -39,8 +38,8 @@ impl Bucket {
         let flag = self.store.allocate_object().await.extent();
         let name = self.name_of_flag(flag);
         self.insist("write to", 0, || self.objects.put(&name, vec![Bytes::from_static(FLAG)])).await;
-        let Sighting { flags, cut_at, .. } = self.until_alone().await;
-        self.meta.execute(ClaimObjects(cut_at.map_or(flag, |last| last.min(flag)))).await;
+        let flags = self.until_alone().await.flags;
+        self.meta.execute(ClaimObjects(flag)).await;
         flags.into_iter().filter(|old| *old < flag).map(|old| self.name_of_flag(old)).collect()
     }
 
@@ -75,16 +74,28 @@ impl Bucket {
         }
     }
 
-    /// Looks at all flags, and at the first page of the objects that are not yet claimed.
+    /// Looks at all flags, and at the objects that are not yet claimed, up to the first page that has a copy's.
     async fn look_for_copy(&self) -> Sighting {
-        let after = self.name_of(self.meta.query(ClaimedObjects).await);
-        let listing = self.insist("list", 0, || self.objects.list(&self.folder, Some(&after), PAGE));
-        let (names, flags) = futures::join!(listing, self.flags());
-        let listed = Vec::from_iter(names.iter().filter_map(|name| self.object_called(name)));
-        let cut_at = (names.len() == PAGE).then(|| listed.last().copied().unwrap_or_default());
-        let foreign = self.meta.query(ForeignObjects([&flags[..], &listed].concat())).await;
-        let name_of = |id| if flags.contains(&id) { self.name_of_flag(id) } else { self.name_of(id) };
-        Sighting { foreign: foreign.into_iter().map(name_of).collect(), flags, cut_at }
+        let (flags, mut foreign) = futures::join!(self.flags(), self.first_foreign_objects());
+        let foreign_flags = self.meta.query(ForeignObjects(flags.clone())).await;
+        foreign.splice(..0, foreign_flags.into_iter().map(|flag| self.name_of_flag(flag)));
+        Sighting { foreign, flags }
+    }
+
+    /// The pages overlap, and are asked for together. In turn they might come more slowly than new objects do.
+    async fn first_foreign_objects(&self) -> Vec<String> {
+        let look = async |after: ExtentId| {
+            let after = self.name_of(after);
+            let names = self.insist("list", 0, || self.objects.list(&self.folder, Some(&after), PAGE)).await;
+            self.meta.query(ForeignObjects(names.iter().filter_map(|name| self.object_called(name)).collect())).await
+        };
+        let mut pages = stream::iter(self.meta.query(ClaimedObjects).await).map(look).buffered(READS_IN_FLIGHT);
+        while let Some(foreign) = pages.next().await {
+            if !foreign.is_empty() {
+                return foreign.into_iter().map(|object| self.name_of(object)).collect();
+            }
+        }
+        Vec::new()
     }
 
     async fn flags(&self) -> Vec<ExtentId> {
