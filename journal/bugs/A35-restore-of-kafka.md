@@ -22,7 +22,7 @@ In `kafka/src/consumer/leader_tests/witness.rs`, these were seen to fail while t
 - Two more groups in the user's Kafka, and two more connections for each that a reader has to a broker. A reader that has caught up makes up to ten pairs of commits a second, and records wait up to 100 ms, two commits and one question longer.
 - Nothing is read while a worker cannot commit to both groups. It says so after 15 s. A user who may not use them is refused at the start.
   So is a Kafka that has no groups, such as a lone broker with the default `offsets.topic.replication.factor` of 3. The first reproductions of A24, D11, D13 and D12's quota use just such a broker, and now need that set to 1.
-- If both groups have expired or were deleted, the job stops until the operator runs the command that the message names. So does a job that starts from an old savepoint, and, very rarely, one whose two groups were each set back by a late commit.
+- The groups stay in Kafka until somebody deletes them. If both were deleted, the job stops until the operator runs the command that the message names. So does a job that starts from an old savepoint, and, very rarely, one whose two groups were each set back by a late commit.
 
 **Left.** A loss that spares the groups, and after which the last batch is gone or is written again byte for byte. No fix is possible. Take a partition of which offsets 0 to 2 were read. In one run, more records come and retention deletes
 the first three. In the other, the topic alone is put back from an empty backup, gets six other records, and retention deletes the first three. The topic's id, its epochs, its start, every batch that is left and every group's offset can be
@@ -39,7 +39,19 @@ On the second fix, by somebody who did not write it. Both first reproductions fi
   and the commits in between cleared its strikes. The greeting now counts only once the groups are reached (`a_partition_is_unanswered_if_its_reader_alone_is_cut_off_from_the_groups`), and a starved reader that fails is blamed
   (see [D2](D2-machine-reaches-no-broker.md)). Not tried on real processes.
 - **A Kafka without groups stopped the job with no word of the cause.** The error now names the setting (`a_kafka_that_has_no_groups_is_not_read_and_the_error_names_the_setting`). To read it without a witness would bring the skips back.
-- **Groups that have expired** stop the job after an outage of a week, though commits should resume by themselves. No fix is possible: groups that are gone, beside a last batch that matches, are also what a restore leaves if that batch
-  is written again. `a_job_goes_on_though_it_was_down_until_its_groups_expired` is expected to fail. An idle job renews them.
+- **Groups that have expired** stopped the job after an outage of a week, though commits should resume by themselves. That is mended below.
 - The argument under **Left** holds. Only read: a second restore, to a backup of the log that the first one had replaced, brings groups back that may be ahead of the job, and so counts as a loss that spares them.
 - The stand-ins' limit of simulated time had risen from 120 s to 600 s for all tests. It is 120 s again, but for the one new test whose answers take 20 s each.
+
+## Groups that expired
+
+**How it showed.** A job that was down for longer than `offsets.retention.minutes` stayed stopped, against P34.
+
+**Cause.** Kafka forgot the witness groups, and a restore does the same. A last batch that matches cannot stand in for them, since it may have been written again.
+
+**Fix.** They no longer expire. Up to version 4, a commit may name its own lifetime, so the witness uses that version and asks for a century.
+
+**Test.** `a_job_goes_on_though_it_was_down_for_longer_than_kafka_keeps_offsets` in `kafka/src/consumer/leader_tests/witness.rs` was the expected failure. Its stand-in now forgets a group by its lifetime.
+`a_job_goes_on_though_it_was_down_until_other_groups_expired` in `crates/testing/tests/sources/apache_kafka.rs` shows that Apache Kafka 4.2 keeps to it, also across a crash. Both were seen to fail without the lifetime. No other version of Kafka was tried.
+
+**Cost.** Two groups stay behind when a cluster is given up. A future Kafka that drops version 4 of the commit could not be read.

@@ -36,7 +36,7 @@ pub enum Error {
     #[error(
         "Kafka seems to have been restored from a backup: the group `{group}` has lost its offset in {partition}. \
          Nothing was read from that log. Bring back the newer disks, or start over in a new cluster. If the group has \
-         only expired or been deleted, run \
+         only been deleted, run \
          `kafka-consumer-groups.sh --group {group} --topic {} --reset-offsets --to-latest --execute`",
         .partition.topic
     )]

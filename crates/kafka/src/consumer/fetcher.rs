@@ -233,7 +233,7 @@ impl Fetcher {
             let throttle = Duration::from_millis(response.throttle_time_ms.max(0) as u64).min(LONGEST_THROTTLE);
             let (stretches, seen, outcome) = self.read(response, &indexes, &mut unproven, asked);
             if let Some(restored) = lines.restored.take() {
-                // Other records in the place of the last batch are the better proof: groups can also expire.
+                // Other records in the place of the last batch are the better proof: groups can also be deleted.
                 return Err(outcome.err().filter(|it| matches!(it, Error::Diverged { .. })).unwrap_or(restored));
             }
             // A reader that was paused may have been replaced, and must not set its successor's witness back.

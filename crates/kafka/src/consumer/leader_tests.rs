@@ -118,13 +118,7 @@ fn a_partition_ends_where_its_true_leader_says() {
 #[test]
 fn a_reader_stops_if_the_cluster_is_back_before_the_leader_whose_records_it_has_read() {
     with_brokers(2, async |host, cluster| {
-        let partition = TopicPartition::new("topic", 0);
-        let (topic_ids, fingerprints) =
-            ([("topic".into(), ID)].into(), [(partition.clone(), "1 1 2".parse().unwrap())].into());
-        let settings = ConsumerSettings { topic_ids, fingerprints, ..Default::default() };
-        let client = Client::new(host, vec![cluster.addresses[0].clone()]);
-        let mut consumer = Consumer::new(&client, settings, vec![(partition.clone(), 2)]);
-        assert_eq!(consumer.next().await.unwrap_err(), Error::Diverged { partition, offset: 2 });
+        assert_eq!(cluster.resumed(host, 2, "1 1 2").next().await.unwrap_err(), diverged(2));
     });
 }
 
@@ -156,13 +150,8 @@ fn a_replica_that_never_heard_of_a_compacted_epoch_is_read_unless_an_older_leade
         with_brokers(2, async |host, cluster| {
             cluster.epoch.set(2);
             cluster.epoch_after_gap.set(Some(epoch_after_gap));
-            let partition = TopicPartition::new("topic", 0);
-            let fingerprints = [(partition.clone(), "1 2 3 777/0 2".parse().unwrap())].into();
-            let settings =
-                ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), fingerprints, ..Default::default() };
-            let client = Client::new(host, vec![cluster.addresses[0].clone()]);
-            let outcome = Consumer::new(&client, settings, vec![(partition.clone(), 3)]).next().await;
-            assert_eq!(outcome.map(|it| it.next_offset), expected.ok_or(Error::Diverged { partition, offset: 3 }));
+            let outcome = cluster.resumed(host, 3, "1 2 3 777/0 2").next().await;
+            assert_eq!(outcome.map(|it| it.next_offset), expected.ok_or(diverged(3)));
         });
     }
 }
@@ -175,13 +164,8 @@ fn an_unclean_election_is_noticed_though_compaction_has_taken_the_place_of_the_l
         with_brokers(2, async |host, cluster| {
             cluster.epoch.set(2);
             cluster.epoch_after_gap.set(Some(2));
-            let partition = TopicPartition::new("topic", 0);
-            let fingerprints = [(partition.clone(), fingerprint.parse().unwrap())].into();
-            let settings =
-                ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), fingerprints, ..Default::default() };
-            let client = Client::new(host, vec![cluster.addresses[0].clone()]);
-            let outcome = Consumer::new(&client, settings, vec![(partition.clone(), 3)]).next().await;
-            assert_eq!(outcome.map(|it| it.next_offset), Err(Error::Diverged { partition, offset: 3 }));
+            let outcome = cluster.resumed(host, 3, fingerprint).next().await;
+            assert_eq!(outcome.map(|it| it.next_offset), Err(diverged(3)));
         });
     }
 }
@@ -193,13 +177,8 @@ fn a_replica_that_never_heard_of_two_compacted_epochs_is_read() {
         simulated(async move |host, cluster| {
             cluster.epoch.set(3);
             cluster.epoch_after_gap.set(Some(3));
-            let partition = TopicPartition::new("topic", 0);
-            let fingerprints = [(partition.clone(), fingerprint.parse().unwrap())].into();
-            let settings =
-                ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), fingerprints, ..Default::default() };
-            let client = Client::new(host, vec![cluster.addresses[0].clone()]);
-            let outcome = Consumer::new(&client, settings, vec![(partition.clone(), 3)]).next().await;
-            assert_eq!(outcome.map(|it| it.next_offset), expected.ok_or(Error::Diverged { partition, offset: 3 }));
+            let outcome = cluster.resumed(host, 3, fingerprint).next().await;
+            assert_eq!(outcome.map(|it| it.next_offset), expected.ok_or(diverged(3)));
         });
     }
 }
@@ -212,12 +191,7 @@ fn a_replica_that_never_heard_of_a_compacted_epoch_is_read_though_retention_has_
         cluster.epoch.set(2);
         cluster.epoch_after_gap.set(Some(2));
         cluster.start.set(3);
-        let partition = TopicPartition::new("topic", 0);
-        let fingerprints = [(partition.clone(), "1 2 3 777/0 2".parse().unwrap())].into();
-        let settings =
-            ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), fingerprints, ..Default::default() };
-        let client = Client::new(host, vec![cluster.addresses[0].clone()]);
-        Consumer::new(&client, settings, vec![(partition, 3)]).next().await.unwrap();
+        cluster.resumed(host, 3, "1 2 3 777/0 2").next().await.unwrap();
     });
 }
 
@@ -322,6 +296,10 @@ fn a_partition_is_found_that_only_its_leader_has_heard_of() {
         let client = Client::new(host, vec![cluster.addresses[0].clone()]).only_of_cluster("own");
         assert!(client.at_most(Duration::from_secs(30), client.fullest_metadata("topic")).await.is_err());
     });
+}
+
+fn diverged(offset: i64) -> Error {
+    Error::Diverged { partition: TopicPartition::new("topic", 0), offset }
 }
 
 /// Runs `test` while the first `reachable` brokers listen.
@@ -440,7 +418,17 @@ impl Cluster {
     }
 
     fn consumer(&self, host: &Host, offset: i64) -> Consumer {
-        let settings = ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), ..Default::default() };
+        self.consumer_with(host, offset, ConsumerSettings::default())
+    }
+
+    /// A reader whose checkpoint has `fingerprint` for the batch before `offset`.
+    fn resumed(&self, host: &Host, offset: i64, fingerprint: &str) -> Consumer {
+        let fingerprints = [(TopicPartition::new("topic", 0), fingerprint.parse().unwrap())].into();
+        self.consumer_with(host, offset, ConsumerSettings { fingerprints, ..Default::default() })
+    }
+
+    fn consumer_with(&self, host: &Host, offset: i64, settings: ConsumerSettings) -> Consumer {
+        let settings = ConsumerSettings { topic_ids: [("topic".into(), ID)].into(), ..settings };
         let client = Client::new(host, vec![self.addresses[0].clone()]);
         Consumer::new(&client, settings, vec![(TopicPartition::new("topic", 0), offset)])
     }

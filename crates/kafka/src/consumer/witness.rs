@@ -24,7 +24,11 @@ use crate::{Client, Connection, Error, TopicPartition};
 const COMMIT_PATIENCE: Duration = Duration::from_secs(6);
 /// For how long commits may fail before the reader says so.
 const LONGEST_FAILURE: Duration = Duration::from_secs(15);
-/// Kafka forgets offsets that are not committed again.
+/// Groups that have expired look like a restore, so Kafka is asked to keep them for a century.
+const LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+/// The last version of a commit that can ask for that. Kafka 4 still keeps to it.
+const COMMIT_WITH_LIFETIME: i16 = 4;
+/// Offsets that were deleted or set by hand are put right within this time.
 const RENEWAL: Duration = Duration::from_secs(60);
 /// A reader that has caught up waits this long after a commit, to spare the groups' coordinators.
 const REST: Duration = Duration::from_millis(100);
@@ -147,8 +151,9 @@ impl Witness {
                 return Ok(false);
             }
             let (group, broker, connection) = line;
-            let request = commit_request(group, &offsets);
-            let answer = self.client.within(broker, COMMIT_PATIENCE, connection.call(&request)).await;
+            let request = commit_request(group, &offsets).with_retention_time_ms(LIFETIME.as_millis() as i64);
+            let commit = connection.call_in(COMMIT_WITH_LIFETIME, &request);
+            let answer = self.client.within(broker, COMMIT_PATIENCE, commit).await;
             answer.and_then(|answer| check_commit(group, &answer)).map_err(|cause| self.note_failure(group, cause))?;
         }
         for Seen { index, end, .. } in due {

@@ -32,6 +32,11 @@ pub struct Broker {
 impl Broker {
     /// Starts one, and waits until it listens.
     pub fn start() -> Broker {
+        Broker::start_with("")
+    }
+
+    /// The same, with `more` lines in its settings.
+    pub fn start_with(more: &str) -> Broker {
         let folder = tempfile::tempdir().unwrap();
         let free = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let [address, with_sasl, with_client_certificate, controller] =
@@ -40,7 +45,7 @@ impl Broker {
         let mut broker = Broker { address, with_sasl, with_client_certificate, process: None, class_path, folder };
         certificates::issue(broker.folder.path());
         std::fs::write(broker.file("password"), format!("{PASSWORD}\n")).unwrap();
-        std::fs::write(broker.file("settings"), broker.settings(&controller)).unwrap();
+        std::fs::write(broker.file("settings"), broker.settings(&controller) + "\n" + more).unwrap();
 
         let mut format = broker.java("kafka.tools.StorageTool format -t AAAAAAAAAAAAAAAAAAAAQQ -c settings");
         for (bits, user) in [(256, "reader"), (512, "reader"), (512, "stranger")] {

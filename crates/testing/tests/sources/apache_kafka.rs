@@ -44,6 +44,29 @@ fn apache_kafka_is_a_source() {
     });
 }
 
+/// It has a broker of its own, which forgets offsets after the shortest time that Kafka allows.
+#[test]
+fn a_job_goes_on_though_it_was_down_until_other_groups_expired() {
+    let mut broker = Broker::start_with("offsets.retention.minutes=1\noffsets.retention.check.interval.ms=500");
+    let (java, kafka) = (broker.java_client(), Kafka::at(broker.address.clone()));
+    on_real_host(async |host| {
+        let story = async {
+            let kept = read_three_before_witnesses(&host, &kafka, &java, "quiet").await;
+            let (client, partition) = (Client::outside(&host, &kafka), [TopicPartition::new("quiet", 0)]);
+            client.commit_offsets("other", &[(partition[0].clone(), 3)]).await.unwrap();
+            java.run("send - quiet 0 4");
+            // For how long an offset is kept must be on the broker's disk too.
+            broker.kill();
+            broker.resume();
+            while client.fetch_offsets("other", &partition).await.unwrap() != [None] {
+                host.sleep(PAUSE).await;
+            }
+            assert_eq!(resume(&host, &kafka, "quiet", kept).await.unwrap().0, [4]);
+        };
+        host.timeout(Duration::from_secs(600), story).await.unwrap();
+    });
+}
+
 /// All that a new job would read now.
 pub async fn read_all(host: &Host, kafka: &Kafka, name: &str) -> anyhow::Result<Vec<u64>> {
     let topic = Topic::outside(host, kafka, name, decode);
@@ -129,16 +152,7 @@ async fn a_log_that_was_cut_back_and_has_grown_again_is_refused(
 
 /// All that is left to show of the restore is a witness group that has gone back.
 async fn a_restore_is_noticed_though_all_that_was_read_is_gone(host: &Host, kafka: &Kafka, java: &JavaClient) {
-    java.run("create restored 1; send - restored 0 1 2 3");
-    let topic = Topic::outside(host, kafka, "restored", decode).witnessed_by("witness".into());
-    topic.insist_on(&topic.identity().await.unwrap().unwrap());
-    let (mut reader, mut records) = (topic.open([(0, 0)].into()), Vec::new());
-    while !reader.fingerprint(0, 3).is_some_and(|it| it.ends_with(";3 witness")) || records.len() < 3 {
-        _ = host.timeout(PAUSE, poll_fn(|task| reader.poll_read(task, &mut records))).await;
-    }
-    let kept = (3, reader.fingerprint(0, 3));
-    drop(reader);
-
+    let kept = read_three_before_witnesses(host, kafka, java, "restored").await;
     let (client, partition) = (Client::outside(host, kafka), TopicPartition::new("restored", 0));
     java.run("send - restored 0 4; cut restored 0 3");
     for group in ["witness", "witness-spare"] {
@@ -151,6 +165,17 @@ async fn a_restore_is_noticed_though_all_that_was_read_is_gone(host: &Host, kafk
     }
     client.commit_offsets("witness", &[(partition, 3)]).await.unwrap();
     assert_eq!(resume(host, kafka, "restored", kept).await.unwrap().0, [4]);
+}
+
+async fn read_three_before_witnesses(host: &Host, kafka: &Kafka, java: &JavaClient, name: &str) -> Kept {
+    java.run(&format!("create {name} 1; send - {name} 0 1 2 3"));
+    let topic = Topic::outside(host, kafka, name, decode).witnessed_by("witness".into());
+    topic.insist_on(&topic.identity().await.unwrap().unwrap());
+    let (mut reader, mut records) = (topic.open([(0, 0)].into()), Vec::new());
+    while !reader.fingerprint(0, 3).is_some_and(|it| it.ends_with(";3 witness")) || records.len() < 3 {
+        _ = host.timeout(PAUSE, poll_fn(|task| reader.poll_read(task, &mut records))).await;
+    }
+    (3, reader.fingerprint(0, 3))
 }
 
 /// Compaction would give its records other offsets before a replay.

@@ -11,6 +11,9 @@ use kafka_protocol::messages::{
 
 use super::*;
 
+/// For how long Kafka keeps an offset by default.
+const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
+
 #[test]
 fn a_restore_is_noticed_by_the_group_alone() {
     simulated(async |host, cluster| {
@@ -204,13 +207,11 @@ fn a_quiet_partition_keeps_its_groups_from_expiring() {
     });
 }
 
-// Expected to fail: known issue A35. Kafka answers just as after a restore, if the last batch was then written again.
 #[test]
-#[should_panic(expected = "Restored")]
-fn a_job_goes_on_though_it_was_down_until_its_groups_expired() {
+fn a_job_goes_on_though_it_was_down_for_longer_than_kafka_keeps_offsets() {
     simulated(async |host, cluster| {
         let kept = read_three(host, cluster, true).await;
-        cluster.group.offsets.take();
+        cluster.group.age_by(WEEK * 520);
         resume(host, cluster, kept).await.unwrap();
     });
 }
@@ -257,19 +258,19 @@ async fn resume(host: &Host, cluster: &Cluster, kept: ConsumerSettings) -> Resul
 }
 
 fn settings() -> ConsumerSettings {
-    let (topic_ids, witness_group) = ([("topic".into(), ID)].into(), Some("witness".into()));
-    ConsumerSettings { topic_ids, witness_group, ..Default::default() }
+    ConsumerSettings { witness_group: Some("witness".into()), ..Default::default() }
 }
 
 fn open(host: &Host, cluster: &Cluster, settings: ConsumerSettings, offset: i64) -> Consumer {
-    let client = Client::new(host, vec![cluster.addresses[0].clone()]);
-    Consumer::new(&client, settings, vec![(TopicPartition::new("topic", 0), offset)])
+    cluster.consumer_with(host, offset, settings)
 }
 
 /// The groups that the stand-ins have.
 #[derive(Default)]
 pub(super) struct Group {
     offsets: RefCell<BTreeMap<String, i64>>,
+    /// For how long each group's last commit is kept.
+    lifetimes: RefCell<BTreeMap<String, Duration>>,
     is_out_of_reach: Cell<bool>,
     commit_error: Cell<Option<ErrorCode>>,
     /// What they say when they are asked for its coordinator.
@@ -277,6 +278,10 @@ pub(super) struct Group {
 }
 
 impl Group {
+    fn age_by(&self, time: Duration) {
+        self.offsets.borrow_mut().retain(|group, _| self.lifetimes.borrow()[group] > time);
+    }
+
     pub fn answer(&self, broker: &Address, (key, version): (ApiKey, i16), mut request: Bytes, answer: &mut BytesMut) {
         let name = topic_name("topic");
         match key {
@@ -291,6 +296,8 @@ impl Group {
                 if code == 0 {
                     let offset = request.topics[0].partitions[0].committed_offset;
                     self.offsets.borrow_mut().insert(request.group_id.to_string(), offset);
+                    let lifetime = request.retention_time_ms.try_into().map_or(WEEK, Duration::from_millis);
+                    self.lifetimes.borrow_mut().insert(request.group_id.to_string(), lifetime);
                 }
                 let done = vec![OffsetCommitResponsePartition::default().with_error_code(code)];
                 let topic = OffsetCommitResponseTopic::default().with_name(name).with_partitions(done);
