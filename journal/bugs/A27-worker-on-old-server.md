@@ -13,10 +13,22 @@ Both were seen to fail first. The first reproduction now finds nothing.
 
 **Cost.** One GET of 4 KiB for each new object, and one more round trip to the bucket before each decision. An idle worker makes a PUT in each epoch, as a busy one does. The workers' messages are `WEN6`.
 
-**Left.** The servers may part after the workers have written and before the coordinator has. That one checkpoint completes, with its manifest on the wrong server. The second test showed it once other
-changes had moved its checkpoints. It now names its moment, and `nor_does_one_whose_workers_wrote_before_the_servers_parted` has the other moment, and is expected to fail.
-Not tried: keep manifests in the stores. The coordinator would then write no object, and idle workers would need to write none.
-
 **Attack.** The first fix missed the coordinator of an idle job. That is the second test.
 
 The idle workers' objects were only read. The first reproduction still finds nothing, and `cli/tests/s3.rs` passes.
+
+## A manifest on the old server
+
+**How it showed.** The servers parted after the workers had written and before the coordinator had. That checkpoint completed, and the next recovery waited for its manifest.
+
+**Cause.** The manifest was the one object that only its writer had seen.
+
+**Fix.** Manifests stay in the stores, an import's too. So every object of a checkpoint is written by one process and found by another.
+
+The manifest had also been the new object of each checkpoint, by which `weir set s3` and a recovery told an older copy of the bucket, and by which a [copy of the cluster](A26-sweep-with-old-disks.md) saw that an idle job had gone on.
+So the idle workers' small objects stay, and now belong to the checkpoint. A recovery reads from the newest object.
+
+**Test.** In `traps/bucket.rs`, `no_manifest_is_stranded_if_the_servers_part_after_the_workers_have_written` was the expected failure. `an_idle_job_does_not_go_on_from_a_copy_of_the_bucket_that_is_a_little_older` guards what the manifest did before.
+The first reproduction was not run again.
+
+**Cost.** A job that keeps all else outside now needs the stores for its checkpoints, and cannot recover if all copies of its latest manifest are lost, like a job without a bucket. The checkpoint has format 9.

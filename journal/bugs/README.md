@@ -32,7 +32,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A24](A24-batch-hides-records.md) | one odd batch in Apache Kafka hid other producers' records | fixed |
 | [A25](A25-old-copy-rolls-back-epoch.md) | an old copy of the cluster rolled back a decided epoch in PostgreSQL | fixed in part; for the rest no fix is possible |
 | [A26](A26-sweep-with-old-disks.md) | with old disks, the sweep deleted what the right disks need | fixed in part; for the rest no fix is possible |
-| [A27](A27-worker-on-old-server.md) | checkpoints completed though a worker wrote to the bucket's old server | fixed in part |
+| [A27](A27-worker-on-old-server.md) | checkpoints completed though a worker wrote to the bucket's old server | fixed |
 | [A28](A28-impostor-broker.md) | the job believed whoever listened on a broker's port | fixed |
 | [A29](A29-import-mixes-exports.md) | an import took a file of another export | fixed |
 | [A30](A30-savepoint-outlives-its-program.md) | an upgrade deleted the only program that could export a savepoint | fixed |

@@ -62,7 +62,9 @@ fn every_bill_is_right_though_workers_the_coordinator_and_the_server_are_killed(
     let verdict = succeed(".", &format!("verify --dir {dir} --imported {HISTORY} --history-meters {dir}/meters"));
     assert!(verdict.starts_with("Every bill is right"), "{verdict}");
 
-    assert!(job(&cluster).references().all(|extent| extent.is_object()), "the stores hold state");
+    let last = job(&cluster);
+    let in_stores = Vec::from_iter(last.references().filter(|extent| !extent.is_object()));
+    assert_eq!(in_stores, [last.latest.unwrap().manifest.extent], "the stores hold state");
     let present = server.objects();
     let is_swept = |_: &Status| {
         let needed: BTreeSet<_> = job(&cluster).references().map(|object| format!("{:016x}", object.0)).collect();

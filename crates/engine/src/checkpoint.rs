@@ -68,8 +68,7 @@ pub(crate) struct Manifest {
     pub counts: Counts,
     /// Those of Apache Kafka, if the job reads that.
     pub brokers: KnownBrokers,
-    /// The workers' [samples](WorkerSnapshot::sample), which are needed only until it is complete.
-    #[serde(skip)]
+    /// The workers' [samples](WorkerSnapshot::sample). With them, no older copy of a bucket has all that this needs.
     pub samples: BTreeSet<ExtentId>,
 }
 
@@ -98,7 +97,7 @@ pub(crate) struct WorkerSnapshot {
     pub sample: Option<ExtentId>,
 }
 
-const FORMAT: Format = Format { name: "the checkpoint", version: 8 };
+const FORMAT: Format = Format { name: "the checkpoint", version: 9 };
 /// An encoded manifest begins with a line of this, its own version, and that of the state which it lists.
 const HEADING: &str = "weir checkpoint ";
 
@@ -125,7 +124,7 @@ impl Manifest {
 
     /// The extents that must live for as long as this is the latest checkpoint.
     pub fn extents(&self) -> BTreeSet<ExtentId> {
-        self.state.iter().flat_map(|part| &part.extents).copied().collect()
+        self.state.iter().flat_map(|part| &part.extents).chain(&self.samples).copied().collect()
     }
 
     /// Refuses a program with the `new` layout that would misread this, or lose anything but what it `drops`.
@@ -229,6 +228,6 @@ mod tests {
         assert!(Manifest::decode(&Manifest::default().encode()).is_ok());
         let refusal = |bytes: &[u8]| Manifest::decode(bytes).unwrap_err().to_string();
         assert!(refusal(b"weir checkpoint 4 1\n").starts_with("the checkpoint has format 4,"));
-        assert!(refusal(b"weir checkpoint 8 9\n").starts_with("the job's saved state has format 9,"));
+        assert!(refusal(b"weir checkpoint 9 9\n").starts_with("the job's saved state has format 9,"));
     }
 }

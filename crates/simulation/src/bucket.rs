@@ -34,7 +34,6 @@ pub struct SimulatedBucket {
     refuses_deletes: Rc<Cell<bool>>,
     denies_objects: Rc<Cell<bool>>,
     loses_state: Rc<Cell<bool>>,
-    loses_all: Rc<Cell<bool>>,
     listing_time: Rc<Cell<Duration>>,
     gets: Rc<Cell<u64>>,
 }
@@ -43,7 +42,7 @@ impl SimulatedBucket {
     /// An empty bucket that works.
     pub fn new(simulation: &Simulation) -> SimulatedBucket {
         let (contents, mishaps, is_away, denies_objects, gets) = Default::default();
-        let (simulation, (loses_state, loses_all, listing_time)) = (simulation.clone(), Default::default());
+        let (simulation, (loses_state, listing_time)) = (simulation.clone(), Default::default());
         SimulatedBucket {
             simulation,
             contents,
@@ -53,7 +52,6 @@ impl SimulatedBucket {
             refuses_deletes: Rc::default(),
             denies_objects,
             loses_state,
-            loses_all,
             listing_time,
             gets,
         }
@@ -84,14 +82,9 @@ impl SimulatedBucket {
         self.denies_objects.set(denies_objects);
     }
 
-    /// Has another server take every object but manifests, as if the workers knew an old address, or stops that.
+    /// Has another server take every new object, as if its writer knew an old address, or stops that.
     pub fn set_loses_state(&self, loses_state: bool) {
         self.loses_state.set(loses_state);
-    }
-
-    /// Keeps no new object where both can find it, as if the coordinator knew an old address and the workers did not.
-    pub fn lose_all(&self) {
-        self.loses_all.set(true);
     }
 
     /// Makes each listing take that much longer.
@@ -175,7 +168,7 @@ impl Objects for SimulatedBucket {
 
     async fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<(), ObjectError> {
         let (name, bytes) = (name.to_owned(), Bytes::from(pieces.concat()));
-        if self.loses_all.get() || self.loses_state.get() && !bytes.windows(15).any(|it| it == b"weir checkpoint") {
+        if self.loses_state.get() {
             return Ok(());
         }
         let put = move |contents: &mut Contents| {

@@ -17,8 +17,7 @@ use weir_catalog::job::{
 use weir_catalog::log::NarrowJobHold;
 use weir_catalog::plan::AssignmentOf;
 use weir_runtime::faults;
-use weir_state::DepotWriter;
-use weir_store::AppenderOptions;
+use weir_store::{Appender, AppenderOptions};
 
 use super::inputs::Inputs;
 use super::machine::Event;
@@ -36,7 +35,8 @@ pub(super) struct Committer {
     pub job: Outline,
     layout: Layout,
     pub inputs: Inputs,
-    manifests: DepotWriter,
+    /// They never go to a bucket, since nobody else would look whether they have reached the right server.
+    manifests: Appender,
     /// Where the latest checkpoint takes the watermark.
     target: Cell<i64>,
     /// Those of the latest checkpoint, which were looked for before it was completed.
@@ -45,7 +45,7 @@ pub(super) struct Committer {
 
 impl Committer {
     pub fn new(environment: &Environment, (layout, job): (Layout, Outline)) -> Committer {
-        let manifests = environment.depot().appender(AppenderOptions::default());
+        let manifests = environment.store.appender(AppenderOptions::default());
         let inputs = Inputs::new(&environment.host, job.sources.clone());
         let (target, known_extents) = Default::default();
         Committer { environment: environment.clone(), job, layout, inputs, manifests, target, known_extents }
@@ -204,7 +204,7 @@ impl Committer {
             bucket.give_way().await?;
         }
         let new = &manifest.extents() - &*self.known_extents.borrow();
-        self.environment.check_objects(&new | &manifest.samples).await.with_context(|| {
+        self.environment.check_objects(new).await.with_context(|| {
             format!("{} is given up. Does the bucket's name lead to the same server on every machine?", manifest.epoch)
         })?;
         self.known_extents.replace(manifest.extents());
@@ -228,7 +228,12 @@ impl Committer {
     }
 
     async fn read(&self, checkpoint: Checkpoint) -> anyhow::Result<Manifest> {
-        let read = async { Manifest::decode(&self.environment.depot().read(checkpoint.manifest).await?) };
+        let read = async {
+            let manifest = Manifest::decode(&self.environment.depot().read(checkpoint.manifest).await?)?;
+            // Workers may restore without a read. An older copy of the bucket lacks the newest object, if any.
+            self.environment.check_objects(manifest.extents().pop_last()).await?;
+            anyhow::Ok(manifest)
+        };
         read.await.with_context(|| {
             format!("cannot read the checkpoint of {}, and will not fall back to an older one", checkpoint.epoch)
         })

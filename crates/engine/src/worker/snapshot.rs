@@ -177,7 +177,8 @@ impl Uploader {
         ))
     }
 
-    /// Without a new object of this worker's to look for, the coordinator would not notice that its own go elsewhere.
+    /// Without a new object of this worker's to look for, the coordinator would not notice that they use different
+    /// servers. Nor would a copy of the cluster see that an idle job has gone on.
     async fn write_sample(&self) -> Option<ExtentId> {
         let written = self.context.environment.bucket.as_ref()?.write_parts(&[Bytes::from_static(b"a sample")]).await;
         let sample = written.span.extent;

@@ -80,7 +80,7 @@ fn a_job_can_move_to_a_bucket_but_not_back() {
         trial.cluster.uses_bucket.set(true);
         restart(&trial);
         trial.expect_progress().await;
-        assert!(trial.cluster.query(JobState).await.latest.unwrap().manifest.extent.is_object());
+        assert!(trial.cluster.query(JobState).await.references().any(ExtentId::is_object));
 
         trial.cluster.uses_bucket.set(false);
         expect_refusal(&simulation, &trial, "cannot move back to the stores").await;
@@ -117,9 +117,9 @@ fn a_job_waits_for_objects_that_are_damaged_swapped_cut_short_or_missing() {
     });
 }
 
-/// The story above spoils every object, so only the manifest is ever read. Here the workers meet the harm.
+/// The story above spoils every object, so only the newest is ever read. Here the workers meet the harm.
 #[test]
-fn a_job_waits_for_state_that_is_damaged_or_really_gone_though_its_manifest_is_sound() {
+fn a_job_waits_for_state_that_is_damaged_or_really_gone_though_the_newest_object_is_sound() {
     check_seeds(0..8, async |simulation| {
         // A trial that begins without a bucket has no watcher, which would take the removal for the job's doing.
         let trial = running(&simulation, false).await;
@@ -130,11 +130,11 @@ fn a_job_waits_for_state_that_is_damaged_or_really_gone_though_its_manifest_is_s
         let (bucket, way) = (&trial.cluster.bucket, simulation.seed() % 4);
         bucket.set_away(true);
         simulation.sleep(SECOND * 10).await;
-        let latest = trial.cluster.query(JobState).await.latest;
-        let manifest = format!("{:016x}", latest.unwrap().manifest.extent.0);
+        let job = trial.cluster.query(JobState).await;
+        let (latest, newest) = (job.latest, format!("{:016x}", job.references().max().unwrap().0));
         let sound = bucket.with_contents(|contents| contents.clone());
         let spoil = |((name, bytes), other): ((&String, &Bytes), &Bytes)| match way {
-            _ if name.ends_with(&manifest) => Some((name.clone(), bytes.clone())),
+            _ if name.ends_with(&newest) => Some((name.clone(), bytes.clone())),
             0 => Some((name.clone(), bytes.iter().map(|byte| !byte).collect())),
             1 => Some((name.clone(), other.clone())),
             2 => Some((name.clone(), bytes.slice(..bytes.len().min(100)))),
@@ -146,14 +146,14 @@ fn a_job_waits_for_state_that_is_damaged_or_really_gone_though_its_manifest_is_s
         expect_refusal(&simulation, &trial, if way == 3 { "is missing" } else { "is damaged" }).await;
         assert_eq!(trial.cluster.query(JobState).await.latest, latest);
 
-        // The manifest is not put back, so it must have been left alone.
-        bucket.with_contents(|contents| contents.extend(sound.into_iter().filter(|it| !it.0.ends_with(&manifest))));
+        // The newest is not put back, so it must have been left alone.
+        bucket.with_contents(|contents| contents.extend(sound.into_iter().filter(|it| !it.0.ends_with(&newest))));
         trial.expect_progress().await;
         trial.finish().await;
     });
 }
 
-/// With outside Kafka and PostgreSQL the stores are empty, so only the bucket can show that the voters went back.
+/// If all machines have old disks, only the bucket can show it.
 #[test]
 fn a_job_does_not_start_on_a_bucket_that_knows_more_than_the_voters() {
     check_seeds(0..4, async |simulation| {
@@ -344,7 +344,7 @@ fn mislead_the_coordinator_at(crash_point: &'static str) {
         let (bucket, is_misled) = (trial.cluster.bucket.clone(), Rc::new(Cell::new(false)));
         let noted = is_misled.clone();
         simulation.at_crash_point(crash_point, move |_| {
-            bucket.lose_all();
+            bucket.set_loses_state(true);
             noted.set(true);
         });
         simulation.until(SECOND * 60, "a checkpoint", || is_misled.get()).await;
@@ -357,11 +357,32 @@ fn no_checkpoint_of_an_idle_job_completes_while_the_coordinator_writes_to_anothe
     mislead_the_coordinator_at("coordinator-before-decision");
 }
 
-// Expected to fail: known issue A27. Both servers have the workers' objects, and nobody else looks for the manifest.
+/// Both servers have the workers' objects, so the checkpoint completes.
 #[test]
-#[should_panic(expected = "the latest checkpoint needs an object that the bucket lacks")]
-fn nor_does_one_whose_workers_wrote_before_the_servers_parted() {
+fn no_manifest_is_stranded_if_the_servers_part_after_the_workers_have_written() {
     mislead_the_coordinator_at("coordinator-before-manifest");
+}
+
+/// A move to a copy is refused while that lacks an object, so each checkpoint must have a new one.
+#[test]
+fn an_idle_job_does_not_go_on_from_a_copy_of_the_bucket_that_is_a_little_older() {
+    check_seeds(0..2, async |simulation| {
+        // A trial that begins without a bucket has no watcher.
+        let trial = running(&simulation, false).await;
+        trial.cluster.uses_bucket.set(true);
+        restart(&trial);
+        trial.expect_progress().await;
+        trial.input.stop();
+        simulation.sleep(SECOND * 120).await;
+        let bucket = &trial.cluster.bucket;
+        let older = bucket.with_contents(|contents| contents.clone());
+        simulation.sleep(SECOND * 20).await;
+        bucket.set_away(true);
+        simulation.sleep(SECOND * 10).await;
+        bucket.with_contents(|contents| *contents = older);
+        bucket.set_away(false);
+        expect_refusal(&simulation, &trial, "is missing").await;
+    });
 }
 
 #[test]
