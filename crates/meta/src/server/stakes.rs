@@ -26,10 +26,9 @@ impl Stake {
             Doubt(_) | JoinAsStore(_) | StoreReady(_) | GiveUpOnStore(_) | ReportDamage(_) | ClaimRepairs(_)
             | FinishRepair(_) | AbandonRepair(_) | ClaimMoves(_) | NarrowJobHold(_) | SpreadLeaders(_) | Declare(_)
             | Prepare(_) | Fence(_) | Abort(_) | Pin(_) | Unpin(_) | Claim(_) | Abandon(_) | InstallMerge(_)
-            | InstallArchive(_) | ClaimJob(_) | OfferFirstProgram(_) | WriteDiary(_) | AllocateObject(_) | Enact(_)
-            | Restarted(_) | LeaveOut(_) | TakeAllBack(_) | GiveWay(_) | OpenSinks(_) | CloseSinks(_) => {
-                Stake::Housekeeping
-            }
+            | InstallArchive(_) | ClaimJob(_) | OfferFirstProgram(_) | WriteDiary(_) | AllocateObject(_)
+            | ClaimObjects(_) | Enact(_) | Restarted(_) | LeaveOut(_) | TakeAllBack(_) | GiveWay(_) | OpenSinks(_)
+            | CloseSinks(_) => Stake::Housekeeping,
             // It gives the checkpoint whose transactions the coordinator will commit.
             BeginGeneration(_) => Stake::Telling,
             AddPartitions(_)

@@ -27,7 +27,7 @@ fn seeds_with_a_bucket_pass() {
 fn bugs_planted_in_the_use_of_a_bucket_are_caught() {
     for (bug, symptom) in [
         ("sweep-ignores-holds", "an object that the bucket lacks"),
-        ("checkpoint-references-no-state", "cannot restore"),
+        ("checkpoint-references-no-state", "cannot read the checkpoint"),
     ] {
         PlantedBug::new(bug, symptom).assert_caught(0..250, story_with_bucket);
     }
