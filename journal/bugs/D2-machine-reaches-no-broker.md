@@ -25,3 +25,9 @@ So its partitions were never read. A worker that fails after an outside partitio
 `every_partition_is_read_though_checkpoints_are_slow_and_the_reader_that_is_cut_off_gives_up` in `out_of_reach.rs` was seen to fail first.
 
 **The second attack.** Only read, and not tried with a slow Apache Kafka. A tie between the two ends of a failure can fall on the same sound machine again, if its 20 s are over by then. No case was found in which that stops the job.
+
+**The third attack.** A machine was cut off from a simulated outside source while each commit took 1 to 25 s: a worker's machine, with a reader that gives up and one that does not, and the coordinator's. Each case had three seeds.
+With commits of up to 8 s, all partitions were read again within 17 to 65 s. With 12 s or 25 s, some were still unread after ten minutes, in all 18 runs.
+
+**Left.** That case. The cause was only read: a recovery commits the last epoch again, and `settle_blame` drops the blame if the recovery took 10 s, a limit that starved partitions never double. No fix was tried.
+`every_partition_is_read_though_a_commit_takes_twelve_seconds` in `out_of_reach.rs` is expected to fail.

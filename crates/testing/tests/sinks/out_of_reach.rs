@@ -93,6 +93,25 @@ fn every_partition_is_read_though_checkpoints_are_slow_and_the_reader_that_is_cu
     });
 }
 
+// Expected to fail: known issue D2. A machine is left out only if the recovery that follows takes under 10 s.
+#[test]
+#[should_panic(expected = "a partition is not read")]
+fn every_partition_is_read_though_a_commit_takes_twelve_seconds() {
+    let is_read = weir_simulator::simulate(0, async |simulation| {
+        let (cluster, outside) = start(&simulation, Firewall::HidesSource).await;
+        outside.commit_time.set(SECOND * 12);
+        outside.reader_patience.set(Some(SECOND * 15));
+        simulation.sleep(SECOND * 120).await;
+        let coordinator = outside.coordinator.take();
+        let machine = cluster.machines().iter().find(|it| it.name() != coordinator).unwrap();
+        outside.cut_off.replace(vec![machine.name().to_owned()]);
+        let end = outside.end();
+        simulation.sleep(SECOND * 300).await;
+        outside.least_offset.get() > end + 1
+    });
+    assert!(is_read.value, "a partition is not read");
+}
+
 #[test]
 fn no_machine_is_left_out_for_a_sink_that_fails_all() {
     check_seeds(0..6, async |simulation| {
