@@ -21,8 +21,16 @@ It now begins with twice what the last answer took, and grows by half when it ru
 While they are, it now waits for up to 8 s (`log/broker.rs`). `nobody_is_left_out_while_all_links_are_very_slow` failed without either, and then also demanded that the job catches up. The first reproduction finds no conviction.
 
 **The second attack.** With 20% of packets lost on all machines, nobody was left out in 6 seeds. With 200 ms at each end, sound machines were in 3 seeds of 6.
-In the one that was looked into, a checkpoint took 9 s, and a partition went unread for the 40 s that D2's rule then allows. Why its fetches got no answer was not found, and no fix was tried.
-`nobody_is_left_out_while_a_round_trip_takes_most_of_a_second` in `progress.rs` is expected to fail.
+In the one that was looked into, a checkpoint took 9 s, and a partition went unread for the 40 s that D2's rule then allows.
+
+**The third fix.** Two more fixed limits were the cause.
+
+- Each request to the voters began with at most 1 s, where a query took 1.6 s. One that runs out of time closes the connection, and so ends all others on it. So a broker's calls took 5 to 10 s, and many were made twice.
+  A request now gets six times what the quicker of the last two answers took, up to 10 s (`meta/voters.rs`).
+- A question to a broker had 5 s at most for connecting, checking the cluster's id, and asking. That is nine round trips, so no worker ever learnt who led its partitions.
+  Each of the three steps now has that limit (`kafka/client.rs`), and a reader's connection gets at least as long as the last question took.
+
+`nobody_is_left_out_while_a_round_trip_takes_most_of_a_second` in `progress.rs` was seen to fail first, and with the second change alone. The cost: after slow answers, a dead connection to a leader that stays the leader is given up later.
 
 Seed 5 of `nobody_is_left_out_while_all_links_are_very_slow` failed once all fixes were merged, and the test was wrong. An acknowledgement took about 2 s on those links, and the log answered every request.
 But the drawn producers had their five requests under way all the time, and so could not send what they made. Of a producer with batches of 200 bytes, the test now demands only that each partition takes its next record.

@@ -19,7 +19,7 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A question that any broker can answer is also put to the next one after this long, and to a third at most.
 const HEDGE: Duration = Duration::from_millis(200);
 const MOST_ASKED: usize = 3;
-/// For one attempt at a question.
+/// For each step of one attempt at a question.
 const SHORTEST_LIMIT: Duration = Duration::from_secs(1);
 const LONGEST_LIMIT: Duration = Duration::from_secs(5);
 /// A silence of 15 s is counted in ticks, so that time in which the thread was busy can be left out.
@@ -40,7 +40,7 @@ pub struct Client {
     /// How many questions in a row have had no answer, since the directory was last asked.
     unanswered: Rc<Cell<usize>>,
     /// How long the latest answer took.
-    answer_time: Rc<Cell<Duration>>,
+    pub(crate) answer_time: Rc<Cell<Duration>>,
     security: Rc<Security>,
     /// Why the latest question is being asked again.
     setback: Rc<RefCell<Option<Error>>>,
@@ -291,21 +291,30 @@ impl Client {
         self.talk(broker, limit, async |mut connection| connection.call(request).await).await
     }
 
+    /// Each step has the whole `limit`. A broker that has just answered is not silent, and on slow links all of the
+    /// steps together can take longer than any limit.
     pub(crate) async fn talk<T>(
         &self,
         broker: &Address,
         limit: Duration,
         work: impl AsyncFnOnce(Connection) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let exchange = async { work(self.connect(broker).await?).await };
-        self.within(broker, limit, exchange).await.inspect_err(|error| {
+        let exchange = async {
+            let connection = self.within(broker, limit, self.security.connect(&self.host, broker, self.realm)).await?;
+            let connection = self.within(broker, limit, self.check_cluster(broker, connection)).await?;
+            self.within(broker, limit, work(connection)).await
+        };
+        exchange.await.inspect_err(|error| {
             self.security.note(error);
             self.suspect(broker);
         })
     }
 
     pub(crate) async fn connect(&self, broker: &Address) -> Result<Connection, Error> {
-        let mut connection = self.security.connect(&self.host, broker, self.realm).await?;
+        self.check_cluster(broker, self.security.connect(&self.host, broker, self.realm).await?).await
+    }
+
+    async fn check_cluster(&self, broker: &Address, mut connection: Connection) -> Result<Connection, Error> {
         if let Some(wanted) = self.cluster_id()
             && connection.call(&describing(&[])).await?.cluster_id.as_deref() != Some(wanted)
         {

@@ -24,6 +24,9 @@ const QUIET_WATCH: Duration = Duration::from_secs(10);
 const SLOW_WITNESSES: Duration = Duration::from_secs(2);
 const SEARCH_PAUSE: Duration = Duration::from_millis(100);
 const SEARCH_LIMIT: Duration = Duration::from_secs(2);
+/// A request may take so many times as long as the last ones did. A beat is one round trip, and a command several.
+const ROUND_TRIPS: u32 = 6;
+const LONGEST_ALLOWANCE: Duration = Duration::from_secs(10);
 
 /// Reaches a cluster's voters without a session, and so without changing anything.
 pub struct Voters {
@@ -36,6 +39,8 @@ pub struct Voters {
     leader_moved: Notify,
     /// Held by the one request that searches on behalf of all.
     searching: Mutex<()>,
+    /// How long the leader's last two answers took, watches aside.
+    answer_times: Cell<[Duration; 2]>,
     pub(crate) seen: Cell<Position>,
     pub(crate) crowd: Cell<Crowd>,
     /// When a request was last found waiting for [slow witnesses](SLOW_WITNESSES).
@@ -53,6 +58,7 @@ impl Voters {
             leader: Cell::new(0),
             leader_moved: Notify::new(),
             searching: Mutex::new(()),
+            answer_times: Cell::default(),
             seen: Cell::default(),
             crowd: Cell::new(Crowd::NONE),
             held_up_at: Cell::new(None),
@@ -132,6 +138,7 @@ impl Voters {
         let began = self.host.now();
         loop {
             let (slot, started) = (self.guess.get(), self.host.now());
+            limit = limit.max(self.allowance());
             let reply = tokio::select! {
                 biased;
                 reply = self.ask_once(slot, session, ask, payload.clone(), held + limit) => reply,
@@ -142,6 +149,9 @@ impl Voters {
                     // A store's bookmark must stay in the history that was lost.
                     if !matches!(outcome, Outcome::Halted(_)) {
                         self.seen.set(self.seen.get().max(position));
+                    }
+                    if !ask.is_slow() {
+                        self.answer_times.update(|[_, last]| [last, self.host.now() - started]);
                     }
                     self.note_leader(slot);
                     return outcome;
@@ -189,6 +199,13 @@ impl Voters {
                 reply => return Some(reply),
             }
         }
+    }
+
+    /// The least time that a request is given. One that runs out of time ends all others on its connection, so on slow
+    /// links each must not find out anew how long an answer takes. A single late answer says nothing.
+    fn allowance(&self) -> Duration {
+        let [earlier, last] = self.answer_times.get();
+        (earlier.min(last) * ROUND_TRIPS).min(LONGEST_ALLOWANCE)
     }
 
     /// Asks all the other voters at once, so that silent ones cost no time. A new leader counts on this: it gives

@@ -260,7 +260,8 @@ impl Fetcher {
     /// An outage fails this, and not a fetch. So it makes no limit so long that the reader would miss its end.
     async fn connect(&self, broker: &Address) -> Result<Connection, Error> {
         let (began, most) = (self.client.host.now(), self.settings.patience * 8);
-        let limit = self.settings.max_wait + self.patience_with(broker).min(most);
+        // The leader has just been looked up, and that took a connection too.
+        let limit = self.settings.max_wait + self.patience_with(broker).max(self.client.answer_time.get()).min(most);
         let outcome = self.client.within(broker, limit, self.client.connect(broker)).await;
         if outcome.is_err() && self.client.host.now() - began >= limit {
             return Err(self.allow_more(broker, most));
