@@ -92,7 +92,7 @@ has two seeds.
 | 2 | 11, 1 | 1, 1 | 23.4, 2.3 s | 7.6, 2.3 s |
 | 3 | 14, 15 | 1, 1 | 37.2, 35.4 s | 8.9, 9.7 s |
 
-Exactly the machines that were cut are left out. Other seeds can cost [more than one generation](bugs/D23-one-cut-several-recoveries.md). In the model at 1,000 idle workers, three such machines also cost one generation.
+Exactly the machines that were cut are left out. Other seeds cost more than one generation, until [that was mended](bugs/D23-one-cut-several-recoveries.md). In the model at 1,000 idle workers, three such machines also cost one generation.
 The next commit came 20 s after the last, where 10 s is usual. A lost zone took 13.4 and 13.5 s at 976 and 1,000 workers.
 
 We did not build the alternative, which was to gather all accusations during the roll call. A worker reports only its first, and

@@ -3,8 +3,12 @@
 **How it showed.** P53 broke in `promises/check run slow --seed 15` on `d977899`, at a load average of 240 to 310 on 32 cores. The machine that led the job was stopped for 200 ms of every 204.
 It became a suspect after 27 s, and a reading waited 31 s, where 22 are allowed. The same seed had held on `114dce1`, at about half that load.
 
-**Cause.** Not proved. The judge's limit for pings rises while other machines are short of processor time too, and may then lie above 200 ms.
+**Cause.** While other machines are short of processor time too, a ping is late only if it outlasts a whole piece of their trial traffic. That can be most of a second: the verdict came for an answer of 893 ms.
+The allowance is needed, since such a wait does befall a sound machine now and then.
 
-**Fix.** Not yet tried.
+**Fix.** But it does not befall one every time. Each prober takes a nap of 20 ms in each round, and reports how late it woke. A machine that oversleeps ten of twelve by over 100 ms, and four times as long as is usual,
+is short of processor time, whatever the limit for pings (`health/judge/naps.rs`). It does not pass its trial while that lasts. The usual quota applies.
 
-**Test.** None yet.
+**Test.** `a_machine_that_is_mostly_stopped_is_found_though_all_are_short_of_processor_time` in `crates/simulation/tests/progress.rs` was seen to fail first. The first case was not run again at that load.
+
+**Cost.** The voters' protocol is `WME7`. A prober wakes twice in a round.

@@ -56,3 +56,8 @@ These too were only read.
 | `upgrades/revisits.rs` | Stricter. `d977899` had given both tests smaller batches and queues. They have the usual ones again, and the small ones have a test of their own. |
 
 Since then, the first test excuses only producers with batches of 200 bytes, and `lost_zone.rs` demands one generation for two victims again.
+
+`lost_zone.rs` is now as it was at `cd1716a`, and has one more test.
+
+`nobody_is_left_out_while_all_links_are_very_slow` was then compared with `cd1716a` by somebody who had written neither. **It is stricter.** The old one demanded only that nobody is left out, in seeds 0 to 2.
+The new one has the same fault for the same time, and makes that demand later, in seeds 0 to 7. Its demand to catch up, from which producers with batches of 200 bytes are partly excused, did not exist then.

@@ -83,6 +83,11 @@ impl Lateness {
         }
     }
 
+    /// Whether a wait in the last slot was late that had none of `machines` at either end.
+    pub fn is_late_without(&self, machines: &BTreeSet<MachineId>) -> bool {
+        self.past.back().into_iter().flat_map(late_links).any(|link| !link.iter().any(|end| machines.contains(end)))
+    }
+
     fn stand_out(&self, machines: &BTreeSet<MachineId>) -> bool {
         !machines.is_empty() && self.count(machines, true).stands_out_from(self.count(machines, false))
     }

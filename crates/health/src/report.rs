@@ -29,6 +29,8 @@ pub struct Report {
     pub disk_wait: Option<Duration>,
     /// The longest that it waited for the processor: to wake, or for all the computing of a piece of trial traffic.
     pub stall: Duration,
+    /// How late a prober woke from its last nap. Unlike `stall`, this is a fair sample, and not the worst.
+    pub overslept: Option<Duration>,
     /// Whether harm is being done: its small writes held up a producer, or its job falls behind.
     pub is_hurried: bool,
     /// A prober's pings. One that still waits for its answer is in every report.
@@ -55,6 +57,8 @@ pub struct Orders {
     pub revision: u64,
     /// A ping that takes longer than this is late.
     pub late_after: Duration,
+    /// Ping many machines, since some prober's ping has had no answer. Others may have lost the same machines.
+    pub is_alert: bool,
     /// Send a piece of trial traffic: as a suspect, or to show what a sound machine can do.
     pub transfer: Option<Resource>,
 }

@@ -38,9 +38,9 @@ impl Rounds {
         }
     }
 
-    /// Whom to ping now. A suspect's prober is always alert.
-    pub fn begin(&mut self, is_suspect: bool) -> BTreeSet<SessionId> {
-        let is_alert = is_suspect || self.alert_rounds > 0;
+    /// Whom to ping now. It `must_be_alert` as a suspect's prober, or on the judge's orders.
+    pub fn begin(&mut self, must_be_alert: bool) -> BTreeSet<SessionId> {
+        let is_alert = must_be_alert || self.alert_rounds > 0;
         self.alert_rounds = self.alert_rounds.saturating_sub(1);
         let calm_pings = self.peers.len().div_ceil(CYCLE.div_duration_f64(ROUND) as usize);
         let count = calm_pings.max(if is_alert { ALERT_PINGS } else { 0 }).min(self.peers.len());

@@ -28,6 +28,7 @@ static TRIAL_BYTES: [u8; Orders::TRANSFER_BYTES] = [0; Orders::TRANSFER_BYTES];
 const LARGE_PING_BYTES: usize = 1600;
 /// The computing that goes with a piece of trial traffic.
 const TRIAL_WORK: Duration = Duration::from_millis(16);
+const NAP: Duration = Duration::from_millis(20);
 /// Between a session that has ended and the next.
 const REJOINING_PAUSE: Duration = Duration::from_secs(1);
 
@@ -153,7 +154,7 @@ impl Prober {
 
     async fn keep_pinging(self: &Rc<Self>) -> Infallible {
         loop {
-            let chosen = self.rounds.borrow_mut().begin(self.is_suspect.get());
+            let chosen = self.rounds.borrow_mut().begin(self.is_suspect.get() || self.meta.orders().borrow().is_alert);
             for session in chosen {
                 let peer = self.peers.borrow()[&session].clone();
                 if peer.pinged_at.get().is_none() {
@@ -162,15 +163,24 @@ impl Prober {
                 }
             }
             let due = self.host.now() + ROUND;
+            let overslept = self.nap().await;
             self.host.sleep_until(due).await;
             let (now, report) = (self.host.now(), &self.meta.vitals().report);
             let stall = report.borrow().stall.max(now - due);
             report.borrow_mut().stall = stall;
+            report.borrow_mut().overslept = Some(overslept);
             for (&session, peer) in self.peers.borrow().iter() {
                 peer.pinged_at.get().inspect(|pinged_at| self.note(session, peer, now - *pinged_at));
             }
             self.meta.beat_now();
         }
+    }
+
+    /// Says how late it woke. A machine that is stopped in a rhythm may happen to run at the end of every whole round.
+    async fn nap(&self) -> Duration {
+        let due = self.host.now() + NAP;
+        self.host.sleep_until(due).await;
+        self.host.now() - due
     }
 
     async fn ping(self: Rc<Self>, session: SessionId, peer: Rc<Peer>) {

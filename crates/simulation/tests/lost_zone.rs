@@ -11,23 +11,19 @@ const MACHINES: usize = 30;
 const ZONES: usize = 5;
 
 #[test]
-fn machines_that_have_lost_a_zone_are_left_out_once_and_return_when_it_does() {
+fn machines_that_have_lost_a_zone_cost_one_generation_and_return_when_it_does() {
     check_seeds(0..6, async |simulation| {
         let trial = running(&simulation).await;
         let victims = 1 + simulation.seed() as usize % 3;
         let before = trial.cluster.report().await.unwrap().generation.0;
         cut_from_a_zone(&simulation, &trial, victims);
         // This outlasts two of the benches that used to end in a failed generation.
-        let gap = longest_gap(&simulation, &trial, SECOND * 150);
-        let (gap, settled) = futures::join!(gap, generation_after_the_verdicts(&simulation, &trial));
+        let gap = longest_gap(&simulation, &trial, SECOND * 150).await;
         let after = trial.cluster.report().await.unwrap();
         let (generations, workers) = (after.generation.0 - before, after.workers.len());
         let outcome = format!("{victims} cut off: {generations} generations, {workers} workers, a gap of {gap:.1?}");
         println!("{outcome}");
-        // For three victims, the test below demands one generation.
-        let most = if victims == 3 { 3 } else { 1 };
-        assert!((1..=most).contains(&generations) && after.generation.0 == settled, "{outcome}");
-        assert!(workers == MACHINES - victims && gap < SECOND * 15, "{outcome}");
+        assert!(generations == 1 && workers == MACHINES - victims && gap < SECOND * 15, "{outcome}");
         trial.expect_to_catch_up().await;
 
         simulation.heal();
@@ -37,16 +33,16 @@ fn machines_that_have_lost_a_zone_are_left_out_once_and_return_when_it_does() {
     });
 }
 
-// Expected to fail: known issue D23. Each victim's prober comes upon the cut at a time of its own.
+/// Each victim's prober would come upon the cut at a time of its own.
 #[test]
-#[should_panic(expected = "the cut cost several generations")]
 fn machines_that_lose_a_zone_together_cost_one_generation() {
     check_seeds(0..12, async |simulation| {
         let trial = running(&simulation).await;
         let before = trial.cluster.report().await.unwrap().generation.0;
         cut_from_a_zone(&simulation, &trial, 3);
-        let generations = generation_after_the_verdicts(&simulation, &trial).await - before;
-        assert!(generations <= 1, "the cut cost several generations");
+        simulation.sleep(SECOND * 10).await;
+        let after = trial.cluster.report().await.unwrap();
+        assert_eq!((after.generation.0 - before, after.workers.len()), (1, MACHINES - 3));
     });
 }
 
@@ -58,11 +54,6 @@ async fn running(simulation: &Simulation) -> Trial {
     trial.expect_progress().await;
     simulation.sleep(SECOND * 5).await;
     trial
-}
-
-async fn generation_after_the_verdicts(simulation: &Simulation, trial: &Trial) -> u64 {
-    simulation.sleep(SECOND * 10).await;
-    trial.cluster.report().await.unwrap().generation.0
 }
 
 /// The victims run only a worker and a store, so they have no office to lose.

@@ -10,8 +10,8 @@ use super::{Judge, Machine, quantile};
 use crate::FACTOR;
 use crate::lateness::MachineId;
 use crate::timeouts::{
-    HARMLESS_IN_A_HURRY, HARMLESS_WAIT, MEMORY, SLOW_MACHINE, TRANSFER, UNANSWERED, beat, leaders_allowance, slots,
-    ticks,
+    HARMLESS_IN_A_HURRY, HARMLESS_WAIT, MEMORY, ROUND, SLOW_MACHINE, TRANSFER, UNANSWERED, beat, leaders_allowance,
+    slots, ticks,
 };
 use crate::{Orders, Ping, Report, Resource};
 
@@ -93,6 +93,7 @@ impl Judge {
         machine.network.carry(now, session, report.network_bytes, report.period);
         machine.disk.carry(now, session, report.disk_bytes, report.period);
         machine.longest_stall.note(report.stall);
+        report.overslept.inspect(|&overslept| machine.naps.note(overslept));
         if let Some(waited) = report.disk_wait {
             self.weigh_disk(id, waited);
         }
@@ -129,6 +130,9 @@ impl Judge {
             self.network.lateness.note([id, peer], is_late);
             if is_late {
                 [id, peer].into_iter().for_each(|end| self.machines[end.0].network.late = waited);
+            }
+            if is_late && waited >= ROUND {
+                self.alert_until = self.presence.now + ticks(SLOW_MACHINE);
             }
         }
     }

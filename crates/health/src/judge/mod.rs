@@ -1,6 +1,7 @@
 //! Reports in, changes of the catalog out.
 
 mod evidence;
+mod naps;
 #[cfg(test)]
 mod tests;
 mod trial;
@@ -15,6 +16,7 @@ use weir_catalog::changes::Change;
 use weir_catalog::sessions::{Role, SessionId};
 
 use self::evidence::{Gauge, Peak};
+use self::naps::Naps;
 use self::trial::Trial;
 use crate::lateness::{Lateness, MachineId};
 use crate::presence::{ConnectionId, Presence};
@@ -34,6 +36,8 @@ pub struct Judge {
     disk: Comparison,
     /// Until this tick, harm counts as being done.
     hurried_until: u64,
+    /// Until this tick, all probers ping many machines.
+    alert_until: u64,
     /// For how long the present slot has lasted.
     slot_age: Duration,
     /// For how long most machines have lately been kept from the processor.
@@ -56,6 +60,8 @@ struct Comparison {
     is_starved: bool,
     /// The machines that would explain what is late. They are no measure for anybody.
     culprits: BTreeSet<MachineId>,
+    /// For how many slots a verdict on them has waited for others.
+    held_slots: u32,
     /// Until this tick, sound machines are asked what they can carry.
     curious_until: u64,
     /// For how many slots in a row they have been, with no answer.
@@ -76,6 +82,7 @@ struct Machine {
     pings: BTreeMap<MachineId, Duration>,
     /// For how long it has been kept from the processor.
     longest_stall: Peak,
+    naps: Naps,
     /// The tick of its prober's last report to this judge.
     reported_at: Option<u64>,
     /// By how much those reports have been overdue.
@@ -113,6 +120,7 @@ impl Judge {
             network,
             disk,
             hurried_until,
+            alert_until: 0,
             slot_age,
             usual_stall,
             usual_gap,
@@ -141,7 +149,8 @@ impl Judge {
             machine.longest_gap.note((TICK * gap as u32).saturating_sub(SLOT));
         }
         let transfer = probed.and_then(|machine| self.transfer_wanted_of(machine));
-        Orders { revision: catalog.health.revision(), late_after: self.late_after(Resource::Network), transfer }
+        let (late_after, is_alert) = (self.late_after(Resource::Network), self.presence.now < self.alert_until);
+        Orders { revision: catalog.health.revision(), late_after, is_alert, transfer }
     }
 
     /// Takes in for how long the leader's own write has been under way. Its machine may have no store to tell.
@@ -171,6 +180,7 @@ impl Judge {
             self.end_slots(count);
             verdicts.extend(self.judge_lateness(Resource::Network));
             verdicts.extend(self.judge_lateness(Resource::Disk));
+            verdicts.extend(self.judge_naps());
             verdicts.extend(self.judge_trials());
             verdicts.extend(self.judge_own_hearing());
         }

@@ -5,17 +5,19 @@ use std::time::Duration;
 use weir_catalog::Catalog;
 use weir_catalog::health::{Ailment, Verdict};
 
+use super::naps::Naps;
 use super::trial::Trial;
-use super::{Judge, Machine, Standing};
+use super::{Judge, Machine, Standing, quantile};
 use crate::Resource;
 use crate::lateness::MachineId;
 use crate::presence::REPEAT_TICKS;
-use crate::timeouts::{HARMLESS_WAIT, SILENT_MACHINE, SLOW_MACHINE, STALL, TICK, ticks};
+use crate::timeouts::{HARMLESS_WAIT, SILENT_MACHINE, SLOW_MACHINE, STALL, TICK, slots, ticks};
 
 /// Each machine with its new verdict, or with none if it is cleared.
 type Verdicts = Vec<(String, Option<Verdict>)>;
 
 /// How the machines that are heard stand, on one resource.
+#[derive(Clone, Copy)]
 struct Census {
     peers: usize,
     /// The suspects that are slow now.
@@ -26,6 +28,17 @@ struct Census {
     returning: usize,
     /// If more than these are slow, that is how this cluster is.
     quota: usize,
+}
+
+impl Census {
+    /// How many more may become suspects.
+    fn room(self) -> usize {
+        let Census { peers, slow, mended, quota, .. } = self;
+        // One machine that is slow beside sound ones is never how the cluster is.
+        let room = if slow == quota && quota > 0 { 1 } else { quota.saturating_sub(slow) };
+        // It takes two others to show which of three is the slow one.
+        room.min((peers + mended).saturating_sub(2))
+    }
 }
 
 impl Judge {
@@ -47,6 +60,9 @@ impl Judge {
         }
         // What it made others wait is explained now, and must count against nobody.
         self.disk.lateness.forget(id);
+        if standing == Standing::Absent {
+            machine.naps = Naps::default();
+        }
         if !machine.is_peer(Resource::Network) {
             machine.pings.clear();
             self.network.lateness.forget(id);
@@ -69,11 +85,8 @@ impl Judge {
     }
 
     pub(super) fn judge_lateness(&mut self, resource: Resource) -> Verdicts {
-        let Census { peers, slow, mended, quota, .. } = self.census(resource);
-        // One machine that is slow beside sound ones is never how the cluster is.
-        let room = if slow == quota && quota > 0 { 1 } else { quota.saturating_sub(slow) };
-        // It takes two others to show which of three is the slow one.
-        let most = room.min((peers + mended).saturating_sub(2));
+        let census @ Census { peers, quota, .. } = self.census(resource);
+        let most = census.room();
         // Those that there is no room for are worked out too, or suspects would fail their trials for waiting for them.
         let considered = most.max(quota).min(peers.saturating_sub(1));
         let suspicion =
@@ -84,10 +97,31 @@ impl Judge {
         if !culprits.machines.is_empty() || self.chance_wait(resource) > HARMLESS_WAIT {
             self.be_curious(resource);
         }
-        self.comparison_mut(resource).culprits = culprits.machines.clone();
+        let comparison = self.comparison_mut(resource);
+        comparison.culprits = culprits.machines.clone();
+        // A machine that came upon the same cut a little later would cost a recovery of its own.
+        comparison.held_slots = if culprits.is_proven { comparison.held_slots.saturating_add(1) } else { 0 };
+        let may_wait = resource == Resource::Network && comparison.held_slots <= slots(SLOW_MACHINE / 2);
+        culprits.is_proven &= !(may_wait && comparison.lateness.is_late_without(&culprits.machines));
         let is_slow = |id: &MachineId| !self.is_busy(*id, resource);
         let slow = Vec::from_iter(culprits.machines.iter().copied().filter(|id| culprits.is_proven && is_slow(id)));
         slow.into_iter().filter_map(|id| self.pronounce(id, Some(self.diagnose(id, resource)))).collect()
+    }
+
+    pub(super) fn judge_naps(&mut self) -> Verdicts {
+        let usual = self.usual_oversleeping();
+        let peers = self.each().filter(|(_, machine)| machine.is_peer(Resource::Network));
+        let stopped = Vec::from_iter(peers.filter_map(|(id, machine)| Some((id, machine.naps.excess(usual)?))));
+        if stopped.len() > self.census(Resource::Network).room() {
+            return Verdicts::new();
+        }
+        let verdict = |waited| Verdict { ailment: Ailment::Processor, waited, usual, harmless: HARMLESS_WAIT };
+        stopped.into_iter().filter_map(|(id, waited)| self.pronounce(id, Some(verdict(waited)))).collect()
+    }
+
+    fn usual_oversleeping(&self) -> Duration {
+        let peers = self.machines.iter().filter(|machine| machine.is_peer(Resource::Network));
+        quantile(peers.map(|machine| machine.naps.median()), 2).unwrap_or_default()
     }
 
     /// How many suspects' latest pings to `id` were late.
@@ -146,13 +180,15 @@ impl Judge {
         let mut verdicts = Verdicts::new();
         let on_trial = Vec::from_iter(self.each().filter_map(|(id, it)| Some((id, it.trial.as_ref()?.resource()))));
         let sound = (!on_trial.is_empty()).then(|| self.network.lateness.count(&self.network.culprits, false));
+        let usual = self.usual_oversleeping();
         for (id, resource) in on_trial {
             let Census { peers, slow, mended, returning, quota } = self.census(resource);
             let machine = &mut self.machines[id.0];
             let (Some(trial), is_present) = (&mut machine.trial, machine.standing != Standing::Absent) else {
                 continue;
             };
-            let has_passed = trial.end_slot(id, is_present, sound.unwrap_or_default(), slow + mended > quota);
+            let has_passed = trial.end_slot(id, is_present, sound.unwrap_or_default(), slow + mended > quota)
+                && (resource == Resource::Disk || machine.naps.excess(usual).is_none());
             let (needs_witnesses, is_slow_too) = (trial.transfer_wanted().is_some(), trial.is_more_than_silent());
             // One sound machine has nobody to show what a transfer should take. And a few that try many may be the slow ones.
             let is_beyond_compare = peers < 2 && (mended == 0 || trial.seems_mended())
