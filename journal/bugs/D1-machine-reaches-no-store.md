@@ -59,7 +59,6 @@ Three failures of seeds had vanished when other changes reshuffled them. Stories
   `a_worker_whose_output_is_stuck_is_not_excused_by_its_other_writes` failed in 6 of its 16 seeds on earlier code with the same way of counting.
 - **Lost large packets on the coordinator's machine** are half of those 200 seeds, and none of them failed. The seed that had shown it could not be replayed, so its cause stays inferred.
 
-**Left.** The limit doubles with each machine that is found. So by the numbers, three stuck machines of one zone that show one after another take over a minute. That was not run.
 Beside the suite, 340 seeds of these aimed stories were run. No campaign of new seeds was, for want of time.
 
 ## A stuck worker hid its machine's stuck broker
@@ -73,3 +72,12 @@ Beside the suite, 340 seeds of these aimed stories were run. No campaign of new 
 **Test.** `a_stuck_broker_is_left_out_though_checkpoints_stop_a_little_later` in `progress.rs`, seen to fail first. The seed that showed it has since been shifted by other changes.
 
 **Cost.** If a broker is stuck alone for some seconds and then all stores are, its machine is left out for 20 s.
+
+## The third fix: within the minute
+
+- **Machines of one zone that got stuck one after another** stopped commits for over a minute, since the limit doubles with each that is found. A zone may also have any number of them.
+  So once a second machine of a zone is found with no commit between, the whole zone is left out (`coordinator/blame.rs`), if that is at most half of the machines.
+  `the_machines_of_a_zone_get_stuck_one_after_another` was seen to fail first. The cost is that the zone's sound machines stay out for as long.
+- **A coordinator's machine that did not reach PostgreSQL** cost 58 s. A login gives up after 10 s, just before it would count as stuck. So the worker failed, the coordinator took 12 s to give way, and its successor tried
+  that worker three more times. An error that comes after a checkpoint has waited for 5 s now counts as all three (`machine/strikes.rs`). `calls_that_time_out_leave_a_good_part_of_the_minute_to_spare` in `out_of_reach.rs`
+  allows 45 s, and was seen to fail first. It was not run again with a real server. The cost is one more planned change after a single slow error.

@@ -18,8 +18,10 @@ On real processes the slow disk now gives 5 s of lag. The worker's first reprodu
 **Cost.** With stores in three zones or fewer, writes have two copies while the third disk is that slow, which the status reports. The workers' protocol is `WEN6`.
 The benchmark of skew sleeps in place of working, so it now counts that as processor time.
 
-**Left.** A worker that is stopped for 300 ms at a time misses its beats, is dropped, and is taken back, with a commit between. No generation lasts long enough for the new rule, and losses count only until the next commit.
-That gave 30 s of lag in 45 s (`bugs/liveness/slow_worker_is_never_left_out.py`, expected to fail). Not yet tried: count a machine's lost workers over a minute, commit or not.
+**The second fix.** A worker that was stopped for 300 ms at a time missed its beats, was dropped, and was taken back, with a commit between. No generation lasted long enough for the new rule, and losses counted only until the next commit.
+That gave 30 s of lag in 45 s. A process that has ended a second generation so must now stay in touch for 16 s before it is used again, and after a third for 40 s, like a machine that keeps falling silent
+(`coordinator/machine/absences.rs`). One that is started anew has a clean record. `a_worker_that_keeps_being_taken_for_dead_stays_out_until_it_is_mended` in `progress.rs` was seen to fail first, with 30 generations where it allows 3.
+The cost: such a worker returns up to 44 s after it was mended, and a new coordinator begins with no record.
 
 **Attack.** A suspect's store that had failed or held up one write was shunned for a minute, mended or not. Meanwhile records were acknowledged on two copies though a third could be had, against the promise.
 That is the likely cause of seed 95 of `seeds_with_a_bucket_pass` on earlier code, where a store had failed the writer 33 s before. It is now tried again after 15 s, like any other store.

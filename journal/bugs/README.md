@@ -97,8 +97,8 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D16](D16-wrong-certificate.md) | running machines took up a wrong certificate | fixed |
 | [D17](D17-shorter-retention-frees-nothing.md) | a shorter retention freed nothing of the last 100 minutes while the job was stuck | fixed |
 | [D18](D18-lone-voter-steps-down.md) | a lone voter with a slow disk stepped down at every write | fixed |
-| [D18](D18-slow-disk-and-slow-worker.md) | one slow disk of three, or one slow worker process, made output late | fixed in part |
-| [D19](D19-all-slow-alike.md) | machines that were all slow alike were convicted | fixed in part |
+| [D18](D18-slow-disk-and-slow-worker.md) | one slow disk of three, or one slow worker process, made output late | fixed |
+| [D19](D19-all-slow-alike.md) | machines that were all slow alike were convicted | fixed |
 | [D20](D20-two-machines-of-one-name.md) | two machines of one name caused recoveries without end | fixed |
 | [D21](D21-postgres-refuses-a-decided-epoch.md) | a trigger or a full disk in PostgreSQL was said to wedge a decided epoch | not a bug; triggers that change rows, or would see undecided ones, are now refused |
 | [D21](D21-set-postgres-races-with-an-epoch.md) | `weir set postgres` led the job to a copy that an epoch had just overtaken | fixed |
@@ -108,9 +108,9 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D21](D21-no-way-on-after-lost-input.md) | no command lets the job go on after its input is lost | not a bug |
 | [D21](D21-set-s3-during-an-import.md) | `weir set s3` was accepted during an import | fixed |
 | [D22](D22-failing-disk-during-drains.md) | a broker kept choosing its own failed store while other machines were drained | fixed |
-| [D23](D23-one-cut-several-recoveries.md) | machines that lose a zone together may cost a recovery each | open, not yet tried |
+| [D23](D23-one-cut-several-recoveries.md) | machines that lose a zone together may cost a recovery each | fixed |
 | [D24](D24-late-error-for-unreachable-data.md) | a statement that could not reach its data failed after 27 s, and not 20 | open, not yet tried |
-| [D25](D25-late-verdict-on-a-crowded-computer.md) | on a crowded computer, a slow machine was found only after 27 s | open, not yet tried |
+| [D25](D25-late-verdict-on-a-crowded-computer.md) | on a crowded computer, a slow machine was found only after 27 s | fixed |
 | [E1](E1-changes-that-never-return.md) | changes waited for machines that were down, and for an import | fixed |
 | [E2](E2-a-new-address.md) | the recipe for a new address took the quorum away | fixed |
 | [E3](E3-drained-before-it-joined.md) | a machine that was drained before it joined left files short of copies | fixed |

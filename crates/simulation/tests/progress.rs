@@ -1,5 +1,6 @@
 //! Whatever is wrong with one machine, every partition is billed within a minute, and a mended machine returns.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use weir_catalog::extents::{Census, Confirmed};
@@ -8,12 +9,13 @@ use weir_catalog::job::{CurrentCoordinator, LatestCheckpoint};
 use weir_catalog::log::Survey;
 use weir_catalog::sessions::{ListSessions, Role};
 use weir_simulation::{Cluster, Hindrance, Port, Shape, Trial};
-use weir_simulator::{DiskFaults, Limp, Machine, Simulation, check_seeds};
+use weir_simulator::{DiskFaults, Limp, Machine, Processor, Simulation, check_seeds};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SECOND: Duration = Duration::from_secs(1);
+const MILLISECOND: Duration = Duration::from_millis(1);
 
 async fn start(simulation: &Simulation, machines: usize, workers: usize, interval: Duration) -> Trial {
     start_as(simulation, Shape::usual(workers), machines, interval).await
@@ -334,6 +336,78 @@ fn a_coordinator_that_finds_its_own_machine_second_leaves_both_out() {
     });
 }
 
+/// Each is hindered just as the one before it has been found, so no commit comes between.
+#[test]
+fn the_machines_of_a_zone_get_stuck_one_after_another() {
+    check_seeds(0..5, async |simulation| {
+        let trial = start(&simulation, 20, 20, SECOND).await;
+        let cluster = &trial.cluster;
+        simulation.sleep(SECOND * 5).await;
+        let mut zone = Vec::from_iter(cluster.machines.iter().skip(simulation.seed() as usize % 5).step_by(5));
+        simulation.shuffle(&mut zone);
+        let in_turn = async {
+            for machine in zone {
+                Hindrance::Firewall(Port::Store).impose(&simulation, cluster, machine);
+                while !suspects(cluster).await.iter().any(|it| it == machine.name()) {
+                    simulation.sleep(SECOND / 20).await;
+                }
+            }
+            std::future::pending::<()>().await
+        };
+        let keeping_up = async {
+            simulation.sleep(SECOND / 2).await;
+            expect_to_keep_up(&simulation, &trial).await;
+        };
+        futures::future::select(pin!(in_turn), pin!(keeping_up)).await;
+    });
+}
+
+/// It misses its beats, and then gives a few. Its machine is sound, and commits come between its losses.
+#[test]
+fn a_worker_that_keeps_being_taken_for_dead_stays_out_until_it_is_mended() {
+    check_seeds(0..4, async |simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        let cluster = &trial.cluster;
+        simulation.sleep(SECOND * 5).await;
+        let (worker, before) = (simulation.pick(&cluster.machines).process("worker0"), cluster.report().await.unwrap());
+        for _ in 0..15 {
+            worker.pause();
+            simulation.sleep(SECOND * 4).await;
+            worker.resume();
+            simulation.sleep(simulation.duration(SECOND * 2..SECOND * 6)).await;
+        }
+        let generations = cluster.report().await.unwrap().generation.0 - before.generation.0;
+        assert!(generations <= 3, "it cost {generations} generations");
+        simulation.sleep(SECOND * 30).await;
+        assert_eq!(cluster.report().await.unwrap().workers.len(), 5);
+        trial.finish().await;
+    });
+}
+
+/// Trial traffic takes the others long, so a ping that waits as long as the victim's could befall any of them.
+#[test]
+fn a_machine_that_is_mostly_stopped_is_found_though_all_are_short_of_processor_time() {
+    check_seeds(0..8, async |simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        let cluster = &trial.cluster;
+        let limit = |machine: &Machine, processor| machine.set_limp(Limp { processor, ..Limp::default() });
+        let victim = simulation.pick(&[simulation.pick(&cluster.machines), leader(cluster).await]);
+        let stops =
+            |stopped, runs| Some(Processor::DutyCycle { stopped: MILLISECOND * stopped, runs: MILLISECOND * runs });
+        cluster.machines.iter().for_each(|machine| limit(machine, stops(40, 4)));
+        simulation.sleep(SECOND * 20).await;
+        assert!(suspects(cluster).await.is_empty());
+        limit(&victim, stops(simulation.pick(&[200, 260]), 4));
+        until_suspects(&simulation, cluster, 10, |suspects| suspects == [victim.name()]).await;
+        for _ in 0..60 {
+            simulation.sleep(SECOND).await;
+            assert_eq!(suspects(cluster).await, [victim.name()]);
+        }
+        limit(&victim, stops(40, 4));
+        until_suspects(&simulation, cluster, 60, <[_]>::is_empty).await;
+    });
+}
+
 /// It goes on with the next epoch meanwhile, and its archives with writing to the bucket.
 #[test]
 fn a_worker_whose_output_is_stuck_is_not_excused_by_its_other_writes() {
@@ -531,9 +605,7 @@ fn nobody_is_left_out_while_all_links_are_very_slow() {
     });
 }
 
-// Expected to fail: known issue D19. Partitions go unread for so long that sound machines are blamed.
 #[test]
-#[should_panic(expected = "a machine was left out")]
 fn nobody_is_left_out_while_a_round_trip_takes_most_of_a_second() {
     check_seeds(0..24, async |simulation| {
         let trial = start(&simulation, 5, 5, SECOND).await;

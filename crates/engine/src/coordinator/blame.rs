@@ -53,6 +53,7 @@ impl Blame {
         now: Moment,
         failures: &BTreeSet<Parties>,
         at_work: &BTreeSet<String>,
+        zones: &BTreeMap<&String, &String>,
         own: &str,
     ) -> Option<LeaveOut> {
         let earlier = count(BTreeSet::from_iter(self.0.iter().flat_map(|incident| &incident.failures)));
@@ -72,12 +73,20 @@ impl Blame {
             let own = self.0.iter().flat_map(|it| &it.failures).filter(|parties| parties.contains(*machine));
             !machines.contains(*machine) && own.into_iter().all(|parties| !parties.is_disjoint(&machines))
         };
-        let instead_of: BTreeSet<_> =
+        let mut instead_of: BTreeSet<_> =
             self.0.iter().flat_map(|incident| &incident.left_out).filter(is_explained).cloned().collect();
         // Finding the second of two takes longer than the first stays out, so they are left out together.
         let before = self.0.iter().filter(|it| it.is_since_commit).flat_map(|incident| &incident.left_out);
         let together = BTreeSet::from_iter(before.filter(|it| !instead_of.contains(*it)).chain(&machines).cloned());
-        let machines = if !machines.is_empty() && together.len() <= everyone.len() / 2 { together } else { machines };
+        // A zone may have more machines than can be found one by one in a minute. So it goes as one with its second.
+        let count_in = |zone| together.iter().filter(|machine| zones.get(machine) == Some(zone)).count();
+        let found_before = together.difference(&machines).filter_map(|machine| zones.get(machine));
+        let lost = BTreeSet::from_iter(found_before.filter(|zone| count_in(*zone) > 1));
+        let neighbours = zones.iter().filter(|(_, zone)| lost.contains(zone)).map(|(machine, _)| *machine);
+        let with_zones = BTreeSet::from_iter(together.iter().chain(neighbours).cloned());
+        let are_few = |all: &BTreeSet<String>| !machines.is_empty() && all.len() <= everyone.len() / 2;
+        let machines = [with_zones, together].into_iter().find(are_few).unwrap_or(machines);
+        instead_of.retain(|machine| !machines.contains(machine));
         (1..=everyone.len() / 2).contains(&machines.len()).then_some(LeaveOut { machines, instead_of })
     }
 

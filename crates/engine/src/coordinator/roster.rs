@@ -30,6 +30,7 @@ pub(super) struct Roster {
 pub(super) struct Member {
     pub session: SessionId,
     pub node: NodeId,
+    pub zone: String,
     pub address: Address,
 }
 

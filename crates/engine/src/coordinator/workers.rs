@@ -85,12 +85,12 @@ impl Workers {
             let mut before = std::mem::take(&mut attending);
             let mut calls = 0;
             // A worker that has lost the catalog may still answer here, but can finish no checkpoint.
-            for Session { id: session, node, address, .. } in sessions.iter().filter(|it| it.is_up).cloned() {
+            for Session { id: session, node, zone, address, .. } in sessions.iter().filter(|it| it.is_up).cloned() {
                 let Some(address) = address else { continue };
                 let attend = || {
                     let delay = TIME_PER_CALL * (calls - calls % WORKERS_PER_WAKE_UP) as u32;
                     calls += 1;
-                    host.spawn(self.clone().attend(Member { session, node, address }, delay))
+                    host.spawn(self.clone().attend(Member { session, node, zone, address }, delay))
                 };
                 attending.insert(session, before.remove(&session).unwrap_or_else(attend));
             }

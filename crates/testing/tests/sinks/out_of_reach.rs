@@ -22,6 +22,8 @@ const SECOND: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, PartialEq)]
 enum Firewall {
     Drops,
+    /// Calls give up just before they would count as stuck, as those to PostgreSQL do.
+    TimesOut,
     Rejects,
     /// Only pre-commits fail.
     RejectsOutput,
@@ -79,6 +81,19 @@ fn every_partition_is_read_though_the_coordinators_machine_does_not_reach_the_so
     check(Firewall::HidesSource, Victim::Coordinator);
 }
 
+/// The coordinator must give way, and its successor must then find the worker beside it.
+#[test]
+fn calls_that_time_out_leave_a_good_part_of_the_minute_to_spare() {
+    check_seeds(0..6, async |simulation| {
+        let (cluster, outside) = start(&simulation, Firewall::TimesOut).await;
+        outside.cut_off.replace(vec![outside.coordinator.take()]);
+        for _ in 0..8 {
+            simulation.within(SECOND * 45, "commits to resume soon", expect_commits(&cluster, &outside)).await;
+            simulation.sleep(SECOND * 8).await;
+        }
+    });
+}
+
 /// As a reader of Apache Kafka does. The job commits between its failures.
 #[test]
 fn every_partition_is_read_though_checkpoints_are_slow_and_the_reader_that_is_cut_off_gives_up() {
@@ -114,8 +129,9 @@ fn every_partition_is_read_though_a_commit_takes_twelve_seconds() {
 
 #[test]
 fn no_machine_is_left_out_for_a_sink_that_fails_all() {
-    check_seeds(0..6, async |simulation| {
+    check_seeds(0..8, async |simulation| {
         let firewall = [Firewall::Drops, Firewall::Rejects, Firewall::RejectsOutput][simulation.seed() as usize % 3];
+        let firewall = if simulation.seed() < 6 { firewall } else { Firewall::TimesOut };
         let (cluster, outside) = start(&simulation, firewall).await;
         outside.cut_off.replace(cluster.machines().iter().map(|it| it.name().to_owned()).collect());
         cluster.send("numbers", "1", "1").await;
@@ -231,6 +247,10 @@ impl Outside {
     async fn call(&self) -> Result<()> {
         while self.has(Firewall::Drops) {
             self.simulation.sleep(SECOND).await;
+        }
+        if self.has(Firewall::TimesOut) {
+            self.simulation.sleep(SECOND * 10).await;
+            bail!("it does not answer");
         }
         ensure!(!self.has(Firewall::Rejects), "connection refused");
         Ok(())

@@ -4,6 +4,7 @@
 //! the old one and starts from the latest complete checkpoint. It does not judge who is slow or
 //! gone: it follows the workers' sessions, and their machines' verdicts. Where that is not enough, [`progress`] decides.
 
+mod absences;
 mod notices;
 mod progress;
 mod recovery;
@@ -23,6 +24,7 @@ use weir_catalog::plan::{Assignment, Enact};
 use weir_catalog::sessions::SessionId;
 use weir_runtime::Moment;
 
+use self::absences::Absences;
 use self::progress::Stalls;
 pub(super) use self::progress::Standstill;
 use self::strikes::Strikes;
@@ -57,6 +59,7 @@ pub(super) struct Coordinator {
     failures: u32,
     progress: Stalls,
     strikes: Strikes,
+    absences: Absences,
     /// What the wall clock read when the steady clock started, for reports.
     clock_start_ms: i64,
     report: JobReport,
@@ -167,6 +170,7 @@ impl Coordinator {
             failures: 0,
             progress: Stalls::default(),
             strikes: Strikes::default(),
+            absences: Absences::default(),
             clock_start_ms: wall_clock_ms - now.since_start().as_millis() as i64,
             report: JobReport::default(),
             freshness: Freshness::new(wall_clock_ms),
@@ -197,6 +201,8 @@ impl Coordinator {
             _ if matches!(self.phase, Phase::Resigned) => return,
             Event::Planned(assignment) => self.replan(now, assignment),
             Event::Joined(member) => {
+                self.absences.note_joined(now, member.session);
+                self.update_suspects(now);
                 self.roster.join(now, member);
                 self.leave_suspects(now);
             }

@@ -23,6 +23,8 @@ impl Coordinator {
     pub(super) fn handle_left(&mut self, now: Moment, session: SessionId, why: String) {
         self.roster.leave(now, session);
         self.note_sign_of(now, session);
+        let was_at_work = matches!(&self.phase, Phase::Running(run) if run.place_of(session).is_some());
+        self.absences.note_left(now, session, was_at_work);
         if let Phase::Running(run) = &self.phase
             && let Some(worker) = run.place_of(session)
         {
@@ -104,8 +106,9 @@ impl Coordinator {
             (Progress::Failed(failure), _) => {
                 let cause = format!("on {}, {failure}", run.name(worker));
                 let machine = run.members[worker.0].node.machine.clone();
+                let awaited_for = run.standstill.awaited_for;
                 self.blame_starved_reader(now, &machine);
-                self.strike(now, machine);
+                self.strike(now, machine, awaited_for);
                 self.fail(now, Setback { cause, fault: Fault::Job });
             }
             (Progress::Running | Progress::Flooded(_) | Progress::Prepared(..), _) => {}

@@ -52,7 +52,7 @@ pub(in crate::coordinator) struct Standstill {
     /// The steps of each worker that is awaited.
     steps: Vec<u64>,
     /// For how long those have been awaited, and for how long they have all stood still.
-    awaited_for: Duration,
+    pub awaited_for: Duration,
     still: Wait,
     /// For how long each partition has been stuck at an offset, and between which machines.
     starved: BTreeMap<(String, u32, i64, Parties), Duration>,
@@ -79,6 +79,7 @@ impl Coordinator {
             return;
         }
         let passed = (now - std::mem::replace(&mut self.progress.looked_at, now)).min(2 * LOOK);
+        self.update_suspects(now);
         self.look_for_hung_threads(now);
         self.look_at_own_step(passed);
         self.look_at_checkpoint(now, passed);
@@ -169,6 +170,7 @@ impl Coordinator {
     pub(super) fn update_suspects(&mut self, now: Moment) {
         let mut suspects = &self.progress.suspects | &self.progress.hung;
         suspects.extend(self.roster.members().filter(|it| self.strikes.is_out(&it.node.machine)).map(|it| it.session));
+        suspects.extend(self.absences.on_trial(now));
         self.roster.set_suspects(now, suspects);
     }
 
@@ -355,7 +357,8 @@ impl Coordinator {
     fn find_culprits(&self, now: Moment, failures: &BTreeSet<Parties>) -> Option<LeaveOut> {
         let Phase::Running(run) = &self.phase else { return None };
         let at_work = run.members.iter().map(|member| member.node.machine.clone()).collect();
-        self.progress.blame.find(now, failures, &at_work, &self.progress.own_machine)
+        let zones = self.roster.members().map(|member| (&member.node.machine, &member.zone)).collect();
+        self.progress.blame.find(now, failures, &at_work, &zones, &self.progress.own_machine)
     }
 
     /// A recovery needs all that a worker does. So if it fails or stalls too, the worker's machine was not at fault.

@@ -3,8 +3,10 @@
 //! Only a try without its workers can tell. That harms no other role, so it is no matter if the job was at fault.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use weir_catalog::health::LeaveOut;
+use weir_health::timeouts::STALL;
 use weir_runtime::{Moment, faults};
 
 use super::{Coordinator, Effect};
@@ -31,8 +33,10 @@ impl Strikes {
 }
 
 impl Coordinator {
-    pub(super) fn strike(&mut self, now: Moment, machine: String) {
-        *self.strikes.counts.entry(machine).or_default() += 1;
+    /// An error that comes after a checkpoint has `waited` long is not given two more tries. Those would take most of the
+    /// minute in which commits must resume.
+    pub(super) fn strike(&mut self, now: Moment, machine: String, waited: Duration) {
+        *self.strikes.counts.entry(machine).or_default() += if waited >= STALL / 2 { MOST_STRIKES } else { 1 };
         let machines = BTreeSet::from_iter(self.roster.members().map(|member| &member.node.machine));
         if self.strikes.out().len() > machines.len() / 2 {
             self.strikes.counts.clear();
