@@ -18,3 +18,6 @@ The same describes `varchar(n)` and `name`.
 **Second attack.** Quoted constants beside a `numeric(5, 1)` in choices, `VALUES`, unions and `lag` were described rightly. A column of `USING` was not: with two scales it kept one
 side's, and an inner join gave `1.5` where PostgreSQL gives `1.50`. It now follows PostgreSQL's rule. A recursive query now keeps what its first part declares, and fails with `42804`,
 as in PostgreSQL, if the second part declares something else. Four lines of `traps.sql`, of which three were seen to fail.
+
+**Third attack.** About 50 more columns of `USING` and 20 recursive queries. PostgreSQL's rule also counts the unit of `interval '1' day` as a modifier, so a join gave `1 day` where it gives `24:00:00`, and
+a recursive query was answered that it refuses. Such a unit, and the 6 of `timestamp(6)`, are now remembered. Four more lines of `traps.sql`; two of them were seen to differ on a cluster of `6ce34e4`.

@@ -32,3 +32,6 @@ A negative number that met an `oid` in a `UNION`, or that was not a constant, st
 **Second attack.** About 15 queries with an `oid` agreed with PostgreSQL 15. Of about 40 with a `"char"` or a `name`, four were wrong, since PostgreSQL cuts a text to one byte or 63:
 in a recursive query (both types), in a column of `USING`, and in a comparison of a `name` with a constant. Now the text is cut, or the query is refused. Four more lines of
 `a_query_of_the_catalog_computes_as_postgresql_does`, which was seen to fail with them. Colliding numbers were only read.
+
+**Third attack.** About 80 more ways to set a long text beside a `name` or a `"char"` were answered rightly or refused. But a `"char"` of `'1'` was cast to the integer 1, where PostgreSQL gives 49. Other casts of one,
+and `||`, were answered where PostgreSQL has an error. All of these are now refused, but for a cast to text. Three more lines of the same test, whose queries were seen to differ on a cluster of `6ce34e4`.

@@ -54,3 +54,14 @@ About 9,000 drawn nestings of choices and subqueries found nothing more. In 210 
 
 The refusal of a subquery without an alias stands. The old docs/sql.md named the answer only as a difference from PostgreSQL 15, whose answer or an error is what is promised.
 Correlated `IN`s that are nested three deep can pass the 5 s of planning, and get `54001`. They did before too.
+
+**Third attack,** on those mends. About 50 questions that have one answer whichever row or order is picked were each asked 25 times of a real cluster. Two siblings showed, and are mended.
+
+| what showed | now |
+| --- | --- |
+| `(a correlated string_agg) > ANY (…)` gave `NULL`, and `IN` false, and so did such a subquery on the right. Its rows were kept, but each count joined them again, in another order. A sum of floats can differ in the same way | if a nested aggregate depends on order, both counts are taken in one pass |
+| With `ROLLUP`, the total of `sum(random() …)` was not the sum of its subtotals, since each grouping set drew again | the aggregates' arguments are computed once, before the sets |
+
+`an_aggregate_that_may_take_its_rows_in_any_order_takes_them_in_only_one` and `a_total_of_drawn_numbers_is_the_sum_of_its_subtotals` are in `exactness.rs`.
+Their fixture cannot write the old formats, but their queries were seen to be wrong on a cluster of `6ce34e4`. About 2,700 drawn queries of both kinds then agreed with PostgreSQL 15, but for eight that reached a division by zero only here.
+The cost is that the one pass pairs each outer row with each row of the subquery, even for `IN`. Failing and endless subqueries that are now kept, under choices that skip them, agreed with PostgreSQL 15.

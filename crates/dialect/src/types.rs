@@ -42,6 +42,8 @@ pub enum Declared {
     Name,
     /// The catalog's `"char"`, which is held as text.
     Char,
+    /// A time or an interval with a modifier that changes no value, such as `timestamp(6)` or `interval '1' day`.
+    Unit(&'static str),
 }
 
 impl Declared {
@@ -54,7 +56,7 @@ impl Declared {
     /// What is left of it where PostgreSQL keeps the type, but not its digits or its length.
     pub(crate) fn without_modifier(self) -> Option<Self> {
         match self {
-            Self::Numeric(..) => None,
+            Self::Numeric(..) | Self::Unit(_) => None,
             Self::Varchar(_) => Some(Self::Varchar(None)),
             Self::Name | Self::Char => Some(self),
         }

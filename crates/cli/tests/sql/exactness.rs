@@ -121,3 +121,30 @@ fn a_subquery_that_picks_any_row_picks_only_one() {
         }
     }
 }
+
+/// SQL leaves open in which order the accounts are joined. But whichever it is, no bill meets these conditions.
+#[test]
+fn an_aggregate_that_may_take_its_rows_in_any_order_takes_them_in_only_one() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    let accounts = "(SELECT DISTINCT account, readings FROM bills) b";
+    let is_high = format!("(SELECT string_agg(account::text, '') FROM {accounts} WHERE b.readings = a.readings) > '5'");
+    for condition in [
+        format!("(({is_high}) > ANY (SELECT false)) IS NULL"),
+        format!("(1 < ANY (SELECT 2 WHERE {is_high})) IS NULL"),
+        format!("(1 IN (SELECT CASE WHEN {is_high} THEN 1 END)) IS FALSE"),
+        format!("((CASE WHEN {is_high} THEN 1 END, 1) IN (SELECT 1, 1)) IS FALSE"),
+    ] {
+        for round in 0..10 {
+            let sql = format!("SELECT count(*) FROM bills a WHERE {condition} -- {round}");
+            assert_eq!(client.row(&sql), "0", "{sql}");
+        }
+    }
+}
+
+#[test]
+fn a_total_of_drawn_numbers_is_the_sum_of_its_subtotals() {
+    let fixture = Fixture::small();
+    let totals = "SELECT sum((random() * 1e9)::bigint) AS drawn FROM bills GROUP BY ROLLUP (readings)";
+    assert_eq!(fixture.client().row(&format!("SELECT 2 * max(drawn) - sum(drawn) FROM ({totals}) t")), "0");
+}

@@ -221,6 +221,9 @@ fn a_query_of_the_catalog_computes_as_postgresql_does() {
          SELECT max(length(n)) FROM r)",
         "(WITH RECURSIVE r (i, k) AS (SELECT 1, relkind FROM pg_class WHERE relname = 'pg_class'
          UNION ALL SELECT 2, 'rabbit' FROM r WHERE i = 1) SELECT k FROM r WHERE i = 2)",
+        "(SELECT coalesce(nullif(relkind, 'r'), '1')::int FROM pg_class WHERE relname = 'pg_class')",
+        "(SELECT relkind::bytea FROM pg_class WHERE relname = 'pg_class')",
+        "(SELECT relkind || 'x' FROM pg_class WHERE relname = 'pg_class')",
         "(SELECT relkind IN ('rabbit', 'x') FROM pg_class WHERE relname = 'pg_class')",
         "9223372036854775807 + 1",
         "(SELECT x + 1 FROM (SELECT '9223372036854775807'::bigint AS x FROM pg_namespace LIMIT 1) s)",

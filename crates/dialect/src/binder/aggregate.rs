@@ -11,6 +11,7 @@ use datafusion::sql::sqlparser::ast::Expr;
 
 use super::call::Call;
 use super::plan::{Ordered, has_sort, named, refuse_same_draw};
+use super::shared::depends_on_order;
 use super::{Allowed, Binder, refuse_if};
 use crate::aggregate::{self, Arrangement, Choice, Reducer};
 use crate::error::{Result, SqlError, SqlState, unsupported};
@@ -39,6 +40,11 @@ pub(super) enum Aggregator {
 impl AggregateCall {
     pub fn counts(&self) -> bool {
         matches!(&self.function, Aggregator::Function { function, .. } if function.name() == "count")
+    }
+
+    pub fn depends_on_order(&self) -> bool {
+        let types = self.arguments.iter().map(|argument| &argument.data_type);
+        matches!(&self.function, Aggregator::Function { function, .. } if depends_on_order(function.name(), types))
     }
 }
 

@@ -4,8 +4,8 @@ use datafusion::sql::sqlparser::ast::{
     self, CharacterLength, DataType, DateTimeField, ExactNumberInfo, Expr, TimezoneInfo, UnaryOperator, Value,
 };
 
-use super::Binder;
 use super::names::name_in;
+use super::{Binder, refuse_if};
 use crate::error::{Result, SqlState, unsupported};
 use crate::kernel::IntoKernel;
 use crate::numeric::fixed::{self, Fixed};
@@ -17,6 +17,8 @@ use crate::types::{Declared, FIXED_DIGITS, Type};
 #[derive(Clone, Copy)]
 pub(super) enum TypeName {
     Plain(Type),
+    /// A type of times, with the six places that it has anyway.
+    Microseconds(Type),
     /// With its precision and scale.
     Numeric(i32, i32),
     /// Text, cut to so many characters.
@@ -28,7 +30,7 @@ impl TypeName {
         use DataType as Written;
         use TimezoneInfo::{Tz, WithTimeZone, WithoutTimeZone};
         let refused = || unsupported(format_args!("type {name}"));
-        Ok(Self::Plain(match name {
+        let kind = match name {
             Written::Bool | Written::Boolean => Type::Boolean,
             Written::SmallInt(None) | Written::Int2(None) => Type::SmallInt,
             Written::Int(None) | Written::Integer(None) | Written::Int4(None) => Type::Integer,
@@ -63,20 +65,26 @@ impl TypeName {
                 Type::ALL.into_iter().find(|kind| kind.short_name() == name).ok_or_else(refused)?
             }
             _ => return Err(refused()),
-        }))
+        };
+        let has_places = matches!(name, Written::Time(Some(_), _) | Written::Timestamp(Some(_), _));
+        Ok(if has_places { Self::Microseconds(kind) } else { Self::Plain(kind) })
     }
 
     pub fn short_name(self) -> &'static str {
         match self {
-            Self::Plain(kind) => kind.short_name(),
+            Self::Plain(kind) | Self::Microseconds(kind) => kind.short_name(),
             Self::Numeric(..) => "numeric",
             Self::Varchar(_) => "varchar",
         }
     }
 
     pub fn cast(self, value: Typed) -> Result<Typed> {
+        // PostgreSQL would give its byte's number, or has no such cast.
+        let is_to_text = matches!(self, Self::Plain(Type::Text) | Self::Varchar(_));
+        refuse_if(value.declared == Some(Declared::Char) && !is_to_text, "a cast of a \"char\" to anything but text")?;
         Ok(self.convert(value)?.declared_as(match self {
             Self::Plain(_) => None,
+            Self::Microseconds(_) => Some(Declared::Unit("microsecond")),
             Self::Numeric(precision, scale) => Some(Declared::Numeric(precision, scale)),
             Self::Varchar(length) => Some(Declared::Varchar(length)),
         }))
@@ -84,7 +92,7 @@ impl TypeName {
 
     fn convert(self, value: Typed) -> Result<Typed> {
         match self {
-            Self::Plain(kind) => value.cast(kind),
+            Self::Plain(kind) | Self::Microseconds(kind) => value.cast(kind),
             Self::Varchar(None) => value.cast(Type::Text),
             Self::Varchar(Some(length)) => {
                 let cut = |text: &str, length: i32| Ok(text.chars().take(length as usize).collect::<String>());
@@ -139,17 +147,21 @@ impl Binder<'_> {
         let refused = || unsupported(interval);
         let Expr::Value(value) = &*interval.value else { return Err(refused()) };
         let Value::SingleQuotedString(text) = &value.value else { return Err(refused()) };
-        let text = match (&interval.leading_field, &interval.last_field) {
+        let unit = match (&interval.leading_field, &interval.last_field) {
             _ if interval.leading_precision.or(interval.fractional_seconds_precision).is_some() => {
                 return Err(refused());
             }
-            (None, None) => text.clone(),
-            (Some(unit @ (Year | Month | Day | Hour | Minute | Second)), None) if text.parse::<i32>().is_ok() => {
-                format!("{text} {unit}")
-            }
+            (None, None) => return quoted(text)?.cast(Type::Interval),
+            _ if text.parse::<i32>().is_err() => return Err(refused()),
+            (Some(Year), None) => "year",
+            (Some(Month), None) => "month",
+            (Some(Day), None) => "day",
+            (Some(Hour), None) => "hour",
+            (Some(Minute), None) => "minute",
+            (Some(Second), None) => "second",
             _ => return Err(refused()),
         };
-        quoted(&text)?.cast(Type::Interval)
+        Ok(quoted(&format!("{text} {unit}"))?.cast(Type::Interval)?.declared_as(Some(Declared::Unit(unit))))
     }
 }
 

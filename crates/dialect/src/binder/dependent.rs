@@ -66,6 +66,16 @@ impl Binder<'_> {
         read
     }
 
+    /// Whether a subquery in `expression` could come out otherwise if it were computed again from the same rows.
+    pub(super) fn has_varying_subquery(&self, expression: &Planned) -> bool {
+        expression.column_refs().into_iter().filter_map(|column| self.dependent_of(column)).any(|index| {
+            let Dependent { conditions, calls, is_chosen, .. } = &*self.dependents[index];
+            let arguments = calls.iter().flat_map(|call| &call.arguments).map(|argument| &argument.expr);
+            calls.iter().any(AggregateCall::depends_on_order)
+                || conditions.iter().chain(arguments).chain(is_chosen).any(|part| self.has_varying_subquery(part))
+        })
+    }
+
     /// Joins to `plan` the results of the subqueries in `expressions`, so that it has all the columns that they read.
     pub(super) fn provide<'e>(
         &mut self,

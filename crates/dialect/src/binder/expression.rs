@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::condition::{Quantifier, is_distinct};
 use super::constant::{TypeName, number, signed_number};
 use super::names::{identifier, trim_function};
-use super::{Binder, precedence};
+use super::{Binder, precedence, refuse_if};
 use crate::error::{Result, SqlState, unsupported};
 use crate::signatures::Form;
 use crate::typed::Typed;
@@ -213,6 +213,8 @@ impl Binder<'_> {
 pub(super) fn operator(name: &str, mut operands: Vec<Typed>) -> Result<Typed> {
     // Text can be joined to a value of any type. A quoted constant beside a `bytea` is a `bytea`.
     let types: Vec<_> = operands.iter().map(Typed::kind).collect();
+    let has_char = operands.iter().any(|operand| operand.declared == Some(Declared::Char));
+    refuse_if(name == "||" && has_char, "|| with a \"char\" that is not cast to text")?;
     if name == "||"
         && (types.contains(&Some(Type::Text)) || types.contains(&None) && !types.contains(&Some(Type::Bytes)))
     {

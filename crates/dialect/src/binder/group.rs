@@ -129,10 +129,12 @@ impl Binder<'_> {
     ) -> Result<(LogicalPlan, Vec<Typed>)> {
         refuse_if(grouping.keys.iter().any(Typed::is_constant), "a constant in a grouping set")?;
         let mut keys = grouping.keys.clone();
-        let plan = share(self.extend(plan, &mut keys)?)?;
-        let columns: Vec<_> = keys.iter().map(|key| self.new_column("", &key.data_type)).collect();
         let (masks, mut calls): (Vec<_>, Vec<_>) =
             calls.into_iter().partition(|call| call.function == Aggregator::Grouping);
+        // Each set must get the same arguments, or a total would not be that of its subtotals.
+        let arguments = calls.iter_mut().flat_map(|call| &mut call.arguments).filter(|it| !it.is_constant());
+        let plan = share(self.extend(plan, keys.iter_mut().chain(arguments))?)?;
+        let columns: Vec<_> = keys.iter().map(|key| self.new_column("", &key.data_type)).collect();
         let outputs: Vec<_> =
             columns.iter().chain(calls.iter().chain(&masks).map(|call| &call.output)).cloned().collect();
         let plans = grouping.sets.iter().map(|set| {

@@ -26,7 +26,7 @@ pub(super) const KEPT: &str = "kept";
 pub(super) fn share(plan: LogicalPlan) -> Result<LogicalPlan> {
     let may_vary = |node: &LogicalPlan| match node {
         LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
-        LogicalPlan::Aggregate(node) => node.aggr_expr.iter().any(|call| depends_on_order(call, node.input.schema())),
+        LogicalPlan::Aggregate(node) => node.aggr_expr.iter().any(|call| may_vary_over(call, node.input.schema())),
         _ => node.expressions().iter().any(Expr::is_volatile),
     };
     let visit =
@@ -45,11 +45,16 @@ pub(super) fn keep(plan: LogicalPlan) -> Result<LogicalPlan> {
     projection(scan.clone(), columns.collect())
 }
 
-/// Floats add up otherwise in another order, and of equal values such as `1.0` and `1.00` the first or last is picked.
-fn depends_on_order(call: &Expr, input: &DFSchema) -> bool {
+fn may_vary_over(call: &Expr, input: &DFSchema) -> bool {
     let Expr::AggregateFunction(call) = call.clone().unalias() else { return true };
-    let is_loose = |kind: DataType| kind.is_floating() || matches!(kind, DataType::LargeBinary | DataType::Interval(_));
-    call.func.name() == "string_agg" || call.params.args.iter().any(|it| it.get_type(input).ok().is_none_or(is_loose))
+    let types: Result<Vec<_>, _> = call.params.args.iter().map(|it| it.get_type(input)).collect();
+    types.ok().is_none_or(|types| depends_on_order(call.func.name(), &types))
+}
+
+/// Floats add up otherwise in another order, and of equal values such as `1.0` and `1.00` the first or last is picked.
+pub(super) fn depends_on_order<'t>(aggregate: &str, arguments: impl IntoIterator<Item = &'t DataType>) -> bool {
+    let is_loose = |it: &DataType| it.is_floating() || matches!(it, DataType::LargeBinary | DataType::Interval(_));
+    aggregate == "string_agg" || arguments.into_iter().any(is_loose)
 }
 
 #[derive(Debug)]

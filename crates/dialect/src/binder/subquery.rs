@@ -5,7 +5,7 @@
 use std::rc::Rc;
 
 use datafusion::common::tree_node::TreeNode;
-use datafusion::logical_expr::utils::disjunction;
+use datafusion::logical_expr::utils::{conjunction, disjunction};
 use datafusion::logical_expr::{Expr as Planned, LogicalPlan, lit, scalar_subquery, try_cast};
 use datafusion::sql::sqlparser::ast::{self, Expr};
 
@@ -17,7 +17,7 @@ use super::query::{Body, OpenQuery};
 use super::select::Block;
 use super::shared::share;
 use super::{Binder, Relation, refuse_if};
-use crate::error::{Result, SqlState, too_many_rows};
+use crate::error::{Result, SqlState, too_many_rows, unsupported};
 use crate::typed::Typed;
 
 /// A subquery's rows for one outer row: `values`, on the rows of `input` that meet `conditions`.
@@ -133,6 +133,38 @@ impl Binder<'_> {
             .map(|test| Ok(if negated { Planned::Not(test?.into()) } else { test? }))
             .collect::<Result<Vec<_>>>()?;
 
+        let [is_met, is_unknown] = match conditions.iter().chain(&tests).any(|it| self.has_varying_subquery(it)) {
+            true => self.match_in_one_pass(input, conditions, tests)?,
+            false => self.match_by_joins(input, conditions, tests, first_nested)?,
+        };
+        let branches =
+            vec![(is_met, Typed::constant(quantifier == Quantifier::Any)), (is_unknown, Typed::unknown(None))];
+        Ok(Typed::choose(branches, Typed::constant(quantifier == Quantifier::All))?.expr)
+    }
+
+    /// Whether any row meets all `tests`, and if none does, whether a `NULL` leaves that unknown.
+    ///
+    /// It pairs each row with each outer one, which is slow, but it computes a nested subquery only once.
+    fn match_in_one_pass(
+        &mut self,
+        input: LogicalPlan,
+        conditions: Vec<Planned>,
+        tests: Vec<Planned>,
+    ) -> Result<[Planned; 2]> {
+        let all = conjunction(tests).ok_or_else(|| unsupported("an empty row"))?;
+        let mut count_if = |test: Planned| Typed::constant(1i64).only_if(test).map(|one| self.count(one));
+        let calls = vec![count_if(all.clone())?, count_if(all.is_null())?];
+        Ok(self.depend(input, conditions, calls).map(is_positive))
+    }
+
+    /// The same, by counts that can each be a join on equal keys. The dependents from `first_nested` on are inside.
+    fn match_by_joins(
+        &mut self,
+        input: LogicalPlan,
+        conditions: Vec<Planned>,
+        tests: Vec<Planned>,
+        first_nested: usize,
+    ) -> Result<[Planned; 2]> {
         // Each count below reads these rows again, and works the nested subqueries out again.
         let input = share(input)?;
         for nested in self.dependents[first_nested..].iter_mut().map(Rc::make_mut) {
@@ -161,11 +193,7 @@ impl Binder<'_> {
             }
             _ => count_where(self, may_match().collect()),
         };
-        let branches = vec![
-            (count_where(self, tests), Typed::constant(quantifier == Quantifier::Any)),
-            (is_unknown, Typed::unknown(None)),
-        ];
-        Ok(Typed::choose(branches, Typed::constant(quantifier == Quantifier::All))?.expr)
+        Ok([count_where(self, tests), is_unknown])
     }
 
     /// Repeats and order are not kept.

@@ -733,3 +733,10 @@ SELECT x FROM (SELECT 1.5::numeric(5, 1) x) p JOIN (SELECT 1.50 x) q USING (x)
 SELECT x FROM (SELECT 1::bigint x) p JOIN (SELECT 1.0::numeric(5, 1) x) q USING (x)
 WITH RECURSIVE r (i, n) AS (SELECT 1, 1.5::numeric(5, 1) UNION ALL SELECT i + 1, n * 1.11 FROM r WHERE i < 2) SELECT n FROM r
 WITH RECURSIVE r (i, n) AS (SELECT 1, 1.5::numeric(5, 1) UNION ALL SELECT i + 1, n FROM r WHERE i < 2) SELECT n FROM r
+SELECT x FROM (SELECT interval '1' day x) p JOIN (SELECT interval '24 hours' x) q USING (x)
+SELECT x FROM (SELECT interval '1' day x) p JOIN (SELECT interval '24' hour x) q USING (x)
+WITH RECURSIVE r (n) AS (SELECT interval '1' day UNION ALL SELECT n + interval '1' hour FROM r WHERE n < '26 hours') SELECT n FROM r
+WITH RECURSIVE r (n) AS (SELECT time(6) '01:00' UNION ALL SELECT n + interval '1' hour FROM r WHERE n < '03:00') SELECT n FROM r
+SELECT id, (SELECT sum(b.id::float8) FROM a b WHERE b.k = a.k) IN (SELECT k * 2 FROM c), (SELECT max(n / 2) FROM c WHERE c.k = a.k) > ALL (SELECT n FROM e) FROM a
+SELECT id, (k, 1) NOT IN (SELECT c.k, (SELECT min(d.id::float8) FROM c d WHERE d.k = a.k) FROM c WHERE c.s = a.s) FROM a
+SELECT id, CASE WHEN k <> 0 THEN (SELECT max(c.id::float8 / a.k) FROM c) >= ALL (SELECT id FROM c) END FROM a

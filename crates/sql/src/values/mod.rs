@@ -58,7 +58,7 @@ impl Column {
 
     pub fn declared_as(self, declared: Option<Declared>) -> Self {
         let (kind, modifier) = match declared {
-            None => return self,
+            None | Some(Declared::Unit(_)) => return self,
             Some(Declared::Numeric(precision, scale)) => (Type::NUMERIC, (precision << 16 | scale & 0x7ff) + 4),
             Some(Declared::Varchar(length)) => (Type::VARCHAR, length.map_or(-1, |length| length + 4)),
             Some(Declared::Name) => (Type::NAME, -1),
