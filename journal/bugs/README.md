@@ -109,7 +109,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [D21](D21-set-s3-during-an-import.md) | `weir set s3` was accepted during an import | fixed |
 | [D22](D22-failing-disk-during-drains.md) | a broker kept choosing its own failed store while other machines were drained | fixed |
 | [D23](D23-one-cut-several-recoveries.md) | machines that lose a zone together may cost a recovery each | fixed |
-| [D24](D24-late-error-for-unreachable-data.md) | a statement that could not reach its data failed after 27 s, and not 20 | open, not yet tried |
+| [D24](D24-late-error-for-unreachable-data.md) | a statement that could not reach its data failed after 27 s, and not 20 | fixed |
 | [D25](D25-late-verdict-on-a-crowded-computer.md) | on a crowded computer, a slow machine was found only after 27 s | fixed |
 | [E1](E1-changes-that-never-return.md) | changes waited for machines that were down, and for an import | fixed |
 | [E2](E2-a-new-address.md) | the recipe for a new address took the quorum away | fixed |

@@ -316,3 +316,24 @@ fn a_query_gives_way_to_the_job_however_short_it_is_if_its_user_runs_several() {
     fixture.wait_until_idle();
     assert_eq!(Some(open_portal().0), niceness(fixture.node()));
 }
+
+/// Each of these statements has more reads than it may run at once, and together they have more than their user may.
+#[test]
+fn statements_that_cannot_reach_their_data_fail_after_one_wait_and_not_one_for_each_read() {
+    let fixture = Fixture::small();
+    let sql = format!("SELECT sum(readings) FROM ({}) scans", ["SELECT readings FROM bills"; 40].join(" UNION ALL "));
+    // A fifth would have a low priority, and on a busy computer it might not even be planned in time.
+    let mut clients = [(); 4].map(|()| fixture.client());
+    // This takes the newest epoch while the stores still answer, and reads nothing of `bills`.
+    clients.iter_mut().for_each(|client| _ = client.rows("BEGIN; SELECT 1"));
+    let stores = ["m1", "m2", "m3"].map(|machine| fixture.cluster.process(machine, Role::Store).unwrap());
+    stores.iter().for_each(|store| store.pause());
+
+    // A second wait of 20 s would pass this.
+    clients.iter_mut().for_each(|it| it.send('Q', format!("SET statement_timeout = '39s'; {sql}\0").as_bytes()));
+    let answers = clients.each_mut().map(Client::answer);
+    stores.iter().for_each(|store| store.resume());
+    for answer in answers {
+        assert!(answer.state() == "57P03" && format!("{answer:?}").contains("files"), "{answer:?}");
+    }
+}

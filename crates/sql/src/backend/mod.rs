@@ -10,7 +10,6 @@ mod pool;
 mod process;
 mod watchdog;
 
-use std::io;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -115,7 +114,7 @@ impl Query<'_> {
         tokio::select! {
             biased;
             end = self.listen(BufReader::new(reader), &sender, watched, turn) => end,
-            Err(error) = self.run_errands(errands, writer) => Err(error.into()),
+            Err(error) = self.run_errands(errands, writer) => Err(error),
         }
     }
 
@@ -160,13 +159,13 @@ impl Query<'_> {
         &self,
         mut errands: mpsc::Receiver<(ErrandId, Errand)>,
         socket: WriteHalf<'_>,
-    ) -> io::Result<()> {
+    ) -> Result<(), Failure> {
         let socket = &Mutex::new(socket);
         let errands = futures::stream::poll_fn(|context| errands.poll_recv(context)).map(Ok);
         let run = |(id, errand)| async move {
-            let _turn = self.quota.read_turn().await;
-            let reply = message::encode(&Order::Reply(id, self.view.fetch(errand).await));
-            socket.lock().await.write_all(&reply).await
+            // The backend's word that it has failed would wait behind all the errands that it has sent.
+            let reply = message::encode(&Order::Reply(id, self.view.fetch(errand, &self.quota).await?));
+            Ok(socket.lock().await.write_all(&reply).await?)
         };
         errands.try_for_each_concurrent(ERRANDS_AT_ONCE, run).await
     }

@@ -5,8 +5,10 @@
 mod columns;
 mod expiry;
 mod filters;
+mod patience;
 mod table;
 
+use std::cell::RefCell;
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -17,16 +19,16 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use weir_catalog::extents::Span;
 use weir_ledger::{Epoch, Piece, ReadError, Reader, Relation, Scan, Snapshot};
-use weir_runtime::Host;
+use weir_runtime::{Host, Moment};
 
+use self::patience::Patience;
 pub(crate) use self::table::LedgerTables;
 use crate::error::{Result, SqlError, SqlState};
+use crate::quota::Quota;
 use crate::variables::EXPIRED_CHANGES;
 
 /// How long a statement waits to learn the newest epoch. Enough for an election.
 const HEAD_PATIENCE: Duration = Duration::from_secs(2);
-/// How long it waits for a few megabytes. Enough to give up on two silent stores and ask the third.
-const READ_PATIENCE: Duration = Duration::from_secs(20);
 
 pub(crate) struct Source {
     host: Host,
@@ -39,6 +41,8 @@ pub(crate) struct View {
     pub snapshot: Rc<Snapshot>,
     skips_expired: bool,
     pub now: SystemTime,
+    opened: Moment,
+    patience: RefCell<Patience>,
 }
 
 /// Views of equal versions give equal answers.
@@ -65,7 +69,8 @@ impl Source {
     }
 
     pub fn view(&self, snapshot: Rc<Snapshot>, skips_expired: bool, now: SystemTime) -> View {
-        View { host: self.host.clone(), snapshot, skips_expired, now }
+        let (opened, patience) = (self.host.now(), RefCell::new(Patience::new()));
+        View { host: self.host.clone(), snapshot, skips_expired, now, opened, patience }
     }
 }
 
@@ -84,21 +89,49 @@ impl View {
         }
     }
 
-    pub async fn fetch(&self, errand: Errand) -> Result<Fetched> {
+    /// Gives what the query is to be told, or else the error that ends it at once, since its data is out of reach.
+    pub async fn fetch(&self, errand: Errand, quota: &Quota) -> Result<Result<Fetched>> {
+        // The wait for a turn counts, since the user's other reads may be stuck as well.
         let work = async {
-            match errand {
-                Errand::Plan(scan) => self.snapshot.plan(&scan).await.map(Fetched::Pieces),
-                Errand::Read(spans) => self.snapshot.read(&spans).await.map(Fetched::Files),
-            }
+            let _turn = quota.read_turn().await;
+            // No read may hang while others keep the statement's patience up.
+            self.host.timeout(patience::MOST, self.run(errand)).await.ok()
         };
-        match self.host.timeout(READ_PATIENCE, work).await {
-            Ok(Err(ReadError::Expired { oldest_kept: Epoch(oldest), .. })) => Err(SqlState::EXPIRED.error(format!(
+        self.patience.borrow_mut().begin_wait(self.age());
+        let outcome = tokio::select! {
+            biased;
+            outcome = work => outcome,
+            () = self.lose_patience() => None,
+        };
+        let outcome = outcome.ok_or_else(|| unavailable("reach the ledger's files"))?;
+        let bytes = if let Ok(Fetched::Files(files)) = &outcome { files.iter().map(Bytes::len).sum() } else { 0 };
+        self.patience.borrow_mut().end_wait(self.age(), bytes);
+        Ok(outcome)
+    }
+
+    async fn run(&self, errand: Errand) -> Result<Fetched> {
+        let outcome = match errand {
+            Errand::Plan(scan) => self.snapshot.plan(&scan).await.map(Fetched::Pieces),
+            Errand::Read(spans) => self.snapshot.read(&spans).await.map(Fetched::Files),
+        };
+        outcome.map_err(|error| match error {
+            ReadError::Expired { oldest_kept: Epoch(oldest), .. } => SqlState::EXPIRED.error(format!(
                 "the query may need changes that have expired. Those from epoch {oldest} on are kept: compare `epoch` \
                  with a number or a subquery, as in WHERE epoch >= {oldest}, or SET {EXPIRED_CHANGES} = 'skip'"
-            ))),
-            Ok(outcome) => outcome.map_err(read_failed),
-            Err(_) => Err(unavailable("reach the ledger's files")),
+            )),
+            other => read_failed(other),
+        })
+    }
+
+    async fn lose_patience(&self) {
+        let left = || self.patience.borrow().left(self.age());
+        while !left().is_zero() {
+            self.host.sleep(left()).await;
         }
+    }
+
+    fn age(&self) -> Duration {
+        self.host.now() - self.opened
     }
 }
 
