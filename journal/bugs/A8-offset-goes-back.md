@@ -37,4 +37,5 @@ Java's client, librdkafka and the job wait for an answer first.
 
 On the rule for a connection that is held up whole: both first reproductions find nothing. The second sets its case up only once, since it begins each try by setting the offset back in a connection's first request.
 With that request sent twice, it finds nothing in 21 tries. The argument under **Left** holds, but there is a third way for such a client: the broker reads only about a thousand requests ahead of its answers, and takes those behind them for answered.
-`a_request_that_is_held_up_behind_a_thousand_others_undoes_no_later_one` is expected to fail. It was not tried to mend, since the same client gets through in the first way. Real clients that seek back were not tried.
+That is mended: an answer now counts only if the broker has read all that has come by then (`Reading` in `log/src/connection.rs`).
+`a_request_that_is_held_up_behind_a_thousand_others_undoes_no_later_one` was an expected failure, and now passes. On real processes, a commit behind 200 to 3,000 other requests to a paused broker was taken by `6ce34e4`, and is now refused. What does not fit in the socket's buffer may still arrive after an answer, which is the first way. Real clients that seek back were not tried.

@@ -8,6 +8,7 @@ use std::{cell::Cell, cell::RefCell, pin::pin, rc::Rc, task::Poll, time::Duratio
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio::task::unconstrained;
 use weir_runtime::{Connection, Frame, FrameReceiver, FrameSender};
 
 use crate::api::{self, Answer, Line};
@@ -26,6 +27,22 @@ const REQUEST_OVERHEAD: usize = 2 << 10;
 /// The room that a request takes until it is answered: its connection's, its user's, and that of the broker's memory.
 type Room<'a> = (SemaphorePermit<'a>, Option<SemaphorePermit<'a>>, Held<'a>);
 
+/// What a connection's next request will be known by.
+struct Reading {
+    line: Cell<Line>,
+    /// Whether all requests that have come so far have been read.
+    has_caught_up: Cell<bool>,
+}
+
+impl Reading {
+    /// Requests that still wait in the socket were sent before this answer, and must not pass for later ones.
+    fn note_answer(&self) {
+        if self.has_caught_up.get() {
+            self.line.update(Line::answered);
+        }
+    }
+}
+
 pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, line: Line, guest: Guest) {
     if broker.is_isolated() {
         return;
@@ -33,14 +50,14 @@ pub(crate) async fn serve(broker: Rc<Broker>, mut link: Connection, line: Line, 
     let pace = RefCell::default();
     let backlog = Semaphore::new(broker.settings.max_batch_bytes);
     let (queue, answers) = mpsc::channel(MOST_UNANSWERED);
-    let line = Cell::new(line);
-    let mut writing = pin!(write(&mut *link.sender, &guest, &line, answers));
+    let reading = Reading { line: Cell::new(line), has_caught_up: Cell::new(false) };
+    let mut writing = pin!(write(&mut *link.sender, &guest, &reading, answers));
     let outcome = tokio::select! {
         biased;
         () = broker.dismissal.notified() => None,
         () = guest.memory.eviction() => Some(Err(anyhow!("its user holds too much memory, and it holds the most"))),
         outcome = &mut writing => Some(outcome),
-        outcome = read(&broker, &guest, &mut *link.receiver, &pace, &line, &backlog, queue) => Some(outcome),
+        outcome = read(&broker, &guest, &mut *link.receiver, &pace, &reading, &backlog, queue) => Some(outcome),
     };
     if outcome.is_none() {
         let _ = broker.host.timeout(FAREWELL, writing).await;
@@ -53,13 +70,16 @@ async fn read<'a>(
     guest: &'a Guest,
     receiver: &mut dyn FrameReceiver,
     pace: &'a RefCell<Pace>,
-    line: &Cell<Line>,
+    reading: &Reading,
     backlog: &'a Semaphore,
     queue: mpsc::Sender<(Answer<'a>, Room<'a>)>,
 ) -> Result<()> {
     loop {
-        let (frame, allowed) = receive(broker, guest, receiver).await?;
-        let (line, held) = (line.get(), guest.memory.hold(REQUEST_OVERHEAD + frame.len()));
+        reading.has_caught_up.set(true);
+        // Otherwise Tokio might pause it with requests still unread. The next step lets others have their turn.
+        let (frame, allowed) = unconstrained(receive(broker, guest, receiver)).await?;
+        reading.has_caught_up.set(false);
+        let (line, held) = (reading.line.get(), guest.memory.hold(REQUEST_OVERHEAD + frame.len()));
         let room = (backlog.acquire_many(frame.len() as u32).await?, allowed, held);
         guest.allowance.take_turn().await;
         guest.allowance.charge(REQUEST_OVERHEAD);
@@ -88,7 +108,7 @@ async fn receive<'a>(
 async fn write(
     sender: &mut dyn FrameSender,
     guest: &Guest,
-    line: &Cell<Line>,
+    reading: &Reading,
     mut answers: mpsc::Receiver<(Answer<'_>, Room<'_>)>,
 ) -> Result<()> {
     // Answers that are ready together, as after a flush, leave in one write.
@@ -102,7 +122,7 @@ async fn write(
         let ready = match futures::poll!(&mut answer) {
             Poll::Ready(ready) => ready?,
             // The answer may be first in one of its user's lines, so it must not stop for a client that does not read.
-            Poll::Pending => futures::try_join!(std::mem::take(&mut unsent).send(sender, line), answer)?.1,
+            Poll::Pending => futures::try_join!(std::mem::take(&mut unsent).send(sender, reading), answer)?.1,
         };
         if let Some((held, frame)) = ready {
             unsent.bytes += frame.len();
@@ -110,7 +130,7 @@ async fn write(
             unsent.held.push(held);
         }
         if answers.is_empty() || unsent.bytes > SMALL_ANSWERS {
-            std::mem::take(&mut unsent).send(sender, line).await?;
+            std::mem::take(&mut unsent).send(sender, reading).await?;
         }
     }
     Ok(())
@@ -124,9 +144,9 @@ struct Unsent<'a> {
 }
 
 impl Unsent<'_> {
-    async fn send(self, sender: &mut dyn FrameSender, line: &Cell<Line>) -> Result<()> {
+    async fn send(self, sender: &mut dyn FrameSender, reading: &Reading) -> Result<()> {
         if !self.frames.is_empty() {
-            line.update(Line::answered);
+            reading.note_answer();
             sender.send(self.frames).await?;
         }
         Ok(())

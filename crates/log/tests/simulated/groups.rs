@@ -115,9 +115,8 @@ fn a_request_that_is_held_up_with_its_whole_connection_undoes_no_later_one() {
     });
 }
 
-// Expected to fail: known issue A8. The broker reads no more of a connection until it has answered the first requests.
+/// The broker reads no more of a connection until it has answered the first requests.
 #[test]
-#[should_panic(expected = "the offset went back")]
 fn a_request_that_is_held_up_behind_a_thousand_others_undoes_no_later_one() {
     weir_simulator::simulate(0, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
