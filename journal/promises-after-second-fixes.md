@@ -43,7 +43,7 @@ P51 and P52 need a quiet computer. For the other four, these tests were read, an
 
 | promise | test |
 | --- | --- |
-| P6 | **none of the job.** `crates/ledger/tests/rows.rs` shows only that a row with over 38 digits is refused. No test was found that overflows a total in `jobs/billing/src/units.rs` |
+| P6 | **none of the job.** `crates/ledger/tests/rows.rs` shows only that a row with over 38 digits is refused. No test was found that overflows a total in `jobs/billing/src/units.rs`. Since then, `jobs/billing/src/accumulate/tests.rs` does. Two of its three tests failed when the sums were made to wrap; the third is of the 38 digits |
 | P23 | `a_power_cut_everywhere_just_after_an_acknowledgement_loses_nothing` and `three_machines_write_two_copies_but_never_one` in `crates/store/tests/stories`; on real processes, `crates/cli/tests/power_cut` |
 | P32 | `crates/log/tests/simulated/idle_producers.rs`, mostly with a day of 100 s; `a_producer_is_forgotten_after_an_idle_day_but_not_when_a_clock_leaps` in `crates/catalog` |
 | P43 | `long_work_anywhere_in_a_job_costs_no_recovery` in `crates/testing/tests/busy.rs`, with calls of 90 s |

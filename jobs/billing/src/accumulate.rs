@@ -67,3 +67,6 @@ impl Operator for Accumulate {
 fn row((account, month): BillKey, total: Charge, posted: i128) -> BillRow {
     BillRow { account, month, total, posted }
 }
+
+#[cfg(test)]
+mod tests;
