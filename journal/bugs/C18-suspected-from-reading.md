@@ -18,13 +18,20 @@ An item is *serious* if somebody without the right to it can get in, make the jo
 
 **Cause.** Each user could have 16 MiB of groups and 500,000 streams, so a handful could bring the catalog to the 100 MB at which we expect elections. That was not measured.
 
-**Fix.** Once all users together have 48 MiB of groups, or 750,000 streams, a user can grow only to 256 KiB, or to 10,000. Nothing is forgotten to make room,
-and the job's hold is still never refused.
+**First fix.** Once all users together had 48 MiB of groups, or 750,000 streams, a user could grow only to 256 KiB, or to 10,000. That broke promise P82, by which no user can use another's share:
+on a cluster of `6ce34e4`, three users made 78 large groups each, and the fourth was refused its second.
 
-**Test.** `the_shares_of_many_users_do_not_add_up_and_a_newcomer_still_has_room` in `crates/catalog/src/log/tests/users.rs`. It was seen to fail first.
+**Fix.** A share no longer depends on what others have taken. The catalog has room for eight full shares, and more users with the same right divide that equally (`Sharers` in `catalog/src/log/user.rs`).
+The broker counts them in its `users.toml`, and says so in each command. Nothing is forgotten to make room, and the job's hold is still never refused.
 
-**Cost.** Three greedy users can hold the others to those sizes until an administrator deletes their groups, or their streams expire. The refusals are those of a user's own limit.
-The voter's journal and the machine's folder have format 5.
+Seven of nine users filled their shares at once, on three machines that shared four busy cores. Each got the same. The voters' journals grew to 142 MB, the slowest of another user's commands took 0.74 s, and output was on time afterwards.
+
+**Test.** `greedy_users_leave_the_next_its_whole_share` and `the_shares_of_many_users_do_not_add_up_and_a_newcomer_still_has_room` in `crates/catalog/src/log/tests/users.rs`, and
+`the_room_for_groups_is_divided_among_the_readers` in `cli/tests/operate/doors/kafka.rs`. They cannot run on the old code, where the second asserted the very cut that the first forbids.
+
+**Cost.** With more than eight readers, or producers, each has less than 16 MiB, or 250,000 streams, even if the others take nothing. The catalog can be larger than with the first fix.
+It can pass the eight shares if users are added after others have filled theirs, and with over 512 readers or 200 producers, since each keeps 256 KiB and 10,000 streams. Both take an administrator.
+The voter's journal and the machine's folder have format 6, and the voters' protocol is `WME7`. Nobody else has attacked this second fix.
 
 ## Not serious
 
@@ -55,8 +62,7 @@ The voter's journal and the machine's folder have format 5.
 ## Attack
 
 - **Shares.** Three readers who filled the catalog also cut an administrator's room for holds to 256 KiB. Holds now keep their 16 MiB.
-  `readers_who_fill_the_catalog_take_no_room_from_an_administrators_holds` in `users.rs` was seen to fail. That greedy users shrink the others' shares stays, as the cost above:
-  nothing may be forgotten, so a bound on the sum must refuse somebody.
+  `readers_who_fill_the_catalog_take_no_room_from_an_administrators_holds` in `users.rs` was seen to fail. That greedy users shrank the others' shares was then taken for a cost. A second attack found that it breaks a promise: see above.
 - **Handshakes.** On a secured cluster, a command with a wrong `id` is told so, and one of `cd1716a` is told that the versions differ. The handshake has no new number of its own, but the voters' protocol has.
   Under floods of TLS greetings and of false proofs, no commit took over 0.4 s, and a recovery at most 1.2 s. Those floods were too weak to slow `cd1716a` either.
 - **The verdicts of "not serious"** were only read. The weakest is the last: enough hostile users can still make a broker restart.

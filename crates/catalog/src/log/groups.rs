@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{JOB_HOLD, PartitionId, UserId};
+use super::{JOB_HOLD, PartitionId, Sharers, UserId};
 use crate::{Catalog, Command, Context, Query};
 
 /// A group whose id starts with this never expires, and retention never passes its offsets.
@@ -20,9 +20,7 @@ const EMPTY_LIFETIME_MS: u64 = 3 * 3_600_000;
 const NO_CONNECTION: u64 = u64::MAX;
 /// For the groups and offsets of one [`Payer`]. Any reader can commit them, and every voter keeps them in memory.
 const MOST_BYTES: usize = 16 << 20;
-/// For all payers together, since a large catalog holds the voters up. Beyond it, each has only [`SURE_BYTES`],
-/// but for holds, which only administrators make.
-const MOST_BYTES_OF_ALL: usize = 3 * MOST_BYTES;
+/// The same among very many [`Sharers`].
 const SURE_BYTES: usize = 256 << 10;
 /// About what a group takes in memory, with the longest id and no offsets.
 const GROUP_BYTES: usize = 1024;
@@ -63,6 +61,8 @@ struct Write {
 pub struct Origin {
     /// Who sent it.
     pub user: UserId,
+    /// The users who may have groups.
+    pub sharers: Sharers,
     /// Whether that user may change the groups of others.
     pub is_administrator: bool,
     /// Tells the client's connection from all others.
@@ -143,7 +143,7 @@ impl Groups {
         idle.iter().for_each(|id| _ = self.remove(id));
     }
 
-    fn has_room_for(&self, payer: Payer, CommitOffsets { group, offsets, .. }: &CommitOffsets) -> bool {
+    fn has_room_for(&self, payer: Payer, CommitOffsets { origin, group, offsets }: &CommitOffsets) -> bool {
         // The job must never be refused. Without notes, the number of partitions bounds its hold.
         if group == JOB_HOLD && offsets.iter().all(|(_, committed)| committed.note.is_empty()) {
             return true;
@@ -154,8 +154,8 @@ impl Groups {
         let kept = offsets.iter().filter(|(_, committed)| committed.offset >= 0);
         let added = kept.map(|(partition, after)| after.bytes().saturating_sub(paid(partition).unwrap_or(0)));
         let growth = added.sum::<usize>() + if known.is_some() { 0 } else { GROUP_BYTES };
-        let is_crowded = self.used_bytes.values().sum::<usize>() + growth > MOST_BYTES_OF_ALL;
-        let share = if is_crowded && !payer.for_holds { SURE_BYTES } else { MOST_BYTES };
+        // Only administrators make holds, so the number of readers is nothing to them.
+        let share = if payer.for_holds { MOST_BYTES } else { origin.sharers.share(MOST_BYTES, SURE_BYTES) };
         growth == 0 || self.used_bytes.get(&payer).unwrap_or(&0) + growth <= share
     }
 

@@ -35,7 +35,7 @@ pub use layout::{
 pub use producers::{NewProducer, ProducerId, Sequence};
 pub use retention::Retention;
 pub use spread::SpreadLeaders;
-pub use user::UserId;
+pub use user::{Sharers, UserId};
 
 /// Everything about the log but its records and the older pages of its index.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

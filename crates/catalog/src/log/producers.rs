@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
 
-use super::{Fate, PartitionId, StagedBatch, UserId};
+use super::{Fate, PartitionId, Sharers, StagedBatch, UserId};
 use crate::{Catalog, Command, Context};
 
 /// Kafka's clients keep at most this many batches in flight for a partition.
@@ -17,14 +17,12 @@ const REMEMBERED_BATCHES: usize = 5;
 const SEQUENCE_MODULUS: u32 = 1 << 31;
 /// With this many streams, a user gets another only every [`SLOW_START_MS`].
 const MANY_STREAMS: usize = 250_000;
-/// At this rate it takes a day to reach [`MOST_STREAMS`], and by then the idle ones go.
+/// The same among very many [`Sharers`].
+const SURE_STREAMS: usize = 10_000;
+/// At this rate it takes a day to reach twice [`MANY_STREAMS`], and by then the idle ones go.
 const SLOW_START_MS: u64 = 350;
 /// How many such starts a user can save up, so that a producer of many partitions need not wait.
 const SAVED_STARTS: u64 = 10_000;
-const MOST_STREAMS: usize = 2 * MANY_STREAMS;
-/// For all users together, since a large catalog holds the voters up. Beyond it, each has only [`SURE_STREAMS`].
-const MOST_STREAMS_OF_ALL: usize = 3 * MANY_STREAMS;
-const SURE_STREAMS: usize = 10_000;
 /// How often idle producers are looked for, in the time for which they are remembered.
 const SWEEPS: u64 = 144;
 
@@ -54,6 +52,8 @@ pub struct ProducerId(pub i64);
 pub struct Sequence {
     /// Who sent it.
     pub user: UserId,
+    /// The users who may produce.
+    pub sharers: Sharers,
     /// Which of that user's producers did.
     pub producer: ProducerId,
     /// Raised by the producer when it starts counting again.
@@ -98,12 +98,7 @@ impl Producers {
         }
         let mut stream = Stream { has_lost_others, ..Stream::default() };
         stream.admit(sequence, batch.records, offset, clock_ms)?;
-        let all = self.users.values().map(|user| user.streams.len()).sum::<usize>();
-        let user = self.users.entry(sequence.user).or_default();
-        if all >= MOST_STREAMS_OF_ALL && user.streams.len() >= SURE_STREAMS {
-            return Err(Fate::TooManyProducers);
-        }
-        user.take_room(clock_ms)?;
+        user.take_room(sequence.sharers.share(MANY_STREAMS, SURE_STREAMS), clock_ms)?;
         user.streams.insert(key, stream);
         Ok(())
     }
@@ -139,10 +134,10 @@ impl UserStreams {
         self.streams.range((producer, PartitionId(0))..=(producer, PartitionId(u32::MAX))).map(|(_, stream)| stream)
     }
 
-    fn take_room(&mut self, clock_ms: u64) -> Result<(), Fate> {
-        if self.streams.len() >= MANY_STREAMS {
+    fn take_room(&mut self, share: usize, clock_ms: u64) -> Result<(), Fate> {
+        if self.streams.len() >= share {
             let from_ms = self.spent_until_ms.max(clock_ms.saturating_sub(SAVED_STARTS * SLOW_START_MS));
-            if from_ms + SLOW_START_MS > clock_ms || self.streams.len() >= MOST_STREAMS {
+            if from_ms + SLOW_START_MS > clock_ms || self.streams.len() >= 2 * share {
                 return Err(Fate::TooManyProducers);
             }
             self.spent_until_ms = from_ms + SLOW_START_MS;

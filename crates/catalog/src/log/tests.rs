@@ -98,7 +98,7 @@ impl Fixture {
     fn send(&mut self, producer: ProducerId, epoch: i16, first: u32, records: u32) -> Fate {
         self.append(vec![StagedBatch {
             records,
-            sequence: Some(Sequence { user: UserId::TRUSTED, producer, epoch, first }),
+            sequence: Some(Sequence { user: UserId::TRUSTED, sharers: Sharers(1), producer, epoch, first }),
             ..batch(0)
         }])[0]
     }
@@ -164,7 +164,7 @@ fn a_producer_that_was_forgotten_hears_so_of_each_partition_and_no_other_does() 
     let mut log = Fixture::new(2);
     let [busy, idle] = [(); 2].map(|()| log.apply(NewProducer));
     let to_second = |producer| {
-        let sequence = Sequence { user: UserId::TRUSTED, producer, epoch: 0, first: 10 };
+        let sequence = Sequence { user: UserId::TRUSTED, sharers: Sharers(1), producer, epoch: 0, first: 10 };
         vec![StagedBatch { sequence: Some(sequence), ..batch(1) }]
     };
     log.send(idle, 0, 0, 10);
@@ -252,8 +252,8 @@ fn the_catalog_levels_off_over_weeks_of_1024_partitions() {
     for hour in 0..3 * 7 * 24 {
         let producer = log.apply(NewProducer);
         for flush in 0..60 {
-            let sequence =
-                Some(Sequence { user: UserId::TRUSTED, producer, epoch: 0, first: 0 }).filter(|_| flush == 0);
+            let sequence = Some(Sequence { user: UserId::TRUSTED, sharers: Sharers(1), producer, epoch: 0, first: 0 })
+                .filter(|_| flush == 0);
             log.append((0..1024).map(|partition| StagedBatch { sequence, ..batch(partition) }).collect());
             log.pass(MINUTE_MS);
         }

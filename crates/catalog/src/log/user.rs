@@ -14,3 +14,19 @@ impl UserId {
         UserId(SipHasher13::new().hash(name.as_bytes()).max(1))
     }
 }
+
+/// So many users can have a full share each. The catalog must stay small, or it would hold the voters up.
+const FULL_SHARES: usize = 8;
+
+/// Among how many users one kind of room in the catalog is divided: all who have the right to take it.
+///
+/// So only an administrator, by adding users, can make a share smaller. What the others take never does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sharers(pub u32);
+
+impl Sharers {
+    /// What each of them gets of a `full` share. However many they are, that is at least `least`.
+    pub(super) fn share(self, full: usize, least: usize) -> usize {
+        (full * FULL_SHARES / FULL_SHARES.max(self.0 as usize)).max(least)
+    }
+}

@@ -12,7 +12,8 @@ use kafka_protocol::messages::{
     delete_groups_response::DeletableGroupResult, offset_commit_request::OffsetCommitRequestPartition,
 };
 use weir_catalog::log::{
-    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, JOB_HOLD, Origin, PartitionId,
+    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, JOB_HOLD, Origin,
+    PartitionId, Sharers,
 };
 use weir_kafka::{ErrorCode, is_signed};
 use weir_security::Right;
@@ -57,6 +58,7 @@ impl Line {
         let is_administrator = guest.caller.rights().is_some_and(|rights| rights.allow(Right::Administer));
         Origin {
             user: guest.allowance.user,
+            sharers: Sharers(guest.caller.peers_with(Right::Read)),
             is_administrator,
             connection: self.number,
             sent_after: self.opened_after,

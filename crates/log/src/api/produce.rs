@@ -6,10 +6,10 @@ use futures::future::{FutureExt, ready};
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse};
 use tokio::sync::oneshot;
-use weir_catalog::log::{Fate, NewProducer, PartitionId, ProducerId, Sequence, StagedBatch};
+use weir_catalog::log::{Fate, NewProducer, PartitionId, ProducerId, Sequence, Sharers, StagedBatch};
 use weir_kafka::{Batch, BatchError, ErrorCode, Validation};
 use weir_runtime::faults::reached;
-use weir_security::Rights;
+use weir_security::{Right, Rights};
 
 use super::{Answer, Call, Failure, rights, rights::check_producer};
 use crate::{broker::Broker, door::Guest, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
@@ -175,6 +175,7 @@ async fn validate<'a>(
     valid.recompressed.extend(is_recompressed.then(|| guest.memory.hold(bytes)));
     let sequence = batch.sequence().map(|sent| Sequence {
         user: guest.allowance.user,
+        sharers: Sharers(guest.caller.peers_with(Right::Produce)),
         producer: ProducerId(sent.producer),
         epoch: sent.epoch,
         first: sent.first as u32,

@@ -10,8 +10,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 pub use self::file::{USERS_FILE, UsersFile, new_password};
-use crate::Rights;
 use crate::scram::{Challenge, Credential, Greeting};
+use crate::{Right, Rights};
 
 /// How long a connection may go on with rights that the file no longer gives.
 const STALENESS: Duration = Duration::from_secs(1);
@@ -128,6 +128,14 @@ impl Caller {
         match self {
             Caller::Trusted => Some(Rights::ALL),
             Caller::User(users, login) => users.rights(login),
+        }
+    }
+
+    /// How many users have `right`, if the caller is a user. The trusted share nothing with those.
+    pub fn peers_with(&self, right: Right) -> u32 {
+        match self {
+            Caller::Trusted => 1,
+            Caller::User(users, _) => users.file(STALENESS).users().filter(|(_, it)| it.allow(right)).count() as u32,
         }
     }
 }

@@ -5,7 +5,11 @@ use std::collections::BTreeSet;
 use super::*;
 
 fn send(log: &mut Fixture, user: &str, producer: ProducerId, partitions: u32) -> Vec<Fate> {
-    let sequence = Some(Sequence { user: UserId::named(user), producer, epoch: 0, first: 0 });
+    send_among(log, Sharers(2), user, producer, partitions)
+}
+
+fn send_among(log: &mut Fixture, sharers: Sharers, user: &str, producer: ProducerId, partitions: u32) -> Vec<Fate> {
+    let sequence = Some(Sequence { user: UserId::named(user), sharers, producer, epoch: 0, first: 0 });
     log.append((0..partitions).map(|partition| StagedBatch { sequence, ..batch(partition) }).collect())
 }
 
@@ -54,16 +58,31 @@ fn a_flood_of_producers_slows_only_its_own_user_and_lets_no_retry_in_twice() {
     assert_eq!(send(&mut log, "mallory", early, 1), [Fate::Repeated(0)]);
 }
 
+/// How many producers of 1,000 partitions, and how many groups of 65 KiB, each of `users` in turn gets.
+fn take_all(users: usize, sharers: Sharers) -> Vec<(usize, usize)> {
+    let mut log = Fixture::new(1000);
+    let take = |user: usize| {
+        let user = &user.to_string();
+        let producers = (0..).find(|_| {
+            let producer = log.apply(NewProducer);
+            send_among(&mut log, sharers, user, producer, 1000).contains(&Fate::TooManyProducers)
+        });
+        let origin = Origin { sharers, ..origin(user) };
+        let group = |number| CommitOffsets { origin, ..commit(user, format!("{user}-{number}"), 4096) };
+        (producers.unwrap(), (0..).find(|&number| log.apply(group(number)).is_err()).unwrap())
+    };
+    (0..users).map(take).collect()
+}
+
+#[test]
+fn greedy_users_leave_the_next_its_whole_share() {
+    assert_eq!(take_all(5, Sharers(5)), [(250, 248); 5]);
+}
+
 #[test]
 fn the_shares_of_many_users_do_not_add_up_and_a_newcomer_still_has_room() {
-    let mut log = Fixture::new(1000);
-    let users = ["a", "b", "c", "d", "e"];
-    let producers = users.map(|user| (0..).find(|_| !start(&mut log, user, 1000)).unwrap());
-    assert_eq!(producers, [250, 250, 250, 10, 10]);
-    let groups = users.map(|user| flood(&mut log, user, user));
-    assert!(groups[2] > 250 && groups[3] < 50, "{groups:?}");
-    assert!(start(&mut log, "ada", 1000));
-    assert_eq!(log.apply(commit("ada", "hers", 0)), Ok(()));
+    assert_eq!(take_all(32, Sharers(32)), [(62, 62); 32]);
+    assert_eq!(take_all(1, Sharers(100_000)), [(10, 3)]);
 }
 
 #[test]
@@ -130,7 +149,7 @@ fn readers_who_fill_the_catalog_take_no_room_from_an_administrators_holds() {
 #[test]
 fn refused_batches_between_good_ones_do_not_make_the_index_outgrow_its_pages() {
     let mut log = Fixture::new(1);
-    let stranger = Sequence { user: UserId::TRUSTED, producer: ProducerId(7), epoch: 0, first: 0 };
+    let stranger = Sequence { user: UserId::TRUSTED, sharers: Sharers(1), producer: ProducerId(7), epoch: 0, first: 0 };
     let flush = [batch(0), StagedBatch { sequence: Some(stranger), ..batch(0) }].repeat(2_000);
     log.append(flush.clone());
     let after_one = log.size();

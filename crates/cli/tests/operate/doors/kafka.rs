@@ -127,6 +127,29 @@ fn only_its_own_user_or_an_administrator_can_change_a_group() {
     });
 }
 
+/// 64 users may read, so each has an eighth of 16 MiB, whatever the others have taken.
+#[test]
+fn the_room_for_groups_is_divided_among_the_readers() {
+    let cluster = Secured::start(0);
+    let add = |number| succeed(cluster.0.dir(), &format!("user add user{number} --rights read"));
+    // `reader` and `admin` are there from the start.
+    let passwords = Vec::from_iter((0..62).map(add));
+    block_on(async |_| {
+        for (number, password) in passwords.iter().enumerate().take(2) {
+            let mut wire = Wire::stranger(&cluster).await;
+            wire.log_in(&format!("user{number}"), password.trim()).await.unwrap();
+            let mut request = commit("", 5);
+            request.topics[0].partitions[0].committed_metadata = Some("x".repeat(4096).into());
+            let mut codes = Vec::new();
+            for group in 0..405 {
+                request.group_id = GroupId(format!("{number}-{group}").into());
+                codes.push(wire.call(7, &request).await.unwrap().topics[0].partitions[0].error_code);
+            }
+            assert_eq!((&codes[..404], codes[404]), (&[0; 404][..], ErrorCode::InvalidCommitOffsetSize.code()));
+        }
+    });
+}
+
 #[test]
 fn a_member_of_a_group_that_it_has_deleted_takes_no_partitions_from_the_next_owner() {
     let cluster = Secured::start(0);
