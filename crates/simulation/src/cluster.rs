@@ -1,7 +1,7 @@
 //! Starts every role on simulated machines, as `weir up` does on real ones.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::rc::Rc;
 use std::time::Duration;
@@ -46,6 +46,8 @@ pub struct Cluster {
     observer: Voters,
     /// For each process by its full name, which of its runs last began a session.
     joined: Rc<RefCell<BTreeMap<String, u64>>>,
+    /// The newcomers whose processes do nothing yet.
+    waiting: Rc<RefCell<BTreeSet<String>>>,
 }
 
 impl Cluster {
@@ -65,6 +67,7 @@ impl Cluster {
         let observer = Voters::new(&host, id, &addresses(&machines[..shape.voters()], Self::VOTER_PORT));
         simulation.set_socket_buffer(shape.socket_buffer_bytes);
         let (bucket, uses_bucket) = (SimulatedBucket::new(simulation), Rc::new(Cell::new(shape.has_bucket)));
+        let waiting = machines[shape.founders()..].iter().map(|machine| machine.name().to_owned()).collect();
         let cluster = Cluster {
             shape,
             machines,
@@ -75,6 +78,7 @@ impl Cluster {
             id,
             observer,
             joined: Rc::default(),
+            waiting: Rc::new(RefCell::new(waiting)),
         };
         cluster.start_voters().await;
         Meta::join(&host, cluster.tool()).await.execute(cluster.founding(cluster.shape.settings())).await;
@@ -87,8 +91,8 @@ impl Cluster {
             cluster.run_ledger(machine, output);
             cluster.run_job(machine, Role::Coordinator, 0, COORDINATOR_PORT);
         }
-        for (number, machine) in cluster.machines.iter().cycle().take(cluster.shape.job.workers).enumerate() {
-            let index = (number / cluster.machines.len()) as u16;
+        for (number, machine) in cluster.founders().iter().cycle().take(cluster.shape.job.workers).enumerate() {
+            let index = (number / cluster.founders().len()) as u16;
             cluster.run_job(machine, Role::Worker, index.into(), Self::FIRST_WORKER_PORT + index);
         }
         for machine in cluster.machines.iter().filter(|_| cluster.shape.is_changeable) {
@@ -101,26 +105,53 @@ impl Cluster {
 
     /// How many workers `machine` has before any change.
     pub(crate) fn founding_workers(&self, machine: &Machine) -> u16 {
-        self.machines.iter().cycle().take(self.shape.job.workers).filter(|it| it.name() == machine.name()).count()
+        self.founders().iter().cycle().take(self.shape.job.workers).filter(|it| it.name() == machine.name()).count()
             as u16
     }
 
     /// The command that founds this cluster with `settings`.
     pub(crate) fn founding(&self, settings: Settings) -> Found {
-        let planned = |(place, machine): (usize, &Machine)| {
-            let served = [Role::Log, Role::Ledger, Role::Coordinator].into_iter().filter(|_| place < MOST_SERVERS);
-            let workers = self.founding_workers(machine);
-            PlannedMachine {
-                name: machine.name().to_owned(),
-                zone: format!("z{}", self.zone_of(machine)),
-                roles: served.chain([Role::Store]).collect(),
-                is_voter: place < self.shape.voters(),
-                workers,
-                most_workers: Operator::MOST_WORKERS.max(workers),
-                ..PlannedMachine::default()
+        Found { machines: (0..self.shape.founders()).map(|place| self.planned(place)).collect(), settings }
+    }
+
+    /// What the plan is told of the machine at `place`.
+    pub(crate) fn planned(&self, place: usize) -> PlannedMachine {
+        let machine = &self.machines[place];
+        let served = [Role::Log, Role::Ledger, Role::Coordinator].into_iter().filter(|_| place < MOST_SERVERS);
+        let workers = self.founding_workers(machine);
+        PlannedMachine {
+            name: machine.name().to_owned(),
+            zone: format!("z{}", self.zone_of(machine)),
+            roles: served.chain([Role::Store]).collect(),
+            is_voter: place < self.shape.voters(),
+            workers,
+            most_workers: Operator::MOST_WORKERS.max(workers),
+            ..PlannedMachine::default()
+        }
+    }
+
+    fn founders(&self) -> &[Machine] {
+        &self.machines[..self.shape.founders()]
+    }
+
+    /// Whether `machine` is a newcomer that has not been [let in](Cluster::let_in).
+    pub(crate) fn is_waiting(&self, machine: &Machine) -> bool {
+        self.waiting.borrow().contains(machine.name())
+    }
+
+    /// Lets the processes of a newcomer begin.
+    pub(crate) fn let_in(&self, machine: &Machine) {
+        self.waiting.borrow_mut().remove(machine.name());
+    }
+
+    /// What each process of `machine` awaits first.
+    fn entrance(&self, machine: &Machine) -> impl AsyncFn(&Host) + use<> {
+        let (waiting, name) = (self.waiting.clone(), machine.name().to_owned());
+        async move |host| {
+            while waiting.borrow().contains(&name) {
+                host.sleep(Duration::from_millis(200)).await;
             }
-        };
-        Found { machines: self.machines.iter().enumerate().map(planned).collect(), settings }
+        }
     }
 
     /// Starts the voters, and waits until each has its first journal.
@@ -145,7 +176,11 @@ impl Cluster {
 
     fn run_prober(&self, machine: &Machine) {
         let identity = self.identity(machine, Role::Prober, 0, Some(PROBER_PORT));
-        machine.run("prober", async move |host| weir_meta::probe(&host, identity.clone()).await);
+        let entrance = self.entrance(machine);
+        machine.run("prober", async move |host| {
+            entrance(&host).await;
+            weir_meta::probe(&host, identity.clone()).await
+        });
     }
 
     fn identity(&self, machine: &Machine, role: Role, index: u32, port: Option<u16>) -> Identity {
@@ -233,9 +268,13 @@ impl Cluster {
                 outcome = serve(host, meta.clone()) => Ok(outcome),
             }
         };
-        machine.run(&name, async move |host| match &place {
-            Some((place, identity)) => place.keep(&host, identity, main(host.clone())).await,
-            None => Some(main(host).await),
+        let entrance = self.entrance(machine);
+        machine.run(&name, async move |host| {
+            entrance(&host).await;
+            match &place {
+                Some((place, identity)) => place.keep(&host, identity, main(host.clone())).await,
+                None => Some(main(host).await),
+            }
         });
     }
 
@@ -291,14 +330,15 @@ impl Cluster {
         // Until a store has begun a new session, the catalog still believes in its old disk.
         let has_joined = |store: Process| self.joined.borrow().get(&store.to_string()) == Some(&store.starts());
         let runs = self.runs();
-        if runs.contains(&None) || !self.machines.iter().all(|machine| has_joined(machine.process("store"))) {
+        let members = Vec::from_iter(self.machines.iter().filter(|machine| !self.is_waiting(machine)));
+        if runs.contains(&None) || !members.iter().all(|machine| has_joined(machine.process("store"))) {
             return false;
         }
         let voters = self.observer.status(STATUS_LIMIT).await;
         let Ok(health) = self.simulation.host().timeout(STATUS_LIMIT, self.query(Census)).await else { return false };
         tracing::debug!("{health:?}");
         voters.iter().all(|status| status.as_ref().is_some_and(|status| !status.is_catching_up))
-            && (health.missing_copies, health.ready_stores) == (0, self.machines.len())
+            && (health.missing_copies, health.ready_stores) == (0, members.len())
             && self.runs() == runs
     }
 

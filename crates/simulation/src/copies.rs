@@ -27,6 +27,8 @@ pub(crate) struct CopyCheck {
     simulation: Simulation,
     /// Each machine, with its zone. Among fewer than three zones, it counts as one of its own.
     machines: Vec<(Machine, usize)>,
+    /// How many of them there were from the start.
+    founders: usize,
     cluster: ClusterId,
     /// Whether there are so many zones that a third store is worth waiting for.
     has_four_zones: bool,
@@ -46,6 +48,7 @@ impl CopyCheck {
         let check = Rc::new(CopyCheck {
             simulation: simulation.clone(),
             machines,
+            founders: cluster.shape.founders(),
             cluster: cluster.tool().cluster,
             has_four_zones,
             checked_bytes,
@@ -94,7 +97,11 @@ impl CopyCheck {
         if has_third {
             reached("three-copies-are-demanded");
         }
-        let due = self.machines.len().min(if has_third { PROMISED_COPIES } else { COPIES_WITHOUT_A_THIRD });
+        let due = if has_third {
+            self.machines.len().min(PROMISED_COPIES)
+        } else {
+            self.founders.min(COPIES_WITHOUT_A_THIRD)
+        };
         assert!(synced >= due, "{span} count as durable with too few copies: {synced}, where {due} could be had");
     }
 }

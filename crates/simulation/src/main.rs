@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use clap::{Parser, ValueEnum};
 use weir_simulation::{
-    PLANTED_BUGS, story, story_with_bucket, story_with_changes, story_with_few_zones, story_with_import,
-    story_with_import_in_parts, story_with_little_memory,
+    PLANTED_BUGS, story, story_with_bucket, story_with_changes, story_with_few_zones, story_with_growth,
+    story_with_import, story_with_import_in_parts, story_with_little_memory,
 };
 use weir_simulator::{Campaign, Counts, Failure, Simulation, Summary, try_simulate};
 
@@ -70,6 +70,8 @@ enum Story {
     Changes,
     /// The machines share one to four zones.
     FewZones,
+    /// The operator also adds machines and zones.
+    Growth,
     /// The job's history is imported.
     Import,
     /// Several machines each import a part.
@@ -86,6 +88,7 @@ impl Story {
             Story::Plain => story(simulation).await,
             Story::Changes => story_with_changes(simulation).await,
             Story::FewZones => story_with_few_zones(simulation).await,
+            Story::Growth => story_with_growth(simulation).await,
             Story::Import => story_with_import(simulation).await,
             Story::LittleMemory => story_with_little_memory(simulation).await,
             Story::ImportInParts => story_with_import_in_parts(simulation).await,

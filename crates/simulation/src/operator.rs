@@ -9,7 +9,7 @@ use std::time::Duration;
 use weir_catalog::Command;
 use weir_catalog::extents::LoadOf;
 use weir_catalog::job::CurrentCoordinator;
-use weir_catalog::plan::{Change, ChangePlan, Duty, Plan, PlanRevision, ReadPlan, Refusal, Restarted};
+use weir_catalog::plan::{Change, ChangePlan, Duty, Plan, PlanRevision, PlannedMachine, ReadPlan, Refusal, Restarted};
 use weir_catalog::sessions::{NodeId, Role};
 use weir_engine::report::{JobReport, inspect};
 use weir_meta::{Identity, Meta, Voters};
@@ -58,6 +58,22 @@ impl Operator {
             if let Ok(Err(_)) = simulation.host().timeout(patience, self.ask(self.draw_change())).await {
                 reached("change-is-refused");
             }
+        }
+    }
+
+    /// Adds each newcomer that still waits, within `longest_gap` of the last, and lets it start some time after that.
+    pub(crate) async fn add_newcomers(&self, longest_gap: Duration) {
+        let Operator { simulation, cluster, .. } = self;
+        for (place, machine) in cluster.machines.iter().enumerate().filter(|(_, it)| cluster.is_waiting(it)) {
+            simulation.sleep(simulation.duration(Duration::ZERO..longest_gap)).await;
+            let planned = PlannedMachine { workers: simulation.pick(&[0, 1, 2]), ..cluster.planned(place) };
+            match self.ask(Change::Add(planned)).await {
+                // It was added before, and has been drained and removed since.
+                Ok(_) | Err(Refusal::NameTaken(_)) => reached("machine-is-added"),
+                Err(refusal) => panic!("cannot add {}: {refusal}", machine.name()),
+            }
+            simulation.sleep(simulation.duration(Duration::ZERO..longest_gap / simulation.pick(&[1, 100]))).await;
+            cluster.let_in(machine);
         }
     }
 

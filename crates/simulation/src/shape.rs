@@ -16,6 +16,8 @@ const SECOND: Duration = Duration::from_secs(1);
 pub struct Shape {
     /// How many machines there are. Each runs a store, and the first five a broker, a ledger node and a coordinator.
     pub machines: usize,
+    /// How many of them, from the last, wait until an [`Operator`](crate::Operator) adds them.
+    pub newcomers: usize,
     /// How many zones they are dealt into.
     pub zones: usize,
     /// How the job is run, and on how many workers.
@@ -57,6 +59,7 @@ impl Shape {
     pub fn usual(workers: usize) -> Shape {
         Shape {
             machines: 5,
+            newcomers: 0,
             zones: 5,
             job: weir_engine::Settings { workers, ..weir_engine::Settings::default() },
             import_parts: None,
@@ -98,6 +101,7 @@ impl Shape {
         let epochs = simulation.pick(&[None, None, Some(1), Some(4)]);
         Shape {
             machines,
+            newcomers: 0,
             zones,
             job: draw_job(simulation, zones),
             import_parts: None,
@@ -136,9 +140,14 @@ impl Shape {
         Settings { log: self.log_policy, log_limits: self.log_limits, ledger: self.ledger_retention, ..job }
     }
 
+    /// How many machines the cluster is founded with.
+    pub fn founders(&self) -> usize {
+        self.machines - self.newcomers
+    }
+
     /// How many machines run a voter.
     pub fn voters(&self) -> usize {
-        Survival::of_size(self.machines, self.zones.min(self.machines)).voters()
+        Survival::of_size(self.founders(), self.zones.min(self.founders())).voters()
     }
 }
 

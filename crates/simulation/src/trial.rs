@@ -64,6 +64,14 @@ pub async fn story_with_few_zones(simulation: Simulation) {
     story_of(simulation, shape).await;
 }
 
+/// As [`story_with_changes`], for a cluster that gains machines and zones in the storm, as far as its voters allow.
+pub async fn story_with_growth(simulation: Simulation) {
+    let sizes = [(1, 2, 2), (3, 5, 1), (3, 5, 2), (3, 5, 3), (3, 4, 4), (3, 6, 4), (5, 6, 6), (5, 7, 5), (5, 7, 5)];
+    let (founders, machines, zones) = simulation.pick(&sizes);
+    let shape = Shape::draw_for(&simulation, machines, zones);
+    story_of(simulation, Shape { is_changeable: true, newcomers: machines - founders, ..shape }).await;
+}
+
 /// As any of the stories above, on workers that have room for only a few keys, so that nearly all state spills.
 pub async fn story_with_little_memory(simulation: Simulation) {
     let mut shape = Shape::draw(&simulation);
@@ -92,15 +100,24 @@ async fn story_of(simulation: Simulation, mut shape: Shape) {
         simulation.within(EVENTUALLY, "idle producers to be forgotten", forget_producers(&trial, &administrator)).await;
     }
     let [shape_gap, settings_gap] = [[2, 5, 15], [1, 2, 8]].map(|changes| duration / simulation.pick(&changes));
+    let newcomers = operator.as_ref().filter(|_| trial.cluster.shape.newcomers > 0);
+    let add_newcomers = async {
+        newcomers?.add_newcomers(duration / 3).await;
+        None::<Infallible>
+    };
     tokio::select! {
         biased;
         () = storm.rage(duration) => {}
+        Some(never) = add_newcomers => match never {},
         never = keep_growing(&trial, duration), if simulation.chance(0.2) => match never {},
         Some(never) = async { Some(operator.as_ref()?.meddle(shape_gap).await) } => match never {},
         never = administrator.meddle(settings_gap), if operator.is_some() || simulation.chance(0.4) => match never {},
     }
     trial.cluster.bucket.set_mishaps(0.0);
     trial.stop_upgrading();
+    if let Some(operator) = newcomers {
+        simulation.within(EVENTUALLY, "the last machines to be added", operator.add_newcomers(SECOND)).await;
+    }
     if trial.cluster.shape.zones >= 5 {
         storm.take_zone_away();
     }

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use weir_catalog::log::Survey;
 use weir_catalog::plan::Change;
-use weir_simulation::{Administrator, Operator, Shape, Trial, story_with_changes, story_with_little_memory};
+use weir_simulation::{
+    Administrator, Operator, Shape, Trial, story_with_changes, story_with_growth, story_with_little_memory,
+};
 use weir_simulator::{Machine, PlantedBug, Process, check_seeds};
 
 #[global_allocator]
@@ -16,6 +18,14 @@ const SECOND: Duration = Duration::from_secs(1);
 fn seeds_that_change_the_shape_in_a_storm_pass() {
     let summary = check_seeds(0..200, story_with_changes);
     for case in ["planned-switch", "coordinator-hands-over", "store-changes-duty", "machine-restarts-in-turn"] {
+        assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
+    }
+}
+
+#[test]
+fn seeds_in_which_the_cluster_grows_pass() {
+    let summary = check_seeds(0..100, story_with_growth);
+    for case in ["machine-is-added", "copy-moved", "planned-switch"] {
         assert!(summary.passed == 1 || summary.reached.contains_key(case), "no seed reached {case}");
     }
 }
