@@ -213,12 +213,17 @@ impl Batch {
         }
     }
 
-    /// All of the pieces from other copies on stores that are fit, or nothing.
+    /// All of the pieces from other copies, or nothing. Their stores must be fit, unless this one has failed before.
     async fn fetch_elsewhere(&self, store: &Store) -> Option<Answers> {
-        let moved_on =
-            |(copy, piece): &(CopyId, Piece)| Piece { tried: [&piece.tried[..], &[*copy]].concat(), ..piece.clone() };
+        // As the only one that is fit, it would be asked first each time, and for twice as long as the last.
+        let will_any_do = self.peer.is_fit() && self.peer.is_disliked() && !planted("reader-never-hedges-to-suspects");
+        let moved_on = |(copy, piece): &(CopyId, Piece)| Piece {
+            tried: [&piece.tried[..], &[*copy]].concat(),
+            is_located: piece.is_located || will_any_do,
+            ..piece.clone()
+        };
         let (batches, exhausted) = plan(self.pieces.iter().map(moved_on).collect(), store.host.now());
-        if !exhausted.is_empty() || !batches.iter().all(|batch| batch.peer.is_fit()) {
+        if !exhausted.is_empty() || !batches.iter().all(|batch| will_any_do || batch.peer.is_fit()) {
             return None;
         }
         let answers = join_all(batches.into_iter().map(|batch| Box::pin(batch.fetch(store)))).await.concat();

@@ -1,6 +1,6 @@
 //! Keeping a slow store off the path of writes and reads, without making a busy cluster busier.
 
-use weir_catalog::health::ListSuspects;
+use weir_catalog::health::{LeaveOut, ListSuspects};
 use weir_catalog::plan::{Duty, PlannedMachine};
 use weir_catalog::settings::Found;
 use weir_health::timeouts::UNANSWERED;
@@ -58,6 +58,29 @@ async fn pass_over(simulation: Simulation) {
     }
     assert!(simulation.elapsed() - began < 2 * SECOND, "the slow store set the pace");
     assert_eq!(simulation.times_reached("machine-becomes-a-suspect"), 0);
+}
+
+#[test]
+fn suspects_are_read_if_the_only_fit_copy_is_out_of_reach() {
+    check_seeds(0..4, read_from_suspects);
+    assert_caught("reader-never-hedges-to-suspects", "ten reads", read_from_suspects);
+}
+
+async fn read_from_suspects(simulation: Simulation) {
+    let cluster = SimulatedCluster::start(&simulation, 5).await;
+    let written = write_alone(&cluster.store, pattern(0, 5000)).await;
+    let mut holders = Vec::from_iter(replicas(&cluster, written.span.extent).await.into_iter().map(|it| it.machine));
+    let other = cluster.machines.iter().find(|machine| holders.iter().all(|it| it != machine.name())).unwrap();
+    let reader = client_on(&cluster, other).await;
+    simulation.block_port(other, &simulation.machine(&holders.remove(0)), SimulatedCluster::PORT);
+    for _ in 0..10 {
+        cluster.meta.execute(LeaveOut { machines: holders.iter().cloned().collect(), ..LeaveOut::default() }).await;
+        simulation.sleep(SECOND / 4).await;
+        assert_eq!(cluster.query(ListSuspects).await.len(), 2);
+        let limit = if simulation.times_reached("store-hedges") == 0 { UNANSWERED + SECOND } else { SECOND };
+        let read = simulation.within(limit, "each of ten reads", reader.read(written.span)).await;
+        assert_eq!(read.unwrap(), pattern(0, 5000));
+    }
 }
 
 #[test]
