@@ -131,6 +131,8 @@ Also:
 - [Tests that were changed, as checked by somebody else](review-of-changed-tests.md)
 - [The windows that old disks leave](old-disks-windows.md)
 - [A writer kept a slow store whose verdict came while it was opening its first extent](verdict-before-first-contact.md)
+- [A job whose workers were all on one machine never left it](only-worker-is-never-blamed.md)
+- [Reads waited ever longer for the only store that was no suspect](reads-wait-for-the-only-fit-store.md)
 - [Two copies of the job's program were made at once](two-copies-of-a-program-at-once.md)
 - [A rolling restart cut off the answer to an upgrade](restart-cuts-off-an-upgrade.md)
 - [A test of two PostgreSQL servers failed now and then](two-servers-test-was-flaky.md)

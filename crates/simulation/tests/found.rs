@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_simulation::{Shape, Trial};
+use weir_simulation::{Hindrance, Port, Shape, Trial};
 use weir_simulator::{DiskFaults, Machine, check_seeds};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -63,5 +63,49 @@ fn a_voter_starts_from_a_journal_that_has_lost_its_first_record() {
         });
         trial.expect_progress().await;
         trial.finish().await;
+    });
+}
+
+/// One machine was most of those at work, so the fault was taken for the cluster's, and the spare worker was never tried.
+#[test]
+fn the_spare_takes_over_from_an_only_worker_that_is_hindered() {
+    let firewalls = [Port::Store, Port::Broker, Port::Voter].map(Hindrance::Firewall);
+    for hindrance in firewalls.into_iter().chain([Hindrance::WrongMtu, Hindrance::HungWorkers]) {
+        check_seeds(0..2, async move |simulation| {
+            let mut shape = Shape { is_changeable: true, ..Shape::usual(1) };
+            shape.job.interval = SECOND;
+            let trial = Trial::start(&simulation, shape).await;
+            let victim = &trial.cluster.machines[0];
+            if simulation.seed() % 2 == 0 {
+                victim.process("coordinator").stop();
+            }
+            trial.expect_progress().await;
+            hindrance.impose(&simulation, &trial.cluster, victim);
+            for _ in 0..4 {
+                simulation.sleep(SECOND * 10).await;
+                trial.expect_to_catch_up().await;
+            }
+            Hindrance::lift(&simulation, victim);
+            victim.start();
+            trial.finish().await;
+        });
+    }
+}
+
+/// The job goes back to the planned worker only after a commit, and none came.
+#[test]
+fn the_planned_worker_takes_over_from_a_spare_that_is_hindered() {
+    check_seeds(0..2, async |simulation| {
+        let mut shape = Shape { is_changeable: true, ..Shape::usual(1) };
+        shape.job.interval = SECOND;
+        let trial = Trial::start(&simulation, shape).await;
+        let (planned, spare) = (trial.cluster.machines[0].process("worker0"), &trial.cluster.machines[1]);
+        spare.process("coordinator").stop();
+        planned.stop();
+        trial.expect_progress().await;
+        Hindrance::Firewall(Port::Store).impose(&simulation, &trial.cluster, spare);
+        simulation.sleep(SECOND * 3).await;
+        planned.start();
+        trial.expect_to_catch_up().await;
     });
 }

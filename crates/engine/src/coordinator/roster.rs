@@ -117,6 +117,11 @@ impl Roster {
         members.iter().find(|member| self.suspects.contains(&member.session)).filter(|_| self.has_fit_worker())
     }
 
+    /// Those that are no suspects, with or without a place in the plan.
+    pub fn fit_members(&self) -> impl Iterator<Item = &Member> {
+        self.workers.values().filter(|member| !self.suspects.contains(&member.session))
+    }
+
     /// Whether a new generation would have more workers than `members`, or more welcome ones.
     pub fn has_better_than(&self, members: &[Member]) -> bool {
         let (best, worst) = (self.least_reluctance(), members.iter().map(|member| self.reluctance(member)).max());

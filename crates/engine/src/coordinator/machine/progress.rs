@@ -234,7 +234,8 @@ impl Coordinator {
     /// Those that were left out may be the ones that work by now.
     fn try_with_everyone(&mut self, now: Moment) {
         let Phase::Running(run) = &mut self.phase else { return };
-        run.standstill.still = Wait::default();
+        // What has been waited so far must not pass for the time that other workers took.
+        run.standstill.begin_checkpoint();
         // With twice the machines, those that are stuck would no longer be most of them.
         let machines = |members: &[Member]| BTreeSet::from_iter(members.iter().map(|it| &it.node.machine)).len();
         if machines(&self.roster.choice()) >= 2 * machines(&run.members) {
@@ -356,7 +357,11 @@ impl Coordinator {
 
     fn find_culprits(&self, now: Moment, failures: &BTreeSet<Parties>) -> Option<LeaveOut> {
         let Phase::Running(run) = &self.phase else { return None };
-        let at_work = run.members.iter().map(|member| member.node.machine.clone()).collect();
+        let mut at_work: BTreeSet<_> = run.members.iter().map(|member| member.node.machine.clone()).collect();
+        if at_work.len() == 1 {
+            // It would always be most of them, so those that could take over count too.
+            at_work.extend(self.roster.fit_members().map(|member| member.node.machine.clone()));
+        }
         let zones = self.roster.members().map(|member| (&member.node.machine, &member.zone)).collect();
         self.progress.blame.find(now, failures, &at_work, &zones, &self.progress.own_machine)
     }
