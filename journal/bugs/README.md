@@ -133,6 +133,7 @@ Also:
 - [A writer kept a slow store whose verdict came while it was opening its first extent](verdict-before-first-contact.md)
 - [A job whose workers were all on one machine never left it](only-worker-is-never-blamed.md)
 - [Reads waited ever longer for the only store that was no suspect](reads-wait-for-the-only-fit-store.md)
+- [Mended suspects stayed out if the last two sound machines failed each other](no-witness-for-a-trial.md)
 - [Two copies of the job's program were made at once](two-copies-of-a-program-at-once.md)
 - [A rolling restart cut off the answer to an upgrade](restart-cuts-off-an-upgrade.md)
 - [A test of two PostgreSQL servers failed now and then](two-servers-test-was-flaky.md)

@@ -247,6 +247,22 @@ fn machines_that_were_ill_in_turn_shield_no_slow_zone() {
     });
 }
 
+/// The two that are left cannot show a new leader what trial traffic should take.
+#[test]
+fn mended_suspects_return_though_one_of_the_last_two_loses_large_packets() {
+    check_seeds(0..6, async |simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        let cluster = &trial.cluster;
+        for machine in &cluster.machines[1..4] {
+            sicken_briefly(&simulation, cluster, machine).await;
+        }
+        Hindrance::WrongMtu.impose(&simulation, cluster, &cluster.machines[4]);
+        cluster.leading_voter().await.inspect(|voter| voter.crash());
+        until_suspects(&simulation, cluster, 50, |suspects| suspects == ["m5"]).await;
+        trial.expect_to_catch_up().await;
+    });
+}
+
 #[test]
 fn a_mended_suspect_returns_though_all_links_lose_some_packets() {
     check_seeds(0..10, async |simulation| {

@@ -153,13 +153,16 @@ impl Judge {
     }
 
     fn weigh_transfer(&mut self, id: MachineId, resource: Resource, transfer: Transfer) {
-        let usual = self.comparison(resource).usual_transfer;
+        // As for a ping, a stall at each end could befall any machine.
+        let (took, comparison) = (transfer.took.saturating_sub(self.usual_stall * 2), self.comparison(resource));
+        // The last two sound machines may fail each other, and so show nothing. What is harmless needs no comparison.
+        let stands_alone = comparison.unanswered_slots >= slots(TRANSFER) && took <= HARMLESS_IN_A_HURRY;
+        let usual = comparison.usual_transfer.or(stands_alone.then_some(took));
         let machine = &mut self.machines[id.0];
         if machine.is_peer(resource) {
             machine.gauge_mut(resource).transfer = Some(transfer);
         } else if let (Some(trial), Some(usual)) = (&mut machine.trial, usual) {
-            // As for a ping, a stall at each end could befall any machine.
-            trial.note_transfer(resource, transfer.took.saturating_sub(self.usual_stall * 2), usual);
+            trial.note_transfer(resource, took, usual);
         }
     }
 
