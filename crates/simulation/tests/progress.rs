@@ -175,11 +175,11 @@ fn a_stuck_broker_is_left_out_though_checkpoints_stop_a_little_later() {
         let victim = &leading_broker(&simulation, cluster).await;
         ["worker0", "coordinator", "ledger"].iter().for_each(|name| victim.process(name).stop());
         trial.expect_progress().await;
-        let failed = simulation.times_reached("append-failed");
+        // The other machines' writes may fail too, but they leave the victim's store long before they time out.
+        let timeouts = || simulation.times_reached("store-call-timed-out");
+        let before = timeouts();
         Hindrance::Firewall(Port::Store).impose(&simulation, cluster, victim);
-        simulation
-            .until(SECOND * 60, "a write to get stuck", || simulation.times_reached("append-failed") > failed)
-            .await;
+        simulation.until(SECOND * 60, "a write to get stuck", || timeouts() > before).await;
         simulation.sleep(SECOND * 3).await;
         cluster.machines.iter().for_each(|machine| machine.process("coordinator").stop());
         until_suspects(&simulation, cluster, 10, |suspects| suspects == [victim.name()]).await;
