@@ -158,11 +158,12 @@ impl Judge {
         // The last two sound machines may fail each other, and so show nothing. What is harmless needs no comparison.
         let stands_alone = comparison.unanswered_slots >= slots(TRANSFER) && took <= HARMLESS_IN_A_HURRY;
         let usual = comparison.usual_transfer.or(stands_alone.then_some(took));
+        let longest = self.transfers(resource, MEMORY).map(|(_, it)| it.took).max().unwrap_or_default();
         let machine = &mut self.machines[id.0];
         if machine.is_peer(resource) {
             machine.gauge_mut(resource).transfer = Some(transfer);
         } else if let (Some(trial), Some(usual)) = (&mut machine.trial, usual) {
-            trial.note_transfer(resource, took, usual);
+            trial.note_transfer(resource, took, usual, longest);
         }
     }
 

@@ -181,7 +181,7 @@ impl Judge {
             verdicts.extend(self.judge_lateness(Resource::Network));
             verdicts.extend(self.judge_lateness(Resource::Disk));
             verdicts.extend(self.judge_naps());
-            verdicts.extend(self.judge_trials());
+            verdicts.extend(self.judge_trials(count));
             verdicts.extend(self.judge_own_hearing());
         }
         changes.extend((!verdicts.is_empty()).then_some(Change::Judge(verdicts)));

@@ -316,3 +316,37 @@ fn a_narrow_machine_that_was_only_silent_returns() {
         assert_eq!(cluster.run(trial, narrow), []);
     }
 }
+
+/// How a machine fares that was slow twice and is then as good as any. Gives the seconds until it is back, up to 100.
+fn seconds_to_return(machines: usize, world: World) -> usize {
+    let mut cluster = Cluster::new(machines);
+    for (seconds, world, suspects) in [(3.0, SECOND_IS_SLOW, 1), (20.0, SOUND, 0), (3.0, SECOND_IS_SLOW, 1)] {
+        assert_eq!(cluster.run(seconds, world).len(), suspects);
+    }
+    (0..100).take_while(|_| !cluster.run(1.0, world).is_empty()).count()
+}
+
+/// On busy cores a piece is slow whenever it meets a stall, on any machine.
+#[test]
+fn a_mended_suspect_is_back_within_a_minute_though_many_pieces_are_slow_for_all() {
+    let draws = std::cell::Cell::new(1_u64);
+    for (percent, machines) in [20, 35, 50, 65].into_iter().flat_map(|percent| (5..10).map(move |it| (percent, it))) {
+        let by_chance = |_| {
+            draws.update(|draw| draw.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407));
+            if (draws.get() >> 33) % 100 < percent { SLOW * 2 } else { TRANSFER }
+        };
+        let seconds = seconds_to_return(machines, World { transfer: &by_chance, ..SOUND });
+        assert!(seconds < 60, "{seconds} s among {machines} machines, with {percent}% of the pieces slow");
+    }
+}
+
+#[test]
+fn a_suspect_does_not_return_for_some_quick_pieces_or_for_an_unlucky_witness() {
+    let pieces = std::cell::Cell::new(0);
+    let mostly_slow = |machine| {
+        pieces.update(|count| count + usize::from(machine == 2));
+        TRANSFER.max(slow_if(machine == 2 && !pieces.get().is_multiple_of(4)))
+    };
+    assert_eq!(seconds_to_return(5, World { transfer: &mostly_slow, ..SOUND }), 100);
+    assert_eq!(seconds_to_return(5, World { transfer: &|it| TRANSFER.max(slow_if(it == 1 || it == 2)), ..SOUND }), 100);
+}

@@ -16,11 +16,12 @@ use crate::{FACTOR, Resource};
 
 /// One that has failed is sent no trial traffic for so many slots, since it would only fail again.
 const REST: u32 = 8;
-/// A transfer takes a report to be ordered and another to be told of, so not every slot has one.
-const SLOTS_PER_TRANSFER: u32 = 2;
-/// It fails once its slow pieces are this many more than its quick ones. On a busy computer a few in a row are often
-/// slow. What is narrow is slow every time.
-const MOST_SLOW_PIECES: u32 = 5;
+/// The time between two quick pieces counts, up to this many slots. On a busy computer they may be seconds apart.
+const LONGEST_GAP: u32 = 20;
+/// It fails for this many slow pieces, of which each quick one makes up for [`QUICK_PIECE`]. On a busy computer several
+/// in a row are often slow. What is narrow is slow every time.
+const MOST_SLOW_PIECES: u32 = 8;
+const QUICK_PIECE: u32 = 2;
 
 pub(super) struct Trial {
     pub suspect: Suspect,
@@ -32,13 +33,15 @@ pub(super) struct Trial {
     credit: u32,
     /// How many slots have had pings since those last failed it.
     prompt_slots: u32,
+    /// Its pings, by the limit of its verdict, and by that of the sound machines.
     pings: Lateness,
+    pings_as_sound: Lateness,
     debt: Debt,
     /// For how many slots in a row its pings have been enough to convict it, or nearly so.
     late_slots: u32,
     slot: Slot,
-    /// For how many more slots its last transfer speaks for it.
-    covered_slots: u32,
+    /// The slots since its last quick piece, which the next makes credit. `None` until the first since it last failed.
+    gap: Option<u32>,
     slow_pieces: u32,
     rest: u32,
 }
@@ -53,8 +56,7 @@ struct Slot {
 impl Trial {
     pub fn new(suspect: Suspect) -> Trial {
         let was_only_silent = suspect.verdict.ailment == Ailment::Silent;
-        let (credit, prompt_slots, pings, debt, late_slots, slot, covered_slots, slow_pieces, rest) =
-            Default::default();
+        let (credit, prompt_slots, pings, debt, late_slots, slot, gap, slow_pieces, rest) = Default::default();
         Trial {
             suspect,
             was_only_silent,
@@ -62,10 +64,11 @@ impl Trial {
             credit,
             prompt_slots,
             pings,
+            pings_as_sound: Lateness::default(),
             debt,
             late_slots,
             slot,
-            covered_slots,
+            gap,
             slow_pieces,
             rest,
         }
@@ -101,45 +104,53 @@ impl Trial {
             self.slot.was_far = Some(is_far && self.slot.was_far.unwrap_or(true));
             self.slot.had_late_ping |= is_late;
             self.pings.note(link, is_late || is_far);
+            self.pings_as_sound.note(link, is_late);
         }
     }
 
-    pub fn note_transfer(&mut self, resource: Resource, took: Duration, usual: Duration) {
+    /// A piece lately took most sound machines what is `usual`, and one of them the `longest`.
+    pub fn note_transfer(&mut self, resource: Resource, took: Duration, usual: Duration, longest: Duration) {
         if resource != self.resource() {
             return;
         }
         if took <= HARMLESS_IN_A_HURRY.max(usual * FACTOR) {
-            (self.covered_slots, self.slow_pieces) = (SLOTS_PER_TRANSFER, self.slow_pieces.saturating_sub(1));
+            self.credit += self.gap.replace(0).unwrap_or(1);
+            self.slow_pieces = self.slow_pieces.saturating_sub(QUICK_PIECE);
             return;
         }
-        (self.covered_slots, self.slow_pieces) = (0, MOST_SLOW_PIECES.min(self.slow_pieces + 1));
+        // What has just befallen a sound machine says nothing, either way.
+        if took <= longest * FACTOR {
+            return;
+        }
+        self.slow_pieces = MOST_SLOW_PIECES.min(self.slow_pieces + 1);
         self.was_only_silent &= self.slow_pieces < 2;
         if self.slow_pieces == MOST_SLOW_PIECES {
-            (self.credit, self.rest) = (0, REST);
+            (self.credit, self.gap, self.rest) = (0, None, REST);
         }
     }
 
-    /// Ends a slot, and says whether the suspect has passed. `sound` counts the pings among the sound machines. While
-    /// those are `few`, they cannot judge each other, so no trial is long.
-    pub fn end_slot(&mut self, id: MachineId, is_present: bool, sound: Count, are_few: bool) -> bool {
+    /// Ends `count` slots, and says whether the suspect has passed. `sound` counts the pings among the sound machines.
+    /// While those are `few`, they cannot judge each other, so no trial is long.
+    pub fn end_slots(&mut self, count: u32, id: MachineId, is_present: bool, sound: Count, are_few: bool) -> bool {
         let Slot { had_late_ping, was_far } = std::mem::take(&mut self.slot);
-        let has_carried = self.covered_slots > 0;
-        self.covered_slots = self.covered_slots.saturating_sub(1);
-        self.rest = self.rest.saturating_sub(1);
+        self.rest = self.rest.saturating_sub(count);
         self.pings.end_slots(1);
-        let stands_out = self.pings.count(&BTreeSet::new(), false).stands_out_from(sound);
-        let was_late = stands_out && (had_late_ping || was_far == Some(true));
+        self.pings_as_sound.end_slots(1);
+        let stand_out = |pings: &Lateness| pings.count(&BTreeSet::new(), false).stands_out_from(sound);
+        let was_late =
+            had_late_ping && stand_out(&self.pings_as_sound) || was_far == Some(true) && stand_out(&self.pings);
         self.debt.end_slot(was_late);
         self.late_slots = if self.debt.is_suspicious() { self.late_slots + u32::from(was_late) } else { 0 };
         self.was_cut |= self.debt.is_proof() && self.pings.is_cut(id);
         if !is_present {
-            (self.credit, self.prompt_slots, self.debt, self.late_slots) = Default::default();
+            (self.credit, self.gap, self.prompt_slots, self.debt, self.late_slots) = Default::default();
         } else if self.debt.is_proof() {
             // The first pings after a silence meet connections that it has left hanging.
-            (self.credit, self.prompt_slots, self.rest) = (0, 0, if self.was_only_silent { 2 } else { REST });
+            (self.credit, self.gap, self.prompt_slots) = Default::default();
+            self.rest = if self.was_only_silent { 2 } else { REST };
         } else if !was_late {
-            self.credit += u32::from(has_carried);
-            self.prompt_slots += u32::from(was_far.is_some());
+            self.gap = self.gap.map(|gap| LONGEST_GAP.min(gap + count));
+            self.prompt_slots += count * u32::from(was_far.is_some());
         }
         let lengths: &[_] = match self.suspect.verdict.ailment {
             _ if self.was_only_silent => &TRIALS_AFTER_SILENCE,

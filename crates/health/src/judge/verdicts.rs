@@ -176,7 +176,7 @@ impl Judge {
         Verdict { ailment, waited, usual: self.comparison(resource).usual, harmless: self.harmless(resource) }
     }
 
-    pub(super) fn judge_trials(&mut self) -> Verdicts {
+    pub(super) fn judge_trials(&mut self, slots: u32) -> Verdicts {
         let mut verdicts = Verdicts::new();
         let on_trial = Vec::from_iter(self.each().filter_map(|(id, it)| Some((id, it.trial.as_ref()?.resource()))));
         let sound = (!on_trial.is_empty()).then(|| self.network.lateness.count(&self.network.culprits, false));
@@ -187,7 +187,7 @@ impl Judge {
             let (Some(trial), is_present) = (&mut machine.trial, machine.standing != Standing::Absent) else {
                 continue;
             };
-            let has_passed = trial.end_slot(id, is_present, sound.unwrap_or_default(), slow + mended > quota)
+            let has_passed = trial.end_slots(slots, id, is_present, sound.unwrap_or_default(), slow + mended > quota)
                 && (resource == Resource::Disk || machine.naps.excess(usual).is_none());
             let (needs_witnesses, is_slow_too) = (trial.transfer_wanted().is_some(), trial.is_more_than_silent());
             // One sound machine has nobody to show what a transfer should take. And a few that try many may be the slow ones.
