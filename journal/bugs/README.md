@@ -127,6 +127,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 
 Also:
 
+- [A broker that limped on a sound machine kept its partitions](limping-process-on-a-sound-machine.md)
 - [A leader with very slow links never convicted itself](slow-leader-questions-no-witness.md)
 - [Tests that were changed, as checked by somebody else](review-of-changed-tests.md)
 - [The windows that old disks leave](old-disks-windows.md)

@@ -29,7 +29,7 @@ pub struct Report {
     pub disk_wait: Option<Duration>,
     /// The longest that it waited for the processor: to wake, or for all the computing of a piece of trial traffic.
     pub stall: Duration,
-    /// How late a prober woke from its last nap. Unlike `stall`, this is a fair sample, and not the worst.
+    /// How late it woke from its last nap. Unlike `stall`, this is a fair sample, and not the worst.
     pub overslept: Option<Duration>,
     /// Whether harm is being done: its small writes held up a producer, or its job falls behind.
     pub is_hurried: bool,

@@ -28,6 +28,9 @@ pub const CYCLE: Duration = seconds(8);
 pub const PING: Duration = seconds(1);
 /// A ping to each machine is this often too large for one packet.
 pub const LARGE_PING: Duration = seconds(4);
+/// How long a process sleeps to see how late it wakes. One that is stopped in a rhythm may happen to run at the end of
+/// every whole round.
+pub const NAP: Duration = milliseconds(20);
 /// One piece of trial traffic is given up after this.
 pub const TRANSFER: Duration = seconds(2);
 

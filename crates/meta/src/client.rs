@@ -269,7 +269,19 @@ impl Shared {
     async fn keep_in_touch(self: Rc<Self>, bookmark: Option<Bookmark>) {
         let witness = async |index, is_moving| drop(self.ask(Ask::Witness { index, is_moving }, Bytes::new()).await);
         let keep_bookmark = bookmark.map(|bookmark| bookmark.follow(&self.vitals, || self.voters.seen.get(), witness));
-        futures::future::join(self.beat(), OptionFuture::from(keep_bookmark)).await;
+        // Commits wait for these. The coordinator sees to workers, and a prober naps in each of its rounds.
+        let keep_napping =
+            matches!(self.identity.role, Role::Store | Role::Log | Role::Coordinator).then(|| self.keep_napping());
+        futures::future::join3(self.beat(), OptionFuture::from(keep_bookmark), OptionFuture::from(keep_napping)).await;
+    }
+
+    /// Shows the judge if this process alone is kept from running, which no ping to its machine does.
+    async fn keep_napping(&self) {
+        loop {
+            self.host.sleep(timeouts::ROUND).await;
+            let overslept = self.host.nap(timeouts::NAP).await;
+            self.vitals.report.borrow_mut().overslept = Some(overslept);
+        }
     }
 
     fn beat_interval(&self) -> Duration {

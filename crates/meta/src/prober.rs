@@ -15,7 +15,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_catalog::health::ListProbers;
 use weir_catalog::sessions::SessionId;
-use weir_health::timeouts::{HARMLESS_WAIT, LARGE_PING, PING, ROUND, SILENT_MACHINE, TRANSFER};
+use weir_health::timeouts::{HARMLESS_WAIT, LARGE_PING, NAP, PING, ROUND, SILENT_MACHINE, TRANSFER};
 use weir_health::{Orders, Ping, Resource, Rounds};
 use weir_runtime::rpc::{self, CallError, Client, Service};
 use weir_runtime::{Address, Durability, Host, Moment};
@@ -28,7 +28,6 @@ static TRIAL_BYTES: [u8; Orders::TRANSFER_BYTES] = [0; Orders::TRANSFER_BYTES];
 const LARGE_PING_BYTES: usize = 1600;
 /// The computing that goes with a piece of trial traffic.
 const TRIAL_WORK: Duration = Duration::from_millis(16);
-const NAP: Duration = Duration::from_millis(20);
 /// Between a session that has ended and the next.
 const REJOINING_PAUSE: Duration = Duration::from_secs(1);
 
@@ -176,7 +175,7 @@ impl Prober {
         }
     }
 
-    /// Says how late it woke. A machine that is stopped in a rhythm may happen to run at the end of every whole round.
+    /// Says how late it woke. Unlike other threads, a prober has no work that could excuse that.
     async fn nap(&self) -> Duration {
         let due = self.host.now() + NAP;
         self.host.sleep_until(due).await;

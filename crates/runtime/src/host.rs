@@ -66,6 +66,15 @@ impl Host {
         self.0.work_of_other_threads()
     }
 
+    /// Sleeps for `time`, and says how late it woke. Gives zero if this thread was at work for a good part of that: it is
+    /// then busy, and not kept from running.
+    pub async fn nap(&self, time: Duration) -> Duration {
+        let (due, before) = (self.now() + time, self.0.work_of_this_thread());
+        self.sleep_until(due).await;
+        let (late, work) = (self.now() - due, self.0.work_of_this_thread().saturating_sub(before));
+        if work * 8 > late { Duration::ZERO } else { late }
+    }
+
     /// Runs `future` for at most `limit`, and then cancels it.
     pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Result<T, TimedOut> {
         match select(pin!(future), self.sleep(limit)).await {
@@ -197,6 +206,10 @@ pub trait Platform {
     }
     /// See [`Host::work_of_other_threads`].
     fn work_of_other_threads(&self) -> Duration;
+    /// The processor time that this thread has used. A simulated one uses none.
+    fn work_of_this_thread(&self) -> Duration {
+        Duration::ZERO
+    }
     /// Runs `future` until it ends or the process does.
     fn spawn(&self, future: LocalBoxFuture<'static, ()>);
     /// See [`Host::spawn_thread`].

@@ -424,6 +424,70 @@ fn a_machine_that_is_mostly_stopped_is_found_though_all_are_short_of_processor_t
     });
 }
 
+/// Stops the process of that `name` nearly all the time, on the machine where that does most harm. Its machine is sound.
+fn check_limping(name: &'static str, is_convicted: bool) {
+    check_seeds(0..4, async move |simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        let cluster = &trial.cluster;
+        simulation.sleep(SECOND * 5).await;
+        let victim = match name {
+            "meta" => leader(cluster).await,
+            "coordinator" => coordinator(&simulation, cluster).await,
+            _ => leading_broker(&simulation, cluster).await,
+        };
+        let (process, host) = (victim.process(name), simulation.host());
+        let stopped = MILLISECOND * [300, 300, 250, 700][simulation.seed() as usize % 4];
+        let limping = simulation.host().spawn(async move {
+            loop {
+                process.pause();
+                host.sleep(stopped).await;
+                process.resume();
+                host.sleep(MILLISECOND).await;
+            }
+        });
+        if is_convicted {
+            until_suspects(&simulation, cluster, 30, |suspects| suspects == [victim.name()]).await;
+        }
+        expect_to_keep_up(&simulation, &trial).await;
+        match name {
+            "meta" => assert_ne!(leader(cluster).await.name(), victim.name()),
+            "coordinator" => assert_ne!(coordinator(&simulation, cluster).await.name(), victim.name()),
+            _ => assert_eq!(suspects(cluster).await, Vec::from_iter(is_convicted.then(|| victim.name()))),
+        }
+        drop(limping);
+        simulation.sleep(SECOND).await;
+        victim.resume();
+        until_suspects(&simulation, cluster, 60, <[_]>::is_empty).await;
+        trial.finish().await;
+    });
+}
+
+#[test]
+fn a_limping_broker_is_done_without() {
+    check_limping("log", true);
+}
+
+#[test]
+fn a_limping_store_is_done_without() {
+    check_limping("store", true);
+}
+
+#[test]
+fn a_limping_coordinator_is_replaced() {
+    check_limping("coordinator", true);
+}
+
+#[test]
+fn a_limping_leader_of_the_voters_is_replaced() {
+    check_limping("meta", true);
+}
+
+/// No commit waits for one.
+#[test]
+fn a_limping_ledger_node_costs_no_machine() {
+    check_limping("ledger", false);
+}
+
 /// It goes on with the next epoch meanwhile, and its archives with writing to the bucket.
 #[test]
 fn a_worker_whose_output_is_stuck_is_not_excused_by_its_other_writes() {

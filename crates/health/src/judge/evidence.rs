@@ -93,7 +93,7 @@ impl Judge {
         machine.network.carry(now, session, report.network_bytes, report.period);
         machine.disk.carry(now, session, report.disk_bytes, report.period);
         machine.longest_stall.note(report.stall);
-        report.overslept.inspect(|&overslept| machine.naps.note(overslept));
+        report.overslept.inspect(|&overslept| machine.naps.note(Some(session), overslept));
         if let Some(waited) = report.disk_wait {
             self.weigh_disk(id, waited);
         }

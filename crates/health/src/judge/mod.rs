@@ -161,6 +161,14 @@ impl Judge {
         }
     }
 
+    /// Takes in how late the leader woke for a tick. It has no session to tell.
+    pub fn note_own_nap(&mut self, overslept: Duration) {
+        // No more often than the others tell, or it would be the first to stand out once all are stopped alike.
+        if let Some(&machine) = self.ids.get(&self.own_machine).filter(|_| self.presence.now.is_multiple_of(3)) {
+            self.machines[machine.0].naps.note(None, overslept);
+        }
+    }
+
     /// Lets one [`TICK`] pass, which `took` so long, and gives the changes that would bring `catalog` up to date.
     pub fn tick(&mut self, catalog: &Catalog, took: Duration) -> Vec<Change> {
         // Where most machines are heard only fitfully, one that is quiet for a little longer is no worse.
@@ -191,7 +199,10 @@ impl Judge {
     /// Brings each machine's silence and standing up to date, and says after how many ticks one is silent.
     fn call_roll(&mut self, catalog: &Catalog) -> u64 {
         self.workers = catalog.sessions.iter().filter(|session| session.node.role == Role::Worker).count();
-        self.machines.iter_mut().for_each(|machine| machine.silence = None);
+        for machine in &mut self.machines {
+            machine.silence = None;
+            machine.naps.forget_ended(&catalog.sessions);
+        }
         for prober in catalog.sessions.iter().filter(|session| session.node.role == Role::Prober) {
             let name = &prober.node.machine;
             if !self.ids.contains_key(name) {

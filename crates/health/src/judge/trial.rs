@@ -131,7 +131,7 @@ impl Trial {
 
     /// Ends `count` slots, and says whether the suspect has passed. `sound` counts the pings among the sound machines.
     /// While those are `few`, they cannot judge each other, so no trial is long.
-    pub fn end_slots(&mut self, count: u32, id: MachineId, is_present: bool, sound: Count, are_few: bool) -> bool {
+    pub fn end_slots(&mut self, count: u32, id: MachineId, is_running: bool, sound: Count, are_few: bool) -> bool {
         let Slot { had_late_ping, was_far } = std::mem::take(&mut self.slot);
         self.rest = self.rest.saturating_sub(count);
         self.pings.end_slots(1);
@@ -142,7 +142,7 @@ impl Trial {
         self.debt.end_slot(was_late);
         self.late_slots = if self.debt.is_suspicious() { self.late_slots + u32::from(was_late) } else { 0 };
         self.was_cut |= self.debt.is_proof() && self.pings.is_cut(id);
-        if !is_present {
+        if !is_running {
             (self.credit, self.gap, self.prompt_slots, self.debt, self.late_slots) = Default::default();
         } else if self.debt.is_proof() {
             // The first pings after a silence meet connections that it has left hanging.

@@ -187,8 +187,8 @@ impl Judge {
             let (Some(trial), is_present) = (&mut machine.trial, machine.standing != Standing::Absent) else {
                 continue;
             };
-            let has_passed = trial.end_slots(slots, id, is_present, sound.unwrap_or_default(), slow + mended > quota)
-                && (resource == Resource::Disk || machine.naps.excess(usual).is_none());
+            let is_running = is_present && (resource == Resource::Disk || machine.naps.excess(usual).is_none());
+            let has_passed = trial.end_slots(slots, id, is_running, sound.unwrap_or_default(), slow + mended > quota);
             let (needs_witnesses, is_slow_too) = (trial.transfer_wanted().is_some(), trial.is_more_than_silent());
             // One sound machine has nobody to show what a transfer should take. And a few that try many may be the slow ones.
             let is_beyond_compare = peers < 2 && (mended == 0 || trial.seems_mended())

@@ -212,7 +212,7 @@ impl Leadership {
         self.judge.disconnected(connection);
     }
 
-    pub fn tick(&mut self, state: &mut State, now_ms: i64) {
+    pub fn tick(&mut self, state: &mut State, now_ms: i64, overslept: Duration) {
         (self.ticks, self.now_ms) = (self.ticks + 1, now_ms);
         let took = Duration::from_millis(now_ms.abs_diff(std::mem::replace(&mut self.ticked_at_ms, now_ms)));
         if state.catalog.history.halted().is_some() {
@@ -227,6 +227,7 @@ impl Leadership {
         state.running_ms = state.running_ms.max(state.catalog.history.running_ms()) + TICK.as_millis() as u64;
         let time_passes = self.ticks.is_multiple_of(CATALOG_TICKS).then_some(Change::Tick);
         self.judge.note_own_disk(state.replica.disk_wait());
+        self.judge.note_own_nap(overslept);
         for change in self.judge.tick(&state.catalog, took).into_iter().chain(time_passes) {
             if let Change::Judge(verdicts) = &change {
                 verdicts.iter().for_each(|(machine, verdict)| self.announce(machine, verdict));

@@ -215,9 +215,10 @@ impl Server {
     }
 
     async fn keep_time(self: Rc<Self>) {
+        let mut overslept = Duration::ZERO;
         loop {
-            self.feed(|voter| voter.tick(self.host.random(), self.host.wall_clock_ms()));
-            self.host.sleep(TICK).await;
+            self.feed(|voter| voter.tick(self.host.random(), self.host.wall_clock_ms(), overslept));
+            overslept = self.host.nap(TICK).await;
         }
     }
 

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use bytes::{Buf, Bytes};
 use tokio::sync::oneshot;
 use weir_catalog::Catalog;
@@ -105,7 +107,8 @@ impl Voter {
         }
     }
 
-    pub fn tick(&mut self, random: u64, now_ms: i64) {
+    /// It `overslept` before this tick by so much.
+    pub fn tick(&mut self, random: u64, now_ms: i64, overslept: Duration) {
         self.state.replica.tick(random);
         let is_suspect = self.state.is_suspect(&self.settings.machine);
         self.was_suspect &= is_suspect;
@@ -117,7 +120,7 @@ impl Voter {
         }
         self.notice_deposal();
         match &mut self.leadership {
-            Some(leadership) => leadership.tick(&mut self.state, now_ms),
+            Some(leadership) => leadership.tick(&mut self.state, now_ms, overslept),
             None => {
                 self.was_suspect = is_suspect;
                 self.state.replica.set_reluctant(self.was_suspect);

@@ -18,6 +18,7 @@ use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
 use network::Guard;
@@ -99,10 +100,12 @@ impl Platform for OperatingSystem {
     }
 
     fn work_of_other_threads(&self) -> Duration {
-        use rustix::time::{ClockId, clock_gettime};
-        let read = |clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default();
-        let own = read(ClockId::ThreadCPUTime);
-        read(ClockId::ProcessCPUTime).saturating_sub(own)
+        let own = self.work_of_this_thread();
+        Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default().saturating_sub(own)
+    }
+
+    fn work_of_this_thread(&self) -> Duration {
+        Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
     }
 
     fn spawn(&self, future: LocalBoxFuture<'static, ()>) {

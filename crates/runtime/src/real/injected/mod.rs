@@ -145,6 +145,10 @@ impl Platform for Afflicted {
         self.sound.work_of_other_threads()
     }
 
+    fn work_of_this_thread(&self) -> Duration {
+        self.sound.work_of_this_thread()
+    }
+
     fn spawn(&self, future: LocalBoxFuture<'static, ()>) {
         self.sound.spawn(future);
     }
