@@ -13,6 +13,19 @@ and for the seed `a_leader_that_was_elected_as_a_suspect_makes_way_at_its_next_v
 
 **Cost.** A machine that is so narrow that load makes it silent is tried again after 16 s, 40 s, and then every 240 s.
 
-**Left.** A machine with a verdict of slowness must still carry pieces within four times what sound machines need.
+**The second fix.** On busy cores a trial of 40 s still took 80 to 87 s, and `weir chaos --faults 60` failed on seeds 7200001 and 7100003. A trial logs nothing, so the causes were found by reading, and on the judge alone.
+A quick piece paid for only two slots, so credit grew more slowly than the clock. And a piece that meets one stall counts as 16 times as long, so five such pieces began a trial anew whenever the three sound machines that were asked had been lucky.
+
+- The time between two quick pieces now counts, up to 6 s, also where the leader ticks late.
+- A piece that is within four times the longest of the sound machines' counts neither way. So it earns a narrow machine nothing.
+- It takes eight slow pieces to fail, and a quick one makes up for two.
+- A suspect's late pings stand out only by the limit that the sound machines' are counted by. The lower limit of its verdict counts only for slots in which all pings were over it.
+
+`a_mended_suspect_is_back_within_a_minute_though_many_pieces_are_slow_for_all` in the judge's tests was seen to fail first: no return in 100 s.
+`a_suspect_does_not_return_for_some_quick_pieces_or_for_an_unlucky_witness` guards the other side. The last point has no test of its own.
+Both seeds now pass, in one run each, side by side on two cores of a busy computer.
+The cost: a machine passes if over a third of its pieces are quick, where it took half.
+
+**Left.** A new leader of the voters begins all trials anew. A machine with a verdict of slowness must still carry pieces within four times what sound machines need.
 
 **Attack.** `weir-simulation run --story changes` passes on seed 7009891. The trials were only read.
