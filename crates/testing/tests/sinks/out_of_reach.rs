@@ -142,6 +142,24 @@ fn no_machine_is_left_out_for_a_sink_that_fails_all() {
     });
 }
 
+/// Each outage ends a generation with one slow error, and the job commits without that machine only by chance.
+#[test]
+fn no_machine_is_left_out_for_a_sink_that_fails_all_again_and_again() {
+    check_seeds(0..4, async |simulation| {
+        let (cluster, outside) = start(&simulation, Firewall::TimesOut).await;
+        // The recovery meets the longer outage too.
+        let outage = SECOND * [5, 15][simulation.seed() as usize % 2];
+        for _ in 0..6 {
+            outside.cut_off.replace(cluster.machines().iter().map(|it| it.name().to_owned()).collect());
+            cluster.send("numbers", "1", "1").await;
+            simulation.sleep(outage).await;
+            outside.cut_off.take();
+            expect_lasting_commits(&cluster, &outside, 2).await;
+        }
+        assert_eq!(simulation.times_reached("machine-is-left-out"), 0);
+    });
+}
+
 /// If each coordinator began with the same patience, they would take turns for much longer.
 #[test]
 fn commits_that_take_long_everywhere_get_done() {

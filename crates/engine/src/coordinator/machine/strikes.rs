@@ -9,9 +9,11 @@ use weir_catalog::health::LeaveOut;
 use weir_health::timeouts::STALL;
 use weir_runtime::{Moment, faults};
 
-use super::{Coordinator, Effect};
+use super::{Coordinator, Effect, Phase};
 
 const MOST_STRIKES: usize = 3;
+/// A cure was chance if the job then commits so often with the same machines.
+const REDEEMING_COMMITS: usize = 10;
 
 #[derive(Debug, Default)]
 pub(super) struct Strikes {
@@ -19,6 +21,8 @@ pub(super) struct Strikes {
     counts: BTreeMap<String, usize>,
     /// Those without which the last such try committed.
     last_cure: BTreeSet<String>,
+    /// In how many commits they have all taken part since.
+    commits_since: usize,
 }
 
 impl Strikes {
@@ -44,20 +48,26 @@ impl Coordinator {
         self.update_suspects(now);
     }
 
-    /// After a commit. The first cure may be chance, as when a sink is mended meanwhile. The second is not.
+    /// After a commit. The first cure may be chance, as when a sink is mended meanwhile. The second is not,
+    /// unless those machines have worked well in between.
     pub(super) fn settle_strikes(&mut self, now: Moment) {
         let cure = self.strikes.out();
         self.strikes.counts.clear();
         if cure.is_empty() {
+            if let Phase::Running(run) = &self.phase
+                && self.strikes.last_cure.iter().all(|it| run.members.iter().any(|member| member.node.machine == *it))
+            {
+                self.strikes.commits_since += 1;
+            }
             return;
         }
         faults::reached("job-commits-without-a-failing-machine");
         let machines = &cure & &self.strikes.last_cure;
-        if !machines.is_empty() {
+        if !machines.is_empty() && self.strikes.commits_since < REDEEMING_COMMITS {
             tracing::warn!("going on without {machines:?}, with which the job fails");
             self.effects.push_back(Effect::LeaveOut(LeaveOut { machines, ..LeaveOut::default() }));
         }
-        self.strikes.last_cure = cure;
+        (self.strikes.last_cure, self.strikes.commits_since) = (cure, 0);
         self.update_suspects(now);
     }
 }
