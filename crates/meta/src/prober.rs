@@ -162,8 +162,7 @@ impl Prober {
                 }
             }
             let due = self.host.now() + ROUND;
-            let overslept = self.nap().await;
-            self.host.sleep_until(due).await;
+            let overslept = self.nap_until(due).await;
             let (now, report) = (self.host.now(), &self.meta.vitals().report);
             let stall = report.borrow().stall.max(now - due);
             report.borrow_mut().stall = stall;
@@ -176,10 +175,24 @@ impl Prober {
     }
 
     /// Says how late it woke. Unlike other threads, a prober has no work that could excuse that.
-    async fn nap(&self) -> Duration {
-        let due = self.host.now() + NAP;
-        self.host.sleep_until(due).await;
-        self.host.now() - due
+    ///
+    /// Of machines that are all stopped in one rhythm, some may miss every stop with their first nap, and would make the
+    /// others stand out. So it naps on to the `end`. The worst of those naps is no fair sample, and counts by half.
+    async fn nap_until(&self, end: Moment) -> Duration {
+        let nap = async |length| {
+            let due = end.min(self.host.now() + length);
+            self.host.sleep_until(due).await;
+            self.host.now() - due
+        };
+        let mut overslept = nap(NAP).await;
+        while self.host.now() < end {
+            let late = nap(HARMLESS_WAIT / 2).await;
+            // A suspect is no measure for others, and the computing of its trial delays it.
+            if !self.is_suspect.get() {
+                overslept = overslept.max(late / 2);
+            }
+        }
+        overslept
     }
 
     async fn ping(self: Rc<Self>, session: SessionId, peer: Rc<Peer>) {

@@ -488,6 +488,22 @@ fn a_limping_ledger_node_costs_no_machine() {
     check_limping("ledger", false);
 }
 
+/// In these rhythms, the rounds of some probers begin just before every stop, and those of others never do.
+#[test]
+fn nobody_is_a_suspect_while_all_are_stopped_in_one_rhythm() {
+    check_seeds(0..12, async |simulation| {
+        let trial = start(&simulation, 5, 5, SECOND).await;
+        simulation.sleep(SECOND * 5).await;
+        let (stopped, runs) = [(200, 50), (220, 30), (150, 100), (300, 25)][simulation.seed() as usize % 4];
+        let processor = Some(Processor::DutyCycle { stopped: MILLISECOND * stopped, runs: MILLISECOND * runs });
+        trial.cluster.machines.iter().for_each(|machine| machine.set_limp(Limp { processor, ..Limp::default() }));
+        for _ in 0..40 {
+            simulation.sleep(SECOND).await;
+            assert_eq!(suspects(&trial.cluster).await, [""; 0]);
+        }
+    });
+}
+
 /// It goes on with the next epoch meanwhile, and its archives with writing to the bucket.
 #[test]
 fn a_worker_whose_output_is_stuck_is_not_excused_by_its_other_writes() {
