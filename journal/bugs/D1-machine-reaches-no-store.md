@@ -81,3 +81,8 @@ Beside the suite, 340 seeds of these aimed stories were run. No campaign of new 
 - **A coordinator's machine that did not reach PostgreSQL** cost 58 s. A login gives up after 10 s, just before it would count as stuck. So the worker failed, the coordinator took 12 s to give way, and its successor tried
   that worker three more times. An error that comes after a checkpoint has waited for 5 s now counts as all three (`machine/strikes.rs`). `calls_that_time_out_leave_a_good_part_of_the_minute_to_spare` in `out_of_reach.rs`
   allows 45 s, and was seen to fail first. It was not run again with a real server. The cost is one more planned change after a single slow error.
+
+**Attack.** Two short outages of a sink, for all machines alike and any time apart, left a sound machine out. Each ended a generation with one slow error, and the job then committed without that machine because the sink was back.
+A second such cure counted as proof, and the first was never forgotten. It now is once that machine has taken part in ten commits (`machine/strikes.rs`). Two outages that are closer can still cost it 20 s outside.
+`no_machine_is_left_out_for_a_sink_that_fails_all_again_and_again` in `out_of_reach.rs` failed first in each of its seeds.
+The rule for zones was only read. It cannot leave the job without workers, since suspects are used when there are no others.

@@ -27,3 +27,6 @@ The cost: such a worker returns up to 44 s after it was mended, and a new coordi
 That is the likely cause of seed 95 of `seeds_with_a_bucket_pass` on earlier code, where a store had failed the writer 33 s before. It is now tried again after 15 s, like any other store.
 `a_suspects_store_that_is_prompt_again_soon_takes_the_third_copy` in `progress.rs` was seen to fail first. The cost is 250 ms for one write in each 15 s.
 With stores in four zones or more, three copies are demanded as before (A16). The rule for starved workers was only read.
+
+**The second attack.** On real processes the worker's first reproduction gave 5 s of lag, again on a computer so busy that the worker was not slowed enough to be left out.
+A worker that was stopped for 3 s in every 9 was kept out, and the longest time without a commit was 3 s. Only read: a new coordinator must lose such a worker twice more, and the last workers are used though they are on trial.

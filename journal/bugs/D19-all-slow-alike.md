@@ -35,3 +35,6 @@ In the one that was looked into, a checkpoint took 9 s, and a partition went unr
 Seed 5 of `nobody_is_left_out_while_all_links_are_very_slow` failed once all fixes were merged, and the test was wrong. An acknowledgement took about 2 s on those links, and the log answered every request.
 But the drawn producers had their five requests under way all the time, and so could not send what they made. Of a producer with batches of 200 bytes, the test now demands only that each partition takes its next record.
 All else must be logged and billed in the same minute as before. Its seeds and its faults are the same.
+
+**The third attack.** The longer limit was only read, together with the wait for witnesses. That wait counts as part of an answer's time, so slow witnesses raise the limit to its 10 s, and to 20 s for each question about them.
+One quick answer lowers it again, and the search for another leader does not wait for it.

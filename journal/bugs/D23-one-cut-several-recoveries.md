@@ -11,3 +11,5 @@ while pings are late that its culprits do not explain (`health/judge/verdicts.rs
 **Test.** In `lost_zone.rs`, the old test is as it was at `cd1716a`, and demands one generation for any number of victims. `machines_that_lose_a_zone_together_cost_one_generation` adds twelve seeds with three, and was seen to fail first.
 
 **Cost.** The voters' protocol is `WME7`. While some ping hangs, each prober pings eight machines in a round. Where other links are late too, a verdict comes up to 0.9 s later.
+
+**Attack.** Only read. The hold is counted from the first proof and is not renewed while that stands, so other late links cannot put a verdict off for longer.

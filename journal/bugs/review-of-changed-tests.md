@@ -61,3 +61,14 @@ Since then, the first test excuses only producers with batches of 200 bytes, and
 
 `nobody_is_left_out_while_all_links_are_very_slow` was then compared with `cd1716a` by somebody who had written neither. **It is stricter.** The old one demanded only that nobody is left out, in seeds 0 to 2.
 The new one has the same fault for the same time, and makes that demand later, in seeds 0 to 7. Its demand to catch up, from which producers with batches of 200 bytes are partly excused, did not exist then.
+
+## Tests that changed with D18, D19 and D23
+
+These were compared by somebody who wrote none of them.
+
+| Test | Verdict |
+|---|---|
+| `lost_zone.rs` | As strict as at `cd1716a`: the same seeds, fault and demands, with its start moved into a function. The expected failure became a test that also counts the workers. |
+| `nobody_is_left_out_while_a_round_trip_takes_most_of_a_second` | It only lost its mark as an expected failure. It does not demand that the job commits on those links, and never did. |
+| `no_machine_is_left_out_for_a_sink_that_fails_all` | Stricter. Seeds 0 to 5 are unchanged, and two were added. It has one outage, and so missed [what a second one did](D1-machine-reaches-no-store.md). |
+| The coordinator's harness | As strict. Each worker has a zone of its own, so its tests mean what they did, and none of them reaches the rule for zones. |
