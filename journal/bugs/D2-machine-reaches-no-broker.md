@@ -29,5 +29,6 @@ So its partitions were never read. A worker that fails after an outside partitio
 **The third attack.** A machine was cut off from a simulated outside source while each commit took 1 to 25 s: a worker's machine, with a reader that gives up and one that does not, and the coordinator's. Each case had three seeds.
 With commits of up to 8 s, all partitions were read again within 17 to 65 s. With 12 s or 25 s, some were still unread after ten minutes, in all 18 runs.
 
-**Left.** That case. The cause was only read: a recovery commits the last epoch again, and `settle_blame` drops the blame if the recovery took 10 s, a limit that starved partitions never double. No fix was tried.
-`every_partition_is_read_though_a_commit_takes_twelve_seconds` in `out_of_reach.rs` is expected to fail.
+A recovery commits the last epoch again, and `settle_blame` took any recovery of 10 s for a stall, and dropped the blame. It now allows for twice the last commit on top of that.
+`every_partition_is_read_though_a_commit_takes_twelve_seconds_or_more` in `out_of_reach.rs` has all of those cases. Its first seed was the expected failure. The cost: just after one very slow commit,
+a recovery that stalls for up to twice as long no longer speaks for a sound machine, which is then left out for 20 s. Nobody else has attacked this last change.

@@ -80,7 +80,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [C17](C17-timers-in-one-slot.md) | timers at their key's own time took quadratic time | fixed |
 | [C18](C18-suspected-from-reading.md) | handshakes slowed a voter, and users' shares of the catalog added up | fixed |
 | [D1](D1-machine-reaches-no-store.md) | one machine that reached no other store stopped all commits | fixed |
-| [D2](D2-machine-reaches-no-broker.md) | one machine that could not reach a broker left partitions unbilled | fixed in part |
+| [D2](D2-machine-reaches-no-broker.md) | one machine that could not reach a broker left partitions unbilled | fixed |
 | [D3](D3-sound-machines-were-blamed.md) | A firewall or a wrong MTU on one machine got the sound ones convicted | fixed |
 | [D4](D4-leader-cut-from-non-voters.md) | A voters' leader that was cut from the machines without voters stopped all commits | fixed |
 | [D5](D5-mended-suspects-shield.md) | mended suspects shielded a slow machine or zone | fixed |

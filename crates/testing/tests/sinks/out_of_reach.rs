@@ -108,23 +108,23 @@ fn every_partition_is_read_though_checkpoints_are_slow_and_the_reader_that_is_cu
     });
 }
 
-// Expected to fail: known issue D2. A machine is left out only if the recovery that follows takes under 10 s.
+/// Every recovery then takes as long as one that stalls.
 #[test]
-#[should_panic(expected = "a partition is not read")]
-fn every_partition_is_read_though_a_commit_takes_twelve_seconds() {
-    let is_read = weir_simulator::simulate(0, async |simulation| {
+fn every_partition_is_read_though_a_commit_takes_twelve_seconds_or_more() {
+    check_seeds(0..12, async |simulation| {
         let (cluster, outside) = start(&simulation, Firewall::HidesSource).await;
-        outside.commit_time.set(SECOND * 12);
-        outside.reader_patience.set(Some(SECOND * 15));
+        let seed = simulation.seed() as usize;
+        outside.commit_time.set(SECOND * [12, 25][seed % 2]);
+        outside.reader_patience.set([Some(SECOND * 15), None][seed / 2 % 2]);
         simulation.sleep(SECOND * 120).await;
-        let coordinator = outside.coordinator.take();
-        let machine = cluster.machines().iter().find(|it| it.name() != coordinator).unwrap();
-        outside.cut_off.replace(vec![machine.name().to_owned()]);
-        let end = outside.end();
-        simulation.sleep(SECOND * 300).await;
-        outside.least_offset.get() > end + 1
+        cut_off(&cluster, &outside, [Victim::Worker, Victim::Coordinator, Victim::Worker][seed / 4]).await;
+        // The machine is tried again meanwhile.
+        for _ in 0..2 {
+            let end = outside.end();
+            simulation.sleep(SECOND * 300).await;
+            assert!(outside.least_offset.get() > end + 1, "a partition is not read");
+        }
     });
-    assert!(is_read.value, "a partition is not read");
 }
 
 #[test]

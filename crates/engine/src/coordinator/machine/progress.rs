@@ -372,7 +372,9 @@ impl Coordinator {
         if !self.progress.has_own_step_failed {
             self.progress.own_wait = Wait::default();
         }
-        let limit = self.stretch(STALL);
+        // It commits the last epoch again, and may first have waited for that commit. Neither is a stall.
+        let usual_commit = self.report.checkpoints.back().map_or(Duration::ZERO, |it| it.commit);
+        let limit = self.stretch(STALL) + 2 * usual_commit;
         let Some((leave_out, _)) = self.progress.pending.take().filter(|(_, at)| has_recovered && now - *at < limit)
         else {
             return;
