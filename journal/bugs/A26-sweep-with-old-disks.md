@@ -39,6 +39,12 @@ Two objects with the same count get the same name once in 16 million, which can 
   `a_sweep_looks_for_another_history_behind_pages_of_its_own_objects` was seen to fail first.
 - Only read: an upload of the cluster's own never counts as a copy's, however late it lands. A late one of the copy's holds up the sweeps again, and the status says so. Nothing in the bucket says which of the two is the original, so either may be the one that stops.
 
+**The second attack.** The first reproduction finds nothing. A cluster and a copy of its disks then ran at once as real processes, with different input and one bucket, and were restarted. No loss or wrong answer was found.
+
+- When one had written first, the other refused to start. When their first uploads were released together, both went on in step, with their own right sums, and each named the other's objects. After the restart the original happened to be behind, and stopped.
+- Only read: `ClaimObjects` need not be witnessed. What is deleted comes from `DeadObjects`, which waits for every completed checkpoint's witnesses. A catalog that has lost a claim owns fewer ids, so it deletes less.
+- Only read: the cost for a full bucket means that the job waits until the quota is raised. `docs/s3.md` now says so.
+
 **Left, and why no fix is possible.** A copy that sweeps before the original has written anything takes the folder over. The original then stops and says so, and its last checkpoint may be gone.
 Take a cluster that is stopped and started again, and a copy of its disks that is started in its place. Both have the same disks and meet the same bucket, and the first must delete what is dead (P86). So the copy does too.
 `a_cluster_that_stood_still_goes_on_after_its_copy_has_swept` is expected to fail.

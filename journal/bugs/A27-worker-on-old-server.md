@@ -29,6 +29,10 @@ The manifest had also been the new object of each checkpoint, by which `weir set
 So the idle workers' small objects stay, and now belong to the checkpoint. A recovery reads from the newest object.
 
 **Test.** In `traps/bucket.rs`, `no_manifest_is_stranded_if_the_servers_part_after_the_workers_have_written` was the expected failure. `an_idle_job_does_not_go_on_from_a_copy_of_the_bucket_that_is_a_little_older` guards what the manifest did before.
-The first reproduction was not run again.
+The first reproduction still finds nothing.
 
 **Cost.** A job that keeps all else outside now needs the stores for its checkpoints, and cannot recover if all copies of its latest manifest are lost, like a job without a bucket. The checkpoint has format 9.
+
+**Attack.** On real processes, and nothing was found. An idle job's savepoint outlived the sweeps. `weir set s3` refused an empty bucket and a copy that was 3 s old, and took a whole one. With the old server gone,
+the job went on, and the savepoint was exported and started another cluster in the same bucket. Only read: no promise lets a job with a bucket lose more stores than one without.
+An import in one piece is the exception to "found by another" until the job's first recovery, which reads from its newest object before anything is committed.

@@ -55,3 +55,6 @@ On the second fix, by somebody who did not write it. Both first reproductions fi
 `a_job_goes_on_though_it_was_down_until_other_groups_expired` in `crates/testing/tests/sources/apache_kafka.rs` shows that Apache Kafka 4.2 keeps to it, also across a crash. Both were seen to fail without the lifetime. No other version of Kafka was tried.
 
 **Cost.** Two groups stay behind when a cluster is given up. A future Kafka that drops version 4 of the commit could not be read.
+
+**Attack.** Nothing was found. Both first reproductions find nothing. The test with Apache Kafka passes, and in it the groups' coordinator is killed and loads the lifetime from its disk, as a successor on another broker would.
+Only read: version 4 is older than the topic ids that a reader needs anyway. A broker that takes it and ignores the lifetime stops the job after a long outage, as before, and skips nothing.

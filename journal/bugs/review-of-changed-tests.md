@@ -72,3 +72,17 @@ These were compared by somebody who wrote none of them.
 | `nobody_is_left_out_while_a_round_trip_takes_most_of_a_second` | It only lost its mark as an expected failure. It does not demand that the job commits on those links, and never did. |
 | `no_machine_is_left_out_for_a_sink_that_fails_all` | Stricter. Seeds 0 to 5 are unchanged, and two were added. It has one outage, and so missed [what a second one did](D1-machine-reaches-no-store.md). |
 | The coordinator's harness | As strict. Each worker has a zone of its own, so its tests mean what they did, and none of them reaches the rule for zones. |
+
+## Tests of the bucket and of Kafka's witness that changed after `6ce34e4`
+
+Checked by somebody who had written none of them.
+
+| Test | Verdict |
+|---|---|
+| The planted `checkpoint-references-no-state` | As strict. The same harm, a swept object, is now met by the coordinator before a worker meets it. Seed 1 shows the new text, for an object that is missing. |
+| `a_job_can_move_to_a_bucket_but_not_back` | As strict. It demanded one object, the manifest, and still demands one. The refusal to move back is unchanged. |
+| `a_job_waits_for_state_that_is_damaged_or_really_gone_…` | As strict. It spares the one object that the coordinator reads, as before, so the workers still meet the harm. |
+| `set_loses_state` | As strict. It spared only manifests, which no longer reach the bucket, so it is the same as `lose_all` was. |
+| The names of objects, and the flag, in `traps/bucket.rs` | As strict. The names follow the new ids, and exactly one flag may be left. |
+| `cli/tests/s3.rs` | As strict. The stores may hold the latest manifest, and nothing else. |
+| Kafka's stand-in, `leader_tests.rs` and `apache_kafka.rs` | As strict. Repeated lines moved into functions, with the same values and demands. Groups that are gone must still stop the job, in `a_restore_is_noticed_by_the_group_alone`. |
