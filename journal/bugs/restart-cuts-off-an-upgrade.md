@@ -13,3 +13,7 @@ It failed with the first fix, which waited only for upgrades.
 **Cost.** Each machine stops 0.1 s later, or when its changes end.
 
 **Left.** A change that outlasts both waits is cut off as by a crash, and its command says that the outcome is unknown.
+
+**Attack.** The cluster was found whole only before the second wait. If another machine failed during it, the restart went on and took the quorum away. The machine now looks again after its last answer, and if need be takes changes again and waits.
+`a_machine_does_not_restart_if_another_has_failed_while_it_answered_its_last_change` failed before. It costs one more status for each machine.
+Only read: a request counts only once its sender has proved the right to administer, so nobody else can hold a restart up.

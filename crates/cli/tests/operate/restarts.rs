@@ -70,55 +70,102 @@ fn compile_waiting(files: &Path, name: &str) {
     compile(&path, &body);
 }
 
-#[test]
-fn a_rolling_restart_lets_every_change_be_answered_even_one_that_begins_in_the_last_moment() {
-    let folder = tempfile::tempdir().unwrap();
-    let (files, link, dir) = (folder.path(), folder.path().join("weir"), folder.path().join("data"));
-    ["early", "late", "next"].into_iter().for_each(|name| compile_waiting(files, name));
-    fs::write(files.join("systems"), "[postgres]\nhost = 'old'\ndatabase = 'weir'\nuser = 'weir'\n").unwrap();
-    let layout =
-        Layout { connections: Config::load_connections(&files.join("systems")).unwrap(), ..one_machine(false) };
-    let cluster = LocalCluster::create(WEIR, &dir, &layout).unwrap().stopping_on_drop().unwrap();
-    symlink(WEIR, &link).unwrap();
-    assert!(Command::new(&link).args(["up", "--dir"]).arg(&dir).status().unwrap().success());
-    fs::remove_file(&link).unwrap();
-    symlink("next", &link).unwrap();
-    let store = cluster.process("m1", Role::Store).unwrap();
+/// A cluster whose next `weir` is the waiting program `next`. Those called `early` and `late` check changes.
+struct Waiting {
+    cluster: LocalCluster,
+    files: tempfile::TempDir,
+}
 
-    let has_begun = |name: &str| files.join(name).with_extension("began").exists();
-    let end = |name: &str| fs::write(files.join(name).with_extension("end"), "").unwrap();
-    let has_logged = |words| fs::read_to_string(dir.join("m1/logs/machine.log")).unwrap().contains(words);
-    // The machine is busy with it for as long as its checker runs.
-    let change = |checker: &str| {
-        let (config, checker) = (cluster.config().clone(), Some(files.join(checker)));
+impl Waiting {
+    fn start(machines: Layout) -> Waiting {
+        let folder = tempfile::tempdir().unwrap();
+        let (files, link, dir) = (folder.path(), folder.path().join("weir"), folder.path().join("data"));
+        ["early", "late", "next"].into_iter().for_each(|name| compile_waiting(files, name));
+        fs::write(files.join("systems"), "[postgres]\nhost = 'old'\ndatabase = 'weir'\nuser = 'weir'\n").unwrap();
+        let layout = Layout { connections: Config::load_connections(&files.join("systems")).unwrap(), ..machines };
+        let cluster = LocalCluster::create(WEIR, &dir, &layout).unwrap().stopping_on_drop().unwrap();
+        symlink(WEIR, &link).unwrap();
+        assert!(Command::new(&link).args(["up", "--dir"]).arg(&dir).status().unwrap().success());
+        fs::remove_file(&link).unwrap();
+        symlink("next", &link).unwrap();
+        Waiting { cluster, files: folder }
+    }
+
+    fn has_begun(&self, name: &str) -> bool {
+        self.files.path().join(name).with_extension("began").exists()
+    }
+
+    fn end(&self, name: &str) {
+        fs::write(self.files.path().join(name).with_extension("end"), "").unwrap();
+    }
+
+    fn has_logged(&self, words: &str) -> bool {
+        fs::read_to_string(self.cluster.dir().join("m1/logs/machine.log")).unwrap().contains(words)
+    }
+
+    /// `m1` is busy with it for as long as its `checker` runs. It ends with an error.
+    fn change(&self, checker: &str) -> JoinHandle<String> {
+        let (mut config, checker) = (self.cluster.config().clone(), Some(self.files.path().join(checker)));
+        config.machines.truncate(1);
         let request = Set { name: "postgres.host".into(), value: "new".into(), patience: None, checker };
         let post = move || Client::new(&config, None)?.post::<_, Changed>("/api/settings/set", &request);
         std::thread::spawn(move || format!("{:#}", post().unwrap_err()))
-    };
-    let expect = |change: JoinHandle<String>, words| {
-        let answer = change.join().unwrap();
-        assert!(answer.contains(words), "{answer}");
-    };
+    }
 
-    let early = change("early");
-    wait_until(|| has_begun("early"));
-    fail(&dir, "restart --dir . --timeout 0s", "not done yet");
-    wait_until(|| has_logged("the rolling restart waits for") || has_begun("next"));
-    assert!(!has_begun("next"), "the restart went on beside a change");
-    end("early");
+    /// Begins it when `m1` has found the cluster whole, and only waits to hear that the next `weir` would start.
+    fn change_in_the_last_moment(&self) -> JoinHandle<String> {
+        wait_until(|| self.has_begun("next"));
+        let late = self.change("late");
+        wait_until(|| self.has_begun("late"));
+        self.end("next");
+        wait_until(|| self.has_logged("takes no more changes") || late.is_finished());
+        late
+    }
+}
+
+fn expect(change: JoinHandle<String>, words: &str) {
+    let answer = change.join().unwrap();
+    assert!(answer.contains(words), "{answer}");
+}
+
+#[test]
+fn a_rolling_restart_lets_every_change_be_answered_even_one_that_begins_in_the_last_moment() {
+    let waiting = Waiting::start(one_machine(false));
+    let store = waiting.cluster.process("m1", Role::Store).unwrap();
+
+    let early = waiting.change("early");
+    wait_until(|| waiting.has_begun("early"));
+    fail(waiting.cluster.dir(), "restart --dir . --timeout 0s", "not done yet");
+    wait_until(|| waiting.has_logged("the rolling restart waits for") || waiting.has_begun("next"));
+    assert!(!waiting.has_begun("next"), "the restart went on beside a change");
+    waiting.end("early");
     expect(early, "it gave no answer");
 
-    // The machine has found the cluster whole, and only waits to hear that the next `weir` would start.
-    wait_until(|| has_begun("next"));
-    let late = change("late");
-    wait_until(|| has_begun("late"));
-    end("next");
-    wait_until(|| has_logged("takes no more changes") || late.is_finished());
-    expect(change("early"), "nothing was changed");
-    end("late");
+    let late = waiting.change_in_the_last_moment();
+    expect(waiting.change("early"), "nothing was changed");
+    waiting.end("late");
     expect(late, "it gave no answer");
     wait_until(|| !store.is_running());
-    cluster.wait_until_whole(PATIENCE).unwrap();
+    waiting.cluster.wait_until_whole(PATIENCE).unwrap();
+}
+
+#[test]
+fn a_machine_does_not_restart_if_another_has_failed_while_it_answered_its_last_change() {
+    let waiting = Waiting::start(Layout { machines: 3, ..one_machine(false) });
+    let (cluster, store) = (&waiting.cluster, waiting.cluster.process("m1", Role::Store).unwrap());
+    fail(cluster.dir(), "restart --dir . --timeout 0s", "not done yet");
+    let late = waiting.change_in_the_last_moment();
+    cluster.kill("m3").unwrap();
+    cluster.wait_until("missing m3", PATIENCE, |status| !status.is_whole()).unwrap();
+    waiting.end("late");
+    expect(late, "it gave no answer");
+    wait_until(|| waiting.has_logged("takes changes again") || !store.is_running());
+    assert!(store.is_running(), "the restart took the quorum away");
+
+    waiting.end("early");
+    expect(waiting.change("early"), "it gave no answer");
+    cluster.start("m3").unwrap();
+    cluster.wait_until("restarting m1", PATIENCE, |_| !store.is_running()).unwrap();
 }
 
 #[test]

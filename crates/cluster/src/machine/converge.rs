@@ -15,7 +15,7 @@ use weir_meta::{Roster, Voters};
 use weir_runtime::{Host, Task};
 
 use super::folder::Folder;
-use super::restart::take_turn;
+use super::restart::{take_leave, take_turn};
 use super::{Launcher, Site};
 use crate::Role;
 use crate::config::{founding_in, remember_plan};
@@ -59,7 +59,10 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
         let restart = plan.restart_due(&name).filter(|_| is_fresh);
         let newer = tokio::select! {
             newer = next_plan(&site.host, &site.voters, is_fresh.then_some(plan.revision)) => newer,
-            restart = take_turn(site, launcher, restart) => break Ending::Restart(restart),
+            restart = take_turn(site, launcher, restart) => match take_leave(site).await {
+                true => break Ending::Restart(restart),
+                false => continue,
+            },
             () = site.host.sleep(QUORUM_PATIENCE), if !may_start => {
                 may_start = true;
                 continue;
@@ -84,7 +87,9 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
             running.remove(Role::Meta.name());
         }
     };
-    site.requests.close(&site.host).await;
+    if !matches!(ending, Ending::Restart(_)) {
+        site.requests.close(&site.host).await;
+    }
     drop(running);
     loop {
         site.host.sleep(Duration::from_millis(20)).await;

@@ -47,4 +47,9 @@ impl Requests {
         // The console's thread has the last answer, and is writing it.
         host.sleep(CHECK_PAUSE).await;
     }
+
+    pub(super) fn reopen(&self) {
+        self.is_closed.set(false);
+        tracing::info!("this machine will not stop yet, and takes changes again");
+    }
 }

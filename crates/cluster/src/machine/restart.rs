@@ -59,14 +59,29 @@ async fn prepare(site: &Site, launcher: &Launcher) -> Result<()> {
     rehearse(site, launcher).await
 }
 
+/// Answers the last changes, and says whether the cluster can still spare the machine. If not, that carries on.
+pub(super) async fn take_leave(site: &Site) -> bool {
+    site.requests.close(&site.host).await;
+    // That may have taken minutes, and just because another machine has failed.
+    let may_go = is_whole(&site.status().await);
+    if !may_go {
+        site.requests.reopen();
+    }
+    may_go
+}
+
 async fn until_whole(site: &Site, is_ready: impl Fn(&Status) -> bool) {
     loop {
         let status = site.status().await;
-        if status.is_whole() && status.unready_stores == 0 && is_ready(&status) {
+        if is_whole(&status) && is_ready(&status) {
             return;
         }
         site.host.sleep(CHECK_PAUSE).await;
     }
+}
+
+fn is_whole(status: &Status) -> bool {
+    status.is_whole() && status.unready_stores == 0
 }
 
 /// Only the `weir` that is installed now knows which formats it reads, so it is asked.
