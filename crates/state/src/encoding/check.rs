@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use weir_catalog::Key;
 
 use super::{EncodingError, encode, take, try_encode};
 use crate::shape::try_out;
@@ -95,10 +96,41 @@ pub(crate) fn is_checked_when_saved<T: Serialize + DeserializeOwned + 'static>()
 }
 
 pub(crate) fn encoder_for_saving<T: Serialize + DeserializeOwned + 'static>() -> fn(&T, &mut Vec<u8>) {
-    match check_type::<T>() {
-        Ok(Assurance::Converted) => encode_tidied,
-        _ => encoder_for_archived_keys(),
+    if is_converted::<T>() { encode_tidied } else { encoder_for_archived_keys() }
+}
+
+/// For a table, which restores its keys by reading them. So each must be read as itself, tidy or not.
+pub(crate) fn encoder_for_keys<K: Key>() -> fn(&K, &mut Vec<u8>) {
+    if !is_converted::<K>() {
+        return encoder_for_saving();
     }
+    |key, out| {
+        check_key(key, out);
+        encode_tidied(key, out);
+    }
+}
+
+/// The same, for keys with their values.
+pub(crate) fn encoder_for_entries<K: Key, V: Serialize + DeserializeOwned + 'static>() -> fn(&(K, V), &mut Vec<u8>) {
+    if !is_converted::<K>() || !is_converted::<(K, V)>() {
+        return encoder_for_saving();
+    }
+    |entry, out| {
+        check_key(&entry.0, out);
+        encode_tidied(entry, out);
+    }
+}
+
+/// Leaves `scratch` as it was.
+fn check_key<K: Key>(key: &K, scratch: &mut Vec<u8>) {
+    let start = scratch.len();
+    encode(key, scratch);
+    assert!(take::<K>(&mut &scratch[start..]).is_ok_and(|read| read == *key), "{}", Unfit(type_name::<K>()));
+    scratch.truncate(start);
+}
+
+fn is_converted<T: Serialize + DeserializeOwned + 'static>() -> bool {
+    matches!(check_type::<T>(), Ok(Assurance::Converted))
 }
 
 /// An archive looks for a key by its bytes, so those are never tidied.

@@ -14,7 +14,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::check::{Assurance, Unfit, check_comes_back, check_type, encode_checked};
-pub(crate) use self::check::{encoder_for_archived_keys, encoder_for_saving, is_checked_when_saved, is_plain};
+pub(crate) use self::check::{
+    encoder_for_archived_keys, encoder_for_entries, encoder_for_keys, encoder_for_saving, is_checked_when_saved,
+    is_plain,
+};
 use self::decoder::Decoder;
 use self::encoder::Encoder;
 use crate::StateError;

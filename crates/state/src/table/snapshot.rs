@@ -17,7 +17,7 @@ use weir_runtime::faults::planted;
 use super::bitmap::Bitmap;
 use super::chain::Label;
 use super::{Table, WARM_BATCH, warm_entries};
-use crate::encoding::encoder_for_saving;
+use crate::encoding::{encoder_for_entries, encoder_for_keys};
 use crate::storage::cover_by_extent;
 
 const ENTRIES_AT_A_TIME: usize = 8192;
@@ -116,7 +116,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Table<K, V> {
         let spare = std::mem::take(&mut self.last_sections);
         let delta = (entries + self.removed.len() > 0).then(|| self.begin_delta(entries, spare));
         self.unencoded = self.changed.take();
-        self.frozen = Some(Frozen { delta, entries, next_place: 0, encode: encoder_for_saving() });
+        self.frozen = Some(Frozen { delta, entries, next_place: 0, encode: encoder_for_entries() });
     }
 
     /// Encodes a fraction of a millisecond's worth of the frozen snapshot, and says whether any is left.
@@ -180,7 +180,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Table<K, V> {
         let mut writer = SectionWriter::new(self.range, records, self.record_bytes, spare);
         let delta = self.chain.push(records, Rc::default());
         delta.tombstones = std::mem::take(&mut self.removed);
-        let encode = encoder_for_saving::<K>();
+        let encode = encoder_for_keys::<K>();
         for key in &delta.tombstones {
             let (section, bytes) = writer.section_of(key.token(&self.tokenizer));
             section.tombstones += 1;

@@ -342,7 +342,7 @@ fn so_is_one_that_only_changes_what_the_same_bytes_mean() {
 }
 
 /// A name, which is read without its `acme/` if it `IS_SHORTENED`. No made-up name has that.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(from = "String", into = "String")]
 struct Serial<const IS_SHORTENED: bool>(String);
 
@@ -563,5 +563,88 @@ fn one_that_stops_tidying_reads_what_the_old_program_would_have() {
         let (_, old) = export_notes(cluster, Job::new(vouching::<Serial<true>>()), None).await.unwrap();
         let (_, new) = export_notes(cluster, Job::new(vouching::<Serial<false>>()), Some("new")).await.unwrap();
         assert!(new == old, "saved values were misread unnoticed");
+    });
+}
+
+impl<const IS_SHORTENED: bool> Key for Serial<IS_SHORTENED> {
+    fn token(&self, tokenizer: &Tokenizer) -> Token {
+        tokenizer.bytes(self.0.as_bytes())
+    }
+}
+
+/// Keeps something for each key, and passes everything on.
+struct Marking<K: Key>(State<K, ()>);
+
+impl<K: Key> Operator for Marking<K> {
+    type Key = K;
+    type Input = (u64, i64);
+    type Output = (u64, i64);
+
+    fn process(&mut self, key: Current<K>, counted: &(u64, i64), output: &mut Output<Self>) -> Result<(), Interrupt> {
+        self.0.get_mut(key);
+        output.emit(key, *counted);
+        Ok(())
+    }
+}
+
+fn keyed_by<K: Key + Default>() -> impl Fn(&Pipeline) {
+    with(|pipeline, counts| {
+        pipeline.declare_version("keep/notes", 0);
+        let keyed = counts.into_stream().key_by_unordered(|counted| (K::default(), counted));
+        let marked = keyed.process("keep", |setup| Marking(setup.state("notes")));
+        marked.into_stream().key_by_unordered(|(_, counted)| counted)
+    })
+}
+
+/// Saved tidy, it would lie under the token of the untidy one, where no program could restore it.
+#[test]
+fn a_key_that_would_be_read_as_another_is_kept_out_of_every_checkpoint() {
+    // With one worker, no exchange tidies it on its way.
+    run_with(Settings { workers: 1, ..Settings::default() }, keyed_by::<Serial<true>>(), async |cluster| {
+        cluster.expect_failures();
+        cluster.commit().await;
+        send_round(cluster).await;
+        settle(cluster).await;
+        cluster.upgrade(keyed_by::<Serial<false>>(), &[]).await.unwrap();
+        settle(cluster).await;
+        assert_eq!(cluster.report().await.unwrap().problem, None);
+        expect_rounds(cluster, 1).await;
+    });
+}
+
+/// An amount that is saved in whole cents, with the rest cut off.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(from = "u32", into = "u32")]
+struct Euros(f64);
+
+impl From<u32> for Euros {
+    fn from(cents: u32) -> Euros {
+        Euros(f64::from(cents) / 100.0)
+    }
+}
+
+impl From<Euros> for u32 {
+    fn from(euros: Euros) -> u32 {
+        (euros.0 * 100.0) as u32
+    }
+}
+
+impl Default for Euros {
+    fn default() -> Euros {
+        Euros(0.295)
+    }
+}
+
+// Expected to fail: known issue A38. It is saved as 29 cents, read as 0.29, and saved again as 28, as if it were tidied.
+#[test]
+#[should_panic(expected = "a value was cut twice, to 28")]
+fn a_type_that_loses_something_as_it_is_written_loses_it_only_once() {
+    run(archiving::<Euros>(), async |cluster| {
+        send_round(cluster).await;
+        cluster.commit().await;
+        cluster.take_savepoint("kept").await.unwrap();
+        let (_, entries) = export_notes(cluster, Job::new(archiving::<Euros>()), None).await.unwrap();
+        let cents = entries[0].last().unwrap();
+        assert_eq!(*cents, 29, "a value was cut twice, to {cents}");
     });
 }
