@@ -61,3 +61,5 @@ Two had a sibling. Both were reproduced on a real server, by a test that was see
 
 Only read, and nothing found: a trigger that is added between a worker's two admissions, clones that each win some of an epoch's writers, a publication that overtakes a snapshot's fence,
 and `skip` beside an epoch that was set aside. The tests that those mends changed are as strict as before.
+
+Those two mends were then read by somebody else, who found nothing and ran nothing.

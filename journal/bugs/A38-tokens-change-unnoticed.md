@@ -50,3 +50,14 @@ Somebody else then attacked the third step.
   and the disks carry 4.4 GB for each machine in that time. At 125 MB/s it would be 36 s. That was not measured.
 - Only read: each read counts as a step, from a bucket too, so the rule of progress leaves a checking worker alone. No checkpoint completes until every worker has passed, and
   until then the checkpoint names the old program, so a crash or another upgrade checks again.
+
+## Attack on the saving of tidy values
+
+- **Mended, and made worse by it: a key that is tidied as it is read.** A table saved the tidy key under the untidy one's token. The checkpoint completed, and no program could restore it, not even one that had ceased to tidy.
+  A table now reads each key of such a type back, and the job fails unless that is the same key. It costs one more encode and decode for each. Billing has no such key.
+  `a_key_that_would_be_read_as_another_is_kept_out_of_every_checkpoint` failed before.
+- **Open, and new with it: a type that loses something as it writes may lose it twice.** 0.295 euros are cut to 29 cents, read as 0.29, and saved again as 28. To serde that is just what tidying looks like.
+  Only values are affected that a recovery or an archive already changed: one that is read back as it was is written alike again. Before, such a type stopped every upgrade until its state was dropped, so the change stays.
+  `a_type_that_loses_something_as_it_is_written_loses_it_only_once` is expected to fail. In memory a value stays untidy, so with any such type a run with a recovery differs from one without, as it always did.
+- Only read: billing's `Periods` reads any list and writes it as it came, so no input can fail there. A hash set never keeps the order of 16 elements, and a made-up map has one entry, so neither is refused by chance.
+  A tidying type with an enum fails the job as it is saved, as before. The documents said that it passes.

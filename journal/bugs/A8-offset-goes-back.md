@@ -39,3 +39,5 @@ On the rule for a connection that is held up whole: both first reproductions fin
 With that request sent twice, it finds nothing in 21 tries. The argument under **Left** holds, but there is a third way for such a client: the broker reads only about a thousand requests ahead of its answers, and takes those behind them for answered.
 That is mended: an answer now counts only if the broker has read all that has come by then (`Reading` in `log/src/connection.rs`).
 `a_request_that_is_held_up_behind_a_thousand_others_undoes_no_later_one` was an expected failure, and now passes. On real processes, a commit behind 200 to 3,000 other requests to a paused broker was taken by `6ce34e4`, and is now refused. What does not fit in the socket's buffer may still arrive after an answer, which is the first way. Real clients that seek back were not tried.
+
+Somebody else has only read that mend, and found nothing new. A client that waits for each answer has always been caught up with, so it is never refused for this.

@@ -65,3 +65,6 @@ Correlated `IN`s that are nested three deep can pass the 5 s of planning, and ge
 `an_aggregate_that_may_take_its_rows_in_any_order_takes_them_in_only_one` and `a_total_of_drawn_numbers_is_the_sum_of_its_subtotals` are in `exactness.rs`.
 Their fixture cannot write the old formats, but their queries were seen to be wrong on a cluster of `6ce34e4`. About 2,700 drawn queries of both kinds then agreed with PostgreSQL 15, but for eight that reached a division by zero only here.
 The cost is that the one pass pairs each outer row with each row of the subquery, even for `IN`. Failing and endless subqueries that are now kept, under choices that skip them, agreed with PostgreSQL 15.
+
+**Fourth attack.** About 70 queries by hand, and drawn nestings of `IN`, `ANY` and `ALL` around such aggregates, were compared with PostgreSQL 15. No value was wrong.
+`SELECT t … GROUP BY t::timestamptz(6)` is answered, with the right groups, where PostgreSQL demands the cast in both places. docs/sql.md now says so.

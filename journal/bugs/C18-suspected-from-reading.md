@@ -31,7 +31,7 @@ Seven of nine users filled their shares at once, on three machines that shared f
 
 **Cost.** With more than eight readers, or producers, each has less than 16 MiB, or 250,000 streams, even if the others take nothing. The catalog can be larger than with the first fix.
 It can pass the eight shares if users are added after others have filled theirs, and with over 512 readers or 200 producers, since each keeps 256 KiB and 10,000 streams. Both take an administrator.
-The voter's journal and the machine's folder have format 6, and the voters' protocol is `WME7`. Nobody else has attacked this second fix.
+The voter's journal and the machine's folder have format 6, and the voters' protocol is `WME7`. Somebody else has only read this second fix, and found nothing: no share depends on what others take, and a retry is recognised whatever the number of users.
 
 ## Not serious
 

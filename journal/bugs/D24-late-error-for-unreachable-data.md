@@ -19,3 +19,6 @@ The tests in `patience.rs` cover slow reads, which were not tried on real proces
 **Cost.** A statement that has already waited 10 s for little data now fails if nothing arrives for 10 s, and not 20. A read ahead that fails ends its statement, even if a `LIMIT` would not have needed it.
 
 The 20 s are those of waiting for data. A statement that was computing, or reading well, until the fault began, is that much older when it fails. So is one that waited for a place among its user's 32 queries.
+
+**Attack.** Only read. A statement that gets rows at least every 10 s never fails. But the wait for a turn now counts though the stores are sound, and a user's 32 statements can queue 2 GB of reads.
+If that queue takes over 10 s, a new statement waits in it once for its plan and once for its rows, and gets `57P03` where it was only slow before. That is a further cost, within P20.

@@ -17,3 +17,5 @@ The upgrade waits, and the status says that `--drop 'transactions of NAME'` brin
 It costs one more command to go back from such a program.
 
 **Attack.** Only read. A sink that opens and then fails for good now holds up going back, until a program in which it does nothing has taken over. That way on is documented, and needs nothing of the sink.
+
+**Second attack.** With a sink that never answers, the upgrade waits too, and `--drop` ends that (`so_it_does_if_that_sink_never_answers`). But there is no error, so the status does not give that advice. Only docs/changing.md does.

@@ -86,3 +86,13 @@ Checked by somebody who had written none of them.
 | The names of objects, and the flag, in `traps/bucket.rs` | As strict. The names follow the new ids, and exactly one flag may be left. |
 | `cli/tests/s3.rs` | As strict. The stores may hold the latest manifest, and nothing else. |
 | Kafka's stand-in, `leader_tests.rs` and `apache_kafka.rs` | As strict. Repeated lines moved into functions, with the same values and demands. Groups that are gone must still stop the job, in `a_restore_is_noticed_by_the_group_alone`. |
+
+## Tests that changed after `6ce34e4`, on upgrades, sinks and shares
+
+| Test | Verdict |
+|---|---|
+| `upgrades/types.rs` | Stricter. Two expected failures became ordinary tests. One now demands a refusal up front, where a stop would have done. The other also demands exact results afterwards, and covers archives. |
+| `upgrades/sinks.rs` | Stricter. An expected failure became an ordinary test, with the same faults and times. |
+| `sinks/postgres/recovery.rs`, `sinks/out_of_reach.rs` | As strict. Steps moved into functions, with the same order, times and demands. |
+| The simulator's operator, who drops `transactions of` the faulty sink | Stricter. That sink has the 15 s that all had. No other may be left with transactions any more. |
+| `the_shares_of_many_users_do_not_add_up_and_a_newcomer_still_has_room` | **The old one was wrong**: it demanded the cut that P82 forbids. The new one has exact numbers, and its last user is the newcomer. But the sum that it allows is larger: 2,000,000 streams and 128 MiB, where it was 750,000 and 48 MiB. [C18](C18-suspected-from-reading.md) records that cost. |

@@ -130,13 +130,24 @@ fn going_back_clears_such_a_sink_though_a_second_program_has_never_reached_it() 
 /// To Weir, a program whose sink is broken for good looks the same.
 #[test]
 fn going_back_leaves_its_transactions_behind_only_when_it_is_told_to() {
-    run(without_ledger, async |cluster| {
+    go_back_when_told_to(false);
+}
+
+/// Then there is no error for the status to show.
+#[test]
+fn so_it_does_if_that_sink_never_answers() {
+    go_back_when_told_to(true);
+}
+
+fn go_back_when_told_to(is_silent: bool) {
+    run(without_ledger, async move |cluster| {
         let sink = add_a_sink_that_collapses(cluster, 2).await;
+        sink.is_silent.set(is_silent);
         cluster.upgrade(without_ledger, &[]).await.unwrap();
         cluster.simulation().sleep(30 * SECOND).await;
         let stalled = cluster.report().await.unwrap();
         let problem = stalled.problem.unwrap_or_default();
-        assert!(problem.contains("--drop 'transactions of collapsing'"), "{problem}");
+        assert!(is_silent || problem.contains("--drop 'transactions of collapsing'"), "{problem}");
 
         cluster.upgrade(without_ledger, &["transactions of collapsing"]).await.unwrap();
         count_a_round(cluster).await;
@@ -175,6 +186,7 @@ async fn add_a_sink_that_collapses(cluster: &TestCluster, programs: usize) -> Rc
 #[derive(Default)]
 struct Collapsing {
     is_down: Cell<bool>,
+    is_silent: Cell<bool>,
     has_pending: Cell<bool>,
 }
 
@@ -191,6 +203,9 @@ impl Sink for Collapsing {
     }
 
     async fn fence(&self, _: Generation) -> Result<()> {
+        if self.is_silent.get() {
+            std::future::pending::<()>().await;
+        }
         ensure!(!self.is_down.get(), "connection refused");
         Ok(())
     }
