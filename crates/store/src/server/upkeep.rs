@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use weir_catalog::changes::{Doubt, Rewound};
 use weir_catalog::extents::{CopyId, DutiesSince, ExtentId, GiveUpOnStore, NewsFor, ReportDamage, StoreId, StoreReady};
+use weir_catalog::job::LatestCheckpoint;
 use weir_runtime::Moment;
 use weir_runtime::faults::planted;
 
@@ -19,6 +20,8 @@ const PARALLEL_CHECKS: usize = 8;
 const DAMAGE_PER_COMMAND: usize = 1024;
 /// How often free space is looked at, and removals that failed are tried again.
 const ROUNDS: Duration = Duration::from_secs(5);
+/// A disk may be so full that no bookmark can move until something is deleted.
+const LONGEST_REPRIEVE: Duration = Duration::from_secs(60);
 /// Among many, a store rests after each piece of news, so that all together ask the catalog only so often.
 const FEW_STORES: usize = 10;
 const REST_PER_STORE: Duration = Duration::from_millis(15);
@@ -103,8 +106,13 @@ impl Server {
     /// Deletes the files of copies that were dropped.
     pub(super) async fn remove_doomed(self: Rc<Self>) {
         loop {
-            let mut has_failed = false;
-            for copy in self.doomed.take() {
+            let (doomed, mut has_failed) = (self.doomed.take(), false);
+            if !doomed.is_empty() {
+                // Duties are told without waiting for slow witnesses, but this is not. Until it is answered, the voters
+                // may lose the change that replaced these copies, and no bookmark would show it.
+                _ = self.host.timeout(LONGEST_REPRIEVE, self.meta.query(LatestCheckpoint)).await;
+            }
+            for copy in doomed {
                 if let Err(error) = self.files.remove(copy).await {
                     tracing::warn!("cannot delete {copy}, and will try again: {error}");
                     self.doomed.borrow_mut().insert(copy);

@@ -6,12 +6,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use weir_catalog::counter::{Count, Increment};
 use weir_catalog::extents::Census;
+use weir_catalog::job::{Checkpoint, ClaimJob, CompleteCheckpoint, Epoch, ReleaseId};
 use weir_catalog::ledger::Head;
 use weir_catalog::plan::ReadPlan;
 use weir_catalog::sessions::Role;
 use weir_meta::{Identity, Meta, Voters};
 use weir_simulator::{DiskFaults, DiskImage, Machine, Process, Simulation, check_seeds};
-use weir_store::{SimulatedCluster, Store};
+use weir_store::{Settings, SimulatedCluster, Store};
 
 use crate::{MINUTE, SECOND, delete_bookmark, pattern, write_alone};
 
@@ -507,6 +508,90 @@ fn while_no_store_can_witness_a_command_no_reader_is_told_of_it_but_the_status_a
         _ = simulation.within(SECOND / 10, "the status", status).await;
         machines.iter().for_each(Machine::resume);
         assert_eq!(simulation.within(5 * SECOND, "a count", meta.query(Count)).await, 1);
+    });
+}
+
+/// No bookmark knows of the second checkpoint, so nothing keeps the cluster from going on from the first.
+#[test]
+fn slow_stores_keep_what_a_checkpoint_replaces_while_the_voters_may_yet_lose_that() {
+    check_seeds(0..10, async |simulation| {
+        let SimulatedCluster { machines, voters, meta, store, .. } = SimulatedCluster::start(&simulation, 5).await;
+        let generation = meta.execute(ClaimJob(ReleaseId::default())).await.unwrap();
+        let complete = async |epoch, manifest| {
+            let checkpoint = Checkpoint { epoch: Epoch(epoch), manifest };
+            meta.execute(CompleteCheckpoint { generation, checkpoint, extents: Default::default() }).await.unwrap();
+        };
+        let (first, second) =
+            (write_alone(&store, pattern(1, 9000)).await, write_alone(&store, pattern(2, 9000)).await);
+        complete(1, first.span).await;
+        drop(first.hold);
+        simulation.sleep(2 * SECOND).await;
+
+        let set_delay = |delay| {
+            let faults = DiskFaults { delay, ..DiskFaults::default() };
+            machines.iter().for_each(|machine| machine.process("store").disk().set_faults(faults));
+        };
+        set_delay(5 * SECOND);
+        // This keeps each store busy with an earlier bookmark.
+        try_to_count(&simulation, &meta, SECOND).await;
+        let images = Vec::from_iter(voters.processes().iter().map(|voter| (voter, voter.disk().image())));
+        _ = simulation.host().timeout(2 * SECOND, complete(2, second.span)).await;
+        machines.iter().for_each(Machine::stop);
+        drop((meta, store, second.hold));
+        images.iter().for_each(|(voter, image)| voter.disk().restore(image));
+        set_delay(Duration::ZERO);
+        machines.iter().for_each(Machine::start);
+
+        let read = async {
+            let meta = Meta::join(&simulation.host(), voters.tool()).await;
+            Store::new(simulation.host(), meta).read(first.span).await
+        };
+        assert_eq!(simulation.within(MINUTE, "the last checkpoint", read).await, Ok(pattern(1, 9000)));
+    });
+}
+
+/// Whatever has happened to the stores, a promise that waits for them is answered once a write could be made.
+#[test]
+fn in_any_shape_a_command_gets_its_reply_once_enough_stores_are_back() {
+    check_seeds(0..200, async |simulation| {
+        let shapes = [(1, 1), (2, 1), (2, 2), (3, 1), (3, 2), (3, 3), (4, 2), (4, 4), (5, 1), (5, 5), (7, 7)];
+        let (size, zones) = simulation.pick(&shapes);
+        let settings = Settings::new(size, zones);
+        let SimulatedCluster { mut machines, voters, meta, .. } =
+            SimulatedCluster::start_with(&simulation, settings).await;
+        let harm = async {
+            for store in machines.iter().map(|machine| machine.process("store")) {
+                match simulation.pick(&["stop", "wipe", "pause", "stuck", "failing"]) {
+                    "stop" => store.stop(),
+                    "wipe" => {
+                        store.stop();
+                        store.disk().wipe();
+                    }
+                    "pause" => store.pause(),
+                    "stuck" => store.disk().set_faults(DiskFaults { delay: 10 * SECOND, ..DiskFaults::default() }),
+                    _ => store.disk().set_faults(DiskFaults { errors: 1.0, ..DiskFaults::default() }),
+                }
+                simulation.sleep(simulation.duration(Duration::ZERO..SECOND)).await;
+            }
+            if simulation.chance(0.5) {
+                voters.processes()[voters.whole().await].crash();
+            }
+            simulation.sleep(simulation.pick(&[SECOND, 20 * SECOND, 3 * MINUTE])).await;
+            simulation.shuffle(&mut machines);
+            for store in machines[..settings.layout.fewest_copies()].iter().map(|machine| machine.process("store")) {
+                store.disk().set_faults(DiskFaults::default());
+                store.resume();
+                store.start();
+            }
+            simulation.within(30 * SECOND, "a reply", meta.execute(Increment)).await;
+        };
+        let keep_counting = async {
+            loop {
+                meta.execute(Increment).await;
+                simulation.sleep(SECOND / 10).await;
+            }
+        };
+        futures::future::select(std::pin::pin!(harm), std::pin::pin!(keep_counting)).await;
     });
 }
 
