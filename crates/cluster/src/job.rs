@@ -238,11 +238,13 @@ impl Site {
         let meta = self.host.timeout(QUORUM_PATIENCE, Meta::join(&self.host, tool(self))).await.context(NO_QUORUM)?;
         let outcome = self.host.timeout(PATIENCE + QUORUM_PATIENCE, work(&meta)).await;
         self.host.spawn(meta.leave()).detach();
-        outcome.ok().context("the voters do not answer, so this may or may not be done: it is safe to ask again")?
+        outcome.ok().context(UNANSWERED)?
     }
 }
 
-const NO_QUORUM: &str = "the voters do not answer, and nothing was changed: see `weir status`";
+const NO_QUORUM: &str = "the voters or most stores do not answer, and nothing was changed: see `weir status`";
+pub(crate) const UNANSWERED: &str =
+    "the voters or most stores do not answer, so this may or may not be done: it is safe to ask again";
 
 fn tool(site: &Site) -> Identity {
     let config = site.config();

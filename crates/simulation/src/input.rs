@@ -86,6 +86,7 @@ impl Input {
         let clients = Clients {
             simulation: simulation.clone(),
             client: Client::new(&simulation.host(), cluster.brokers()),
+            fixed_request_timeout: cluster.shape.fixed_request_timeout,
             partitions: Cell::new(partitions),
             workload: RefCell::new(Workload::draw(simulation, partitions)),
             history: history.clone(),
@@ -276,6 +277,7 @@ fn position(partition: &TopicPartition, offset: i64) -> Position {
 struct Clients {
     simulation: Simulation,
     client: Client,
+    fixed_request_timeout: Option<Duration>,
     partitions: Cell<i32>,
     workload: RefCell<Workload>,
     output: Rc<Output>,
@@ -389,7 +391,10 @@ impl Clients {
         }
     }
 
-    async fn producer(&self, settings: ProducerSettings) -> Producer {
+    async fn producer(&self, mut settings: ProducerSettings) -> Producer {
+        if let Some(timeout) = self.fixed_request_timeout {
+            (settings.request_timeout, settings.most_timeouts) = (timeout, 1);
+        }
         let (history, topics) = (self.history.clone(), Topic::ALL.map(Topic::name));
         let on_receipt = move |receipt: Receipt<'_>| history.borrow_mut().note_receipt(receipt);
         Producer::new(&self.client, settings, &topics, on_receipt).await.expect("cannot start a producer")

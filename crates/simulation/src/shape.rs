@@ -52,6 +52,8 @@ pub struct Shape {
     pub log_limits: LogLimits,
     /// Whether machines start their processes from old files now and then.
     pub has_stale_files: bool,
+    /// If there is one, producers give a broker just so long, as other clients than Weir's do.
+    pub fixed_request_timeout: Option<Duration>,
 }
 
 impl Shape {
@@ -77,6 +79,7 @@ impl Shape {
             log_policy: LogPolicy::default(),
             log_limits: LogLimits::default(),
             has_stale_files: false,
+            fixed_request_timeout: None,
         }
     }
 
@@ -131,6 +134,7 @@ impl Shape {
                 busy_bytes: simulation.pick(&[0, 0, 3000, LogLimits::default().busy_bytes]),
             },
             has_stale_files: simulation.chance(0.5),
+            fixed_request_timeout: None,
         }
     }
 

@@ -701,6 +701,20 @@ fn nobody_is_left_out_while_all_links_are_very_slow() {
     });
 }
 
+/// Weir's own producer gives a slow broker more time. Others are told to allow ten round trips between the machines.
+#[test]
+fn producers_with_a_fixed_timeout_of_ten_round_trips_keep_up_while_all_links_are_very_slow() {
+    check_seeds(0..8, async |simulation| {
+        let shape = Shape { fixed_request_timeout: Some(SECOND * 4), ..Shape::usual(5) };
+        let trial = start_as(&simulation, shape, 5, SECOND).await;
+        simulation.sleep(SECOND * 5).await;
+        trial.cluster.machines.iter().for_each(|machine| machine.set_link_delay(SECOND / 10));
+        simulation.sleep(SECOND * 130).await;
+        trial.expect_to_keep_up_with_the_log().await;
+        assert!(simulation.times_reached("machine-is-left-out") == 0, "a machine was left out");
+    });
+}
+
 #[test]
 fn nobody_is_left_out_while_a_round_trip_takes_most_of_a_second() {
     check_seeds(0..24, async |simulation| {

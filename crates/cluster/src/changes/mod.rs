@@ -15,7 +15,7 @@ use weir_engine::report::JobReport;
 use weir_engine::stored::Systems;
 use weir_meta::{Identity, Meta};
 
-use crate::job::check_systems;
+use crate::job::{UNANSWERED, check_systems};
 use crate::machine::{PROSPECTS_PATH, Prospects, Site};
 use crate::status::{PROBE_PATIENCE, QUORUM_PATIENCE, ask_coordinators};
 use crate::{Config, Machine, Role};
@@ -109,7 +109,7 @@ pub async fn submit(site: &Site, request: Request) -> Result<()> {
         outcome.map(drop).context("nothing was changed")
     };
     let outcome = site.host.timeout(SUBMIT_PATIENCE, submit).await;
-    outcome.ok().context("the voters do not answer, so the change may or may not be made: it is safe to ask again")?
+    outcome.ok().context(UNANSWERED)?
 }
 
 fn change_of(request: Request, mut config: Config) -> Result<Change> {

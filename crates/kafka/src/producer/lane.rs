@@ -119,7 +119,7 @@ impl Lane<'_> {
     fn settle(&mut self, response: ProduceResponse) -> Result<(), Error> {
         let (sent_at, sent) = self.in_flight.pop_front().ok_or_else(|| Error::unanswered("an answer came unasked"))?;
         let (took, least) = (self.shared.client.host.now() - sent_at, self.shared.settings.request_timeout);
-        self.patience = (took * 5 / 2).clamp(least, least * 4);
+        self.patience = (took * 5 / 2).min(least * self.shared.settings.most_timeouts).max(least);
         let answers: BTreeMap<_, _> = (response.responses.iter())
             .flat_map(|topic| topic.partition_responses.iter().map(|one| ((topic.name.as_str(), one.index), one)))
             .collect();

@@ -35,9 +35,10 @@ pub struct ProducerSettings {
     pub batch_bytes: usize,
     /// The size of unacknowledged records, before compression, at which `send` waits.
     pub buffer_bytes: usize,
-    /// How long a broker may be silent before the producer looks for another, and resends. One whose answers have
-    /// been slow gets up to four times that.
+    /// How long a broker may be silent before the producer looks for another, and resends.
     pub request_timeout: Duration,
+    /// A broker whose answers have been slow gets up to so many times that. Java's client and librdkafka give it 1.
+    pub most_timeouts: u32,
     /// The codec.
     pub compression: Compression,
 }
@@ -49,6 +50,7 @@ impl Default for ProducerSettings {
             batch_bytes: 256 << 10,
             buffer_bytes: 64 << 20,
             request_timeout: Duration::from_secs(3),
+            most_timeouts: 4,
             compression: Compression::Lz4,
         }
     }
