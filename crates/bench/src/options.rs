@@ -39,6 +39,8 @@ pub struct Options {
     /// How much memory each worker may use for state
     #[arg(long, default_value_t = 1024)]
     pub(crate) worker_memory_mib: u64,
+    // Off by default, as in `weir up`, so that runs compare with earlier ones. Turn it on to measure what security
+    // costs, which was about 11% more CPU (`journal/transport.md`).
     /// Secure the cluster: TLS on every connection, and clients that log in with a password
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]

@@ -11,10 +11,19 @@ pub struct OutsideKafka {
     #[serde(serialize_with = "write_brokers", deserialize_with = "read_brokers")]
     pub brokers: Vec<Address>,
     /// The consumer group under which a job shows its progress. The job never reads it back.
+    ///
+    /// Kafka's own tools can then show the job's lag. No gain was measured. It is off because the name must be one that
+    /// nobody else uses. Turn it on if you watch lag with those tools. See `journal/outside-kafka.md`.
     pub group: Option<String>,
     /// Encrypts the connections, and checks who the brokers are.
+    ///
+    /// Its cost was not measured. It is off because the brokers must be set up for it. Turn it on if they are, and
+    /// unless the network is trusted. See `journal/outside-kafka.md`.
     pub tls: Option<TlsFiles>,
     /// Logs in.
+    ///
+    /// Its cost was not measured. It is off because it needs an account. Turn it on if the brokers demand a login. See
+    /// `journal/outside-kafka.md`.
     pub sasl: Option<Sasl>,
 }
 

@@ -19,6 +19,10 @@ pub struct Options {
     /// How many workers, and partitions. Each task has one input fewer.
     #[arg(long, default_value_t = 65)]
     pub workers: u16,
+    // The grid gives a worker fewer peers, and the engine takes it by itself above 24 workers. It is off here so that
+    // each task has all others as inputs, which is the hard case for alignment. Turn it on to measure what a large job
+    // does: under skew a checkpoint's p99 was 0.83 s against 0.96 s, and behind a slow sink 2.06 s against 1.75 s
+    // (`journal/alignment.md`).
     /// Sends records through the grid of relays, rather than directly.
     #[arg(long)]
     pub grid: bool,

@@ -76,6 +76,9 @@ impl Format {
 pub struct Machine {
     #[command(flatten)]
     place: Place,
+    // This spares real machines their certificates, and the 11% of CPU that TLS costs (`journal/transport.md`). It is
+    // off because it opens everything to the network. Turn it on only for a trial on a network that nobody else
+    // reaches.
     /// Listen beyond loopback without credentials. Whoever reaches the ports can then read and change everything
     #[arg(long)]
     insecure: bool,

@@ -25,6 +25,7 @@ pub struct Options {
     /// How many machines run a ledger node [default: all, up to 10]
     #[arg(long, value_name = "N")]
     pub ledgers: Option<NonZero<usize>>,
+    // Off by default: `Spread::spares_voters` says why, and when to turn it on (`journal/real-machines.md`).
     /// Keep workers off the five machines that run the voters and coordinators
     #[arg(long)]
     pub no_workers_on_voters: bool,
@@ -46,6 +47,7 @@ pub struct Options {
     /// How much memory each worker may use for state [default: 1024]
     #[arg(long)]
     worker_memory_mib: Option<u64>,
+    // Off by default: `Settings::awaits_import` says why, and when to turn it on (`journal/import.md`).
     /// Do not start the job until `weir import` has given it its first state
     #[arg(long)]
     pub awaits_import: bool,

@@ -23,6 +23,7 @@ pub struct Up {
     machines: Option<u16>,
     #[command(flatten)]
     options: Options,
+    // Off by default: `Config::security` says what it gains and costs, and when to turn it on (`journal/transport.md`).
     /// Give a new cluster certificates and users, so that every port speaks only TLS: see docs/security.md
     #[arg(long)]
     secure: bool,

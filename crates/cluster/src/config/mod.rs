@@ -56,6 +56,10 @@ pub struct Config {
     #[serde(default)]
     pub settings: Settings,
     /// Where the credentials are. Without it nothing is encrypted, and nobody has to log in.
+    ///
+    /// With it every port has TLS, and users have rights. It is off for a cluster on loopback because it costs about
+    /// 11% more CPU, and somebody who is only trying Weir out would have to handle certificates. Turn it on whenever
+    /// others can reach the ports. See `journal/transport.md` and `journal/strangers.md`.
     pub security: Option<Security>,
     /// The outside systems that stand in for built-in ones, each a section of its own.
     #[serde(flatten)]

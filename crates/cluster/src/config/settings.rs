@@ -25,6 +25,10 @@ pub struct Settings {
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
     /// How much the log keeps at most, counting one copy, unless a job still needs more. Without it, time alone decides.
+    ///
+    /// It bounds the log's use of the disks, at the price of records that go before their time; no gain was measured.
+    /// It is off because no one size suits all disks. Turn it on if `retention`'s worth of input may not fit.
+    /// `journal/log.md` says how the log is cut.
     pub retention_mib: Option<u64>,
     /// The largest record that the log takes.
     pub max_record_kib: u32,
@@ -40,10 +44,17 @@ pub struct Settings {
     #[serde(with = "humantime_serde")]
     pub queue_time: Option<Duration>,
     /// In place of `queue_time`, a fixed limit for each channel. It is for comparisons: skew then stalls checkpoints.
+    ///
+    /// It gained nothing, and so is off: under skew, with 64 KiB, a checkpoint took a median of 145 s, against 1.74 s
+    /// with a bound in time. Turn it on only to repeat that comparison, which is in `journal/alignment.md`.
     pub queue_bytes: Option<u64>,
     /// Up to how many workers all talk to each other directly, rather than through relays.
     pub most_direct_workers: Option<usize>,
     /// Whether the job waits for `weir import`, rather than starting with no state.
+    ///
+    /// It lets a job begin from existing history, which is no gain that was measured. It is off because a job with
+    /// nothing to import would wait for ever. Turn it on when founding a cluster for an import, since that cannot be
+    /// done later. See `journal/import.md`.
     pub awaits_import: bool,
 }
 

@@ -26,6 +26,10 @@ pub struct Spread {
     /// How many run a ledger node. By default all, up to 10.
     pub ledgers: Option<NonZero<usize>>,
     /// Whether the machines of the voters and coordinators run no workers.
+    ///
+    /// That keeps busy workers from delaying the voters. The gain was not measured. It is off because five machines
+    /// would have none left for workers, and 45 and 125 ran well without it: with 1,000 workers the voters took 0.36
+    /// cores (`journal/real-machines.md`). Turn it on in a large cluster whose voters are short of processor time.
     pub spares_voters: bool,
 }
 

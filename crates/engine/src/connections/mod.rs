@@ -18,9 +18,20 @@ pub use self::s3::S3;
 #[serde(default, deny_unknown_fields)]
 pub struct Connections {
     /// Apache Kafka, in place of the log.
+    ///
+    /// Producers can then stay where they are. No gain was measured. It is off because Weir needs no other system, and
+    /// Kafka may delete what the job has yet to read. Turn it on if the input is in Kafka already. See
+    /// `journal/outside-kafka.md`.
     pub kafka: Option<Kafka>,
     /// PostgreSQL, in place of the ledger.
+    ///
+    /// Readers then have all of PostgreSQL, beside their own tables. No gain was measured. It is off because it needs a
+    /// server, which merged only about 200,000 rows a second, and was never tried at Kelvane's size. Turn it on if the
+    /// output must be there, and is less than that. See `journal/postgres.md`.
     pub postgres: Option<Postgres>,
     /// A bucket, in place of the stores for snapshots.
+    ///
+    /// The job's state then takes no room on the machines' disks. No gain was measured. It is off because it needs a
+    /// bucket, without which nothing commits. Turn it on if the state outgrows the disks. See `journal/s3.md`.
     pub s3: Option<S3>,
 }

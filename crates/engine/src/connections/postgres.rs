@@ -23,6 +23,10 @@ pub struct Postgres {
     /// A file that holds its password, at the same absolute path on every machine.
     pub password_file: Option<PathBuf>,
     /// With this, connections are encrypted, and the server's certificate must be valid for `host`.
+    ///
+    /// That keeps the password and the rows from whoever is on the network. Its cost was not measured. It is off
+    /// because it needs a server with a certificate. Turn it on unless the network is trusted. See
+    /// `journal/postgres.md`.
     pub tls: Option<TlsFiles>,
 }
 

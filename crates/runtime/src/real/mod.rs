@@ -177,6 +177,9 @@ impl Platform for OperatingSystem {
 }
 
 /// Faults that a test asks of a real process, as lists of names in its environment.
+///
+/// `WEIR_CRASH_AT` kills a process at an exact step, which no signal can; there is no gain to measure. It is off
+/// because it does so at every visit. Set it only in a test of recovery. See `journal/real-faults.md`.
 struct Environment {
     planted: String,
     crash_at: String,

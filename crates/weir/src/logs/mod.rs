@@ -21,6 +21,9 @@ use self::queue::Queue;
 
 /// The variable in which a machine tells a process its name, like `worker-3`.
 pub const NODE_VARIABLE: &str = "WEIR_NODE";
+/// With `json`, a collector can read each message without a pattern. No gain or cost was measured. It is off because
+/// people read text more easily. Turn it on where logs are collected. No journal entry weighs it;
+/// `journal/monitoring.md` is the nearest.
 const FORMAT_VARIABLE: &str = "WEIR_LOG_FORMAT";
 
 static IS_JSON: AtomicBool = AtomicBool::new(false);

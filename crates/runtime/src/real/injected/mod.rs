@@ -23,6 +23,9 @@ pub use self::hindrance::{Effect, Flapping, Hindrance};
 use crate::{Address, Connection, Credentials, Disk, Listener, Moment, Platform, Realm, ThreadMain, Tls};
 
 /// The environment variable that names a process's file of [`Faults`].
+///
+/// It lets a test harm real processes without root; there is no gain to measure. It is off because whoever can write
+/// that file can stop the process. Set it only in tests, as `weir chaos` does. See `journal/real-faults.md`.
 pub const VARIABLE: &str = "WEIR_FAULTS";
 /// How long a process may take to notice that its file has changed.
 const REFRESH: Duration = Duration::from_millis(25);
