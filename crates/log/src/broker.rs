@@ -196,6 +196,11 @@ impl Broker {
         self.host.now() - self.meta.last_contact() >= self.settings.isolation_limit
     }
 
+    /// Whether the voters keep an answer back, because too few stores have witnessed it.
+    pub fn is_held_up(&self) -> bool {
+        self.meta.held_up_at().is_some_and(|at| self.host.now() - at < self.settings.isolation_limit)
+    }
+
     /// Waits until the broker is isolated.
     pub async fn isolation(&self) {
         while !self.is_isolated() {

@@ -99,7 +99,9 @@ impl Settings {
 pub async fn serve(host: Host, meta: Meta, store: Store, settings: Settings) -> io::Result<Infallible> {
     let listener = host.listen_publicly(meta.realm(), &settings.listen, settings.max_batch_bytes).await?;
     let broker = Rc::new(Broker::new(host.clone(), meta, store, settings));
-    broker.survey().await;
+    // The voters hold this back while no store can witness it, and clients must not wait in the socket for that long.
+    // A view that is empty only lags: whatever relies on one refreshes it first.
+    _ = broker.patiently(broker.survey()).await;
 
     let _following = host.spawn(broker.clone().follow_layout());
     let _guarding = host.spawn(broker.clone().guard_against_isolation());

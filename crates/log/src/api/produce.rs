@@ -135,7 +135,9 @@ async fn admit(broker: &Broker, rights: Rights, request: &ProduceRequest) -> Res
     });
     if !is_all_led {
         // The client may know better than this broker.
-        broker.refresh_layout().await.map_err(|_| ErrorCode::NotLeaderOrFollower)?;
+        let refusal =
+            |_| if broker.is_held_up() { refuse_while_stuck() } else { ErrorCode::NotLeaderOrFollower.into() };
+        broker.refresh_layout().await.map_err(refusal)?;
     }
     let is_stuck = broker.staging.flushing_since.get().is_some_and(|since| broker.host.now() - since > STUCK);
     if is_stuck { Err(refuse_while_stuck()) } else { Ok(()) }

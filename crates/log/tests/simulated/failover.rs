@@ -234,6 +234,32 @@ fn a_new_client_loses_no_timeout_to_brokers_that_are_silent() {
     });
 }
 
+/// The voters tell no broker the layout meanwhile, since no store can witness it.
+#[test]
+fn brokers_that_start_while_the_stores_are_away_refuse_writes_and_keep_no_client_waiting() {
+    check_seeds(0..4, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let mut connection = world.connect().await;
+        assert_eq!(write(&mut connection, produce(batch("before", 0, None))).await, Ok(0));
+        world.set_stores_paused(true);
+        _ = simulation.host().timeout(seconds(5), world.client.create_topic("unwitnessed", 1)).await;
+        world.brokers.processes().iter().for_each(|broker| broker.crash());
+        simulation.sleep(seconds(10)).await;
+
+        for machine in &world.cluster.machines {
+            let ask = async { write(&mut world.connect_to(machine).await, produce(batch("refused", 0, None))).await };
+            assert_eq!(simulation.within(seconds(10), "an answer", ask).await, Err(ErrorCode::NotEnoughReplicas));
+        }
+        let told = simulation.host().timeout(seconds(30), world.client.metadata(&[TOPIC])).await;
+        assert!(told.is_err(), "a broker that knows no layout told of one");
+
+        world.set_stores_paused(false);
+        simulation.sleep(seconds(30)).await;
+        assert_eq!(write(&mut world.connect().await, produce(batch("after", 0, None))).await, Ok(1));
+        assert_eq!(world.values().await, ["before", "after"]);
+    });
+}
+
 #[test]
 fn a_stored_batchs_retry_is_acknowledged_though_the_limit_has_been_lowered() {
     check_seeds(0..2, async |simulation| {
