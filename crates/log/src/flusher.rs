@@ -17,13 +17,17 @@ use crate::staging::Request;
 const LARGE_FLUSH_BYTES: usize = 128 << 10;
 /// A small flush that takes longer than this may have crossed a slow link.
 const SLOW_FLUSH: Duration = Duration::from_millis(50);
+/// After two flushes in a row that took longer than this, the next waits for the clients that they held up.
+const VERY_SLOW_FLUSH: Duration = Duration::from_secs(1);
+/// It waits for this part of their time. A flush is four round trips, and a client needs at most one.
+const GATHERING_DIVISOR: u32 = 5;
 /// Clocks that are kept set differ by less, so their batches are stored as they came.
 const CLOCK_TOLERANCE_MS: i64 = 1000;
 
 pub(crate) async fn run(broker: Rc<Broker>) {
     let Broker { host, staging, settings, .. } = &*broker;
     let appender = broker.store.appender(settings.extents);
-    let (mut pages, mut urgency) = (Vec::new(), Urgency::AtOnce);
+    let (mut pages, mut urgency, mut last_took) = (Vec::new(), Urgency::AtOnce, Duration::ZERO);
     loop {
         staging.wait_for_any().await;
         let next_flush = host.now() + until_next_beat(host.wall_clock_ms(), settings.flush_interval);
@@ -31,8 +35,14 @@ pub(crate) async fn run(broker: Rc<Broker>) {
         staging.flushing_since.set(Some(began));
         pages = flush(&broker, &appender, staging.take(), &pages, urgency).await;
         staging.flushing_since.set(None);
-        if is_hurried && host.now() - began > SLOW_FLUSH {
+        let took = host.now() - began;
+        if is_hurried && took > SLOW_FLUSH {
             broker.meta.vitals().note_hurry();
+        }
+        // A client that was held up sends more only now. If that just missed the next flush, it would wait for two each time.
+        let usual = took.min(std::mem::replace(&mut last_took, took));
+        if is_hurried && usual > VERY_SLOW_FLUSH {
+            host.sleep(usual / GATHERING_DIVISOR).await;
         }
         // A flush costs about the same whatever its size, so gather for as long as nobody is held up.
         let woken = host.timeout(next_flush - host.now(), staging.wait_for_urgency()).await;
