@@ -516,6 +516,12 @@ fn while_no_store_can_witness_a_command_no_reader_is_told_of_it_but_the_status_a
 fn slow_stores_keep_what_a_checkpoint_replaces_while_the_voters_may_yet_lose_that() {
     check_seeds(0..10, async |simulation| {
         let SimulatedCluster { machines, voters, meta, store, .. } = SimulatedCluster::start(&simulation, 5).await;
+        drop(store);
+        meta.leave().await;
+        // This writer dies with the machines, so that no running process remembers what the voters lose.
+        let writer = machines[0].client("writer").host();
+        let meta = Meta::join(&writer, voters.tool()).await;
+        let store = Store::new(writer, meta.clone());
         let generation = meta.execute(ClaimJob(ReleaseId::default())).await.unwrap();
         let complete = async |epoch, manifest| {
             let checkpoint = Checkpoint { epoch: Epoch(epoch), manifest };
@@ -531,15 +537,15 @@ fn slow_stores_keep_what_a_checkpoint_replaces_while_the_voters_may_yet_lose_tha
             let faults = DiskFaults { delay, ..DiskFaults::default() };
             machines.iter().for_each(|machine| machine.process("store").disk().set_faults(faults));
         };
-        set_delay(5 * SECOND);
-        // This keeps each store busy with an earlier bookmark.
+        // This keeps each store busy with an earlier bookmark, while it could delete a copy at once.
+        set_delay(600 * MINUTE);
         try_to_count(&simulation, &meta, SECOND).await;
+        set_delay(Duration::ZERO);
         let images = Vec::from_iter(voters.processes().iter().map(|voter| (voter, voter.disk().image())));
         _ = simulation.host().timeout(2 * SECOND, complete(2, second.span)).await;
         machines.iter().for_each(Machine::stop);
-        drop((meta, store, second.hold));
+        std::mem::forget(second.hold);
         images.iter().for_each(|(voter, image)| voter.disk().restore(image));
-        set_delay(Duration::ZERO);
         machines.iter().for_each(Machine::start);
 
         let read = async {
