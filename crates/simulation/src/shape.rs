@@ -10,6 +10,8 @@ use weir_simulator::Simulation;
 use weir_store::{AppenderOptions, Balancing};
 
 const SECOND: Duration = Duration::from_secs(1);
+/// What `docs/log.md` tells producers to set.
+const ADVISED_REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A cluster's size and limits. Most limits are drawn tiny, so that a short run meets what takes days in service.
 #[derive(Clone, Debug)]
@@ -79,7 +81,7 @@ impl Shape {
             log_policy: LogPolicy::default(),
             log_limits: LogLimits::default(),
             has_stale_files: false,
-            fixed_request_timeout: None,
+            fixed_request_timeout: Some(ADVISED_REQUEST_TIMEOUT),
         }
     }
 
@@ -134,7 +136,7 @@ impl Shape {
                 busy_bytes: simulation.pick(&[0, 0, 3000, LogLimits::default().busy_bytes]),
             },
             has_stale_files: simulation.chance(0.5),
-            fixed_request_timeout: None,
+            fixed_request_timeout: Some(ADVISED_REQUEST_TIMEOUT),
         }
     }
 

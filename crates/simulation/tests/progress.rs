@@ -704,8 +704,17 @@ fn nobody_is_left_out_while_all_links_are_very_slow() {
 /// Weir's own producer gives a slow broker more time. Others are told to allow ten round trips between the machines.
 #[test]
 fn producers_with_a_fixed_timeout_of_ten_round_trips_keep_up_while_all_links_are_very_slow() {
-    check_seeds(0..8, async |simulation| {
-        let shape = Shape { fixed_request_timeout: Some(SECOND * 4), ..Shape::usual(5) };
+    check_producers_on_very_slow_links(Some(SECOND * 4));
+}
+
+#[test]
+fn weirs_own_producers_keep_up_while_all_links_are_very_slow() {
+    check_producers_on_very_slow_links(None);
+}
+
+fn check_producers_on_very_slow_links(fixed_request_timeout: Option<Duration>) {
+    check_seeds(0..8, async move |simulation| {
+        let shape = Shape { fixed_request_timeout, ..Shape::usual(5) };
         let trial = start_as(&simulation, shape, 5, SECOND).await;
         simulation.sleep(SECOND * 5).await;
         trial.cluster.machines.iter().for_each(|machine| machine.set_link_delay(SECOND / 10));

@@ -27,7 +27,9 @@ pub(super) async fn produce(post: &Post, town: Town, shard: u64, settled: Arc<At
         Rc::new(Outbox { recorder: post.recorder.clone(), producer: shard, pending: RefCell::default(), settled });
     let client = post.target.log(&post.host);
     let (topics, settler) = (Topic::ALL.map(Topic::name), outbox.clone());
-    let starting = Producer::new(&client, ProducerSettings::default(), &topics, move |receipt| settler.settle(receipt));
+    // It resends as soon as other clients do.
+    let settings = ProducerSettings { most_timeouts: 1, ..ProducerSettings::default() };
+    let starting = Producer::new(&client, settings, &topics, move |receipt| settler.settle(receipt));
     let producer = post.host.timeout(post.target.patience, starting).await.context("a producer cannot start")??;
 
     let sending = async {

@@ -102,6 +102,8 @@ async fn send(world: Rc<World>, id: u64, record: Rc<Record>) {
         batch_bytes: simulation.pick(&[30, 1_000]),
         compression: simulation.pick(&[Compression::None, Compression::Snappy, Compression::Lz4]),
         request_timeout: seconds(simulation.pick(&[1, 3])),
+        // It resends as soon as other clients do.
+        most_timeouts: 1,
         buffer_bytes: 2_000,
         ..ProducerSettings::default()
     };

@@ -73,7 +73,7 @@ async fn backlog_after(world: &World, partition: i32, time_in_seconds: u32) -> u
         receipt.outcome.expect("a record was refused");
         counter.update(|count| count + receipt.tags.len() as u32);
     };
-    let settings = ProducerSettings { batch_bytes: 200, ..ProducerSettings::default() };
+    let settings = ProducerSettings { batch_bytes: 200, most_timeouts: 1, ..ProducerSettings::default() };
     let producer = Producer::new(&world.client, settings, &[TOPIC], count).await.unwrap();
     let records = RECORDS_A_SECOND * time_in_seconds;
     for _ in 0..records {

@@ -88,9 +88,8 @@ impl Sender {
             noisy.extend(partitions.pop_if(|_| count > 1 && rules.idle_after.is_some() && simulation.chance(0.5)));
         }
         let on_receipt = move |receipt: Receipt<'_>| history.borrow_mut().note_receipt(receipt);
-        let producer = Producer::new(&client, ProducerSettings::default(), &TOPICS, on_receipt)
-            .await
-            .expect("cannot start a producer");
+        let settings = ProducerSettings { most_timeouts: 1, ..ProducerSettings::default() };
+        let producer = Producer::new(&client, settings, &TOPICS, on_receipt).await.expect("cannot start a producer");
         let keys = simulation.pick(&[1, 5, 50]);
         Sender { simulation: simulation.clone(), rules, events: events.clone(), producer, partitions, noisy, keys }
     }
