@@ -77,10 +77,19 @@ Up to four slow rounds overlap, so that a slow link costs one round trip and not
 While fewer stores work than a write needs, no offset is committed and no change is reported as made. Once one of those waits, or the voters' leader changes, readers get errors too. The voters' protocol is `WME7`.
 
 A record now takes four round trips between machines where they are slow, and took three. With round trips of 0.4 s, a busy producer then waited over 3 s, and resent for ever (`nobody_is_left_out_while_all_links_are_very_slow`).
-Weir's own producer now allows a broker more time if its last answer was slow (`kafka/src/producer/lane.rs`). Others need a longer `request.timeout.ms` on such links.
+Weir's own producer now allows a broker more time if its last answer was slow (`kafka/src/producer/lane.rs`). Others should have a longer `request.timeout.ms` on such links, though [the broker now helps them](busy-producer-waits-for-two-flushes.md).
 
 **Tried.** A longer limit for all replies. With 5 s, a job whose disks all take up to 3 s got no further for a minute, since each of its many small commands and queries paid for a round or two.
 And suspects were excused at once, which gave up P48 for two disks that take half a second.
 
 **Left.** Stores that were excused, in two zones or more, may be the only ones to keep their disks. [That clashes with the promises of progress](old-disks-windows.md).
 `stores_in_two_zones_that_were_both_away_remember_the_last_moment` is expected to fail.
+
+**Attack.** Somebody who had not written the fix found that it could lose the latest checkpoint. A store is told of its duties without waiting for slow witnesses, so it deleted the copies that a new checkpoint replaced.
+If the voters then lost that checkpoint, no bookmark showed it, and the cluster went on from one that was gone. A store now first asks a question that does wait for them (`remove_doomed` in `store/src/server/upkeep.rs`).
+That costs a query for each round of deletions. It waits a minute at most, since a full disk may need the room. So the window stays open for voters that go back by more than that, while no bookmark has moved.
+
+`slow_stores_keep_what_a_checkpoint_replaces_while_the_voters_may_yet_lose_that` shows it: without the fix, all ten seeds find the copies gone. As first written it was wrong, and failed with the fix too:
+its own client outlived the voters and knew of the lost change, as could a store whose sync was drawn short. The cluster then rightly stopped. Its writer now dies with the machines, and each bookmark is stuck.
+
+`in_any_shape_a_command_gets_its_reply_once_enough_stores_are_back` found no reply that waits for ever. SQL and the commands keep their limits while the stores are away, but [a broker that started then did not](broker-starts-while-stores-are-away.md).

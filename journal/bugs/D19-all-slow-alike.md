@@ -38,3 +38,7 @@ All else must be logged and billed in the same minute as before. Its seeds and i
 
 **The third attack.** The longer limit was only read, together with the wait for witnesses. That wait counts as part of an answer's time, so slow witnesses raise the limit to its 10 s, and to 20 s for each question about them.
 One quick answer lowers it again, and the search for another leader does not wait for it.
+
+**The fourth attack.** After [A9](A9-three-old-disks.md#slow-stores), these tests passed only because Weir's own producer gave a slow broker up to four timeouts. Java's and librdkafka's give it one.
+So the documents now tell them to allow ten round trips between the machines, and `producers_with_a_fixed_timeout_of_ten_round_trips_keep_up_while_all_links_are_very_slow` checks that advice.
+Its seed 6 failed, as did that of the older test. That was [a bug in the broker](busy-producer-waits-for-two-flushes.md). With it mended they pass, also with the 3 s that they first had.

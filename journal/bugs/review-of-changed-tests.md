@@ -96,3 +96,21 @@ Checked by somebody who had written none of them.
 | `sinks/postgres/recovery.rs`, `sinks/out_of_reach.rs` | As strict. Steps moved into functions, with the same order, times and demands. |
 | The simulator's operator, who drops `transactions of` the faulty sink | Stricter. That sink has the 15 s that all had. No other may be left with transactions any more. |
 | `the_shares_of_many_users_do_not_add_up_and_a_newcomer_still_has_room` | **The old one was wrong**: it demanded the cut that P82 forbids. The new one has exact numbers, and its last user is the newcomer. But the sum that it allows is larger: 2,000,000 streams and 128 MiB, where it was 750,000 and 48 MiB. [C18](C18-suspected-from-reading.md) records that cost. |
+
+## The other tests that changed after `6ce34e4`
+
+Checked by somebody who had written none of them.
+
+| Test | Verdict |
+|---|---|
+| `a_stuck_broker_is_left_out_though_checkpoints_stop_a_little_later` | **The old one was wrong.** In seed 0 its wait ended on other machines' workers, 5 s before the broker's write timed out, so the coordinators were gone before it could see a checkpoint. The new one has the same seeds and limits, and without its fix all four fail. |
+| Every test with Weir's own producer, once that gave a slow broker four timeouts | **Weaker, and undone.** They resent less, and `nobody_is_left_out_while_all_links_are_very_slow` passed only so, which hid [a bug](busy-producer-waits-for-two-flushes.md). The producers of the simulations, of the log's storm and slow links, and of `weir chaos` have one timeout again. One test keeps the four. |
+| The fewest copies, in `simulation/src/copies.rs` | As strict. It differs only for a cluster that is founded with one machine and gains a second, which no older story has. There one copy passes until the storm is over, and then two are demanded. |
+| The planted `checkpoint-references-no-state` | As strict, as above. Each text is the refusal to fall back, whatever its cause. The worker's is still demanded by `a_job_waits_for_state_that_is_damaged_or_really_gone_…`. |
+| The checker's rule for P33 | The old one was wrong about other writers. The new one still fails for a skipped or repeated offset, and also checks the reason. But it read the log for up to 20 s before its 60 s began, so **it allowed 80 s**. That read now counts towards the limit. |
+| `four_voters_that_are_formatted_again_wait_for_the_fifth` | Stricter. An expected failure became a test, with ten seeds for one, and a second demand. |
+| `a_request_that_is_held_up_behind_a_thousand_others_…`, `stores_that_are_all_slow_and_lose_nothing_…`, `no_manifest_is_stranded_…`, `postgres_conforms_without_room_to_prepare` | Stricter. Each only lost its mark as an expected failure, or as ignored. |
+| `a_job_goes_on_though_it_was_down_for_longer_than_kafka_keeps_offsets` | Another case than the expected failure that it replaces: groups expire only if their commit allowed it. Groups that are gone all the same still stop the job. |
+| `what_a_running_copy_of_the_cluster_has_written_is_not_overwritten` | An expected failure that planted the next id, which a copy can no longer share. `traps/bucket_copies.rs` uses a real copy's objects instead. |
+| The script of D18, in `bugs/` | Deleted. It could not fail the run, so nothing was lost. |
+| The catalog's tests of the log, `checkpoint.rs`, and the simulated cluster's newcomers | As strict. A new field, a new version, and a case that no older story has. |
