@@ -34,8 +34,13 @@ pub fn parse_tokens(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>, Pa
     // Each look ahead would walk over these again, however many there are.
     tokens.dedup_by(|next, first| matches!((&first.token, &next.token), (Token::Whitespace(_), Token::Whitespace(_))));
     let dialect = Metered { steps_left: Cell::new(FREE_STEPS + STEPS_PER_TOKEN * tokens.len()) };
-    match catch_unwind(AssertUnwindSafe(|| Parser::new(&dialect).with_tokens_with_locations(tokens).parse_statements()))
-    {
+    let parse_all = || {
+        let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
+        let statements = parser.parse_statements()?;
+        // It takes a stray `END` for that of a block, and stops there without an error.
+        parser.expect_token(&Token::EOF).map(|_| statements)
+    };
+    match catch_unwind(AssertUnwindSafe(parse_all)) {
         Ok(outcome) => outcome,
         Err(cause) if cause.is::<OutOfSteps>() => Err(ParserError::RecursionLimitExceeded),
         Err(panic) => resume_unwind(panic),

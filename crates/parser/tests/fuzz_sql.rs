@@ -2,8 +2,10 @@
 //!
 //! Instrument: `weir-parser`, `sqlparser`.
 
+use sqlparser::ast::Statement;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::Token;
 use weir_fuzz::{Limit, Target};
 
 const STATEMENTS: [&str; 7] = [
@@ -31,7 +33,13 @@ fn no_text_is_dear_to_parse() {
             assert!(!STATEMENTS.contains(&text));
         } else if !text.contains("/*") && !text.contains("--") {
             // Comments are left out, since the library keeps some of them as hints.
-            assert_eq!(outcome.ok(), Parser::parse_sql(&PostgreSqlDialect {}, text).ok());
+            assert_eq!(outcome.ok(), parse_without_limit(text));
         }
     });
+}
+
+/// What the library makes of `text`, if it reads all of it.
+fn parse_without_limit(text: &str) -> Option<Vec<Statement>> {
+    let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).ok()?;
+    parser.parse_statements().ok().filter(|_| parser.peek_token() == Token::EOF)
 }

@@ -148,3 +148,27 @@ fn a_total_of_drawn_numbers_is_the_sum_of_its_subtotals() {
     let totals = "SELECT sum((random() * 1e9)::bigint) AS drawn FROM bills GROUP BY ROLLUP (readings)";
     assert_eq!(fixture.client().row(&format!("SELECT 2 * max(drawn) - sum(drawn) FROM ({totals}) t")), "0");
 }
+
+#[test]
+fn a_stray_end_cuts_no_query_short() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    assert_eq!(client.row("SELECT count(*) AS end FROM generate_series(1, 100) g"), "100");
+    client.fails("SELECT count(*) end FROM generate_series(1, 100) g", "42601");
+    client.fails("SELECT count(*) FROM bills WHERE CASE WHEN readings > 0 THEN true END END AND false", "42601");
+}
+
+/// In PostgreSQL the first column is called `a`, and so it is the one to sort by.
+#[test]
+fn a_column_is_given_no_other_name_than_in_postgresql() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    let query = |alias| {
+        format!(
+            "SELECT b FROM (SELECT (SELECT * FROM (SELECT 1 AS a) q) {alias}, b
+             FROM (VALUES (1, 9), (2, 2)) v (a, b) ORDER BY a, b LIMIT 1) t"
+        )
+    };
+    assert_eq!(client.row(&query("AS a")), "2");
+    client.fails(&query(""), "0A000");
+}

@@ -82,16 +82,16 @@ pub(super) fn name_in(schema: &str, name: &ObjectName) -> Result<String> {
 }
 
 /// What PostgreSQL calls the column of an expression without an alias.
-pub(super) fn column_name(expression: &Expr) -> String {
-    own_name(expression).unwrap_or_else(|| fallback_name(expression).into())
+pub(super) fn column_name(expression: &Expr) -> Result<String> {
+    own_name(expression).unwrap_or_else(|| Ok(fallback_name(expression).into()))
 }
 
 /// The name that an expression gives its column even through a cast, if it has one.
-pub fn own_name(expression: &Expr) -> Option<String> {
+pub fn own_name(expression: &Expr) -> Option<Result<String>> {
     let word = match expression {
-        Expr::Identifier(name) => return identifier(name).ok(),
-        Expr::CompoundIdentifier(parts) => return identifier(parts.last()?).ok(),
-        Expr::Function(function) => return identifier(function.name.0.last()?.as_ident()?).ok(),
+        Expr::Identifier(name) => return Some(identifier(name)),
+        Expr::CompoundIdentifier(parts) => return parts.last().map(identifier),
+        Expr::Function(function) => return function.name.0.last()?.as_ident().map(identifier),
         Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => return own_name(inner),
         Expr::Case { else_result, .. } => return own_name(else_result.as_ref()?),
         Expr::Subquery(query) => return first_column_name(&query.body),
@@ -107,7 +107,7 @@ pub fn own_name(expression: &Expr) -> Option<String> {
         Expr::Trim { trim_where, .. } => trim_function(trim_where.as_ref()),
         _ => return None,
     };
-    Some(word.into())
+    Some(Ok(word.into()))
 }
 
 fn fallback_name(expression: &Expr) -> &'static str {
@@ -122,16 +122,17 @@ fn fallback_name(expression: &Expr) -> &'static str {
     }
 }
 
-fn first_column_name(body: &SetExpr) -> Option<String> {
+fn first_column_name(body: &SetExpr) -> Option<Result<String>> {
     match body {
         SetExpr::Select(select) => match select.projection.first()? {
             SelectItem::UnnamedExpr(expression) => Some(column_name(expression)),
-            SelectItem::ExprWithAlias { alias, .. } => identifier(alias).ok(),
-            _ => None,
+            SelectItem::ExprWithAlias { alias, .. } => Some(identifier(alias)),
+            // `ORDER BY` would take a made-up name for another column's.
+            _ => Some(Err(unsupported("(SELECT * …) as a column without a name (give it one with AS)"))),
         },
         SetExpr::Query(query) => first_column_name(&query.body),
         SetExpr::SetOperation { left, .. } => first_column_name(left),
-        _ => Some("column1".into()),
+        _ => Some(Ok("column1".into())),
     }
 }
 

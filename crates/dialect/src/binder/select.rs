@@ -98,7 +98,7 @@ impl Binder<'_> {
         let mut columns = Vec::new();
         for item in items {
             match item {
-                SelectItem::UnnamedExpr(value) => columns.push((column_name(value), self.expression(value)?)),
+                SelectItem::UnnamedExpr(value) => columns.push((column_name(value)?, self.expression(value)?)),
                 SelectItem::ExprWithAlias { expr, alias } => columns.push((identifier(alias)?, self.expression(expr)?)),
                 SelectItem::Wildcard(options) if is_plain(options) => match self.scopes.last() {
                     Some(scope) if !scope.columns.is_empty() => columns.extend_from_slice(&scope.columns),

@@ -57,6 +57,8 @@ pub(crate) struct Request {
     pub formats: Vec<Format>,
     /// The session's time zone, unless that is `UTC` by this very name.
     pub zone: Option<String>,
+    /// Who has logged in, if anybody had to.
+    pub user: Option<String>,
 }
 
 /// What a statement takes and gives.

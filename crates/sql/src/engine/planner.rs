@@ -48,7 +48,7 @@ impl Planner {
     }
 
     pub fn describe(&self, text: &str, declared: &[u32], tables: Tables) -> Result<Description> {
-        let parsed = Parsed::new(text, tables)?;
+        let parsed = Parsed::new(text, USER, tables)?;
         let types = parsed.parameter_types(declared)?;
         let bound = parsed.plan(&types, &vec![Parameter::NULL; types.len()])?;
         let columns = columns(&bound.names, &bound.declared, bound.plan.schema().as_arrow())?;
@@ -56,7 +56,7 @@ impl Planner {
     }
 
     pub async fn start(&self, request: &Request, tables: Tables) -> Result<Query> {
-        let parsed = Parsed::new(&request.text, tables)?;
+        let parsed = Parsed::new(&request.text, request.user.as_deref().unwrap_or(USER), tables)?;
         let types = parsed.parameter_types(&request.types)?;
         if types.len() != request.parameters.len() {
             let message = format!("the statement has {} parameters, but got {}", types.len(), request.parameters.len());
@@ -80,10 +80,10 @@ impl Planner {
 }
 
 impl Parsed {
-    fn new(text: &str, tables: Tables) -> Result<Self> {
+    fn new(text: &str, user: &str, tables: Tables) -> Result<Self> {
         let mut statement = syntax::parse(catalog::simpler_statement(text).unwrap_or(text))?;
         syntax::check(&statement)?;
-        let catalog = Catalog::of(tables.schema.clone());
+        let catalog = Catalog::of(tables.schema.clone(), user);
         catalog::restate(&mut statement, &catalog)?;
         Ok(Self { statement, tables, catalog })
     }
@@ -121,8 +121,8 @@ impl Parsed {
                 let version = format!("PostgreSQL {SERVER_VERSION}");
                 let facts = [
                     ("version", version.as_str()),
-                    ("current_user", USER),
-                    ("session_user", USER),
+                    ("current_user", &catalog.user),
+                    ("session_user", &catalog.user),
                     ("current_database", DATABASE),
                     ("current_catalog", DATABASE),
                     ("current_schema", "public"),

@@ -28,6 +28,7 @@ struct Entry {
 pub(super) struct Client {
     pub id: i32,
     pub caller: Caller,
+    pub user: Option<String>,
     pub quota: Rc<Quota>,
     signal: Rc<Notify>,
     all: Rc<Clients>,
@@ -40,7 +41,7 @@ impl Clients {
             Caller::Trusted => None,
             Caller::User(_, login) => Some(login.name().to_owned()),
         };
-        let quota = self.quotas.borrow_mut().entry(user).or_insert_with(|| Rc::new(Quota::new())).clone();
+        let quota = self.quotas.borrow_mut().entry(user.clone()).or_insert_with(|| Rc::new(Quota::new())).clone();
         let mut by_id = self.by_id.borrow_mut();
         if by_id.len() >= limit && by_id.values().filter(|entry| Rc::ptr_eq(&entry.quota, &quota)).count() >= guaranteed
         {
@@ -50,7 +51,7 @@ impl Clients {
         self.last_id.set(id);
         let signal = Rc::new(Notify::new());
         by_id.insert(id, Entry { secret, signal: signal.clone(), quota: quota.clone() });
-        Some(Client { id, caller, quota, signal, all: self.clone() })
+        Some(Client { id, caller, user, quota, signal, all: self.clone() })
     }
 
     pub fn cancel(&self, id: i32, secret: i32) {

@@ -142,7 +142,7 @@ impl Connection {
             Statement::Query(text) => {
                 let view = self.link.wait(self.session.view(&self.node.source)).await?;
                 let zone = self.session.variables().zone().map(String::from);
-                let request = Request { text: text.clone(), zone, ..request };
+                let request = Request { text: text.clone(), zone, user: self.link.client.user.clone(), ..request };
                 Ok(Some(self.link.wait(self.node.open(request, view, self.quota.clone())).await?))
             }
             Statement::Show(name) => Ok(Some(self.show(name, &request.formats)?)),

@@ -147,3 +147,17 @@ pub async fn connect(cluster: &Secured, settings: &str) -> Result<Client, tokio_
 fn tls(cluster: &Secured) -> MakeRustlsConnect {
     MakeRustlsConnect::new(Tls::load(&cluster.trust()).unwrap().config())
 }
+
+#[test]
+fn the_current_user_is_the_one_who_has_logged_in() {
+    let cluster = Secured::start(0);
+    block_on(async |_| {
+        // The second must not get the first one's answer from the cache.
+        for user in ["reader", "admin"] {
+            let client = connect(&cluster, &format!("user={user} password={}", cluster.password(user))).await.unwrap();
+            let sql = "SELECT current_user, session_user WHERE has_schema_privilege(current_user, 'public', 'usage')";
+            let row = client.query_one(sql, &[]).await.unwrap();
+            assert_eq!((row.get(0), row.get(1)), (user, user));
+        }
+    });
+}

@@ -13,10 +13,13 @@ use crate::variables::USER;
 pub(super) fn find(
     name: &str,
     arguments: usize,
+    asker: Arc<str>,
     relations: impl FnOnce() -> Arc<[Relation]>,
 ) -> Option<(&'static str, Vec<Type>, Type, Kernel)> {
     // The columns on which these are called are always NULL: the ledger has no defaults, and no lists of rights.
     let of_nothing = || Err::<String, _>(unsure("this value"));
+    // Whoever can ask has the owner's rights, which are only to read.
+    let known = move |user: &str| if user == USER || *user == *asker { Ok(()) } else { Err(unsure("this user")) };
     let (name, (parameters, result, kernel)) = match (name, arguments) {
         ("pg_get_expr", 2) => ("pg_get_expr", (move |_: &str, _: u32| of_nothing()).into_kernel()),
         ("pg_get_expr", 3) => ("pg_get_expr", (move |_: &str, _: u32, _: bool| of_nothing()).into_kernel()),
@@ -24,17 +27,19 @@ pub(super) fn find(
         ("format_type", 2) => ("format_type", format_type.into_kernel()),
         ("pg_get_userbyid", 1) => ("pg_get_userbyid", user_name.into_kernel()),
         ("pg_encoding_to_char", 1) => ("pg_encoding_to_char", encoding_name.into_kernel()),
-        ("has_schema_privilege", 2) => {
-            ("has_schema_privilege", (|it: &str, to: &str| may_use(USER, it, to)).into_kernel())
+        ("has_schema_privilege", 2) => ("has_schema_privilege", may_use.into_kernel()),
+        ("has_schema_privilege", 3) => {
+            let may = move |user: &str, it: &str, to: &str| known(user).and_then(|()| may_use(it, to));
+            ("has_schema_privilege", may.into_kernel())
         }
-        ("has_schema_privilege", 3) => ("has_schema_privilege", may_use.into_kernel()),
         ("has_table_privilege", 2) => {
             let all = relations();
-            ("has_table_privilege", (move |it: &str, to: &str| may_read(&all, USER, it, to)).into_kernel())
+            ("has_table_privilege", (move |it: &str, to: &str| may_read(&all, it, to)).into_kernel())
         }
         ("has_table_privilege", 3) => {
             let all = relations();
-            ("has_table_privilege", (move |user: &str, it: &str, to: &str| may_read(&all, user, it, to)).into_kernel())
+            let may = move |user: &str, it: &str, to: &str| known(user).and_then(|()| may_read(&all, it, to));
+            ("has_table_privilege", may.into_kernel())
         }
         ("pg_table_is_visible", 1) => {
             let all = relations();
@@ -59,21 +64,20 @@ fn encoding_name(number: i32) -> Result<String> {
     if number == UTF8 { Ok("UTF8".into()) } else { Err(unsure("this encoding")) }
 }
 
-fn may_use(user: &str, schema: &str, right: &str) -> Result<bool> {
+fn may_use(schema: &str, right: &str) -> Result<bool> {
     if !SCHEMAS.iter().any(|(known, _)| *known == schema) {
         return Err(unsure("this schema"));
     }
-    has_right(user, right, "usage", &["create"])
+    has_right(right, "usage", &["create"])
 }
 
-fn may_read(all: &[Relation], user: &str, table: &str, right: &str) -> Result<bool> {
+fn may_read(all: &[Relation], table: &str, right: &str) -> Result<bool> {
     Relation::named(all, table)?;
-    has_right(user, right, "select", &["insert", "update", "delete", "truncate", "references", "trigger"])
+    has_right(right, "select", &["insert", "update", "delete", "truncate", "references", "trigger"])
 }
 
-fn has_right(user: &str, right: &str, granted: &str, denied: &[&str]) -> Result<bool> {
+fn has_right(right: &str, granted: &str, denied: &[&str]) -> Result<bool> {
     match right.to_ascii_lowercase().as_str() {
-        _ if user != USER => Err(unsure("this user")),
         right if right == granted || denied.contains(&right) => Ok(right == granted),
         _ => Err(unsure("this privilege")),
     }

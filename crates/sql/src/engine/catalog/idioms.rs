@@ -38,7 +38,7 @@ impl VisitorMut for Restater<'_> {
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
         for item in &mut select.projection {
             if let SelectItem::UnnamedExpr(expr) = item
-                && let Some(name) = weir_dialect::own_name(expr)
+                && let Some(Ok(name)) = weir_dialect::own_name(expr)
             {
                 let expr = std::mem::replace(expr, Expr::value(Value::Null));
                 *item = SelectItem::ExprWithAlias { expr, alias: Ident::with_quote('"', name) };

@@ -27,6 +27,8 @@ const FIRST_OID: i32 = 16384;
 
 pub(super) struct Catalog {
     ledger: Arc<dyn SchemaProvider>,
+    /// Who asks.
+    pub user: Arc<str>,
     /// Most queries never need them.
     relations: OnceLock<Arc<[Relation]>>,
 }
@@ -42,8 +44,8 @@ struct Relation {
 }
 
 impl Catalog {
-    pub fn of(ledger: Arc<dyn SchemaProvider>) -> Self {
-        Self { ledger, relations: OnceLock::new() }
+    pub fn of(ledger: Arc<dyn SchemaProvider>, user: &str) -> Self {
+        Self { ledger, user: user.into(), relations: OnceLock::new() }
     }
 
     fn relations(&self) -> &Arc<[Relation]> {
@@ -72,7 +74,7 @@ impl weir_dialect::Catalog for Catalog {
     }
 
     fn function(&self, name: &str, arguments: usize) -> Option<(&'static str, Vec<Type>, Type, Kernel)> {
-        functions::find(name, arguments, || self.relations().clone())
+        functions::find(name, arguments, self.user.clone(), || self.relations().clone())
     }
 }
 
