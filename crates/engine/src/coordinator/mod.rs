@@ -271,8 +271,16 @@ impl Shell<'_> {
             Effect::LeaveOut(command) => return self.execute(command),
             Effect::Probe(probe, suspects) => {
                 let (environment, events) = (self.environment.clone(), self.events.clone());
+                let committer = committer.clone();
                 self.probing = Some(host.spawn(async move {
-                    _ = events.send(Event::Probed(probe.passes_elsewhere(&environment, &suspects).await)).await;
+                    let has_passed = probe.passes_elsewhere(&environment, &suspects).await;
+                    _ = events.send(Event::Probed(has_passed)).await;
+                    if has_passed
+                        && suspects.contains(&environment.meta.identity().machine)
+                        && probe.at_any_pace().passes_here(&environment, &committer.job).await
+                    {
+                        _ = events.send(Event::ProbedHere).await;
+                    }
                 }));
                 return;
             }

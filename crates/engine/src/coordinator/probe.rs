@@ -27,6 +27,11 @@ pub(crate) struct Probe {
 }
 
 impl Probe {
+    /// One that fails only where nothing works.
+    pub(super) fn at_any_pace(self) -> Probe {
+        Probe { limit: self.patience(), ..self }
+    }
+
     /// The first writes may wait for the stores of the machines that are at fault.
     fn patience(self) -> Duration {
         STALL.max(2 * self.limit)

@@ -100,6 +100,8 @@ pub(super) enum Event {
     Obstructed(String),
     /// The outcome of [`Effect::Probe`]: whether it passed.
     Probed(bool),
+    /// The probe, which had passed elsewhere, has now passed on this machine too.
+    ProbedHere,
     /// The source of this name has new partitions. It never comes while an effect is under way.
     InputGrew(String),
     /// A savepoint or an upgrade waits for a checkpoint.
@@ -228,6 +230,7 @@ impl Coordinator {
                 self.retreat(now, Setback { cause, fault: Fault::OutsideSystem });
             }
             Event::Probed(has_passed) => self.note_probe(has_passed),
+            Event::ProbedHere => self.note_own_probe(),
             // Waiting for a commit would let the other partitions run further ahead of the new ones.
             Event::InputGrew(source) => self.restart(now, format!("`{source}` has new partitions"), Duration::ZERO),
             Event::CheckpointWanted => {

@@ -81,7 +81,7 @@ impl Coordinator {
         let passed = (now - std::mem::replace(&mut self.progress.looked_at, now)).min(2 * LOOK);
         self.update_suspects(now);
         self.look_for_hung_threads(now);
-        self.look_at_own_step(passed);
+        self.look_at_own_step(now, passed);
         self.look_at_checkpoint(now, passed);
         self.look_at_partitions(now, passed);
         self.look_for_starved_workers(now);
@@ -94,8 +94,12 @@ impl Coordinator {
         }
     }
 
+    pub(super) fn note_own_probe(&mut self) {
+        self.progress.own_wait.passes_here = true;
+    }
+
     /// Gives way if its recoveries or commits hang or keep failing, and nothing shows that another's would too.
-    fn look_at_own_step(&mut self, passed: Duration) {
+    fn look_at_own_step(&mut self, now: Moment, passed: Duration) {
         let Stalls { own_machine, own_wait, own_doublings, has_own_step_failed, .. } = &mut self.progress;
         match self.phase {
             Phase::Preparing { recovered: None, .. } | Phase::Running(Run { step: Step::Completing { .. }, .. }) => {}
@@ -106,7 +110,13 @@ impl Coordinator {
         let limit = doubled(STALL, *own_doublings);
         if own_wait.is_overdue(limit, &[own_machine.clone()].into(), true, &mut self.effects) {
             tracing::warn!("this coordinator has got nowhere for {:?}, so another may try", own_wait.lasted);
-            (*own_wait, *own_doublings) = (Wait::default(), *own_doublings + 1);
+            *own_doublings += 1;
+            let (own, wait) = (BTreeSet::from([[own_machine.clone()].into()]), std::mem::take(own_wait));
+            // The workers beside it are stuck too then, which its successor would take as long again to find.
+            if let Some(leave_out) = self.culprits_among(now, &own, BTreeSet::new()).filter(|_| !wait.passes_here) {
+                self.progress.blame.note(now, own);
+                self.leave_out(leave_out);
+            }
             self.effects.push_back(Effect::GiveWay);
         }
     }
@@ -357,8 +367,16 @@ impl Coordinator {
 
     fn find_culprits(&self, now: Moment, failures: &BTreeSet<Parties>) -> Option<LeaveOut> {
         let Phase::Running(run) = &self.phase else { return None };
-        let mut at_work: BTreeSet<_> = run.members.iter().map(|member| member.node.machine.clone()).collect();
-        if at_work.len() == 1 {
+        self.culprits_among(now, failures, run.members.iter().map(|member| member.node.machine.clone()).collect())
+    }
+
+    fn culprits_among(
+        &self,
+        now: Moment,
+        failures: &BTreeSet<Parties>,
+        mut at_work: BTreeSet<String>,
+    ) -> Option<LeaveOut> {
+        if at_work.len() <= 1 {
             // It would always be most of them, so those that could take over count too.
             at_work.extend(self.roster.fit_members().map(|member| member.node.machine.clone()));
         }

@@ -14,6 +14,8 @@ pub(super) const GRACE: Duration = STALL.checked_div(2).unwrap();
 #[derive(Debug, Default)]
 pub(super) struct Wait {
     pub lasted: Duration,
+    /// Whether the coordinator's own machine can do what the probe did elsewhere.
+    pub passes_here: bool,
     probe: Probing,
 }
 
