@@ -139,7 +139,8 @@ impl Judge {
 
     pub(super) fn weigh_disk(&mut self, id: MachineId, waited: Duration) {
         // A process that is kept from running starts its write late, and hears of it late.
-        let is_late = waited > self.late_after(Resource::Disk) + self.machines[id.0].longest_stall.0 * 2;
+        let Machine { longest_stall, naps, .. } = &self.machines[id.0];
+        let is_late = waited > self.late_after(Resource::Disk) + longest_stall.0.max(naps.typical()) * 2;
         let machine = &mut self.machines[id.0];
         if machine.is_peer(Resource::Disk) {
             machine.disk.latest = Some((waited, self.presence.now));
@@ -191,13 +192,17 @@ impl Judge {
             quantile(disks, 2).unwrap_or_default(),
         );
         let median = |peak: fn(&Machine) -> Peak| quantile(peers(Resource::Network).map(|it| peak(it).0), 2);
-        self.usual_stall = median(|machine| machine.longest_stall).unwrap_or_default();
+        // Rounds may end just between the stops of a rhythm. The naps see those, but a prober tells only half.
+        self.usual_stall =
+            median(|machine| machine.longest_stall).unwrap_or_default().max(self.usual_oversleeping() * 2);
         self.usual_gap = median(|machine| machine.longest_gap).unwrap_or_default();
         for resource in [Resource::Network, Resource::Disk] {
             let usual = quantile(self.transfers(resource, MEMORY).map(|(_, it)| it.took), 2);
             // A machine that is short of processor time keeps a ping waiting behind all of its work.
             let is_starved = self.transfers(resource, MEMORY).any(|(_, it)| it.stall > HARMLESS_WAIT / 2);
-            let burst = usual.unwrap_or_default() / if is_starved { 1 } else { FACTOR };
+            // Most are worked out from a small piece, which makes much of any queue that it met. The quickest met least.
+            let quickest = self.transfers(resource, MEMORY).map(|(_, it)| it.took).min();
+            let burst = if is_starved { usual } else { quickest.map(|took| took / FACTOR) }.unwrap_or_default();
             let comparison = self.comparison_mut(resource);
             (comparison.usual_transfer, comparison.burst, comparison.is_starved) = (usual, burst, is_starved);
             let is_unanswered = usual.is_none() && now < comparison.curious_until;

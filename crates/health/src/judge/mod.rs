@@ -40,6 +40,8 @@ pub struct Judge {
     alert_until: u64,
     /// For how long the present slot has lasted.
     slot_age: Duration,
+    /// The time since one of the leader's own naps last counted.
+    own_nap_age: Duration,
     /// For how long most machines have lately been kept from the processor.
     usual_stall: Duration,
     /// By how much most probers' reports have lately been overdue.
@@ -122,6 +124,7 @@ impl Judge {
             hurried_until,
             alert_until: 0,
             slot_age,
+            own_nap_age: Duration::ZERO,
             usual_stall,
             usual_gap,
         }
@@ -163,8 +166,10 @@ impl Judge {
 
     /// Takes in how late the leader woke for a tick. It has no session to tell.
     pub fn note_own_nap(&mut self, overslept: Duration) {
-        // No more often than the others tell, or it would be the first to stand out once all are stopped alike.
-        if let Some(&machine) = self.ids.get(&self.own_machine).filter(|_| self.presence.now.is_multiple_of(3)) {
+        // The others tell less often than it ticks, and it must not be the first to stand out once all are stopped alike.
+        self.own_nap_age += TICK + overslept;
+        if let Some(&machine) = self.ids.get(&self.own_machine).filter(|_| self.own_nap_age > SLOT) {
+            self.own_nap_age = Duration::ZERO;
             self.machines[machine.0].naps.note(None, overslept);
         }
     }

@@ -31,9 +31,11 @@ impl Naps {
         self.0.retain(|session, _| session.is_none_or(|session| sessions.get(session).is_some()));
     }
 
-    /// That of the process which fares worst.
-    pub fn median(&self) -> Duration {
-        self.0.values().filter_map(|naps| quantile(naps.iter().copied(), 2)).max().unwrap_or_default()
+    /// The median of the process which fares worst. Two naps in a row show sooner that things have got worse.
+    pub fn typical(&self) -> Duration {
+        let typical =
+            |naps: &VecDeque<Duration>| quantile(naps.iter().copied(), 2).max(naps.iter().copied().rev().take(2).min());
+        self.0.values().filter_map(typical).max().unwrap_or_default()
     }
 
     /// How late a process wakes from five naps in six, if that does harm and is far more than is `usual`.

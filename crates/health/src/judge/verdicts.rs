@@ -119,9 +119,9 @@ impl Judge {
         stopped.into_iter().filter_map(|(id, waited)| self.pronounce(id, Some(verdict(waited)))).collect()
     }
 
-    fn usual_oversleeping(&self) -> Duration {
+    pub(super) fn usual_oversleeping(&self) -> Duration {
         let peers = self.machines.iter().filter(|machine| machine.is_peer(Resource::Network));
-        quantile(peers.map(|machine| machine.naps.median()), 2).unwrap_or_default()
+        quantile(peers.map(|machine| machine.naps.typical()), 2).unwrap_or_default()
     }
 
     /// How many suspects' latest pings to `id` were late.
