@@ -269,7 +269,7 @@ impl Shared {
     async fn keep_in_touch(self: Rc<Self>, bookmark: Option<Bookmark>) {
         let witness = async |index, is_moving| drop(self.ask(Ask::Witness { index, is_moving }, Bytes::new()).await);
         let keep_bookmark = bookmark.map(|bookmark| bookmark.follow(&self.vitals, || self.voters.seen.get(), witness));
-        // Commits wait for these. The coordinator sees to workers, and a prober naps in each of its rounds.
+        // Commits wait for these. A worker naps on its second thread, and a prober in each of its rounds.
         let keep_napping =
             matches!(self.identity.role, Role::Store | Role::Log | Role::Coordinator).then(|| self.keep_napping());
         futures::future::join3(self.beat(), OptionFuture::from(keep_bookmark), OptionFuture::from(keep_napping)).await;
@@ -279,8 +279,7 @@ impl Shared {
     async fn keep_napping(&self) {
         loop {
             self.host.sleep(timeouts::ROUND).await;
-            let overslept = self.host.nap(timeouts::NAP).await;
-            self.vitals.report.borrow_mut().overslept = Some(overslept);
+            self.vitals.note_nap(self.host.nap(timeouts::NAP).await);
         }
     }
 

@@ -40,6 +40,11 @@ impl Vitals {
         self.report.borrow_mut().is_hurried = true;
     }
 
+    /// Notes how late the process woke from a [nap](Host::nap).
+    pub fn note_nap(&self, overslept: Duration) {
+        self.report.borrow_mut().overslept = Some(overslept);
+    }
+
     /// When the last report was made, if there is anything for the next.
     pub(crate) fn news_since(&self) -> Option<Moment> {
         let has_news = *self.report.borrow() != Report::default() || !self.disk_waits.borrow().is_empty();

@@ -473,6 +473,11 @@ fn a_limping_store_is_done_without() {
 }
 
 #[test]
+fn a_limping_worker_is_done_without() {
+    check_limping("worker0", true);
+}
+
+#[test]
 fn a_limping_coordinator_is_replaced() {
     check_limping("coordinator", true);
 }

@@ -3,7 +3,7 @@
 //! A worker decides on one thread, so an operator that computes for a minute silences its session. A second
 //! thread sees that the first has stopped coming round, and speaks for it: it keeps the session, and tells the
 //! coordinator what the worker is busy with. Whatever kills, pauses or cuts off the process silences both threads.
-//! It also says whether the first computes, or only hangs.
+//! It also says whether the first computes, or only hangs, and whether the whole process is kept from running.
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::sync::Notify;
 use weir_catalog::sessions::SessionId;
-use weir_health::timeouts::{self, LOOK, MISSED_LOOKS, TURN};
+use weir_health::timeouts::{self, LOOK, MISSED_LOOKS, NAP, TURN};
 use weir_meta::{Identity, Meta, Voters};
 use weir_runtime::{Address, Host, faults, rpc};
 
@@ -28,6 +28,8 @@ pub(crate) struct Watchdog {
     turns: AtomicU64,
     /// The processor time that the process had used at the last look.
     computed: Mutex<Duration>,
+    /// How late the watchdog woke from its last nap. Unlike the main thread, it runs no operator that could block.
+    overslept: Mutex<Option<Duration>>,
     /// How often the session beats.
     beat: Mutex<Duration>,
     /// Empty outside the job's code. It keeps its buffer, since it is set for every batch.
@@ -56,6 +58,7 @@ impl Watchdog {
         loop {
             self.turns.fetch_add(1, Ordering::Relaxed);
             *lock(&self.beat) = timeouts::worker_beat(meta.crowd().0);
+            lock(&self.overslept).take().inspect(|&overslept| meta.vitals().note_nap(overslept));
             host.sleep(TURN).await;
         }
     }
@@ -80,7 +83,10 @@ impl Watchdog {
 async fn keep_looking(host: &Host, identity: &Identity, session: SessionId, watched: Weak<Watchdog>, is_busy: &Notify) {
     let (mut turns, mut missed, mut coordinator) = (0, 0, None);
     let mut idle = 0;
-    while let Some(watchdog) = host.sleep(LOOK).map(|()| watched.upgrade()).await {
+    loop {
+        let overslept = host.sleep(LOOK - NAP).then(|()| host.nap(NAP)).await;
+        let Some(watchdog) = watched.upgrade() else { return };
+        *lock(&watchdog.overslept) = Some(overslept);
         let before = std::mem::replace(&mut turns, watchdog.turns.load(Ordering::Relaxed));
         missed = if turns == before { missed + 1 } else { 0 };
         let computed = host.work_of_other_threads();
