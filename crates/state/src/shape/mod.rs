@@ -90,6 +90,10 @@ impl Shape {
         if old_names != new_names && !(self.kind.starts_with(ENUM) && new_names.starts_with(&old_names)) {
             return Some(format!("`{path}` had ({}) and now has ({})", old_names.join(", "), new_names.join(", ")));
         }
+        // Serde lists aliases among the names, which then do not tell which variant has which number.
+        if old_names != new_names && new.parts.iter().any(|(_, variant)| variant.kind.is_empty()) {
+            return Some(format!("`{path}` has new variants and a `serde(alias)`, so its variants may have moved"));
+        }
         self.parts.iter().zip(&new.parts).find_map(|((name, old), (_, new))| match name.as_str() {
             "" => old.difference(new, path),
             name => old.difference(new, &format!("{path}.{name}")),

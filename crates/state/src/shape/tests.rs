@@ -1,7 +1,7 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::de::{DeserializeOwned, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Shape;
 use crate::{decode, encode};
@@ -121,4 +121,81 @@ fn a_type_that_converts_itself_is_told_from_a_derived_one() {
 
     assert!(!is_packed::<Tree<Option<Box<Wrapped<Swapped>>>>>() && !is_packed::<GrownTree>());
     assert!(!is_packed::<(BTreeMap<String, [Swapped; 2]>, std::time::Duration, Box<[Swapped]>, std::num::NonZeroU8)>());
+}
+
+#[test]
+fn an_alias_does_not_hide_that_variants_have_moved() {
+    #[derive(Deserialize)]
+    enum Plan {
+        Basic,
+        Legacy,
+        Premium,
+    }
+
+    #[derive(Deserialize)]
+    #[serde(rename = "Plan")]
+    enum Folded {
+        #[serde(alias = "Legacy")]
+        Basic,
+        Premium,
+        Gold,
+    }
+
+    #[derive(Deserialize)]
+    #[serde(rename = "Plan")]
+    enum Lenient {
+        #[serde(alias = "Legacy")]
+        Basic,
+        Premium,
+        #[serde(other)]
+        Unknown,
+    }
+
+    #[derive(Deserialize)]
+    #[serde(rename = "Plan")]
+    enum Grown {
+        Basic,
+        Legacy,
+        Premium,
+        #[serde(other)]
+        Unknown,
+    }
+
+    assert!(difference::<Plan, Folded>().contains("may have moved"));
+    assert!(difference::<Plan, Lenient>().contains("may have moved"));
+    assert_eq!(difference::<Plan, Grown>(), "");
+}
+
+#[test]
+fn a_list_is_told_from_a_set_and_from_a_heap() {
+    type Both<T> = (BTreeSet<String>, Bill<T>);
+    assert_eq!(difference::<Both<Vec<i64>>, Both<BTreeSet<i64>>>(), "`value.1.cents` was list and is now set");
+    assert_eq!(difference::<Box<[u8]>, BinaryHeap<u8>>(), "`value` was list and is now heap");
+    assert_eq!(difference::<Vec<u8>, VecDeque<u8>>(), "");
+}
+
+#[test]
+fn a_type_with_a_visitor_of_its_own_is_not_taken_for_a_derived_one() {
+    struct Distinct;
+
+    impl<'de> Visitor<'de> for Distinct {
+        type Value = Distinct;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            formatter.write_str("a list")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Distinct, A::Error> {
+            while elements.next_element::<u8>()?.is_some() {}
+            Ok(Distinct)
+        }
+    }
+
+    impl<'de> Deserialize<'de> for Distinct {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Distinct, D::Error> {
+            deserializer.deserialize_seq(Distinct)
+        }
+    }
+
+    assert!(Shape::of::<Bill<Distinct>>().is_packed_by_hand());
 }

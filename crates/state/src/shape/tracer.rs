@@ -4,6 +4,7 @@
 
 use std::any::type_name;
 use std::marker::PhantomData;
+use std::mem::discriminant;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use serde::Serialize;
@@ -110,7 +111,7 @@ struct Node {
     is_unnamed: bool,
     /// The Rust type that was asked for here, unless it is one of the standard library's.
     wanted: Option<&'static str>,
-    /// The Rust type that says it consists of the parts, as a struct, an enum or a collection does.
+    /// The Rust type that serde's derived code makes of the parts.
     composed: Option<&'static str>,
 }
 
@@ -148,6 +149,15 @@ fn custom_name(mut name: &'static str) -> Option<&'static str> {
         }
         path.rsplit("::").next().filter(|last| WRAPPERS.contains(last))?;
         name = argument.strip_suffix('>')?.trim_start_matches("'_, ");
+    }
+}
+
+/// They are all saved alike, but a set would lose a list's repeats, and a heap its order.
+fn kind_of_list(name: &str) -> &'static str {
+    match name.split('<').next().and_then(|path| path.rsplit("::").next()).unwrap_or(name) {
+        "BTreeSet" | "HashSet" => "set",
+        "BinaryHeap" => "heap",
+        _ => "list",
     }
 }
 
@@ -210,8 +220,9 @@ impl<'a> Tracer<'a> {
         seed.deserialize(self)
     }
 
-    fn compose<T>(&mut self) {
-        self.node.composed = Some(type_name::<T>());
+    /// A visitor that somebody has written may make anything of the parts.
+    fn compose<'de, V: Visitor<'de>>(&mut self) {
+        self.node.composed = type_name::<V>().contains("::__Visitor").then(type_name::<V::Value>);
     }
 
     fn part(&mut self, place: usize) -> Made<Tracer<'_>> {
@@ -236,7 +247,6 @@ impl<'a> Tracer<'a> {
     /// Runs `make` for the named type `T`. Within itself, `T` is only noted as such.
     fn named<T>(mut self, name: &str, make: impl FnOnce(Tracer<'_>) -> Made<T>) -> Made<T> {
         let (is_repeat, mut scratch) = (self.walk.within.contains(&type_name::<T>()), Node::default());
-        self.compose::<T>();
         if is_repeat {
             self.note(&format!("another {name}"), NO_PARTS);
         }
@@ -322,15 +332,13 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
     }
 
     fn deserialize_seq<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
-        self.compose::<V::Value>();
-        self.note("list", ["element"]);
+        self.note(kind_of_list(type_name::<V::Value>()), ["element"]);
         let is_long = self.walk.given.is_some() && self.node.visits == 1;
         let count = usize::from(self.is_filled()) * if is_long { LONG_LIST } else { 1 };
         visitor.visit_seq(Elements { tracer: self, places: vec![0; count].into_iter() })
     }
 
     fn deserialize_map<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
-        self.compose::<V::Value>();
         self.note("map", ["key", "value"]);
         let count = 2 * usize::from(self.is_filled());
         visitor.visit_map(self.elements(count))
@@ -342,12 +350,13 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
     }
 
     fn deserialize_unit_struct<V: Visitor<'de>>(mut self, name: &'static str, visitor: V) -> Made<V::Value> {
-        self.compose::<V::Value>();
+        self.compose::<V>();
         self.note(&format!("struct {name}"), NO_PARTS);
         visitor.visit_unit()
     }
 
-    fn deserialize_newtype_struct<V: Visitor<'de>>(self, name: &'static str, visitor: V) -> Made<V::Value> {
+    fn deserialize_newtype_struct<V: Visitor<'de>>(mut self, name: &'static str, visitor: V) -> Made<V::Value> {
+        self.compose::<V>();
         self.named(name, |mut tracer| {
             tracer.note(&format!("struct {name}"), [""]);
             // This way in tells which type the field has, and the other does not.
@@ -356,11 +365,12 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
     }
 
     fn deserialize_tuple_struct<V: Visitor<'de>>(
-        self,
+        mut self,
         name: &'static str,
         length: usize,
         visitor: V,
     ) -> Made<V::Value> {
+        self.compose::<V>();
         self.named(name, |mut tracer| {
             tracer.note(&format!("struct {name}"), 0..length);
             tracer.node.is_unnamed = true;
@@ -368,14 +378,26 @@ impl<'de> de::Deserializer<'de> for Tracer<'_> {
         })
     }
 
-    fn deserialize_struct<V: Visitor<'de>>(self, name: &'static str, fields: &[&str], visitor: V) -> Made<V::Value> {
+    fn deserialize_struct<V: Visitor<'de>>(
+        mut self,
+        name: &'static str,
+        fields: &[&str],
+        visitor: V,
+    ) -> Made<V::Value> {
+        self.compose::<V>();
         self.named(name, |mut tracer| {
             tracer.note(&format!("struct {name}"), fields);
             visitor.visit_seq(tracer.elements(fields.len()))
         })
     }
 
-    fn deserialize_enum<V: Visitor<'de>>(self, name: &'static str, variants: &[&str], visitor: V) -> Made<V::Value> {
+    fn deserialize_enum<V: Visitor<'de>>(
+        mut self,
+        name: &'static str,
+        variants: &[&str],
+        visitor: V,
+    ) -> Made<V::Value> {
+        self.compose::<V>();
         self.named(name, |mut tracer| {
             tracer.note(&format!("{ENUM} {name}"), variants);
             let place = tracer.next_variant();
@@ -430,7 +452,11 @@ impl<'de> de::EnumAccess<'de> for Variant<'_> {
     type Variant = Self;
 
     fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Made<(S::Value, Self)> {
-        Ok((seed.deserialize(U32Deserializer::new(self.place as u32))?, self))
+        let variant = seed.deserialize(U32Deserializer::new(self.place as u32))?;
+        // Aliases leave names without a number of their own, which `serde(other)` would hide by taking any number.
+        let is_its_own = !type_name::<S::Value>().ends_with("::__Field")
+            || format!("{:?}", discriminant(&variant)).ends_with(&format!("({})", self.place));
+        is_its_own.then_some((variant, self)).ok_or(EncodingError::Invalid)
     }
 }
 
