@@ -128,6 +128,10 @@ cost, and what somebody else did to break it. What is left of those that are not
 Also:
 
 - [A broker that limped on a sound machine kept its partitions](limping-process-on-a-sound-machine.md)
+- [A stray `END` cut a query short, and two names were wrong](stray-end-and-names.md)
+- [An upgrade misread plain, derived types](upgrade-misreads-derived-types.md)
+- [A limping worker on a sound machine was never left out](limping-worker.md)
+- [Four late or false verdicts, which other seeds showed](late-and-false-verdicts.md)
 - [A leader with very slow links never convicted itself](slow-leader-questions-no-witness.md)
 - [Tests that were changed, as checked by somebody else](review-of-changed-tests.md)
 - [The windows that old disks leave](old-disks-windows.md)

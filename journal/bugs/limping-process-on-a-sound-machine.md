@@ -7,7 +7,7 @@
 **Fix.** The judge already finds a machine whose prober wakes late from five naps in six ([D25](D25-late-verdict-on-a-crowded-computer.md)). Brokers, stores, coordinators and the voters' leader now take such naps too,
 and the judge goes by the process that fares worst (`health/judge/naps.rs`). The verdict, its quota and its trial are the usual ones, and the trial begins anew for as long as a process oversleeps.
 A nap in which the thread got an eighth of a processor does not count (`Host::nap`), so nobody is convicted for being busy.
-No commit waits for a ledger node or for a voter that follows, so those are not judged. [Workers](D18-slow-disk-and-slow-worker.md) have their own rules.
+No commit waits for a ledger node or for a voter that follows, so those are not judged. [Workers](limping-worker.md) came later.
 
 **Test.** `a_limping_…` in `crates/simulation/tests/progress.rs`, one for each of the five roles. Those of the broker, the coordinator and the voter were seen to fail first, for want of a verdict.
 Those of the store and the ledger node passed before too. Simulated work takes no time, so the simulator shows who is done without, and not the backlog. Nor does it test the excuse of being busy.

@@ -1,0 +1,16 @@
+# An upgrade misread plain, derived types
+
+**How it showed.** A tester of the operator's tools found that one `weir upgrade` committed wrong rows, with no vouching and no code of the type's own.
+`#[serde(alias = "Legacy")] Basic, Premium, Gold` in place of `Basic, Legacy, Premium` made every `Legacy` a `Premium`. A `Vec` that became a `BTreeSet` lost its repeats,
+if an enum grew in the same upgrade, or the type had another set.
+
+**Cause.** Serde lists aliases among an enum's names, so the old names looked like the beginning of the new. And lists and sets had one shape. Only made-up values
+told them apart, by one bit for the whole value, and those are not compared once an enum has grown.
+
+**Fix.** In `state/src/shape`. An enum may grow only if each of its names has a number of its own, which `serde(other)` no longer hides. A shape says whether it is a list, a set or a heap.
+And only serde's derived code is believed to make nothing else of its parts. Any other visitor, such as that of another crate's set, counts as a conversion, as the documents always said.
+
+**Test.** The last three in `state/src/shape/tests.rs`. Each was seen to fail first.
+
+**Cost.** An enum with an alias cannot grow. A job that keeps another crate's collection must vouch for it at an upgrade, and its values are then read and compared.
+A savepoint from before this change is refused if its state has a set.
