@@ -10,7 +10,7 @@ and an archive looks for a key under its token. And a type that the job vouched 
 1. Each section of a saved table has a checksum of its keys' tokens, which a restore computes anyway.
 2. A checkpoint records what each type saves for 12 made-up values that it has read (`Shape::echoes`). If the new program's differ, the upgrade is refused before anything changes.
 3. A worker whose program is not the one that took the checkpoint first reads all that it is about to own (`Contents::check_saved`). Each archived key must
-   have the token that it lies under. Each value of a type with code of its own, hot or archived, must be saved again as it was.
+   have the token that it lies under. Each value of a type with code of its own, hot or archived, must be read as the old program read it.
 
 If 1 or 3 fails, the job says so and completes no checkpoint, so an upgrade to the old program carries on with nothing lost. They cannot be done before the upgrade, since
 the old program goes on saving keys until it is fenced.
@@ -41,11 +41,9 @@ Somebody else then attacked the third step.
   `a_change_that_only_puts_saved_bytes_in_another_order_is_noticed` failed before, and `a_type_that_has_never_kept_an_order_can_be_upgraded` guards the hash set. A `Vec` can now no longer become a set, nor the other way.
   A change from one order of the type's own to another still passes, as does one that only real lists show: a hash set with a new hasher looks the same.
 - **Mended, and caused by this step: a type that had always tidied what it read stopped every upgrade.** The new program found the same bytes, and made the same of them, as after a real change.
-  Only the old program can tell. So it now reads back each value of a type with code of its own as it saves it, and saves what it has made of that (`encode_tidied` in `state/src/encoding/check.rs`).
-  `a_type_that_has_always_tidied_what_it_reads_can_be_upgraded` failed before. So did `one_that_stops_tidying_reads_what_the_old_program_would_have`, which was a wrong answer.
-  It costs a decode and an encode for each such value that is saved, in billing for contracts and prices. A value that cannot be read back now fails the job at once, and not at its next restore. No format changes.
-  Two kinds of type still stop every upgrade, with nothing lost: one that changes a value again at each reading, and one that tidies an archive's key. To save other bytes for them would change what the job reads.
-  `nor_does_one_that_is_never_done_with_tidying_stop_the_job` is expected to fail.
+  Only the old program can tell. So it reads back each value of a type with code of its own as it saves it. At first it then saved what it had made of that, which [was undone](#saving-what-the-type-writes).
+  `a_type_that_has_always_tidied_what_it_reads_can_be_upgraded` failed before.
+  It costs a decode and an encode for each such value that is saved, in billing for contracts and prices. A value that cannot be read back now fails the job at once, and not at its next restore.
 - Billing with 1.7 GB of made-up history on one worker passed the check, with 8 s between two epochs. Kelvane's 200 GB on 120 workers is the same share, if the network
   and the disks carry 4.4 GB for each machine in that time. At 125 MB/s it would be 36 s. That was not measured.
 - Only read: each read counts as a step, from a bucket too, so the rule of progress leaves a checking worker alone. No checkpoint completes until every worker has passed, and
@@ -56,8 +54,30 @@ Somebody else then attacked the third step.
 - **Mended, and made worse by it: a key that is tidied as it is read.** A table saved the tidy key under the untidy one's token. The checkpoint completed, and no program could restore it, not even one that had ceased to tidy.
   A table now reads each key of such a type back, and the job fails unless that is the same key. It costs one more encode and decode for each. Billing has no such key.
   `a_key_that_would_be_read_as_another_is_kept_out_of_every_checkpoint` failed before.
-- **Open, and new with it: a type that loses something as it writes may lose it twice.** 0.295 euros are cut to 29 cents, read as 0.29, and saved again as 28. To serde that is just what tidying looks like.
-  Only values are affected that a recovery or an archive already changed: one that is read back as it was is written alike again. Before, such a type stopped every upgrade until its state was dropped, so the change stays.
-  `a_type_that_loses_something_as_it_is_written_loses_it_only_once` is expected to fail. In memory a value stays untidy, so with any such type a run with a recovery differs from one without, as it always did.
+- **Mended below, and new with it: a type that loses something as it writes lost it twice.** 0.295 euros are cut to 29 cents, read as 0.29, and were saved again as 28. To serde that is just what tidying looks like.
 - Only read: billing's `Periods` reads any list and writes it as it came, so no input can fail there. A hash set never keeps the order of 16 elements, and a made-up map has one entry, so neither is refused by chance.
   A tidying type with an enum fails the job as it is saved, as before. The documents said that it passes.
+
+## Saving what the type writes
+
+**How it showed.** The attacker of the fix above found the value that was cut twice. And two kinds of type still stopped every upgrade: one that changes a value again at each reading, and one that tidies an archive's key.
+
+**Cause.** The saved bytes had two jobs: to be the value, and to say what the old program makes of it. For a type that does not read what it writes, those differ.
+
+**Fix.** The bytes are again just what the type writes. If they do not come back, a checksum of what the type makes of them is saved beside them (`Drift` in `state/src/encoding/drift.rs`):
+summed for each section of a table, and after the value in an archive or an export. The next program must arrive at the same checksums, so the two programs' readings are compared.
+
+An archive's key that is read as another could not be let pass. Every restore reads keys to try their tokens, and an import or a revisit files the value under the key that it has read, where
+the job does not look. So the job now fails as it puts such a key, as it does for a table, and no checkpoint has it. An upgrade to a program that tidies its keys when it makes them carries on.
+
+**Test.** In `types.rs`, these failed before: `a_type_that_loses_something_as_it_is_written_loses_it_only_once`, `nor_does_one_that_is_never_done_with_tidying_stop_the_job`,
+`nor_its_import_by_another_program` and `so_is_such_a_key_of_an_archive`. `one_that_stops_tidying_does_not_read_what_the_old_program_would_not_have` replaces a test that expected
+the tidy bytes. `values_that_are_tidied_as_they_are_read_can_spill_and_be_revisited` guards the readers of archives.
+
+**Cost.** Saved state has format 3, and an exported savepoint 7. Exports of format 6 are still read. A byte for each section, and eight for each archived or exported value that does not come back.
+The check after an upgrade also decodes the archived values of plain types, which was not measured. A type that ceases to tidy now counts as changed, if a saved value shows it.
+A job that tidies an archive's keys as it reads them stops at the first such key, and not at its first restore or upgrade.
+
+**Left.** The job gets what its type reads. A restored table holds that, and writes it anew when the entry is saved again or exported, as does an import. So 29 cents still become 28 then, as they did before any of this.
+Weir sees a value only through the type's own code, so it cannot give back the one that was written. It could only stop the job, and with it every type that tidies harmlessly.
+`nor_does_it_lose_more_when_it_is_read_and_written_again` is expected to fail.

@@ -49,7 +49,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A38](A38-live-groups-offsets-expire.md) | a live group's offsets expired | fixed |
 | [A38](A38-new-partition-is-late.md) | a partition that joined had its first records rejected as late, and an added window was short | fixed |
 | [A38](A38-postgres-views-and-times.md) | `DELETE` worked through PostgreSQL's views, and distinct times became one key | fixed |
-| [A38](A38-tokens-change-unnoticed.md) | an upgrade changed tokens, or the inside of a vouched type, unnoticed | fixed in part; no fix is possible for a change of meaning; a type that loses something as it writes may lose it twice |
+| [A38](A38-tokens-change-unnoticed.md) | an upgrade changed tokens, or the inside of a vouched type, unnoticed | fixed in part; no fix is possible for a change of meaning, or for a type that does not read what it wrote |
 | [B1](B1-dropped-group-keys.md) | a key of GROUP BY was dropped after a join | fixed |
 | [B2](B2-savepoint-and-epoch.md) | after ROLLBACK TO, a reader read by settings that were undone | fixed |
 | [B3](B3-failed-message-keeps-sets.md) | a message that failed kept its SETs | fixed |

@@ -21,7 +21,7 @@ fn a_format_that_changes_gets_a_new_version() {
         ("the voter's journal 6, the machine's folder 6, WME7", vec![mark::<Catalog>(), mark::<AnyCommand>()]),
         ("WME7", vec![mark::<AnyQuery>()]),
         ("the checkpoint 9", vec![mark::<Manifest>()]),
-        ("the exported savepoint 6", vec![mark::<Origin>()]),
+        ("the exported savepoint 7", vec![mark::<Origin>()]),
         ("WEN6", vec![mark::<Hello>(), mark::<Order>(), mark::<Notice>(), mark::<PeerMessage>()]),
         ("WJR6", vec![mark::<JobReport>()]),
     ];

@@ -27,7 +27,7 @@ pub use archive::{
 pub use bucket::{Bucket, ObjectError, Objects};
 pub use depot::{Depot, DepotWriter};
 pub use encoding::{
-    Assurance, EncodingError, Unfit, check_comes_back, check_type, decode, encode, encode_checked, try_decode,
+    Assurance, EncodingError, Unfit, check_noted, check_type, decode, encode, encode_checked, encode_noted, try_decode,
 };
 pub use index::Hash32;
 pub use memory::{MemoryFiles, Traffic};
@@ -37,4 +37,4 @@ pub use table::{Entry, Table, TableManifest, TableSnapshot, Turn};
 
 /// The encoding of keys and values, of tables' deltas, of archives' runs and of their manifests. A checkpoint builds on
 /// files of those before it, so its own manifest names this version for all of them.
-pub const FORMAT: weir_runtime::Format = weir_runtime::Format { name: "the job's saved state", version: 2 };
+pub const FORMAT: weir_runtime::Format = weir_runtime::Format { name: "the job's saved state", version: 3 };

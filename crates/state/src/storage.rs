@@ -103,7 +103,7 @@ pub enum StateError {
     KeysMoved(&'static str),
     /// A type's own code makes something else of what was saved.
     #[error(
-        "saved values of {0} do not come back as they were saved, so that type has changed inside. Nothing was changed. \
+        "saved values of {0} are not read as they were before, so that type has changed inside. Nothing was changed. \
          Run the build of the job that saved them"
     )]
     TypeChanged(&'static str),

@@ -20,7 +20,9 @@ use weir_runtime::Format;
 use crate::program::hexadecimal;
 
 /// It covers the encoding of the entries too, so it must rise with that of saved state.
-const FORMAT: Format = Format { name: "the exported savepoint", version: 6 };
+const FORMAT: Format = Format { name: "the exported savepoint", version: 7 };
+/// It differs only in that no entry has a note.
+const FORMER_VERSION: u32 = 6;
 const INDEX: &str = "savepoint.json";
 const CHUNK_BYTES: usize = 256 << 10;
 
@@ -91,7 +93,10 @@ impl Folder {
     pub fn open(path: &Path) -> Result<Folder> {
         let incomplete = || format!("{} is not a complete export of a savepoint", path.display());
         let text = fs::read(path.join(INDEX)).with_context(incomplete)?;
-        FORMAT.check(&serde_json::from_slice::<serde_json::Value>(&text).with_context(incomplete)?["format"])?;
+        let version = &serde_json::from_slice::<serde_json::Value>(&text).with_context(incomplete)?["format"];
+        if *version != FORMER_VERSION {
+            FORMAT.check(version)?;
+        }
         let index: Index = serde_json::from_slice(&text).with_context(incomplete)?;
         ensure!(
             index.checksum == index.due_checksum()?,

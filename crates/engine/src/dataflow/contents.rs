@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde_json::Value;
 use weir_catalog::{Key, Token, TokenRange, Tokenizer};
 use weir_state::{
-    ArchiveManifest, Shape, Table, TableManifest, Unfit, check_archive, check_comes_back, check_type, decode, encode,
+    ArchiveManifest, Shape, Table, TableManifest, Unfit, check_archive, check_noted, check_type, decode, encode_noted,
     scan_archive,
 };
 
@@ -14,7 +14,7 @@ use super::{Cold, Context, Hot, decode_all};
 use crate::Data;
 use crate::layout::StateLayout;
 
-/// One encoded value of some state.
+/// One encoded value of some state. Its key and its value may each end in a [note](encode_noted).
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Entry<'a> {
     pub(crate) key: &'a [u8],
@@ -149,9 +149,9 @@ pub(super) async fn visit_table<K: Key, V: Data>(
     let mut bytes = Vec::new();
     for (number, (key, value)) in table.iter().enumerate() {
         bytes.clear();
-        encode(key, &mut bytes);
+        encode_noted(key, &mut bytes)?;
         let key_bytes = bytes.len();
-        encode(value, &mut bytes);
+        encode_noted(value, &mut bytes)?;
         let (key, value) = bytes.split_at(key_bytes);
         visit(Entry { key, slot: None, value })?;
         if number % ENTRIES_BETWEEN_YIELDS == 0 {
@@ -162,7 +162,7 @@ pub(super) async fn visit_table<K: Key, V: Data>(
 }
 
 fn check_entry<K: Key, V: Data>(entry: Entry<'_>) -> Result<()> {
-    Ok(check_comes_back::<K>(entry.key).and(check_comes_back::<V>(entry.value))?)
+    Ok(check_noted::<K>(entry.key).and(check_noted::<V>(entry.value))?)
 }
 
 fn owns(context: &Context, key: &impl Key) -> bool {

@@ -13,7 +13,7 @@ use futures::future::LocalBoxFuture;
 use tokio::sync::Notify;
 use weir_catalog::Key;
 use weir_runtime::faults::{planted, reached};
-use weir_state::{ArchiveSnapshot, decode, scan_archive_in_steps};
+use weir_state::{ArchiveSnapshot, decode, encode, scan_archive_in_steps};
 
 use super::{Saved, Spill};
 use crate::pipeline::{Current, Data, HeapSize, Operator, Output};
@@ -51,9 +51,9 @@ pub(crate) struct Revisiting<K, V, C, E> {
     read: Rc<Read>,
 }
 
-/// Encoded keys and values in turn, on their way from the task to the worker.
+/// Encoded keys, each with the length of its value and that value, on their way from the task to the worker.
 #[derive(Default)]
-struct Read {
+pub(super) struct Read {
     bytes: RefCell<Vec<u8>>,
     visited_bytes: Cell<usize>,
     emptied: Notify,
@@ -102,30 +102,41 @@ where
     }
 
     fn visit(&mut self, most: usize, output: &mut Output<O>) -> Result<usize> {
-        let mut bytes = self.read.bytes.borrow_mut();
-        let (mut rest, mut visited) = (&bytes[self.read.visited_bytes.take()..], 0);
-        while visited < most && !rest.is_empty() {
-            let (key, value): (O::Key, Option<V>) = (decode(&mut rest)?, decode(&mut rest)?);
+        self.read.visit(most, |key: O::Key, value: V| {
             let is_newest = || self.spill.hot.table.borrow().get(&key).is_none() || planted("revisit-ends-stale-value");
-            if let Some(value) = value.filter(|value| (self.is_chosen)(value) && is_newest()) {
+            if (self.is_chosen)(&value) && is_newest() {
                 reached("spilled-key-is-revisited");
                 self.spill.put(&key, (self.end)(Current::new(&key), value, output));
             }
-            visited += 1;
-        }
-        if rest.is_empty() {
-            *bytes = Vec::new();
-            self.read.emptied.notify_one();
-        } else {
-            self.read.visited_bytes.set(bytes.len() - rest.len());
-        }
-        Ok(visited)
+        })
     }
 }
 
 impl Read {
+    /// Looks at up to `most` entries, visits those that have not been removed, and says at how many it has looked.
+    pub fn visit<K: Key, V: Data>(&self, most: usize, mut visit: impl FnMut(K, V)) -> Result<usize> {
+        let mut bytes = self.bytes.borrow_mut();
+        let (mut rest, mut visited) = (&bytes[self.visited_bytes.take()..], 0);
+        while visited < most && !rest.is_empty() {
+            let (key, length) = (decode(&mut rest)?, decode(&mut rest)?);
+            // The value may end in a note.
+            let (mut value, after) = rest.split_at(length);
+            if let Some(value) = decode::<Option<V>>(&mut value)? {
+                visit(key, value);
+            }
+            (rest, visited) = (after, visited + 1);
+        }
+        if rest.is_empty() {
+            *bytes = Vec::new();
+            self.emptied.notify_one();
+        } else {
+            self.visited_bytes.set(bytes.len() - rest.len());
+        }
+        Ok(visited)
+    }
+
     /// Passes on every entry of `snapshot` once, and ends when all have been visited.
-    async fn fill_from<K, V>(&self, spill: &Spill<K, V>, snapshot: ArchiveSnapshot) {
+    pub async fn fill_from<K, V>(&self, spill: &Spill<K, V>, snapshot: ArchiveSnapshot) {
         let (context, manifests, mut passed_on) = (&spill.hot.context, std::slice::from_ref(&snapshot.manifest), 0u64);
         loop {
             // After an error the scan begins again, and gives the same entries in the same order.
@@ -134,7 +145,10 @@ impl Read {
                 scanned += 1;
                 if scanned > passed_on {
                     passed_on = scanned;
-                    [key, value].iter().for_each(|part| self.bytes.borrow_mut().extend_from_slice(part));
+                    let mut bytes = self.bytes.borrow_mut();
+                    bytes.extend_from_slice(key);
+                    encode(&value.len(), &mut bytes);
+                    bytes.extend_from_slice(value);
                 }
             };
             let wait = async || {

@@ -37,7 +37,8 @@ pub use self::scan::{check_archive, scan_archive, scan_archive_in_steps};
 use self::tree::Tree;
 use crate::Storage;
 use crate::encoding::{
-    decode, encode, encoder_for_archived_keys, encoder_for_saving, expect_end, is_checked_when_saved,
+    decode, encode, encoder_for_archived_keys, encoder_for_values, expect_end, expect_end_or_note,
+    is_checked_when_saved,
 };
 
 /// A map from a key and a *slot*, which is usually a time, to a value. It may be far larger than memory.
@@ -125,7 +126,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         let tree = Rc::new(Tree::new(storage.clone(), range, options, manifest::inherit(manifests, range)));
         let mut background = vec![storage.host.spawn(flush::run(tree.clone()))];
         background.extend((0..compaction::LANES).map(|_| storage.host.spawn(compaction::run(tree.clone()))));
-        let checks = is_checked_when_saved::<(K, V)>().then(|| (encoder_for_archived_keys(), encoder_for_saving()));
+        let checks = is_checked_when_saved::<(K, V)>().then(|| (encoder_for_archived_keys(), encoder_for_values()));
         Archive { tree, scratch: Vec::new(), checks, _background: background }
     }
 
@@ -137,8 +138,10 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         self.scratch.clear();
         encode(key, &mut self.scratch);
         let position = Position::new(key.token(&self.tree.storage.tokenizer), &self.scratch, slot);
+        let check_rest =
+            |rest: &[u8]| if self.checks.is_some() { expect_end_or_note::<V>(rest) } else { expect_end::<V>(rest) };
         self.tree.get(position, |mut bytes| {
-            let value = decode(&mut bytes).and_then(|value| expect_end::<V>(bytes).map(|()| value));
+            let value = decode(&mut bytes).and_then(|value| check_rest(bytes).map(|()| value));
             value.unwrap_or_else(|error| panic!("{error}"))
         })
     }

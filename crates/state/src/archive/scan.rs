@@ -11,13 +11,14 @@ use super::manifest::{ArchiveManifest, inherit};
 use super::merge::Merge;
 use super::position::Position;
 use super::run::Run;
-use crate::encoding::{check_comes_back, decode, is_plain};
+use crate::encoding::{check_noted, decode, is_plain, try_decode};
 use crate::{Holds, StateError, Storage};
 
 const ENTRIES_BETWEEN_YIELDS: usize = 8192;
 
 /// Gives `visit` the encoded key, the slot and the encoded value of all that `manifests` have in `range`. A key's
-/// highest slot comes first. This writes nothing, and keeps little in memory.
+/// highest slot comes first, and a value may end in a [note](crate::encode_noted).
+/// This writes nothing, and keeps little in memory.
 pub async fn scan_archive<E: From<StateError>>(
     storage: &Storage,
     range: TokenRange,
@@ -43,7 +44,7 @@ pub async fn scan_archive_in_steps(
 }
 
 /// Reads all that `manifests` have in `range`, and fails if this program would look for a key in another place, or
-/// would not save an entry as it was saved.
+/// would make something else of an entry than the one that saved it.
 pub async fn check_archive<K: Key, V: Serialize + DeserializeOwned>(
     storage: &Storage,
     range: TokenRange,
@@ -55,10 +56,16 @@ pub async fn check_archive<K: Key, V: Serialize + DeserializeOwned>(
             if decode::<K>(&mut { position.key })?.token(&storage.tokenizer) != position.token {
                 return Err(StateError::KeysMoved(std::any::type_name::<K>()));
             }
-            check_comes_back::<K>(position.key)?;
+            check_noted::<K>(position.key)?;
             last = Some((position.token, position.key.to_vec()));
         }
-        if is_plain { Ok(()) } else { check_comes_back::<V>(value) }
+        // A plain type makes nothing else of a value, but the one that saved it may have left a note that it did.
+        let mut rest = value;
+        if is_plain && try_decode::<V>(&mut rest).is_some() && rest.is_empty() {
+            Ok(())
+        } else {
+            check_noted::<V>(value)
+        }
     };
     scan(storage, range, manifests, check, async || ()).await
 }

@@ -12,9 +12,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::Key;
 
+use super::drift::{Drift, encode_noted, encode_with_drift};
 use super::{EncodingError, encode, take, try_encode};
+use crate::Shape;
 use crate::shape::try_out;
-use crate::{Shape, StateError};
 
 /// How much made-up values have shown of a type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +38,14 @@ pub enum Assurance {
      variants with `skip` last, and keep JSON as text"
 )]
 pub struct Unfit(&'static str);
+
+/// A type of key under which saved state could not be found again.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "a key of `{0}` does not come back as it was encoded, so a job cannot keep state under it. Tidy keys when they are \
+     made, and not as they are read"
+)]
+struct UnfitKey(&'static str);
 
 /// Tries `T` on made-up values.
 pub fn check_type<T: Serialize + DeserializeOwned + 'static>() -> Result<Assurance, Unfit> {
@@ -73,93 +82,83 @@ pub fn encode_checked<T: Serialize + DeserializeOwned>(value: &T, out: &mut Vec<
     assert!(comes_back::<T>(&out[start..]), "{}", Unfit(type_name::<T>()));
 }
 
-/// Like [`encode`], but for a value that its type tidies as it reads, this writes the tidy form. So what is saved says
-/// what this program makes of it, and [`check_comes_back`] tells whether another agrees.
-///
-/// # Panics
-/// If the value cannot be read.
-#[inline(never)]
-fn encode_tidied<T: Serialize + DeserializeOwned>(value: &T, out: &mut Vec<u8>) {
-    let start = out.len();
-    encode(value, out);
-    let Some(tidy) = saved_again::<T>(&out[start..]) else { panic!("{}", Unfit(type_name::<T>())) };
-    // If reading changed that too, this program would get another value than it does now.
-    if !are_alike(&tidy, &out[start..]) && comes_back::<T>(&tidy) {
-        out.truncate(start);
-        out.extend(tidy);
-    }
-}
-
 /// A checkpoint that cannot be read is found out too late, so saving takes nothing on trust.
 pub(crate) fn is_checked_when_saved<T: Serialize + DeserializeOwned + 'static>() -> bool {
     !matches!(check_type::<T>(), Ok(Assurance::Full))
 }
 
-pub(crate) fn encoder_for_saving<T: Serialize + DeserializeOwned + 'static>() -> fn(&T, &mut Vec<u8>) {
-    if is_converted::<T>() { encode_tidied } else { encoder_for_archived_keys() }
+/// For an archive, where a value may be followed by a [note](encode_noted).
+pub(crate) fn encoder_for_values<T: Serialize + DeserializeOwned + 'static>() -> fn(&T, &mut Vec<u8>) {
+    if !is_converted::<T>() {
+        return encoder_without_drift();
+    }
+    |value, out| assert!(encode_noted(value, out).is_ok(), "{}", Unfit(type_name::<T>()))
 }
 
-/// For a table, which restores its keys by reading them. So each must be read as itself, tidy or not.
+/// For a table, which restores its keys by reading them. So each must be read as itself.
 pub(crate) fn encoder_for_keys<K: Key>() -> fn(&K, &mut Vec<u8>) {
+    if is_converted::<K>() { encode_key } else { encoder_without_drift() }
+}
+
+/// An archive also looks for a key by its bytes, so those must come back too.
+pub(crate) fn encoder_for_archived_keys<K: Key>() -> fn(&K, &mut Vec<u8>) {
     if !is_converted::<K>() {
-        return encoder_for_saving();
+        return encoder_without_drift();
     }
     |key, out| {
-        check_key(key, out);
-        encode_tidied(key, out);
+        let start = out.len();
+        encode_key(key, out);
+        assert!(comes_back::<K>(&out[start..]), "{}", UnfitKey(type_name::<K>()));
     }
 }
 
-/// The same, for keys with their values.
-pub(crate) fn encoder_for_entries<K: Key, V: Serialize + DeserializeOwned + 'static>() -> fn(&(K, V), &mut Vec<u8>) {
-    if !is_converted::<K>() || !is_converted::<(K, V)>() {
-        return encoder_for_saving();
-    }
-    |entry, out| {
-        check_key(&entry.0, out);
-        encode_tidied(entry, out);
+/// For a table's keys with their values. It keeps only the sum of their drifts.
+pub(crate) fn encoder_for_entries<K: Key, V: Serialize + DeserializeOwned + 'static>() -> EntryEncoder<K, V> {
+    match check_type::<(K, V)>() {
+        Ok(Assurance::Full) => |entry, out, _| encode(entry, out),
+        Ok(Assurance::Converted) if is_converted::<K>() => |entry, out, drift| {
+            let start = out.len();
+            encode_key(&entry.0, out);
+            out.truncate(start);
+            encode_and_add(entry, out, drift);
+        },
+        Ok(Assurance::Converted) => encode_and_add,
+        _ => |entry, out, _| encode_checked(entry, out),
     }
 }
 
-/// Leaves `scratch` as it was.
-fn check_key<K: Key>(key: &K, scratch: &mut Vec<u8>) {
-    let start = scratch.len();
-    encode(key, scratch);
-    assert!(take::<K>(&mut &scratch[start..]).is_ok_and(|read| read == *key), "{}", Unfit(type_name::<K>()));
-    scratch.truncate(start);
+pub(crate) type EntryEncoder<K, V> = fn(&(K, V), &mut Vec<u8>, &mut Drift);
+
+fn encode_and_add<T: Serialize + DeserializeOwned>(value: &T, out: &mut Vec<u8>, sum: &mut Drift) {
+    sum.add(encode_with_drift(value, out).unwrap_or_else(|_| panic!("{}", Unfit(type_name::<T>()))));
+}
+
+fn encode_key<K: Key>(key: &K, out: &mut Vec<u8>) {
+    let start = out.len();
+    encode(key, out);
+    let mut rest = &out[start..];
+    assert!(take::<K>(&mut rest).is_ok_and(|read| read == *key) && rest.is_empty(), "{}", UnfitKey(type_name::<K>()));
+}
+
+fn encoder_without_drift<T: Serialize + DeserializeOwned + 'static>() -> fn(&T, &mut Vec<u8>) {
+    if is_checked_when_saved::<T>() { encode_checked } else { encode }
 }
 
 fn is_converted<T: Serialize + DeserializeOwned + 'static>() -> bool {
     matches!(check_type::<T>(), Ok(Assurance::Converted))
 }
 
-/// An archive looks for a key by its bytes, so those are never tidied.
-pub(crate) fn encoder_for_archived_keys<T: Serialize + DeserializeOwned + 'static>() -> fn(&T, &mut Vec<u8>) {
-    if matches!(check_type::<T>(), Ok(Assurance::Full | Assurance::Converted)) { encode } else { encode_checked }
-}
-
 pub(crate) fn is_plain<T: DeserializeOwned>() -> bool {
     Shape::of::<T>().is_plain()
 }
 
-/// Fails unless this program reads all that another has saved as `bytes`, and would save it so too.
-pub fn check_comes_back<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<(), StateError> {
-    if comes_back::<T>(bytes) { Ok(()) } else { Err(StateError::TypeChanged(type_name::<T>())) }
-}
-
 /// Whether all of `bytes` decode, to a value that is encoded as them.
-fn comes_back<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> bool {
-    saved_again::<T>(bytes).is_some_and(|again| are_alike(&again, bytes))
-}
-
-fn saved_again<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<Vec<u8>> {
-    let (mut rest, mut again) = (bytes, Vec::with_capacity(bytes.len() + 8));
-    take::<T>(&mut rest).and_then(|value| try_encode(&value, &mut again)).ok()?;
-    rest.is_empty().then_some(again)
+fn comes_back<T: Serialize + DeserializeOwned>(mut bytes: &[u8]) -> bool {
+    Drift::of::<T>(&mut bytes).is_ok_and(|drift| drift == Drift::default()) && bytes.is_empty()
 }
 
 /// A hash map has its entries in another order each time.
-fn are_alike(one: &[u8], other: &[u8]) -> bool {
+pub(super) fn are_alike(one: &[u8], other: &[u8]) -> bool {
     one == other || counts(one) == counts(other)
 }
 

@@ -6,6 +6,7 @@
 
 mod check;
 mod decoder;
+mod drift;
 mod encoder;
 #[cfg(test)]
 mod tests;
@@ -13,12 +14,14 @@ mod tests;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::check::{Assurance, Unfit, check_comes_back, check_type, encode_checked};
+pub use self::check::{Assurance, Unfit, check_type, encode_checked};
 pub(crate) use self::check::{
-    encoder_for_archived_keys, encoder_for_entries, encoder_for_keys, encoder_for_saving, is_checked_when_saved,
-    is_plain,
+    EntryEncoder, encoder_for_archived_keys, encoder_for_entries, encoder_for_keys, encoder_for_values,
+    is_checked_when_saved, is_plain,
 };
 use self::decoder::Decoder;
+pub(crate) use self::drift::{Drift, expect_end_or_note};
+pub use self::drift::{check_noted, encode_noted};
 use self::encoder::Encoder;
 use crate::StateError;
 use crate::prefetch::prefetch_growth;

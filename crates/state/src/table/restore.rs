@@ -12,7 +12,7 @@ use weir_runtime::Host;
 use super::chain::Label;
 use super::snapshot::{SavedDelta, Section, TokenSum};
 use super::{Table, TableManifest, WARM_BATCH};
-use crate::encoding::{check_comes_back, decode, expect_end, is_plain};
+use crate::encoding::{Drift, decode, expect_end, is_plain};
 use crate::index::Index;
 use crate::{StateError, Storage};
 
@@ -56,26 +56,29 @@ impl<K: Key, V: DeserializeOwned> Table<K, V> {
         Ok(table)
     }
 
-    /// Fails if this program would not save an entry in `range` as it was saved. A restore checks the keys' tokens.
+    /// Fails if this program would make something else of an entry in `range` than the one that saved it. A restore
+    /// checks the keys' tokens.
     pub async fn check(storage: &Storage, range: TokenRange, manifests: &[TableManifest]) -> Result<(), StateError>
     where
         V: Serialize,
     {
-        if is_plain::<(K, V)>() {
-            return Ok(());
-        }
+        let is_plain = is_plain::<(K, V)>();
         for delta in manifests.iter().flat_map(|manifest| &manifest.deltas).filter_map(|delta| delta.clip(range)) {
             for (section, span) in delta.located_sections() {
+                if is_plain && section.drift == Drift::default() {
+                    continue;
+                }
                 let read = storage.files.read_many(&[span]).await?;
-                let mut bytes = &read[0][..];
+                let (mut bytes, mut drift) = (&read[0][..], Drift::default());
                 (0..section.tombstones).try_for_each(|_| decode::<K>(&mut bytes).map(drop))?;
                 for number in 0..section.entries {
                     if number % (WARM_BATCH * BATCHES_BETWEEN_YIELDS) == 0 {
                         storage.host.yield_now().await;
                     }
-                    let entry = bytes;
-                    decode::<(K, V)>(&mut bytes)?;
-                    check_comes_back::<(K, V)>(&entry[..entry.len() - bytes.len()])?;
+                    drift.add(Drift::of::<(K, V)>(&mut bytes)?);
+                }
+                if drift != section.drift {
+                    return Err(StateError::TypeChanged(std::any::type_name::<(K, V)>()));
                 }
             }
         }

@@ -17,7 +17,7 @@ use weir_runtime::faults::planted;
 use super::bitmap::Bitmap;
 use super::chain::Label;
 use super::{Table, WARM_BATCH, warm_entries};
-use crate::encoding::{encoder_for_entries, encoder_for_keys};
+use crate::encoding::{Drift, EntryEncoder, encoder_for_entries, encoder_for_keys};
 use crate::storage::cover_by_extent;
 
 const ENTRIES_AT_A_TIME: usize = 8192;
@@ -63,6 +63,8 @@ pub(super) struct Section {
     pub bytes: u64,
     /// Shows whether the program that reads these keys places them as the one that wrote them did.
     pub tokens: TokenSum,
+    /// Shows whether it makes the same of the entries.
+    pub drift: Drift,
 }
 
 /// A checksum of some tokens, in any order.
@@ -84,7 +86,7 @@ pub(super) struct Frozen<K, V> {
     /// No entry before this place is still to be encoded.
     next_place: usize,
     /// Spares every method that changes an entry the bound `V: Serialize`.
-    encode: fn(&(K, V), &mut Vec<u8>),
+    encode: EntryEncoder<K, V>,
 }
 
 impl<K: Key, V> Table<K, V> {
@@ -100,7 +102,7 @@ impl<K: Key, V> Table<K, V> {
     fn encode_early(&mut self, place: usize) {
         let Some(Frozen { delta: Some((writer, label)), encode, .. }) = &mut self.frozen else { unreachable!() };
         let entry = &self.entries[place];
-        encode(entry, writer.add_entry(entry.0.token(&self.tokenizer)));
+        writer.add_entry(entry.0.token(&self.tokenizer), entry, *encode);
         self.homes[place] = *label;
         self.unencoded.set(place, false);
     }
@@ -130,7 +132,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Table<K, V> {
             warm_entries(&self.entries, batch);
             for &place in batch {
                 let entry = &self.entries[place];
-                encode(entry, writer.add_entry(entry.0.token(&self.tokenizer)));
+                writer.add_entry(entry.0.token(&self.tokenizer), entry, *encode);
                 self.homes[place] = *label;
             }
         }
@@ -298,12 +300,11 @@ impl SectionWriter {
         section
     }
 
-    /// Where the next entry with `token` goes.
     #[inline]
-    fn add_entry(&mut self, token: Token) -> &mut Vec<u8> {
+    fn add_entry<K, V>(&mut self, token: Token, entry: &(K, V), encode: EntryEncoder<K, V>) {
         let (section, bytes) = self.section_of(token);
         section.entries += 1;
-        bytes
+        encode(entry, bytes, &mut section.drift);
     }
 
     fn finish(self) -> (Vec<Section>, Vec<Bytes>) {

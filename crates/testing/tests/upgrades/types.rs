@@ -8,7 +8,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use weir::import::Import;
 use weir::{Current, Data, Epoch, Interrupt, Key, Operator, Output, Pipeline, State, Token, Tokenizer};
-use weir::{Job, Settings, Stream, Watermarks, Windows};
+use weir::{HeapSize, Job, Settings, Spilling, Stream, Watermarks, Windows};
 use weir_engine::import::build_share;
 use weir_engine::stored::{Entry, Export, Origin};
 use weir_testing::{TestCluster, run, run_with};
@@ -547,22 +547,102 @@ impl From<Peeled> for String {
     }
 }
 
-// Expected to fail: known issue A38. To save what it makes of a value would change what it reads.
 #[test]
-#[should_panic(expected = "a type that is as it was stopped the job")]
 fn nor_does_one_that_is_never_done_with_tidying_stop_the_job() {
     check_upgrade_goes_on(archiving::<Peeled>(), archiving::<Peeled>());
+    check_upgrade_goes_on(vouching::<Peeled>(), vouching::<Peeled>());
 }
 
 #[test]
-fn one_that_stops_tidying_reads_what_the_old_program_would_have() {
-    run(vouching::<Serial<true>>(), async |cluster| {
+fn nor_its_import_by_another_program() {
+    fn check<Program: Fn(&Pipeline) + 'static>(job: fn() -> Program) {
+        let exported = Rc::new(RefCell::new(None));
+        let slot = exported.clone();
+        run(job(), async move |cluster| {
+            send_round(cluster).await;
+            cluster.commit().await;
+            cluster.take_savepoint("kept").await.unwrap();
+            slot.replace(Some(export_notes(cluster, Job::new(job()), Some("next")).await.unwrap()));
+        });
+        run_with(Settings { awaits_import: true, ..Settings::default() }, job(), async move |cluster| {
+            let (mut tool, (origin, entries)) = (cluster.tool(), exported.take().unwrap());
+            tool.settings.program.digest = Some("new".into());
+            let fill = async |import: &Import| {
+                import.carry_on_from(&origin, true).await?;
+                entries.iter().try_for_each(|entry| import.load("keep/notes", postcard::from_bytes(entry)?))
+            };
+            build_share(&tool, &Job::new(job()), (0, 1), |_| (), fill).await.unwrap();
+        });
+    }
+    check(vouching::<Peeled>);
+    check(archiving::<Peeled>);
+}
+
+#[test]
+fn one_that_stops_tidying_does_not_read_what_the_old_program_would_not_have() {
+    fn check(old: impl Fn(&Pipeline) + 'static, new: impl Fn(&Pipeline) + 'static) {
+        run(old, async move |cluster| {
+            send_round(cluster).await;
+            cluster.commit().await;
+            cluster.take_savepoint("kept").await.unwrap();
+            let refusal = export_notes(cluster, Job::new(new), Some("new")).await.err();
+            let refusal = format!("{:#}", refusal.expect("saved values were misread unnoticed"));
+            assert!(refusal.contains("has changed inside"), "{refusal}");
+        });
+    }
+    check(vouching::<Serial<true>>(), vouching::<Serial<false>>());
+    check(archiving::<Serial<true>>(), archiving::<Serial<false>>());
+    check(vouching::<Serial<true>>(), vouching::<String>());
+    check(archiving::<Serial<true>>(), archiving::<String>());
+    // Both change what they read, but not alike.
+    check(vouching::<Peeled>(), vouching::<Serial<true>>());
+    check(archiving::<Peeled>(), archiving::<Serial<true>>());
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Serials(Vec<Serial<true>>);
+
+impl HeapSize for Serials {
+    fn heap_bytes(&self) -> usize {
+        // So much that it spills at the first barrier.
+        self.0.len() << 21
+    }
+}
+
+/// Holds a serial for each count, until something is broadcast.
+struct Holding(Spilling<u64, Serials>);
+
+impl Operator for Holding {
+    type Key = u64;
+    type Input = i64;
+    type Output = i64;
+
+    fn process(&mut self, key: Current<u64>, _: &i64, _: &mut Output<Self>) -> Result<(), Interrupt> {
+        self.0.get_mut(key)?.0.push(Serial::default());
+        Ok(())
+    }
+}
+
+#[test]
+fn values_that_are_tidied_as_they_are_read_can_spill_and_be_revisited() {
+    let job = with(|pipeline, counts| {
+        let signals = weir::log::read(pipeline, "signals", |_| 0u64).key_by(|key| (key, ()));
+        let signals = signals.spilling_broadcast("released", |_: &mut Serials, ()| ());
+        counts.process("keep", |setup| {
+            let (held, signals) = (setup.spilling_state::<Serials>("notes"), setup.read_spilling(&signals));
+            let end = |key: Current<u64>, serials: Serials, _: &_, output: &mut Output<Holding>| {
+                output.emit(key, serials.0.len() as i64);
+                None
+            };
+            setup.revisit(&held, &signals, |_, _| true, end);
+            Holding(held)
+        })
+    });
+    run_with(Settings { memory_budget: 1 << 20, ..Settings::default() }, job, async |cluster| {
         send_round(cluster).await;
         cluster.commit().await;
-        cluster.take_savepoint("kept").await.unwrap();
-        let (_, old) = export_notes(cluster, Job::new(vouching::<Serial<true>>()), None).await.unwrap();
-        let (_, new) = export_notes(cluster, Job::new(vouching::<Serial<false>>()), Some("new")).await.unwrap();
-        assert!(new == old, "saved values were misread unnoticed");
+        cluster.send("signals", "0", "0").await;
+        expect_rounds(cluster, 1).await;
     });
 }
 
@@ -596,7 +676,7 @@ fn keyed_by<K: Key + Default>() -> impl Fn(&Pipeline) {
     })
 }
 
-/// Saved tidy, it would lie under the token of the untidy one, where no program could restore it.
+/// It would lie under the token of the untidy one, where no program could restore it.
 #[test]
 fn a_key_that_would_be_read_as_another_is_kept_out_of_every_checkpoint() {
     // With one worker, no exchange tidies it on its way.
@@ -608,6 +688,45 @@ fn a_key_that_would_be_read_as_another_is_kept_out_of_every_checkpoint() {
         cluster.upgrade(keyed_by::<Serial<false>>(), &[]).await.unwrap();
         settle(cluster).await;
         assert_eq!(cluster.report().await.unwrap().problem, None);
+        expect_rounds(cluster, 1).await;
+    });
+}
+
+/// The same, in an archive.
+struct Filing<K: Key>(weir::Archive<K, ()>);
+
+impl<K: Key> Operator for Filing<K> {
+    type Key = K;
+    type Input = (u64, i64);
+    type Output = (u64, i64);
+
+    fn process(&mut self, key: Current<K>, counted: &(u64, i64), output: &mut Output<Self>) -> Result<(), Interrupt> {
+        self.0.put(key, 0, &());
+        output.emit(key, *counted);
+        Ok(())
+    }
+}
+
+/// Not even the program that saved it could restore such a checkpoint.
+#[test]
+fn so_is_such_a_key_of_an_archive() {
+    fn filed_by<K: Key + Default>() -> impl Fn(&Pipeline) {
+        with(|pipeline, counts| {
+            pipeline.declare_version("keep/notes", 0);
+            let keyed = counts.into_stream().key_by_unordered(|counted| (K::default(), counted));
+            let filed = keyed.process("keep", |setup| Filing(setup.archive("notes", None)));
+            filed.into_stream().key_by_unordered(|(_, counted)| counted)
+        })
+    }
+    run_with(Settings { workers: 1, ..Settings::default() }, filed_by::<Serial<true>>(), async |cluster| {
+        cluster.expect_failures();
+        cluster.commit().await;
+        send_round(cluster).await;
+        settle(cluster).await;
+        let recoveries = cluster.report().await.unwrap().recoveries;
+        let cause = recoveries.back().map_or("the job went on", |recovery| &recovery.cause);
+        assert!(cause.contains("Serial") && cause.contains("Tidy keys when they are made"), "{cause}");
+        cluster.upgrade(filed_by::<Serial<false>>(), &[]).await.unwrap();
         expect_rounds(cluster, 1).await;
     });
 }
@@ -635,16 +754,30 @@ impl Default for Euros {
     }
 }
 
-// Expected to fail: known issue A38. It is saved as 29 cents, read as 0.29, and saved again as 28, as if it were tidied.
-#[test]
-#[should_panic(expected = "a value was cut twice, to 28")]
-fn a_type_that_loses_something_as_it_is_written_loses_it_only_once() {
-    run(archiving::<Euros>(), async |cluster| {
+/// It is saved as 29 cents and read as 0.29, which would be saved as 28.
+fn check_cut_once<Program: Fn(&Pipeline) + 'static>(job: fn() -> Program) {
+    run(job(), async move |cluster| {
         send_round(cluster).await;
         cluster.commit().await;
         cluster.take_savepoint("kept").await.unwrap();
-        let (_, entries) = export_notes(cluster, Job::new(archiving::<Euros>()), None).await.unwrap();
-        let cents = entries[0].last().unwrap();
-        assert_eq!(*cents, 29, "a value was cut twice, to {cents}");
+        let (_, entries) = export_notes(cluster, Job::new(job()), None).await.unwrap();
+        let (_key, _slot, value): (&[u8], Option<u64>, &[u8]) = postcard::from_bytes(&entries[0]).unwrap();
+        // The lowest bit gives the number's length.
+        let cents = value[0] >> 1;
+        assert_eq!(cents, 29, "a value was cut twice, to {cents}");
     });
+}
+
+#[test]
+fn a_type_that_loses_something_as_it_is_written_loses_it_only_once() {
+    check_cut_once(archiving::<Euros>);
+    check_upgrade_goes_on(archiving::<Euros>(), archiving::<Euros>());
+    check_upgrade_goes_on(vouching::<Euros>(), vouching::<Euros>());
+}
+
+// Expected to fail: known issue A38. A restored table holds what the type has read, and writes that anew.
+#[test]
+#[should_panic(expected = "a value was cut twice, to 28")]
+fn nor_does_it_lose_more_when_it_is_read_and_written_again() {
+    check_cut_once(vouching::<Euros>);
 }
