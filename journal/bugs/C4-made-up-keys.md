@@ -33,7 +33,7 @@ budget of 64 MiB, that took the worker from 300 MB to 2 GB. An epoch that is clo
 - **Bills** may spill while the epoch closes, once the tables have twice the budget (`Setup::spill_early`). A bill now saves what the open epoch has posted. The same
   kind of read then writes the rows of those that have spilled. A key that the table has is skipped, so each is written once.
 - **Rows** are parked in the stores once they take the whole budget (`ledger/src/write/parked.rs`), and are read back one part at a time for the pre-commit, to the ledger or to PostgreSQL.
-  So are the rows that an import restates, unless they change workers first.
+  So are the rows that an import restates, [also if they change workers first](C4-restated-records-wait-in-memory.md).
 - **A restore** knows what the old owners' tables took. If this worker's share is over twice its budget, it moves them into the archives a piece at a time.
 - **The status** says that the job has outgrown its budget, and on which workers, until ten minutes after a table last spilled.
 
@@ -80,9 +80,6 @@ budget of 64 MiB, that took the worker from 300 MB to 2 GB. An epoch that is clo
 - A history's open intervals are imported in memory, a part at a time, as before.
 - A sink of the job's own keeps an epoch's output in memory, unless it has a `Sink::make_room`.
 - `State`, windows and timers do not spill.
-- Restated records that change workers wait in memory, all at once, since a worker restates before it exchanges anything. Nothing is lost, but such a job may be unable to start from an import.
-  Billing and `jobs/stock` write theirs from the same stage. A fix was not tried: the exchanges would have to run while sources and the barrier wait for every worker's restating.
-  `restated_records_wait_for_room_on_their_way_to_another_worker` in `spilling.rs` is expected to fail.
 
 ## Attack
 

@@ -9,6 +9,7 @@ mod indexed;
 mod input;
 mod keyed;
 mod pipe;
+pub(crate) mod restatement;
 mod revisit;
 mod saved;
 pub(crate) mod spill;
@@ -17,7 +18,6 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use futures::future::LocalBoxFuture;
 use weir_catalog::job::Epoch;
 
 pub(crate) use self::chart::{Chart, Trace};
@@ -30,6 +30,7 @@ pub(crate) use self::indexed::{Indexed, WithIndex};
 pub(crate) use self::input::{Input, SourceInput};
 pub(crate) use self::keyed::{Fetch, KeyedNode, Prefetch, Resident};
 pub(crate) use self::pipe::{Flush, Pipe};
+pub(crate) use self::restatement::Restatement;
 pub(crate) use self::revisit::{Occasion, Revisit, Revisiting};
 pub(crate) use self::saved::{Cold, Durable, Hot, Saved, SavedState, Snapshot, States, decode_all, encode, save};
 pub(crate) use self::spill::{Misses, Spill};
@@ -48,8 +49,9 @@ pub(crate) struct Dataflow {
     pub edges: Vec<Rc<dyn Edge>>,
     pub nodes: Vec<Placed>,
     pub states: States,
-    /// Each emits what an import has put in one state, if it is awaited.
-    pub restatements: Vec<LocalBoxFuture<'static, anyhow::Result<()>>>,
+    /// Those that are still to be done, by stage. The last goes first, so that what reaches an operator from earlier
+    /// ones has the last word.
+    pub restatements: Vec<Restatement>,
     pub outline: Outline,
     /// The columns of each destination that has any.
     pub tables: BTreeMap<String, String>,

@@ -179,17 +179,6 @@ impl<K: Key, V: Data + HeapSize> Spill<K, V> {
         }
     }
 
-    /// Visits the entries that only the archive has. Nothing may be changed or removed until it ends.
-    pub async fn for_each_spilled(&self, mut visit: impl FnMut(&K, &V) -> Result<()>) -> Result<()> {
-        let Some(snapshot) = self.archive.borrow_mut().as_mut().map(Archive::snapshot) else { return Ok(()) };
-        let ArchiveSnapshot { manifest, holds: _holds } = snapshot.await;
-        let visit = |mut key: &[u8], _, mut value: &[u8]| {
-            let (key, value): (K, Option<V>) = (decode(&mut key)?, decode(&mut value)?);
-            value.filter(|_| self.hot.table.borrow().get(&key).is_none()).map_or(Ok(()), |value| visit(&key, &value))
-        };
-        scan_archive(&self.hot.context.storage, self.hot.tokens, &[manifest], visit).await
-    }
-
     fn insert(&self, key: K, value: V) {
         self.heap_bytes.set(self.heap_bytes.get() + value.heap_bytes());
         self.hot.table.borrow_mut().insert(key, value);

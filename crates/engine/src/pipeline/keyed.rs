@@ -37,7 +37,9 @@ impl<K: Key, V: 'static> Keyed<K, V> {
         let operator = build(&mut setup);
         let next = Stream { origin: name.clone(), ..input.follower(setup.stage.get()) };
         let output = || Output(Emitter { pipe: next.pipe.clone(), context: pipeline.context().clone() });
-        pipeline.dataflow().restatements.extend(setup.restatements.into_iter().map(|restate| restate(output())));
+        for restate in setup.restatements {
+            pipeline.add_restatement(name.clone(), next.stage, restate(output()));
+        }
         let node = KeyedNode::new(
             pipeline.context(),
             operator,

@@ -24,7 +24,10 @@ pub use self::spilling::{HeapSize, Spilling, SpillingBroadcast, SpillingReplica}
 pub use self::state::{Archive, Broadcast, Replica, State};
 pub use self::stream::{Emitter, SideOutput, Stream};
 use crate::Environment;
-use crate::dataflow::{Context, Dataflow, Indexed, Node, Outline, Pipe, Placed, Saved, SourceInput, WithIndex};
+use crate::dataflow::restatement::Emit;
+use crate::dataflow::{
+    Context, Dataflow, Indexed, Node, Outline, Pipe, Placed, Restatement, Saved, SourceInput, WithIndex,
+};
 use crate::layout::Layout;
 use crate::protocol::{Failure, Stage, WorkerIndex};
 use crate::report::PartKind;
@@ -153,6 +156,12 @@ impl Pipeline {
         let name: Rc<str> = name.into();
         assert!(self.0.names.borrow_mut().insert(name.clone()), "two parts of the job are named `{name}`; rename one");
         name
+    }
+
+    fn add_restatement(&self, operator: Rc<str>, stage: Stage, emit: Emit) {
+        let restatements = &mut self.dataflow().restatements;
+        restatements.push(Restatement { operator, stage, emit, is_waiting: false });
+        restatements.sort_by_key(|restatement| restatement.stage);
     }
 
     pub(crate) fn add_node(&self, name: Rc<str>, stage: Stage, node: Rc<dyn Node>) {

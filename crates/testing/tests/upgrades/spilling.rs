@@ -127,6 +127,11 @@ const EXPORTED_KEYS: u64 = 2000;
 
 /// Runs `test` on a cluster of the job `new` that has imported a savepoint in which each key has the count 2.
 fn after_moving(new: fn(&Pipeline), test: impl AsyncFnOnce(&TestCluster) + 'static) {
+    after_copying(new, &[], test);
+}
+
+/// The same, and the states in `copies` get those counts too.
+fn after_copying(new: fn(&Pipeline), copies: &'static [&str], test: impl AsyncFnOnce(&TestCluster) + 'static) {
     const KEYS: u64 = EXPORTED_KEYS;
     let exported = Rc::new(RefCell::new(None));
     let slot = exported.clone();
@@ -148,6 +153,9 @@ fn after_moving(new: fn(&Pipeline), test: impl AsyncFnOnce(&TestCluster) + 'stat
             export.for_each(state, keep).await.unwrap();
         }
         assert_eq!(entries.len() as u64, 2 * KEYS);
+        for copy in copies {
+            entries.extend(Vec::from_iter(entries[..KEYS as usize].iter().map(|(_, entry)| (*copy, entry.clone()))));
+        }
         slot.replace(Some((export.origin(), entries)));
     });
     run_with(Settings { awaits_import: true, ..settings(2) }, new, async move |cluster| {
@@ -225,9 +233,7 @@ fn the_first_epoch_after_an_import_restates_each_key_once_though_most_have_spill
     }
 }
 
-// Expected to fail: known issue C4. A worker restates before it exchanges anything, so nothing holds it up.
 #[test]
-#[should_panic(expected = "waited in memory at once")]
 fn restated_records_wait_for_room_on_their_way_to_another_worker() {
     thread_local! {
         /// How many are on their way, and the most that have been.
@@ -253,6 +259,48 @@ fn restated_records_wait_for_room_on_their_way_to_another_worker() {
         assert_eq!(cluster.rows("counts").await.len() as u64, EXPORTED_KEYS);
         let (_, most) = SENT.get();
         assert!(most < EXPORTED_KEYS / 5, "of {EXPORTED_KEYS} restated records, {most} waited in memory at once");
+    });
+}
+
+/// It fills its workers' room for output many times over.
+struct Padded(u64, i64);
+
+impl Row for Padded {
+    fn schema() -> TableSchema {
+        TableSchema::new("padded").column("number", ColumnType::BigInt).column("text", ColumnType::Text)
+    }
+
+    fn write(&self, cells: &mut Cells<'_>) {
+        cells.integer(self.0 as i64).text(&self.1.to_string().repeat(VALUE_BYTES));
+    }
+}
+
+#[test]
+fn each_stage_restates_before_it_hears_from_those_before_it_though_the_first_barrier_is_waiting() {
+    fn job(pipeline: &Pipeline) {
+        let first = counts(pipeline, |setup| {
+            let counts = setup.spilling_state::<Count>("counts");
+            counts.restate(setup, |key, count, output| output.emit(key, count.0));
+            Counter(counts)
+        });
+        let second =
+            first.key_by_unordered(|(number, _)| ((number + 1) % EXPORTED_KEYS, ())).process("again", |setup| {
+                let counts = setup.spilling_state::<Count>("counts");
+                counts.restate(setup, |key, count, output| output.emit(key, count.0));
+                setup.spill_early(&counts, |_| false, |_, count, _| Some(count));
+                Counter(counts)
+            });
+        let moved = second.into_stream().key_by_unordered(|(number, count)| (number + 1, count));
+        let (ledger, (rows, copies)) = (Ledger::new(pipeline), moved.into_stream().tee());
+        rows.map(|(next, count)| Counted(next - 1, count, [0; 2])).write_to(ledger.table());
+        copies.map(|(next, count)| Padded(next - 1, count)).write_to(ledger.table());
+    }
+    after_copying(job, &["again/counts"], async |cluster| {
+        send(cluster, 1).await;
+        let rows = (0..EXPORTED_KEYS).flat_map(|number| [2, 3].map(|count| format!("{number} {count} 0 0")));
+        let mut expected = Vec::from_iter(rows.chain(["1 4 0 0".to_owned()]));
+        expected.sort();
+        assert!(cluster.rows("counts").await == expected);
     });
 }
 

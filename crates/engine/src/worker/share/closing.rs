@@ -11,7 +11,7 @@ use weir_catalog::job::Epoch;
 use weir_runtime::{Moment, faults};
 
 use super::{Share, buffered_bytes};
-use crate::dataflow::{Dataflow, spill};
+use crate::dataflow::{Dataflow, Placed, spill};
 use crate::protocol::Stage;
 
 #[derive(Clone, Copy)]
@@ -56,7 +56,7 @@ impl Share {
     /// Works on ending the epoch in the next stage, if all of the epoch has reached it. Says whether it did.
     pub(super) fn close_stage(&self, dataflow: &Dataflow, later_work: Option<Duration>) -> bool {
         let (Some(closing), epoch) = (self.closing.get(), self.epoch.get()) else { return false };
-        if closing.waits_for_sources(dataflow) {
+        if closing.waits_for_sources(dataflow) || !dataflow.restatements.is_empty() {
             return false;
         }
         if closing.stage > Stage::SOURCES {
@@ -82,7 +82,10 @@ impl Share {
             && spill::is_bursting(spill::table_bytes(&dataflow.states), self.memory_budget())
             && let Some(bytes) = spill::allowance(&dataflow.states, self.memory_budget())
         {
-            for placed in dataflow.nodes.iter().filter(|placed| placed.ended.get() < self.epoch.get()) {
+            let is_restated = |placed: &&Placed| dataflow.restatements.iter().all(|it| it.operator != placed.name);
+            for placed in
+                dataflow.nodes.iter().filter(is_restated).filter(|placed| placed.ended.get() < self.epoch.get())
+            {
                 self.context.call_as(&placed.name, || placed.node.spill_early(bytes));
             }
         }

@@ -45,6 +45,7 @@ impl Share {
             steps: waits.closing_rounds.get() + reads + self.snapshots.writes(),
             waits_for_storage: waits.is_on_storage.get()
                 || self.snapshots.is_uploading()
+                || dataflow.restatements.last().is_some_and(|restatement| restatement.is_waiting)
                 || dataflow.nodes.iter().any(|placed| !placed.node.is_settled()),
             silent_peers,
             unanswered: unanswered.collect(),

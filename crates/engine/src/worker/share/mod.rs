@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::task::{self, Poll};
 use std::time::Duration;
 
-use futures::FutureExt;
 use weir_catalog::job::{Epoch, Generation};
 use weir_runtime::Moment;
 
@@ -69,7 +68,11 @@ impl Share {
         let Deployment { index, routes, epoch, .. } = *deployment;
         let context = Context::new(environment, index, routes.workers());
         context.show_operators_to(watchdog);
-        let dataflow = job.instantiate(&context)?;
+        let mut dataflow = job.instantiate(&context)?;
+        // Only an import leaves state in epoch 0. A generation that starts from it has yet to commit that state's rows.
+        if epoch != Epoch(0) {
+            dataflow.restatements.clear();
+        }
         if let Some(part) = dataflow.outline.parts().symmetric_difference(&deployment.parts).next() {
             return Err(Failure::OtherBuild(part.clone()));
         }
@@ -121,10 +124,7 @@ impl Share {
             &self.reporter,
             &self.waits.dialling,
         );
-        let restoring = self.waits.on_storage(async {
-            restore(&self.context, &states, &deployment).await?;
-            self.restate(deployment.epoch).await
-        });
+        let restoring = self.waits.on_storage(restore(&self.context, &states, &deployment));
         let (peers, ()) = futures::try_join!(connecting, restoring)?;
         let peers = self.peers.get_or_init(|| peers);
         drop(deployment);
@@ -134,34 +134,6 @@ impl Share {
             never = peers.watch(&self.reporter, || self.exchange.borrow().awaited_peers(self.aligning())) => Ok(never),
             never = self.keep_flushing() => Ok(never),
             outcome = self.pump(peers) => outcome,
-        }
-    }
-
-    /// Only an import leaves state in epoch 0. A generation that starts from it has yet to commit that state's rows.
-    async fn restate(&self, restored: Epoch) -> Result<(), Failure> {
-        let restatements = std::mem::take(&mut self.dataflow.borrow_mut().restatements);
-        // Later operators go first, so that what reaches them from earlier ones has the last word.
-        for restatement in restatements.into_iter().rev().filter(|_| restored == Epoch(0)) {
-            let outcome = self.parking_output(restatement).await;
-            self.context.check()?;
-            outcome.map_err(|error| Failure::Other(format!("cannot read the imported state: {error:#}")))?;
-        }
-        Ok(())
-    }
-
-    /// Awaits `work`, and holds it up whenever its output has to leave memory.
-    async fn parking_output<T>(&self, mut work: impl Future<Output = T> + Unpin) -> T {
-        loop {
-            let step = poll_fn(|task| match work.poll_unpin(task) {
-                Poll::Ready(done) => Poll::Ready(Ok(done)),
-                Poll::Pending => {
-                    self.park_output(&self.dataflow.borrow()).map_or(Poll::Pending, |it| Poll::Ready(Err(it)))
-                }
-            });
-            match step.await {
-                Ok(done) => return done,
-                Err(parking) => parking.await,
-            }
         }
     }
 
@@ -246,7 +218,11 @@ impl Share {
             return None;
         }
         let began = self.now();
+        // A worker that restates serves only the stages after that. So the latest stage that any restates finds room.
+        let restating = dataflow.restatements.last().map(|restatement| restatement.stage);
         let served = match stage {
+            _ if Some(stage) < restating => None,
+            _ if Some(stage) == restating => self.restate(dataflow, helping),
             Stage::SOURCES => self.read_sources(dataflow, task, helping),
             stage => self.deliver(dataflow, stage, helping),
         }?;
@@ -267,6 +243,17 @@ impl Share {
         }
         dataflow.flush();
         has_worked
+    }
+
+    /// Emits a batch of what an import has brought.
+    fn restate(&self, dataflow: &mut Dataflow, most: usize) -> Option<usize> {
+        let (restatement, mut outcome) = (dataflow.restatements.last_mut()?, Poll::Pending);
+        self.context.run_as(&restatement.operator, || (restatement.emit)(most).map(|it| outcome = it));
+        restatement.is_waiting = outcome.is_pending();
+        let Poll::Ready(count) = outcome else { return None };
+        dataflow.restatements.pop_if(|_| count == 0);
+        dataflow.flush();
+        Some(count)
     }
 
     fn deliver(&self, dataflow: &Dataflow, stage: Stage, helping: usize) -> Option<usize> {
