@@ -114,3 +114,12 @@ Checked by somebody who had written none of them.
 | `what_a_running_copy_of_the_cluster_has_written_is_not_overwritten` | An expected failure that planted the next id, which a copy can no longer share. `traps/bucket_copies.rs` uses a real copy's objects instead. |
 | The script of D18, in `bugs/` | Deleted. It could not fail the run, so nothing was lost. |
 | The catalog's tests of the log, `checkpoint.rs`, and the simulated cluster's newcomers | As strict. A new field, a new version, and a case that no older story has. |
+
+## The parser's fuzz test and the formats' marks
+
+Checked by somebody who had written neither change.
+
+| Test | Verdict |
+|---|---|
+| `no_text_is_dear_to_parse` | **The old one was wrong**: it demanded the library's answer even where that [stops at a stray `END`](stray-end-and-names.md). The new one demands an error there, and the same as before elsewhere. Its inputs and limits are unchanged. Only read. |
+| `a_format_that_changes_gets_a_new_version` | As strict. Seven marks changed with no new version, because [a shape now tells sets from lists](upgrade-misreads-derived-types.md). The change touches no stored or sent type, and folders written before it start and upgrade after it. The marks themselves were not computed again. |

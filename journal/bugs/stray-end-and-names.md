@@ -13,3 +13,8 @@ A column's name is found from the text, before `*` is expanded.
 `the_current_user_is_the_one_who_has_logged_in` in `cli/tests/operate/doors/postgres.rs`. The fuzz target of the parser now compares with the library only where that reads all, and demands an error elsewhere.
 
 **Cost.** `end` as a column's name needs `AS`, and so does `(SELECT * …)`. Different users no longer share cached answers.
+
+**Attack.** The fix holds. On real processes, each of the first cases is now right or refused. About 70 more queries with a stray `END` or an unnamed column were compared with PostgreSQL 15, and none was cut short or misnamed.
+Two users who took turns on a secured cluster each got their own name, also from a prepared statement.
+Three older wrong answers turned up. `generate_series(1, $1)` was of `bigint` if `$1` had no declared type, which changed `sum(g) / 4`.
+A key of `ROLLUP` such as `id / coalesce(3, 12)` was not taken for `id / 3`, as it is in PostgreSQL, so subtotals differed. And a bare `current_role` read a column of that name.

@@ -14,3 +14,7 @@ And only serde's derived code is believed to make nothing else of its parts. Any
 
 **Cost.** An enum with an alias cannot grow. A job that keeps another crate's collection must vouch for it at an upgrade, and its values are then read and compared.
 A savepoint from before this change is refused if its state has a set.
+
+**Attack.** On real processes, all three of the first upgrades are now refused. Clusters of the billing and stock jobs from before the change still start and upgrade, though they had seen no input.
+Two other changes still passed for plain. A type with `serde(remote = "Self")`, whose own `Deserialize` calls the derived one and then drops repeats, was accepted without vouching, and committed a wrong sum.
+A `u32` that became a `NonZeroU32` was not refused, and a saved 0 stopped the job until the old program was put back, with nothing lost. Other crates' collections, `serde(other)`, archives and savepoints were not run.
