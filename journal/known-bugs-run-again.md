@@ -52,6 +52,24 @@ Two ran at a time on two cores. The longest wait of a record was 13.5 s.
 
 For lack of time, 7200005, 7100006 and 7100007 were not run. They had passed before.
 
+### After D7's second fix
+
+Each seed was run once on `147e2a8f`, in the same shape and with the same limits. Two ran at a time on two cores, which builds and simulations used too, at a load average of 120 to 180.
+Two were run again on `8a26281d`, since the judge had changed. All passed, and none is left out. The numbers are the longest wait of a record, in seconds.
+
+| seed | `147e2a8f` | `8a26281d` |
+| --- | --- | --- |
+| 7200001 | 5.9 | 5.4 |
+| 7100003 | 4.2 | 6.2 |
+| 7100005 | 9.6 | |
+| 7100002 | 6.7 | |
+| 7200002 | 6.4 | |
+| 7200003 | 6.5 | |
+| 7100004 | 6.7 | |
+| 7200005 | 8.4 | |
+
+For lack of time, 7100001, 7100006, 7100007 and 7200004 were not run.
+
 ## The checker
 
 The first four runs and the control had six cores to themselves, and the others shared them, up to three at a time. `expiry-19` ran beside the changed copies. The wait is the longest through which enough was alive, in seconds.

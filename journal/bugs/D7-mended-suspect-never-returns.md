@@ -23,7 +23,7 @@ A quick piece paid for only two slots, so credit grew more slowly than the clock
 
 `a_mended_suspect_is_back_within_a_minute_though_many_pieces_are_slow_for_all` in the judge's tests was seen to fail first: no return in 100 s.
 `a_suspect_does_not_return_for_some_quick_pieces_or_for_an_unlucky_witness` guards the other side. The last point has no test of its own.
-Both seeds now pass, in one run each, side by side on two cores of a busy computer.
+Both seeds now pass, in one run each, side by side on two cores of a busy computer. Somebody else then [ran them again](../known-bugs-run-again.md#after-d7s-second-fix), with 7100005 and five more, and all passed.
 The cost: a machine passes if over a third of its pieces are quick, where it took half.
 
 **Left.** A new leader of the voters begins all trials anew. A machine with a verdict of slowness must still carry pieces within four times what sound machines need.

@@ -10,6 +10,7 @@ On real processes all five stores were paused, and in another run four were kept
 A write whose broker cannot learn the layout because of the stores gets `NOT_ENOUGH_REPLICAS`, with the advice to see `weir status`. It was told that the broker does not lead.
 
 **Test.** `brokers_that_start_while_the_stores_are_away_refuse_writes_and_keep_no_client_waiting` in `log/tests/simulated/failover.rs` was seen to fail without the first change.
+On real processes, with all stores paused, the restarted brokers now answer or hang up after 8 s.
 
 **Cost.** None. Such a refusal takes 8 s, so a client with a shorter timeout gives up first, and tries again.
 
@@ -27,4 +28,4 @@ In the same two runs, at once, after 12 s, and after the ledger nodes had been r
 | `weir status`, `plan` and `settings` | answered within 3 s |
 | `weir rescale`, `savepoint list`, `savepoint take`, `savepoint delete` and `set` | an error that says what is known, after 10, 18, 63, 78 and 78 s. No document gives these a limit |
 
-`weir upgrade`, `lookup`, `import` and `savepoint export` were not tried.
+In a later run, `weir lookup` and `weir upgrade` gave up after 63 and 78 s, though they blamed the job's program and not the stores. `weir import` and `savepoint export` were not tried.
