@@ -142,6 +142,7 @@ Also:
 - [Mended suspects stayed out if the last two sound machines failed each other](no-witness-for-a-trial.md)
 - [A broker that started while the stores were away answered nobody](broker-starts-while-stores-are-away.md)
 - [On very slow links a busy producer waited for two flushes each time](busy-producer-waits-for-two-flushes.md)
+- [A refusal made an idempotent producer store other records twice](new-epoch-doubles-records.md): fixed in part; no broker can fix the rest
 - [Two copies of the job's program were made at once](two-copies-of-a-program-at-once.md)
 - [A rolling restart cut off the answer to an upgrade](restart-cuts-off-an-upgrade.md)
 - [A test of two PostgreSQL servers failed now and then](two-servers-test-was-flaky.md)

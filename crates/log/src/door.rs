@@ -12,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_runtime::{Connection, Listener, Standing};
 use weir_security::{Caller, Login, USERS_FILE, Users};
 
-use crate::{allowance::Allowance, api, api::Line, broker::Broker, connection, memory::Memory};
+use crate::{allowance::Allowance, api, api::Line, broker::Broker, connection, doubt::Doubt, memory::Memory};
 
 /// A stranger loses its connection once this many more have come. So holding them open does not shut the port.
 const MOST_STRANGERS: usize = 1024;
@@ -24,12 +24,13 @@ pub(crate) struct Guest {
     pub caller: Caller,
     pub allowance: Rc<Allowance>,
     pub memory: Memory,
+    pub doubt: RefCell<Doubt>,
     _seat: OwnedSemaphorePermit,
 }
 
 impl Guest {
     fn new(caller: Caller, allowance: Rc<Allowance>, seat: OwnedSemaphorePermit) -> Guest {
-        Guest { caller, memory: allowance.memory.join(), allowance, _seat: seat }
+        Guest { caller, memory: allowance.memory.join(), allowance, doubt: RefCell::default(), _seat: seat }
     }
 }
 

@@ -14,6 +14,7 @@ mod api;
 mod broker;
 mod connection;
 mod door;
+mod doubt;
 mod errand;
 mod expansion;
 mod flusher;

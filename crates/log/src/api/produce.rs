@@ -12,7 +12,7 @@ use weir_runtime::faults::reached;
 use weir_security::{Right, Rights};
 
 use super::{Answer, Call, Failure, rights, rights::check_producer};
-use crate::{broker::Broker, door::Guest, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
+use crate::{broker::Broker, door::Guest, doubt, expansion::Expansion, memory::Held, pace::Pace, staging::ValidBatch};
 
 /// After a flush has taken this long, the stores are full or away, and further writes are refused.
 const STUCK: Duration = Duration::from_secs(5);
@@ -29,6 +29,7 @@ pub(super) async fn begin<'a>(
     let (host, frame_bytes) = (&broker.host, frame.len());
     let (mut request, held) = call.decode_for::<ProduceRequest>(guest, frame)?;
     let timeout = Duration::from_millis(request.timeout_ms.clamp(1_000, 30_000) as u64);
+    let (asked_at, is_idempotent) = (host.now(), doubt::is_idempotent(&request));
     let (valid, mut checks) = check_all(broker, guest, rights, &mut request, timeout / 2).await;
     rights::confirm(guest, rights)?;
     let is_urgent = request.acks != 0 && pace.borrow_mut().on_request(host.now());
@@ -54,7 +55,11 @@ pub(super) async fn begin<'a>(
             None => None,
         };
         pace.borrow_mut().on_answer(host.now());
-        call.encode(&response(broker, request, checks, fates.unwrap_or_default()))
+        let mut response = response(broker, request, checks, fates.unwrap_or_default());
+        if is_idempotent {
+            guest.doubt.borrow_mut().screen(&mut response, asked_at, host.now());
+        }
+        call.encode(&response)
     }))
 }
 

@@ -7,6 +7,7 @@ mod failover;
 mod groups;
 mod hanging_up;
 mod idle_producers;
+mod new_epochs;
 mod prices;
 mod reading;
 mod recompression;

@@ -1,0 +1,102 @@
+//! Answers on which a producer would begin a new epoch, and send again what is already stored.
+
+use kafka_protocol::messages::ProduceRequest;
+use weir_kafka::ErrorCode::{MessageTooLarge, NotEnoughReplicas, OutOfOrderSequenceNumber, RequestTimedOut};
+use weir_kafka::{Connection, ErrorCode, Sequence};
+use weir_log::{LogLimits, LogPolicy};
+use weir_simulator::check_seeds;
+
+use crate::world::*;
+
+fn small(sequence: Sequence) -> ProduceRequest {
+    produce(batch("small", 0, Some(sequence)))
+}
+
+fn large(sequence: Sequence) -> ProduceRequest {
+    produce(batch(&"x".repeat(2 << 20), 0, Some(sequence)))
+}
+
+/// Has a batch stored without its producer's knowing.
+async fn leave_in_doubt(world: &World, connection: &mut Connection, sequence: Sequence) {
+    world.set_stores_paused(true);
+    assert_eq!(write(connection, small(sequence)).await, Err(RequestTimedOut));
+    world.set_stores_paused(false);
+}
+
+#[test]
+fn a_refusal_waits_until_the_batch_before_it_is_settled() {
+    check_seeds(0..4, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (mut connection, first) = (world.connect().await, world.new_producer().await);
+        world.set_stores_paused(true);
+        connection.send(&small(first)).await.unwrap();
+        assert_eq!(write(&mut connection, large(first.after(1))).await, Err(RequestTimedOut));
+        assert_eq!(fate(&mut connection).await, Err(NotEnoughReplicas));
+        world.set_stores_paused(false);
+
+        simulation.sleep(seconds(1)).await;
+        assert_eq!(write(&mut connection, small(first)).await, Ok(0));
+        // This could as well be another partition's batch, with the first still to be sent again.
+        for _ in 0..10 {
+            assert_eq!(write(&mut connection, large(first.after(1))).await, Err(NotEnoughReplicas));
+        }
+        simulation.sleep(seconds(5)).await;
+        assert_eq!(write(&mut connection, large(first.after(1))).await, Err(MessageTooLarge));
+        assert_eq!(world.values().await, ["small"]);
+    });
+}
+
+#[test]
+fn a_gap_is_not_reported_to_requests_that_were_under_way_however_late_they_come() {
+    check_seeds(0..4, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (mut connection, first) = (world.connect().await, world.new_producer().await);
+        leave_in_doubt(&world, &mut connection, first).await;
+        simulation.sleep(seconds(60)).await;
+        for number in 2..7 {
+            assert_eq!(write(&mut connection, small(first.after(number))).await, Err(NotEnoughReplicas));
+        }
+        // A client that has given up on the missing batch needs to hear this.
+        assert_eq!(write(&mut connection, small(first.after(2))).await, Err(OutOfOrderSequenceNumber));
+    });
+}
+
+#[test]
+fn a_forgotten_producer_is_told_at_its_first_try() {
+    check_seeds(0..1, async |simulation| {
+        let policy = LogPolicy { producer_idle_ms: 100_000, ..LogPolicy::default() };
+        let world = World::start_with(&simulation, 1, policy, LogLimits::default(), |_| {}).await;
+        let (mut connection, first) = (world.connect().await, world.new_producer().await);
+        leave_in_doubt(&world, &mut connection, first).await;
+        assert_eq!(write(&mut connection, small(first)).await, Ok(0));
+        simulation.sleep(seconds(120)).await;
+        assert_eq!(write(&mut connection, small(first.after(1))).await, Err(ErrorCode::UnknownProducerId));
+    });
+}
+
+#[test]
+fn an_equal_record_in_a_new_epoch_is_a_new_record() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (mut connection, first) = (world.connect().await, world.new_producer().await);
+        assert_eq!(write(&mut connection, small(first)).await, Ok(0));
+        assert_eq!(write(&mut connection, large(first.after(1))).await, Err(MessageTooLarge));
+        assert_eq!(write(&mut connection, small(Sequence { epoch: 1, ..first })).await, Ok(1));
+    });
+}
+
+/// Expected to fail: the log gets the same batches as in the test above, and cannot know that its answer was lost.
+/// librdkafka does this when any of its records times out, or another broker refuses one.
+#[test]
+#[should_panic(expected = "stored twice")]
+fn a_batch_that_is_sent_again_in_a_new_epoch_is_stored_once() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (mut lost, first) = (world.connect().await, world.new_producer().await);
+        lost.send(&small(first)).await.unwrap();
+        simulation.sleep(seconds(1)).await;
+        drop(lost);
+        write(&mut world.connect().await, small(Sequence { epoch: 1, ..first })).await.unwrap();
+        assert_eq!(world.values().await, ["small"], "stored twice");
+    });
+}

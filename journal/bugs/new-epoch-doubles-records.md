@@ -1,0 +1,30 @@
+# A refusal made an idempotent producer store other records twice
+
+**How it showed.** A tester of the clients had librdkafka 2.16 send `a`, `b` and a record over `max_record_kib` while the stores were paused for 4 s. The log held `a b a b`, and the producer was told of one copy each.
+Java's client 4.1 does the same. So does librdkafka with Apache Kafka 4.2.
+
+**Cause.** `a` and `b` got `REQUEST_TIMED_OUT`, and were stored later. The third got `MESSAGE_TOO_LARGE` before they had been sent again. On that a client raises its epoch by itself, and numbers what it still holds from 0.
+By their sources, and by librdkafka's `debug=eos`, they do so as follows.
+
+| on | librdkafka numbers afresh | Java numbers afresh |
+| --- | --- | --- |
+| any final error | all partitions; with `enable.gapless.guarantee` it stops instead | that partition |
+| `OUT_OF_ORDER_SEQUENCE_NUMBER` behind a batch that is to be sent again, which takes no bad record | all partitions, even with that setting | nothing |
+| a record's own timeout | all partitions | that partition, once nothing is in flight or the log reports a gap |
+
+**Fix.** After a connection's idempotent producer has got any retriable error, its final errors and gaps are answered with the retriable `NOT_ENOUGH_REPLICAS` (`log/src/doubt.rs`). That lasts for five requests, which is as many as can
+have been under way, so the same partition is safe by no clock. It also lasts for 5 s, in which the broker's other partitions are sent again. What is stored has not changed, so nothing can be dropped.
+`UNKNOWN_PRODUCER_ID` is not put off, because librdkafka survives it only on a first try.
+
+**Tests.** `a_refusal_waits_until_the_batch_before_it_is_settled` and `a_gap_is_not_reported_to_requests_that_were_under_way_however_late_they_come` in `log/tests/simulated/new_epochs.rs`, both seen to fail first.
+The first reproduction now stores each record once. So it does with Java, and with the large record in another partition of that broker. Two minutes of random pauses and kills doubled 3 of 6,677 records before, and none of 6,640 after.
+
+**Cost.** After trouble on its connection, a refusal comes up to five retries or about 6 s late, and its partition waits for that producer meanwhile. A producer that allows fewer retries reports `NOT_ENOUGH_REPLICAS`, whose message names the real error.
+
+**Left.** librdkafka still stores a batch twice if it is in doubt when one of the producer's records times out, or is refused on another connection or just ahead of it. That was reproduced with a refusal by another broker.
+`a_batch_that_is_sent_again_in_a_new_epoch_is_stored_once` is expected to fail. [Two settings](../../docs/log.md#set-these-in-your-producers) keep librdkafka from it. These were considered for the broker:
+
+- *Recognise the copy by its bytes.* A producer that got its answer, and then sends an equal record with the same timestamp in a new epoch, sends the very same batches (`an_equal_record_in_a_new_epoch_is_a_new_record`).
+  The two differ only in whether an answer arrived, which no broker can know. To drop the copy would lose that acknowledged record, and to refuse it would stop a sound producer.
+- *Another error code.* librdkafka has three reactions. It retries until the record times out, and then raises its epoch; or it raises it at once; or it stops for good, which its user can choose already.
+- *Ask the catalog, or wait for a flush, before refusing.* The catalog knows what is stored, but not what the client has heard. Any answer of any broker may be lost just as the refusal arrives, and a timeout needs no refusal at all.
