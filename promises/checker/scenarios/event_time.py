@@ -17,3 +17,13 @@ def strike(world):
                 time.sleep(chance.uniform(1, 8))
             rescale(world, workers)
             outside.goes_on(world, "P88", f"with {workers} workers")
+
+
+def given_up(world):
+    """Checkpoints wait for the stores after their barriers have moved the watermark, and are then given up."""
+    for _ in range(8):
+        world.await_whole()
+        with f.paused(world, world.cluster.machines, "store"):
+            time.sleep(world.scenario.interval + 1)
+            f.crash(world, world.victim(), "worker")
+        world.hold(2, 4)
