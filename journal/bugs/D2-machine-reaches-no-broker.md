@@ -31,4 +31,6 @@ With commits of up to 8 s, all partitions were read again within 17 to 65 s. Wit
 
 A recovery commits the last epoch again, and `settle_blame` took any recovery of 10 s for a stall, and dropped the blame. It now allows for twice the last commit on top of that.
 `every_partition_is_read_though_a_commit_takes_twelve_seconds_or_more` in `out_of_reach.rs` has all of those cases. Its first seed was the expected failure. The cost: just after one very slow commit,
-a recovery that stalls for up to twice as long no longer speaks for a sound machine, which is then left out for 20 s. Nobody else has attacked this last change.
+a recovery that stalls for up to twice as long no longer speaks for a sound machine, which is then left out for 20 s.
+
+**The fourth attack.** That last change was only read, and nothing was found. It was not tried with a real Apache Kafka.

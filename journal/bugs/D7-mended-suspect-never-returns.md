@@ -29,3 +29,6 @@ The cost: a machine passes if over a third of its pieces are quick, where it too
 **Left.** A new leader of the voters begins all trials anew. A machine with a verdict of slowness must still carry pieces within four times what sound machines need.
 
 **Attack.** `weir-simulation run --story changes` passes on seed 7009891. The trials were only read.
+
+**The second attack.** The second fix was read. On real processes and a very busy computer, mended machines were back within about 20 s in two runs, and after 31 s in two with 70 workers.
+One whose workers were stopped for 300 ms at a time stayed out for all three minutes of that. Narrow links and slow disks were not tried.

@@ -29,3 +29,6 @@ In the same two runs, at once, after 12 s, and after the ledger nodes had been r
 | `weir rescale`, `savepoint list`, `savepoint take`, `savepoint delete` and `set` | an error that says what is known, after 10, 18, 63, 78 and 78 s. No document gives these a limit |
 
 In a later run, `weir lookup` and `weir upgrade` gave up after 63 and 78 s, though they blamed the job's program and not the stores. `weir import` and `savepoint export` were not tried.
+
+**Attack.** Twice, all five stores were paused for 51 s under load, and all brokers were killed meanwhile. A new client's connection was closed after 8 s, and it was told of no empty layout.
+The check of the promises found nothing broken. By reading, each kind of request either refreshes an empty view first or gets an error that clients retry. The code `NOT_ENOUGH_REPLICAS` was not checked.

@@ -11,3 +11,5 @@ That was just enough until A9's fix made a flush take four round trips, where it
 **Test.** That test, whose producers have their fixed 3 s again, and `weirs_own_producers_keep_up_while_all_links_are_very_slow`, which is the form that was seen to fail. Both also passed on seeds 8 to 39.
 
 **Cost.** While flushes are that slow and some client is held up, they come a sixth less often. A record that just misses one waits that much longer, so the advice to allow ten round trips stays.
+
+**Attack.** Only read, and nothing was found. The wait follows the quicker of two flushes, so one long outage adds none.

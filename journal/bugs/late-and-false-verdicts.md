@@ -12,3 +12,8 @@ Each change of timing gives the simulator's tests other seeds. These failed afte
 **Cost.** Where most machines wake late, a ping must wait twice as long as their processes do to count as late.
 
 **Left.** In about one seed of 40, the first two tests' firewall harms nothing for many seconds: the job goes on committing, so nobody is left out within their limit. None of their own seeds is such a one.
+
+**Attack.** The first fix was run on real processes. A coordinator's machine that reached no store was left out after 14 s, and one that did not reach PostgreSQL after 22 s.
+No coordinator left its machine out by this rule while PostgreSQL was locked, paused, killed or cut off for all, for 35 s each. One sound machine was still left out then, by the older rule for two cures within ten commits.
+But the fix has a false verdict of its own. With each of PostgreSQL's answers 1 s late for all, two or three sound machines were left out in turn, in each of three runs.
+The probe may take 10 s elsewhere, and the coordinator's own then has only 5 s before it counts as failed. With answers 0.4, 0.8 or 2 s late, nobody was left out. The other three fixes were only read.

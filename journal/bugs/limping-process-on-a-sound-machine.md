@@ -17,3 +17,7 @@ In one more run of the first case every promise held. The broker and the coordin
 
 **Left.** A process whose stops are shorter than 100 ms, or that runs for over 20 ms between them, may get no verdict. It then has a share of a processor, but may still be too slow for its load.
 Clients that are connected to a limping ledger node wait for it.
+
+**Attack.** On real processes, all brokers, all stores and all coordinators were stopped in one rhythm, for 35 s each. Nobody became a suspect.
+A broker that was stopped for 900 ms and run for 25 was left out, but was taken back twice while it still limped. The longest wait was 27 s.
+That is the gap named above, and for [workers](limping-worker.md) it breaks P36. The voters' leader and the excuse of being busy were only read.

@@ -9,3 +9,8 @@
 **Test.** `a_limping_worker_is_done_without` in `simulation/tests/progress.rs`. It was seen to fail first.
 
 **Cost.** Each watchdog wakes four more times a second, and a worker beats even while it has other requests. With over 64 workers they beat only every 5 s, so the verdict may take 50 s.
+
+**Attack.** On real processes the first case now gets its verdict after 7 s, and the longest wait is 5.4 s. With 70 workers the verdict took 48 s, and the longest wait was 26 s.
+With all workers stopped in that rhythm, no machine was left out. An operator that blocks or computes was only read.
+One sibling breaks P36: workers that are stopped for 900 ms and run for 25. The watchdog's long sleep ends during a stop, so its nap of 20 ms always fits into the run that follows.
+At 100,000 readings a second, lag reached 135 s and 100 s in two runs. At half that load it reached 21 s. With runs of 5 ms the machine was left out, and lag stayed under 10 s.

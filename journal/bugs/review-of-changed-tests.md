@@ -123,3 +123,11 @@ Checked by somebody who had written neither change.
 |---|---|
 | `no_text_is_dear_to_parse` | **The old one was wrong**: it demanded the library's answer even where that [stops at a stray `END`](stray-end-and-names.md). The new one demands an error there, and the same as before elsewhere. Its inputs and limits are unchanged. Only read. |
 | `a_format_that_changes_gets_a_new_version` | As strict. Seven marks changed with no new version, because [a shape now tells sets from lists](upgrade-misreads-derived-types.md). The change touches no stored or sent type, and folders written before it start and upgrade after it. The marks themselves were not computed again. |
+
+## The test that changed with the last fix of D2
+
+Read, and not run, by somebody who had not written it.
+
+| Test | Verdict |
+|---|---|
+| `every_partition_is_read_though_a_commit_takes_twelve_seconds_or_more` | Stricter. An expected failure became a test. Seed 0 has the old fault, times and demand. It adds eleven cases and a second round. |
