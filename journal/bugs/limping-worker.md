@@ -13,4 +13,4 @@
 **Attack.** On real processes the first case now gets its verdict after 7 s, and the longest wait is 5.4 s. With 70 workers the verdict took 48 s, and the longest wait was 26 s.
 With all workers stopped in that rhythm, no machine was left out. An operator that blocks or computes was only read.
 One sibling breaks P36: workers that are stopped for 900 ms and run for 25. The watchdog's long sleep ends during a stop, so its nap of 20 ms always fits into the run that follows.
-At 100,000 readings a second, lag reached 135 s and 100 s in two runs. At half that load it reached 21 s. With runs of 5 ms the machine was left out, and lag stayed under 10 s.
+At 100,000 readings a second, lag reached 135 s and 103 s in two runs. At half that load it reached 21 s. With runs of 5 ms the machine was left out, and lag stayed under 10 s.
