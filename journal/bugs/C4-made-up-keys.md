@@ -21,7 +21,7 @@ state. All five of billing's tables use it, the broadcast price list too.
   the barrier at once. The worker's log says which table spills.
 - Until a table first spills it has no archive, and an access costs one more branch.
 - Held usage now carries its contract, so releasing it needs only a price. Before an epoch with new prices ends, `Setup::revisit` reads
-  through the held usage that has spilled, for what has a price now. That price is in memory, since it or the contract came in this epoch.
+  through the held usage that has spilled, for what has a price now. That price is in memory, since it came in this epoch. ([Large values](C4-large-values.md) needed more.)
 - Each worker spills its own copy of a broadcast table. All are restored from the first worker's. The others only name their files.
 - Look-ups and exports show table and archive as one. An imported export goes straight to the archive once the table is full.
 

@@ -38,7 +38,8 @@ pub fn billing_with(pipeline: &Pipeline, last_stage: fn(Bills) -> Bills) {
     let prices = prices
         .key_by(|pair| pair)
         .process("accept prices", |setup| AcceptPrices::new(setup, &rejects))
-        .spilling_broadcast("price list", |list: &mut Periods<_>, &price| assert!(list.insert(price)));
+        .spilling_broadcast("price list", |list: &mut Periods<_>, &price| assert!(list.insert(price)))
+        .spilling_early();
 
     let bills = readings
         .key_by(|pair| pair)

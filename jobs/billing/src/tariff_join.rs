@@ -34,8 +34,19 @@ struct Held {
 }
 
 impl Held {
-    fn has_new_price(&self, prices: &Prices) -> bool {
-        self.without_price.iter().any(|(&interval, &(contract, _))| new_price(prices, contract, interval).is_some())
+    /// Whether the end of the epoch has anything to do for it.
+    fn is_unfinished(&self, prices: &Prices) -> bool {
+        let mut unpriced = self.without_price.iter();
+        self.is_empty()
+            || self.total() != self.listed
+            || unpriced.any(|(&interval, &(contract, _))| new_price(prices, contract, interval).is_some())
+    }
+
+    fn total(&self) -> Usage {
+        let mut total = Usage::default();
+        self.without_contract.values().for_each(|usage| total.add(usage));
+        self.without_price.values().for_each(|(_, usage)| total.add(usage));
+        total
     }
 
     /// Charges what has a price now, and writes the meter's row if that has changed.
@@ -46,16 +57,14 @@ impl Held {
         rows: &Emitter<HeldRow>,
         output: &mut Output<TariffJoin>,
     ) {
-        let mut total = Usage::default();
-        self.without_contract.values().for_each(|usage| total.add(usage));
         self.without_price.retain(|&interval, &mut (contract, usage)| {
             let price = new_price(prices, contract, interval);
-            match price {
-                Some(price) => output.emit(meter, charge(contract, price, interval, usage)),
-                None => total.add(&usage),
+            if let Some(price) = price {
+                output.emit(meter, charge(contract, price, interval, usage));
             }
             price.is_none()
         });
+        let total = self.total();
         if std::mem::replace(&mut self.listed, total) != total {
             rows.emit(HeldRow { meter: *meter, usage: total });
         }
@@ -79,10 +88,10 @@ impl TariffJoin {
         rows: &SideOutput<HeldRow>,
         rejects: &SideOutput<Reject>,
     ) -> Self {
-        let (contracts, prices) = (setup.spilling_state("contracts"), setup.read_spilling(prices));
-        let held = setup.spilling_state("held");
+        let (contracts, prices) = (setup.spilling_state("contracts").spilling_early(), setup.read_spilling(prices));
+        let held = setup.spilling_state("held").spilling_early();
         let spilled_rows = setup.emitter(rows);
-        setup.revisit(&held, &prices, Held::has_new_price, move |meter, mut held, prices, output| {
+        setup.revisit(&held, &prices, Held::is_unfinished, move |meter, mut held, prices, output| {
             held.release(meter, prices, &spilled_rows, output);
             Some(held).filter(|held| !held.is_empty())
         });
@@ -91,20 +100,27 @@ impl TariffJoin {
         TariffJoin { contracts, prices, held, rows: setup.emitter(rows), rejects: setup.emitter(rejects) }
     }
 
-    fn add_contract(&mut self, meter: Current<Meter>, contract: Logged<Period<Contract>>) -> Result<(), Interrupt> {
+    fn add_contract(
+        &mut self,
+        meter: Current<Meter>,
+        contract: Logged<Period<Contract>>,
+        output: &mut Output<Self>,
+    ) -> Result<(), Interrupt> {
         let Period { from, until, terms } = contract.value;
         let is_awaited =
             self.held.get(meter)?.is_some_and(|held| held.without_contract.range(from..until).next().is_some());
-        if is_awaited {
-            // The end of the epoch needs it, and cannot wait.
-            self.prices.get(&terms.tariff)?;
-        }
+        // The end of the epoch knows only the new prices, so those that are here already must be applied now.
+        let prices = if is_awaited { self.prices.get(&terms.tariff)? } else { None };
         if !self.contracts.get_mut(meter)?.insert(contract.value) {
             self.rejects.emit(contract.reject("contracts", Reason::Overlap));
         } else if is_awaited {
             let Held { without_contract, without_price, .. } = &mut *self.held.get_mut(meter)?;
-            let covered = without_contract.extract_if(from..until, |_, _| true);
-            without_price.extend(covered.map(|(interval, usage)| (interval, (terms, usage))));
+            for (interval, usage) in without_contract.extract_if(from..until, |_, _| true) {
+                match prices.as_ref().and_then(|prices| prices.at(interval)) {
+                    Some(price) => output.emit(meter, charge(terms, price, interval, usage)),
+                    None => _ = without_price.insert(interval, (terms, usage)),
+                }
+            }
         }
         Ok(())
     }
@@ -123,7 +139,7 @@ impl Operator for TariffJoin {
     ) -> Result<(), Interrupt> {
         let (interval, usage) = match *input {
             Either::Left((interval, milli_wh)) => (interval, Usage { readings: 1, milli_wh: milli_wh.into() }),
-            Either::Right(contract) => return self.add_contract(meter, contract),
+            Either::Right(contract) => return self.add_contract(meter, contract, output),
         };
         let Some(contract) = self.contracts.get(meter)?.and_then(|contracts| contracts.at(interval)) else {
             self.held.get_mut(meter)?.without_contract.entry(interval).or_default().add(&usage);
@@ -148,7 +164,7 @@ impl Operator for TariffJoin {
     }
 }
 
-/// The price of a held interval. If it has one, then that or its contract came in this epoch, so the tariff is recent.
+/// The price of a held interval. It had none when it was put there, so if it has one now, that came in this epoch.
 fn new_price(prices: &Prices, contract: Contract, interval: Interval) -> Option<Price> {
     prices.get_recent(&contract.tariff)?.at(interval)
 }
@@ -166,7 +182,7 @@ pub struct AcceptPrices {
 
 impl AcceptPrices {
     pub fn new(setup: &mut Setup<Self>, rejects: &SideOutput<Reject>) -> Self {
-        AcceptPrices { accepted: setup.spilling_state("accepted"), rejects: setup.emitter(rejects) }
+        AcceptPrices { accepted: setup.spilling_state("accepted").spilling_early(), rejects: setup.emitter(rejects) }
     }
 }
 

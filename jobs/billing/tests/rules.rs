@@ -1,7 +1,8 @@
 //! The rules of `docs/billing.md`, one at a time, with answers worked out by hand.
 
+use weir::Settings;
 use weir_billing::billing;
-use weir_testing::{TestCluster, run};
+use weir_testing::{TestCluster, run, run_with};
 
 /// 2027-01-01T00:00:00Z.
 const NEW_YEAR: i64 = 1_798_761_600;
@@ -114,4 +115,45 @@ fn only_strict_json_is_a_reading() {
         assert_eq!(cluster.rows("held").await, ["1 1 1", "2 1 1", "9223372036854775807 1 1"]);
         assert_eq!(rejects(cluster).await, vec!["readings malformed"; bad.len()]);
     });
+}
+
+/// Each meter has a tariff of its own. Its held usage, its contracts and its prices are all large, and the meters take turns.
+#[test]
+fn usage_is_priced_once_though_what_one_epoch_needs_does_not_fit_in_memory() {
+    const METERS: i64 = 40;
+    const INTERVALS: i64 = 600;
+    async fn send(cluster: &TestCluster, topic: &str, places: std::ops::Range<i64>) {
+        let record = |(id, from): (i64, i64)| {
+            let period = format!(r#""from":{from},"until":{}"#, from + 900);
+            let value = match topic {
+                "readings" => format!(r#"{{"meter":{id},"at":{from},"milli_wh":1000}}"#),
+                "contracts" => format!(r#"{{"meter":{id},{period},"account":5,"tariff":{id}}}"#),
+                _ => format!(r#"{{"tariff":{id},{period},"price":1000000}}"#),
+            };
+            (id.to_string(), value)
+        };
+        let turns = places.flat_map(|place| (0..METERS).map(move |id| (id, NEW_YEAR + 900 * place)));
+        cluster.send_all(topic, turns.map(record)).await;
+    }
+    let orders =
+        [["readings", "contracts", "prices"], ["prices", "readings", "contracts"], ["contracts", "prices", "readings"]];
+    for order in orders {
+        let settings = Settings { workers: 2, partitions: 2, memory_budget: 64 << 10, ..Settings::default() };
+        run_with(settings, billing, async move |cluster| {
+            cluster.set_timestamp_ms((NEW_YEAR + 30 * DAY) * 1000);
+            // No price ever comes for the last interval.
+            for topic in order {
+                send(cluster, topic, 0..INTERVALS + i64::from(topic != "prices")).await;
+                cluster.commit().await;
+            }
+            cluster.crash_a_machine();
+            send(cluster, "readings", INTERVALS + 1..INTERVALS + 2).await;
+            let mut held = Vec::from_iter((0..METERS).map(|meter| format!("{meter} 2 2000")));
+            held.sort();
+            assert_eq!(cluster.rows("held").await, held);
+            let bills = cluster.rows("bills").await;
+            assert!(bills.len() == 1 && bills[0].starts_with("5 202701 24000 24000000 24.000000000000 "), "{bills:?}");
+            assert!(rejects(cluster).await.is_empty());
+        });
+    }
 }

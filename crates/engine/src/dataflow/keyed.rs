@@ -1,6 +1,5 @@
 //! Runs an [`Operator`], and sets aside the keys that wait for cold state so that the others go on.
 
-use std::any::Any;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -10,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 use weir_catalog::Key;
 use weir_runtime::{Task, faults};
-use weir_state::{Hash32, Turn};
+use weir_state::{Fetched, Hash32, Turn};
 
 use super::{Context, Node, Revisit};
 use crate::pipeline::{Current, Interrupt, Operator, Output};
@@ -20,16 +19,18 @@ use crate::time::PendingTimers;
 const BATCHES_WORTH_A_FETCH: usize = 2;
 /// With this many set aside, the stage takes no more. A barrier has to wait for them all.
 const MOST_BATCHES_PARKED: usize = 16;
+/// Each takes memory for what it brings.
+const MOST_REQUESTS: usize = MOST_BATCHES_PARKED / BATCHES_WORTH_A_FETCH;
 /// Prefetches overlap the work best in small bursts, but each burst costs a call.
 const RECORDS_PER_PREFETCH: usize = 4;
 const FILTER_SLOTS: usize = 1 << 15;
 
 /// Keeps fetched state in memory.
-pub(crate) type Resident = Rc<dyn Any>;
+type Resident = Rc<RefCell<Vec<Fetched>>>;
 /// Starts to load hot state into the processor's cache, given the hashes of a batch's keys and whose turns are next.
 pub(crate) type Prefetch = Box<dyn Fn(&[Hash32], Range<usize>)>;
-/// Starts to read what an archive has lately been asked for in vain.
-pub(crate) type Fetch = Box<dyn Fn() -> LocalBoxFuture<'static, Resident>>;
+/// Starts to read what an archive has lately been asked for in vain, or some of it. The other keys ask again.
+pub(crate) type Fetch = Box<dyn Fn() -> Option<LocalBoxFuture<'static, Fetched>>>;
 
 pub(crate) struct KeyedNode<O: Operator> {
     context: Rc<Context>,
@@ -165,6 +166,7 @@ impl<O: Operator> KeyedNode<O> {
         self.parked.records -= waiting.records.len();
         while let Some(input) = waiting.records.front() {
             if !self.try_process(Current::new(&key), input)? {
+                waiting.resident.retain(|earlier| !earlier.borrow().iter().all(Fetched::is_empty));
                 waiting.resident.push(resident.clone());
                 self.park(key, waiting);
                 break;
@@ -176,9 +178,9 @@ impl<O: Operator> KeyedNode<O> {
     }
 
     fn request(&mut self) {
-        let (context, fetching) = (self.context.clone(), join_all(self.fetches.iter().map(|fetch| fetch())));
+        let (context, fetching) = (self.context.clone(), join_all(self.fetches.iter().filter_map(|fetch| fetch())));
         let task = self.context.environment.host.spawn(async move {
-            let resident: Resident = Rc::new(fetching.await);
+            let resident = Rc::new(RefCell::new(fetching.await));
             context.waker.wake();
             resident
         });
@@ -200,10 +202,13 @@ impl<O: Operator> Node for RefCell<KeyedNode<O>> {
         if let Some((place, resident)) = &done {
             let (keys, _) = node.requests.remove(*place);
             keys.into_iter().try_for_each(|key| node.resume(key, resident))?;
+            // Its large values are in their tables now, and the keys that still wait must not keep a second copy.
+            resident.borrow_mut().iter_mut().for_each(Fetched::shrink);
         }
         let enough = BATCHES_WORTH_A_FETCH * node.context.batch_records();
         let is_urgent = node.requests.is_empty() && node.parked.records >= enough;
-        if !node.unrequested.is_empty() && (is_closing || is_urgent || node.unrequested.len() >= enough) {
+        let is_due = !node.unrequested.is_empty() && (is_closing || is_urgent || node.unrequested.len() >= enough);
+        if is_due && node.requests.len() < MOST_REQUESTS {
             node.request();
         }
         let has_revisited = node.revisiting.take_if(|task| task.now_or_never().is_some()).is_some();

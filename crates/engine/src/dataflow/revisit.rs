@@ -35,17 +35,13 @@ pub(crate) trait Revisit<O: Operator> {
     fn visit(&mut self, most: usize, output: &mut Output<O>) -> Result<usize>;
 }
 
-/// Which epochs need a revisit.
-pub(crate) enum Occasion {
-    /// Those for which this says so.
-    If(Box<dyn Fn() -> bool>),
-    /// Those in which the table has had to spill early, as this one has if it is true.
-    SpilledEarly(Cell<bool>),
-}
+/// Says whether the epoch needs a revisit even if the table has not had to spill early.
+type Occasion = Box<dyn Fn() -> bool>;
 
 pub(crate) struct Revisiting<K, V, C, E> {
     spill: Rc<Spill<K, V>>,
     occasion: Occasion,
+    has_spilled_early: Cell<bool>,
     is_chosen: C,
     end: E,
     read: Rc<Read>,
@@ -62,7 +58,8 @@ pub(super) struct Read {
 impl<K: Key, V: Data + HeapSize, C, E> Revisiting<K, V, C, E> {
     pub fn new(spill: &Rc<Spill<K, V>>, occasion: Occasion, is_chosen: C, end: E) -> Self {
         assert!(!spill.has_revisit.replace(true), "`{}` can have only one of `revisit` and `spill_early`", spill.name);
-        Revisiting { spill: spill.clone(), occasion, is_chosen, end, read: Rc::default() }
+        let (has_spilled_early, read) = Default::default();
+        Revisiting { spill: spill.clone(), occasion, has_spilled_early, is_chosen, end, read }
     }
 }
 
@@ -72,21 +69,15 @@ where
     E: FnMut(Current<'_, O::Key>, V, &mut Output<O>) -> Option<V>,
 {
     fn spill_early(&self, bytes: usize) {
-        if let Occasion::SpilledEarly(has_spilled) = &self.occasion
-            && self.spill.spillable_bytes() > bytes
-        {
+        if self.spill.may_spill_early.get() && self.spill.spillable_bytes() > bytes {
             reached("table-spills-early");
-            has_spilled.set(!planted("early-spill-is-forgotten"));
+            self.has_spilled_early.set(!planted("early-spill-is-forgotten"));
             self.spill.spill_down_to(bytes);
         }
     }
 
     fn begin(&self) -> Option<LocalBoxFuture<'static, ()>> {
-        let is_due = match &self.occasion {
-            Occasion::If(is_due) => is_due(),
-            Occasion::SpilledEarly(has_spilled) => has_spilled.take(),
-        };
-        is_due.then_some(())?;
+        (self.has_spilled_early.take() || (self.occasion)()).then_some(())?;
         self.spill.hot.table.borrow_mut().for_each(|_, value| {
             if (self.is_chosen)(&value) {
                 value.into_mut();

@@ -35,6 +35,11 @@ pub(crate) trait Saved: Any {
     /// Spills until it has at most `bytes` of that. Called at a barrier, before [`Saved::freeze`].
     fn spill_down_to(&self, _bytes: usize) {}
 
+    /// Whether it may also do that while an epoch closes, with nothing to be made up for at the end.
+    fn spills_freely(&self) -> bool {
+        false
+    }
+
     /// About what [`Saved::spillable_bytes`] would be after [`Saved::restore`].
     fn bytes_if_restored(&self, _descriptions: &[Bytes]) -> usize {
         0

@@ -2,9 +2,13 @@
 //!
 //! A key's value is the table's if that has one, and otherwise the archive's. Entries leave the table at a barrier,
 //! just before both are frozen for the same checkpoint. So whatever an epoch has used stays in memory until it ends,
-//! unless its operator has a [`Revisit`](super::Revisit) to end it for the keys that are not.
+//! unless its operator has no more use for it then, or has a [`Revisit`](super::Revisit) for the keys that have left.
+//!
+//! A large value comes back only by a fetch, even if the archive has it in memory. Its records gather meanwhile, so
+//! that many share what it costs, and no fetch brings more than a little of the budget.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -23,7 +27,7 @@ use weir_state::{
 };
 
 use super::contents::{ENTRIES_BETWEEN_YIELDS, visit_table};
-use super::{Contents, Durable, Entry, Fetch, Hot, Resident, Saved, Snapshot, States, Visit, decode_all};
+use super::{Contents, Durable, Entry, Fetch, Hot, Saved, Snapshot, States, Visit, decode_all};
 use crate::layout::StateLayout;
 use crate::pipeline::{Data, HeapSize};
 use crate::report::ArchiveReport;
@@ -85,6 +89,10 @@ pub(crate) struct Spill<K, V> {
     pub(super) name: Rc<str>,
     /// Two revisits would each end the epoch for the same key.
     pub(super) has_revisit: Cell<bool>,
+    /// Whether keys may leave while their epoch closes.
+    pub may_spill_early: Cell<bool>,
+    /// For a broadcast table that may: what the epoch's records come to by themselves. That never spills.
+    pub news: RefCell<BTreeMap<K, V>>,
     /// There is none until something has spilled. A key that was removed since it spilled has the value `None`.
     archive: RefCell<Option<Archive<K, Option<V>>>>,
     /// Goes round the table, so that what has been there for longest leaves first.
@@ -109,9 +117,19 @@ struct Description {
 
 impl<K: Key, V: Data + HeapSize> Spill<K, V> {
     pub fn new(name: &str, hot: Hot<K, V>) -> Rc<Spill<K, V>> {
-        let (heap_bytes, has_revisit, archive, hand, spilled_at, frozen_bytes, frozen) = Default::default();
-        let (hot, name) = (Rc::new(hot), name.into());
-        Rc::new(Spill { hot, heap_bytes, name, has_revisit, archive, hand, spilled_at, frozen_bytes, frozen })
+        Rc::new(Spill {
+            hot: Rc::new(hot),
+            heap_bytes: Cell::new(0),
+            name: name.into(),
+            has_revisit: Cell::new(false),
+            may_spill_early: Cell::new(false),
+            news: RefCell::default(),
+            archive: RefCell::new(None),
+            hand: Cell::new(0),
+            spilled_at: Cell::new(None),
+            frozen_bytes: Cell::new(0),
+            frozen: Cell::new(None),
+        })
     }
 
     /// Makes the table right about `key`, unless only the store knows it. Says whether it did.
@@ -147,8 +165,7 @@ impl<K: Key, V: Data + HeapSize> Spill<K, V> {
         let fetch: Fetch = Box::new(move || {
             let keys = missed.take();
             let slots = keys.iter().map(|key| (key, spill.slot(key)));
-            let fetch = spill.archive.borrow_mut().as_mut().map(|archive| archive.fetch(slots));
-            Box::pin(async move { Rc::new(futures::future::OptionFuture::from(fetch).await) as Resident })
+            spill.archive.borrow_mut().as_mut().map(|archive| archive.fetch_some(slots))
         });
         (misses, fetch)
     }
@@ -191,7 +208,10 @@ impl<K: Key, V: Data + HeapSize> Spill<K, V> {
     }
 
     fn archived_value(&self, key: &K) -> Lookup<Option<V>> {
-        self.archive.borrow_mut().as_mut().map_or(Lookup::Absent, |archive| archive.get(key, self.slot(key)))
+        self.archive
+            .borrow_mut()
+            .as_mut()
+            .map_or(Lookup::Absent, |archive| archive.get_unless_large(key, self.slot(key)))
     }
 
     pub(super) fn put(&self, key: &K, value: Option<V>) {
@@ -297,7 +317,12 @@ impl<K: Key, V: Data + HeapSize> Saved for Spill<K, V> {
         self.hot.table.borrow_mut().release_spare_memory();
     }
 
+    fn spills_freely(&self) -> bool {
+        self.may_spill_early.get() && !self.has_revisit.get()
+    }
+
     fn freeze(&self) {
+        self.news.take();
         self.hot.freeze();
         self.frozen_bytes.set(self.spillable_bytes());
         self.frozen.set(self.archive.borrow_mut().as_mut().map(|archive| Box::pin(archive.snapshot()) as _));

@@ -6,7 +6,7 @@ use weir_state::Turn;
 
 use super::restating::Restate;
 use super::{Archive, Broadcast, Data, Emitter, Pipeline, Replica, SideOutput, State};
-use crate::dataflow::{Cold, Fetch, Hot, Node, Prefetch, Resident, Revisit};
+use crate::dataflow::{Cold, Fetch, Hot, Node, Prefetch, Revisit};
 use crate::protocol::Stage;
 use crate::time::PendingTimers;
 
@@ -179,8 +179,7 @@ impl<O: Operator> Setup<O> {
         let missed = state.clone();
         self.fetches.push(Box::new(move || {
             let misses = missed.misses.take();
-            let fetch = missed.archive.borrow_mut().fetch(misses.iter().map(|(key, slot)| (key, *slot)));
-            Box::pin(async move { Rc::new(fetch.await) as Resident })
+            Some(missed.archive.borrow_mut().fetch(misses.iter().map(|(key, slot)| (key, *slot))))
         }));
         Archive(state)
     }

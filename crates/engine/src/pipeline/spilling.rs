@@ -8,7 +8,7 @@ use std::rc::Rc;
 use weir_catalog::Key;
 
 use super::{Current, Data, Emitter, Interrupt, Keyed, Operator, Output, Setup};
-use crate::dataflow::{Hot, KeyedNode, Misses, Occasion, Revisiting, Spill};
+use crate::dataflow::{Hot, KeyedNode, Misses, Revisiting, Spill};
 use crate::protocol::Stage;
 
 /// Says how much memory a value takes, so that a worker knows when to spill.
@@ -59,6 +59,17 @@ pub struct Spilling<K, V> {
 }
 
 impl<K: Key, V: Data + HeapSize> Spilling<K, V> {
+    /// Lets keys spill before their epoch has ended. Without this, all values that one epoch uses have to fit in
+    /// memory, which matters if they can be large.
+    ///
+    /// [`Operator::end_epoch`] does not find such a key. So either it must have no use for this state, or the state
+    /// must have a [revisit](Setup::revisit) that also chooses every value that `end_epoch` has something to do for.
+    #[must_use]
+    pub fn spilling_early(self) -> Self {
+        self.spill.may_spill_early.set(true);
+        self
+    }
+
     /// The value of `key`, if it has one.
     #[inline(always)]
     pub fn get(&self, key: Current<'_, K>) -> Result<Option<Ref<'_, V>>, Interrupt> {
@@ -149,6 +160,18 @@ pub struct SpillingBroadcast<K, V> {
     part: usize,
 }
 
+impl<K, V> SpillingBroadcast<K, V> {
+    /// Lets keys spill before their epoch has ended, as [`Spilling::spilling_early`] does.
+    ///
+    /// Each record is then folded twice: into the table, and into a value that begins anew in each epoch. Only the
+    /// second is what [`SpillingReplica::get_recent`] gives.
+    #[must_use]
+    pub fn spilling_early(self) -> Self {
+        self.spill.may_spill_early.set(true);
+        self
+    }
+}
+
 /// This worker's copy of a [`SpillingBroadcast`]. It shows as much of an epoch as a [`Replica`](super::Replica) does.
 pub struct SpillingReplica<K, V>(Spilling<K, V>);
 
@@ -157,13 +180,23 @@ impl<K: Key, V: Data + HeapSize> SpillingReplica<K, V> {
     #[inline]
     pub fn get(&mut self, key: &K) -> Result<Option<Ref<'_, V>>, Interrupt> {
         self.0.recall(key)?;
-        Ok(self.get_recent(key))
+        Ok(self.get_from_table(key))
     }
 
     /// The value of a `key` that has changed in this epoch, or that [`get`](Self::get) was asked for in it. This never
     /// waits, and so may not find any other key.
+    ///
+    /// Of a table that [spills early](SpillingBroadcast::spilling_early), it gives only what this epoch has added.
     #[inline]
     pub fn get_recent(&self, key: &K) -> Option<Ref<'_, V>> {
+        if self.0.spill.may_spill_early.get() {
+            return Ref::filter_map(self.0.spill.news.borrow(), |news| news.get(key)).ok();
+        }
+        self.get_from_table(key)
+    }
+
+    #[inline]
+    fn get_from_table(&self, key: &K) -> Option<Ref<'_, V>> {
         Ref::filter_map(self.0.spill.hot.table.borrow(), |table| table.get(key)).ok()
     }
 }
@@ -202,7 +235,10 @@ impl<O: Operator> Setup<O> {
     ) {
         let table = table.0.spill.clone();
         let [one, other] = [(); 2].map(|()| SpillingReplica(Spilling { spill: table.clone(), misses: Rc::default() }));
-        let occasion = Occasion::If(Box::new(move || table.hot.table.borrow().changed_len() > 0));
+        let occasion = Box::new(move || match table.may_spill_early.get() {
+            true => !table.news.borrow().is_empty(),
+            false => table.hot.table.borrow().changed_len() > 0,
+        });
         let is_chosen = move |value: &V| is_affected(value, &one);
         let end = move |key: Current<'_, O::Key>, value: V, output: &mut Output<O>| end(key, value, &other, output);
         self.revisits.push(Box::new(Revisiting::new(&state.spill, occasion, is_chosen, end)));
@@ -219,8 +255,8 @@ impl<O: Operator> Setup<O> {
         is_unfinished: impl Fn(&V) -> bool + 'static,
         end: impl FnMut(Current<'_, O::Key>, V, &mut Output<O>) -> Option<V> + 'static,
     ) {
-        let occasion = Occasion::SpilledEarly(Cell::new(false));
-        self.revisits.push(Box::new(Revisiting::new(&state.spill, occasion, is_unfinished, end)));
+        state.spill.may_spill_early.set(true);
+        self.revisits.push(Box::new(Revisiting::new(&state.spill, Box::new(|| false), is_unfinished, end)));
     }
 
     fn wait_for<K: Key, V: Data + HeapSize>(&mut self, spill: Rc<Spill<K, V>>) -> Spilling<K, V> {
@@ -267,6 +303,9 @@ impl<K: Key, V: 'static, S: Data + Default + HeapSize, F: FnMut(&mut S, &V) + 's
 
     fn process(&mut self, key: Current<K>, value: &V, _: &mut Output<Self>) -> Result<(), Interrupt> {
         (self.fold)(&mut *self.table.get_mut(key)?, value);
+        if self.table.spill.may_spill_early.get() {
+            (self.fold)(self.table.spill.news.borrow_mut().entry(K::clone(&key)).or_default(), value);
+        }
         Ok(())
     }
 }

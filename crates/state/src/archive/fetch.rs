@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_catalog::Token;
-use weir_catalog::extents::ExtentId;
+use weir_catalog::extents::{BLOCK_BYTES, ExtentId};
 use weir_runtime::faults::{planted, reached};
 
 use super::Lookup;
@@ -30,14 +30,43 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 pub struct Fetched {
     tree: Rc<Tree>,
     positions: Vec<OwnedPosition>,
+    /// About how much it may bring, if not all that was asked for.
+    most_bytes: Option<usize>,
+}
+
+/// How much more a fetch may bring. Until it has an answer it may go beyond that, so no value is too large.
+struct Quota {
+    answer_bytes: usize,
+    large_block_bytes: usize,
+    has_answer: bool,
 }
 
 /// The pieces to read, by where they lie and whose they are: two runs may be views of the same bytes.
 type Needs = BTreeMap<(ExtentId, u64, Token), (Rc<Run>, Piece)>;
 
 impl Fetched {
-    pub(super) fn new(tree: Rc<Tree>) -> Fetched {
-        Fetched { tree, positions: Vec::new() }
+    pub(super) fn new(tree: Rc<Tree>, most_bytes: Option<usize>) -> Fetched {
+        Fetched { tree, positions: Vec::new(), most_bytes }
+    }
+
+    /// Lets go of what a [partial fetch](super::Archive::fetch_some) has left out, and of its large values.
+    pub fn shrink(&mut self) {
+        let mut pins = self.tree.pins.borrow_mut();
+        let is_spare = |pins: &Pins, position: &OwnedPosition| match pins.get(position.get()) {
+            Lookup::Found(value) => value.len() > self.tree.small_value_limit(),
+            Lookup::Absent => false,
+            Lookup::NotInMemory => true,
+        };
+        if self.most_bytes.is_some() {
+            let spare = Vec::from_iter(self.positions.extract_if(.., |position| is_spare(&pins, position)));
+            spare.iter().for_each(|position| pins.unpin(position.get()));
+            self.positions.shrink_to_fit();
+        }
+    }
+
+    /// Whether it keeps nothing in memory.
+    pub fn is_empty(&self) -> bool {
+        self.positions.is_empty()
     }
 
     pub(super) fn add(&mut self, position: Position<'_>) {
@@ -48,8 +77,10 @@ impl Fetched {
     pub(super) async fn load(mut self) -> Fetched {
         // Neighbours share indexes and blocks.
         self.positions.sort_unstable();
+        let most_bytes = self.most_bytes.unwrap_or(usize::MAX);
+        let mut quota = Quota { answer_bytes: most_bytes, large_block_bytes: most_bytes, has_answer: false };
         for positions in self.positions.chunks(SLOTS_PER_ROUND) {
-            resolve(&self.tree, positions.iter().map(OwnedPosition::get).collect()).await;
+            resolve(&self.tree, positions.iter().map(OwnedPosition::get).collect(), &mut quota).await;
         }
         self.tree.count(|usage| usage.fetched_slots += self.positions.len() as u64);
         self
@@ -63,12 +94,12 @@ impl Drop for Fetched {
     }
 }
 
-async fn resolve(tree: &Tree, mut unknown: Vec<Position<'_>>) {
+async fn resolve(tree: &Tree, mut unknown: Vec<Position<'_>>, quota: &mut Quota) {
     // Whatever was read stays until the end, so that every round gets further, however small the cache is.
     let mut loaded: Vec<Rc<dyn Any>> = Vec::new();
     loop {
         let mut needs = Needs::new();
-        unknown.retain(|&position| !try_to_answer(tree, position, &mut needs));
+        unknown.retain(|&position| !try_to_settle(tree, position, &mut needs, quota));
         if unknown.is_empty() {
             return;
         }
@@ -83,17 +114,37 @@ async fn resolve(tree: &Tree, mut unknown: Vec<Position<'_>>) {
     }
 }
 
-fn try_to_answer(tree: &Tree, position: Position<'_>, needs: &mut Needs) -> bool {
+/// Whether `position` has been answered or left out. If not, `needs` has what it waits for.
+fn try_to_settle(tree: &Tree, position: Position<'_>, needs: &mut Needs, quota: &mut Quota) -> bool {
     if tree.pins.borrow().get(position) != Lookup::NotInMemory {
         return true;
     }
-    let answer = tree.search(position, <[u8]>::to_vec, |run, piece| {
-        let span = run.span_of(&piece);
-        needs.entry((span.extent, span.offset, run.saved.range.first)).or_insert_with(|| (run.clone(), piece));
-    });
-    let is_answered = answer != Lookup::NotInMemory;
-    tree.pins.borrow_mut().find(position).expect("a fetch's positions are pinned").answer = answer;
-    is_answered
+    let (may_exceed, mut is_left_out) = (!quota.has_answer && needs.is_empty(), quota.answer_bytes == 0);
+    if !is_left_out {
+        let answer = tree.search(position, <[u8]>::to_vec, |run, piece| {
+            let span = run.span_of(&piece);
+            let Entry::Vacant(need) = needs.entry((span.extent, span.offset, run.saved.range.first)) else { return };
+            if matches!(piece, Piece::Block { .. }) && span.length > BLOCK_BYTES {
+                is_left_out = quota.large_block_bytes == 0 && !may_exceed;
+                quota.large_block_bytes = quota.large_block_bytes.saturating_sub(span.length as usize);
+            }
+            if !is_left_out {
+                need.insert((run.clone(), piece));
+            }
+        });
+        if let Lookup::Found(value) = &answer {
+            quota.answer_bytes = quota.answer_bytes.saturating_sub(value.len());
+        }
+        if answer != Lookup::NotInMemory {
+            tree.pins.borrow_mut().find(position).expect("a fetch's positions are pinned").answer = answer;
+            quota.has_answer = true;
+            return true;
+        }
+    }
+    if is_left_out {
+        reached("archive-fetch-leaves-some-out");
+    }
+    is_left_out
 }
 
 async fn read(tree: &Tree, needs: &[(Rc<Run>, Piece)], loaded: &mut Vec<Rc<dyn Any>>) -> Result<(), StateError> {

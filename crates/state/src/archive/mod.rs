@@ -28,6 +28,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_catalog::{Key, TokenRange};
 use weir_runtime::Task;
+use weir_runtime::faults::planted;
 
 pub use self::bulk::BulkWriter;
 pub use self::fetch::Fetched;
@@ -40,6 +41,9 @@ use crate::encoding::{
     decode, encode, encoder_for_archived_keys, encoder_for_values, expect_end, expect_end_or_note,
     is_checked_when_saved,
 };
+
+/// What is fetched is decoded in one go, which must not hold the worker up for long.
+const LARGEST_FETCH_BYTES: usize = 8 << 20;
 
 /// A map from a key and a *slot*, which is usually a time, to a value. It may be far larger than memory.
 ///
@@ -135,12 +139,24 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
     /// # Panics
     /// If the value was saved as another type.
     pub fn get(&mut self, key: &K, slot: u64) -> Lookup<V> {
+        self.look_up(key, slot, usize::MAX)
+    }
+
+    /// Like [`Archive::get`], but gives a value of more than a few KB only if it has been fetched. So the caller
+    /// chooses when to spend the time and the memory that it takes.
+    pub fn get_unless_large(&mut self, key: &K, slot: u64) -> Lookup<V> {
+        let most_bytes =
+            if planted("large-value-comes-unfetched") { usize::MAX } else { self.tree.small_value_limit() };
+        self.look_up(key, slot, most_bytes)
+    }
+
+    fn look_up(&mut self, key: &K, slot: u64, most_bytes: usize) -> Lookup<V> {
         self.scratch.clear();
         encode(key, &mut self.scratch);
         let position = Position::new(key.token(&self.tree.storage.tokenizer), &self.scratch, slot);
         let check_rest =
             |rest: &[u8]| if self.checks.is_some() { expect_end_or_note::<V>(rest) } else { expect_end::<V>(rest) };
-        self.tree.get(position, |mut bytes| {
+        self.tree.get(position, most_bytes, |mut bytes| {
             let value = decode(&mut bytes).and_then(|value| check_rest(bytes).map(|()| value));
             value.unwrap_or_else(|error| panic!("{error}"))
         })
@@ -172,7 +188,23 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
     /// The archive may be used meanwhile, and any number of fetches may overlap. It waits for as long as the store
     /// cannot be read.
     pub fn fetch<'a>(&mut self, slots: impl IntoIterator<Item = (&'a K, u64)>) -> LocalBoxFuture<'static, Fetched> {
-        let mut fetched = Fetched::new(self.tree.clone());
+        self.begin_fetch(slots, None)
+    }
+
+    /// Like [`Archive::fetch`], but for only as many of the slots as take little memory together, and at least one.
+    pub fn fetch_some<'a>(
+        &mut self,
+        slots: impl IntoIterator<Item = (&'a K, u64)>,
+    ) -> LocalBoxFuture<'static, Fetched> {
+        self.begin_fetch(slots, Some(self.tree.block_limit().clamp(1, LARGEST_FETCH_BYTES)))
+    }
+
+    fn begin_fetch<'a>(
+        &mut self,
+        slots: impl IntoIterator<Item = (&'a K, u64)>,
+        most_bytes: Option<usize>,
+    ) -> LocalBoxFuture<'static, Fetched> {
+        let mut fetched = Fetched::new(self.tree.clone(), most_bytes);
         for (key, slot) in slots {
             self.scratch.clear();
             encode(key, &mut self.scratch);

@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use tokio::sync::{Notify, oneshot};
 use weir_catalog::TokenRange;
+use weir_catalog::extents::BLOCK_BYTES;
 
 use super::buffer::Buffer;
 use super::cache::Cache;
@@ -58,11 +59,18 @@ impl Tree {
         }
     }
 
-    pub fn get<V>(&self, position: Position<'_>, read: impl FnOnce(&[u8]) -> V) -> Lookup<V> {
+    /// A value of more than `most_bytes` counts as being in memory only if a fetch keeps it there.
+    pub fn get<V>(&self, position: Position<'_>, most_bytes: usize, read: impl FnOnce(&[u8]) -> V) -> Lookup<V> {
         match self.pins.borrow().get(position) {
             Lookup::Found(value) => Lookup::Found(read(value)),
             Lookup::Absent => Lookup::Absent,
-            Lookup::NotInMemory => self.search(position, read, |_, _| ()),
+            Lookup::NotInMemory => {
+                match self.search(position, |value| (value.len() <= most_bytes).then(|| read(value)), |_, _| ()) {
+                    Lookup::Found(Some(value)) => Lookup::Found(value),
+                    Lookup::Absent => Lookup::Absent,
+                    Lookup::Found(None) | Lookup::NotInMemory => Lookup::NotInMemory,
+                }
+            }
         }
     }
 
@@ -134,6 +142,11 @@ impl Tree {
     /// The most memory for blocks. Lookups are spread evenly over history, so more would save few reads.
     pub fn block_limit(&self) -> usize {
         self.options.memory_bytes / 4
+    }
+
+    /// A longer value is large: it fills a block, or a batch of its like would fill the memory.
+    pub fn small_value_limit(&self) -> usize {
+        (self.options.memory_bytes / 512).min(BLOCK_BYTES as usize)
     }
 
     pub fn count(&self, change: impl FnOnce(&mut ArchiveUsage)) {

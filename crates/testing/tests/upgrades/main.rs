@@ -3,6 +3,7 @@
 mod export;
 mod job;
 mod keys;
+mod large_values;
 mod refusals;
 mod revisits;
 mod sinks;

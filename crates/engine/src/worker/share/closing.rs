@@ -81,7 +81,15 @@ impl Share {
         if self.closing.get().is_some()
             && spill::is_bursting(spill::table_bytes(&dataflow.states), self.memory_budget())
             && let Some(bytes) = spill::allowance(&dataflow.states, self.memory_budget())
+            // Until some record has got through, this would take from those that wait what they have fetched so far.
+            && self.effects_at_early_spill.replace(self.context.effects()) != self.context.effects()
         {
+            // A state must not change while it is restated.
+            for (name, state) in
+                dataflow.states.iter().filter(|(_, it)| it.spills_freely() && dataflow.restatements.is_empty())
+            {
+                self.context.call_as(&name.as_str().into(), || state.spill_down_to(bytes));
+            }
             let is_restated = |placed: &&Placed| dataflow.restatements.iter().all(|it| it.operator != placed.name);
             for placed in
                 dataflow.nodes.iter().filter(is_restated).filter(|placed| placed.ended.get() < self.epoch.get())

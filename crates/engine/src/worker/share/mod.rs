@@ -51,6 +51,7 @@ pub(super) struct Share {
     epoch: Cell<Epoch>,
     closing: Cell<Option<Closing>>,
     is_crowded: Cell<bool>,
+    effects_at_early_spill: Cell<u64>,
     has_caught_up: Cell<bool>,
     records_read: Cell<u64>,
     meter: Meter,
@@ -90,6 +91,7 @@ impl Share {
             epoch: Cell::new(epoch.next()),
             closing: Cell::new(None),
             is_crowded: Cell::new(false),
+            effects_at_early_spill: Cell::new(0),
             has_caught_up: Cell::new(false),
             records_read: Cell::new(0),
             meter: Meter::default(),
@@ -232,13 +234,17 @@ impl Share {
     }
 
     fn admits(&self, dataflow: &Dataflow, stage: Stage) -> bool {
-        (!self.is_crowded.get() || self.closing.get().is_some())
-            && !dataflow.nodes.iter().any(|placed| placed.stage >= stage && placed.node.is_full())
+        !self.awaits_barrier() && !dataflow.nodes.iter().any(|placed| placed.stage >= stage && placed.node.is_full())
+    }
+
+    /// Whether memory is full, and nothing can leave it until the barrier comes.
+    fn awaits_barrier(&self) -> bool {
+        self.is_crowded.get() && self.closing.get().is_none()
     }
 
     fn resume_waiting_records(&self, dataflow: &Dataflow) -> bool {
         let (is_closing, mut has_worked) = (self.closing.get().is_some(), false);
-        for placed in &dataflow.nodes {
+        for placed in dataflow.nodes.iter().filter(|_| !self.awaits_barrier()) {
             self.context.run_as(&placed.name, || placed.node.advance(is_closing).map(|it| has_worked |= it));
         }
         dataflow.flush();

@@ -1,0 +1,143 @@
+//! Values so large that a batch of them does not fit in the workers' memory.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir::ledger::Ledger;
+use weir::{Current, HeapSize, Interrupt, Operator, Output, Pipeline, Settings, Spilling};
+use weir_simulator::Simulation;
+use weir_testing::{TestCluster, run_with};
+
+use crate::job::{Counted, number};
+
+const BUDGET: usize = 1 << 20;
+const SAVED_BYTES: usize = 32 << 10;
+
+thread_local! {
+    /// What a value takes in memory.
+    static VALUE_BYTES: Cell<usize> = const { Cell::new(0) };
+    /// How many values are in memory, and the most that have been.
+    static VALUES: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
+    /// How many have been decoded or made.
+    static LOADS: Cell<usize> = const { Cell::new(0) };
+    /// While this is set, each of those takes time.
+    static SLOWING: RefCell<Option<Simulation>> = const { RefCell::new(None) };
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Count(i64, String, #[serde(skip)] InMemory);
+
+struct InMemory;
+
+impl Default for InMemory {
+    fn default() -> InMemory {
+        LOADS.set(LOADS.get() + 1);
+        SLOWING.with_borrow(|slowing| slowing.iter().for_each(|it| it.keep_busy(Duration::from_millis(30))));
+        VALUES.with(|values| values.update(|(now, most)| (now + 1, most.max(now + 1))));
+        InMemory
+    }
+}
+
+impl Drop for InMemory {
+    fn drop(&mut self) {
+        VALUES.with(|values| values.update(|(now, most)| (now - 1, most)));
+    }
+}
+
+impl HeapSize for Count {
+    fn heap_bytes(&self) -> usize {
+        if self.0 > 0 { VALUE_BYTES.get() } else { 0 }
+    }
+}
+
+/// Each record needs a large value from each of two tables at once.
+struct Counter([Spilling<u64, Count>; 2]);
+
+impl Operator for Counter {
+    type Key = u64;
+    type Input = ();
+    type Output = i64;
+
+    fn process(&mut self, key: Current<u64>, (): &(), output: &mut Output<Self>) -> Result<(), Interrupt> {
+        let [one, other] = &mut self.0;
+        other.get(key)?;
+        let (mut one, mut other) = (one.get_mut(key)?, other.get_mut(key)?);
+        for count in [&mut *one, &mut *other] {
+            if count.0 == 0 {
+                count.1 = "x".repeat(SAVED_BYTES);
+            }
+            count.0 += 1;
+        }
+        assert_eq!(one.0, other.0);
+        output.emit(key, one.0);
+        Ok(())
+    }
+}
+
+fn job(pipeline: &Pipeline) {
+    let numbers = weir::log::read(pipeline, "numbers", number).key_by(|number| (number, ()));
+    let counts = numbers
+        .process("count", |setup| Counter(["one", "other"].map(|name| setup.spilling_state(name).spilling_early())));
+    let rows = counts.into_stream().map(|(number, count)| Counted(number, count, [0; 2]));
+    rows.write_to(Ledger::new(pipeline).table());
+}
+
+/// Gives each of `keys` values that take `value_bytes` in memory.
+fn run(keys: u64, value_bytes: usize, test: impl AsyncFnOnce(&TestCluster) + 'static) {
+    let (interval, memory_budget) = (Duration::from_secs(1), BUDGET as u64);
+    let settings = Settings { workers: 1, partitions: 1, interval, memory_budget, ..Settings::default() };
+    VALUE_BYTES.set(value_bytes);
+    run_with(settings, job, async move |cluster| {
+        take_turns(cluster, keys, 1).await;
+        test(cluster).await;
+    });
+}
+
+async fn take_turns(cluster: &TestCluster, keys: u64, rounds: u64) {
+    let numbers = (0..rounds).flat_map(|_| 0..keys);
+    cluster.send_all("numbers", numbers.map(|number| (number.to_string(), number.to_string()))).await;
+    cluster.commit().await;
+}
+
+async fn expect_counts(cluster: &TestCluster, keys: u64, last: u64) {
+    let mut expected =
+        Vec::from_iter((0..keys).flat_map(|key| (1..=last).map(move |count| format!("{key} {count} 0 0"))));
+    expected.sort();
+    assert!(cluster.rows("counts").await == expected);
+}
+
+#[test]
+fn one_record_for_each_of_many_large_values_does_not_bring_them_all_back_at_once() {
+    const KEYS: u64 = 600;
+    run(KEYS, SAVED_BYTES, async |cluster| {
+        VALUES.with(|values| values.update(|(now, _)| (now, now)));
+        take_turns(cluster, KEYS, 1).await;
+        let most = VALUES.get().1 * SAVED_BYTES;
+        assert!(most <= 4 * BUDGET, "with a budget of {BUDGET}, {most} bytes were in memory at once");
+        expect_counts(cluster, KEYS, 2).await;
+    });
+}
+
+async fn three_keys_take_turns(cluster: &TestCluster) {
+    LOADS.set(0);
+    SLOWING.set(Some(cluster.simulation().clone()));
+    take_turns(cluster, 3, 4000).await;
+    SLOWING.take();
+    assert!(LOADS.get() < 120, "12,000 records had {} values loaded", LOADS.get());
+    expect_counts(cluster, 3, 4001).await;
+}
+
+#[test]
+fn records_that_take_turns_among_more_than_fits_share_the_cost_of_bringing_it_back() {
+    run(3, BUDGET, three_keys_take_turns);
+}
+
+#[test]
+#[should_panic(expected = "no epoch covers the input")]
+fn the_job_crawls_if_the_first_of_them_brings_it_back_at_once() {
+    run(3, BUDGET, async |cluster| {
+        cluster.simulation().plant("large-value-comes-unfetched");
+        three_keys_take_turns(cluster).await;
+    });
+}
