@@ -172,3 +172,31 @@ fn a_column_is_given_no_other_name_than_in_postgresql() {
     assert_eq!(client.row(&query("AS a")), "2");
     client.fails(&query(""), "0A000");
 }
+
+#[test]
+fn a_series_up_to_a_parameter_has_the_type_of_its_other_bounds() {
+    let fixture = Fixture::small();
+    for series in ["1, $1", "$1 - 2, 3", "1, 4, $1"] {
+        let sql = format!("SELECT sum(g) / 4 FROM generate_series({series}) g");
+        assert_eq!(fixture.client().query_with(&sql, 0, "3").rows, ["1"], "{sql}");
+    }
+}
+
+/// PostgreSQL works constants out before it looks for keys, and so takes the two for one.
+#[test]
+fn a_key_of_rollup_is_not_told_from_an_expression_by_its_constants_alone() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    let rollup = |value, key| format!("SELECT {value} FROM (VALUES (7)) v (id) GROUP BY id, ROLLUP ({key}) ORDER BY 1");
+    assert_eq!(client.rows(&rollup("id / 3", "id / 3")), ["2", "NULL"]);
+    for three in ["id / coalesce(3, 12)", "id / greatest(3, 1)", "id / CASE WHEN true THEN 3 ELSE id END"] {
+        client.fails(&rollup("id / 3", three), "0A000");
+        client.fails(&rollup(three, "id / 3"), "0A000");
+    }
+}
+
+#[test]
+fn current_role_is_no_column() {
+    let fixture = Fixture::small();
+    fixture.client().fails(r#"SELECT current_role FROM (SELECT 1 AS "current_role") t"#, "0A000");
+}

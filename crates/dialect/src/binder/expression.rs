@@ -29,6 +29,9 @@ impl Binder<'_> {
             {
                 Ok(Typed::constant("public").declared_as(Some(Declared::Name)))
             }
+            Expr::Identifier(name) if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("current_role") => {
+                Err(unsupported("current_role (write current_user)"))
+            }
             Expr::Identifier(name) => self.column(std::slice::from_ref(name)),
             Expr::CompoundIdentifier(parts) => self.column(parts),
             Expr::Value(value) => self.constant(&value.value),

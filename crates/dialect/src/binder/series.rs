@@ -41,6 +41,8 @@ impl Binder<'_> {
         match (common_type(arguments[..2].iter().map(Typed::kind))?, &arguments[..]) {
             (Type::Integer | Type::BigInt, [first, last, step @ ..]) => {
                 let kind = common_type(arguments.iter().map(Typed::kind))?;
+                // An open parameter gets the type that it is first coerced to.
+                let integer = |bound: &Typed| integer(&bound.clone().coerce(kind)?);
                 let bounds = [integer(first)?, integer(last)?, step.first().map_or(Ok(Some(1)), integer)?];
                 let mut series = self.integers(
                     &column,

@@ -65,6 +65,11 @@ impl Binder<'_> {
             if is_part_of_a_form(key) && has_part(key, |part| others().any(|other| other.expr == *part)) {
                 return Err(ambiguous("cannot be a condition, a choice or a cast of another key"));
             }
+            let mut rivals = self.written.iter().flatten().filter(|(value, _)| value != key);
+            let is_rival = |value: &Typed| !self.columns_read([&value.expr]).is_disjoint(&read);
+            if has_part(key, is_foregone) || rivals.any(|(value, _)| is_rival(value) && has_part(value, is_foregone)) {
+                return Err(ambiguous("cannot share a column with a condition or a choice that constants decide"));
+            }
             let mut uses = self.written.iter().flatten().filter(|(value, _)| value == key);
             if uses.any(|(value, depth)| value.spelling != key.spelling || *depth != self.scopes.len()) {
                 return Err(ambiguous("must be written the same way each time, and not in a subquery"));
@@ -92,6 +97,16 @@ fn is_part_of_a_form(key: &Typed) -> bool {
     match &key.expr {
         Planned::ScalarFunction(call) if is_cast(call.name()) => true,
         other => matches!(other, Planned::Case(_)) || key.kind() == Some(Type::Boolean),
+    }
+}
+
+/// Whether PostgreSQL would put something simpler in its place before it looks for keys. The binder folds only calls.
+fn is_foregone(part: &Planned) -> bool {
+    let is_constant = |part: &Planned| !part.any_column_refs();
+    match part {
+        Planned::Case(choice) => choice.when_then_expr.iter().any(|(condition, _)| is_constant(condition)),
+        Planned::BinaryExpr(both) if both.op.is_logic_operator() => is_constant(&both.left) || is_constant(&both.right),
+        _ => is_constant(part) && part.as_literal().is_none(),
     }
 }
 
