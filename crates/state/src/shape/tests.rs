@@ -199,3 +199,25 @@ fn a_type_with_a_visitor_of_its_own_is_not_taken_for_a_derived_one() {
 
     assert!(Shape::of::<Bill<Distinct>>().is_packed_by_hand());
 }
+
+#[test]
+fn nor_is_one_that_tidies_what_the_derived_code_has_read() {
+    #[derive(Deserialize)]
+    #[serde(remote = "Self")]
+    struct Payments(Vec<u8>);
+
+    impl<'de> Deserialize<'de> for Payments {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Payments, D::Error> {
+            let mut payments = Payments::deserialize(deserializer)?;
+            payments.0.dedup();
+            Ok(payments)
+        }
+    }
+
+    assert!(Shape::of::<Bill<Payments>>().is_packed_by_hand());
+}
+
+#[test]
+fn a_number_that_cannot_be_zero_is_another_type() {
+    assert_eq!(difference::<Option<u32>, Option<std::num::NonZeroU32>>(), "`value` was u32 and is now non-zero u32");
+}

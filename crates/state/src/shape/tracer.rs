@@ -220,9 +220,12 @@ impl<'a> Tracer<'a> {
         seed.deserialize(self)
     }
 
-    /// A visitor that somebody has written may make anything of the parts.
+    /// A visitor that somebody has written may make anything of the parts. So may a `Deserialize` that calls what
+    /// `serde(remote)` has derived, which lies in no `impl` of that trait.
     fn compose<'de, V: Visitor<'de>>(&mut self) {
-        self.node.composed = type_name::<V>().contains("::__Visitor").then(type_name::<V::Value>);
+        let home = type_name::<V>().split_once("::__Visitor").and_then(|(path, _)| path.rsplit_once("::_::<impl "));
+        let is_derived = home.and_then(|(_, it)| it.split_once(" for ")).is_some_and(|it| it.0.contains("Deserialize"));
+        self.node.composed = is_derived.then(type_name::<V::Value>);
     }
 
     fn part(&mut self, place: usize) -> Made<Tracer<'_>> {
@@ -279,7 +282,8 @@ const NO_PARTS: [&str; 0] = [];
 macro_rules! plain {
     ($($method:ident => $kind:expr, $visit:ident(|$number:ident| $value:expr);)*) => {$(
         fn $method<V: Visitor<'de>>(mut self, visitor: V) -> Made<V::Value> {
-            self.note($kind, NO_PARTS);
+            let is_non_zero = type_name::<V::Value>().starts_with("core::num::nonzero::");
+            self.note(&[if is_non_zero { "non-zero " } else { "" }, $kind].concat(), NO_PARTS);
             let $number = self.walk.draw();
             visitor.$visit(self.walk.give($value))
         }
