@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use futures::stream::FuturesUnordered;
@@ -87,7 +88,7 @@ impl OpenExtent {
         let calls = self.peers().zip(requests).map(|(peer, request)| async move {
             (peer, peer.call(request, vec![stored.clone()], self.chosen_at, limit).await)
         });
-        let mut replies: FuturesUnordered<_> = calls.collect();
+        let (mut replies, mut others_took) = (FuturesUnordered::from_iter(calls), Duration::ZERO);
         while !waiting.is_empty() {
             let mut reply = None;
             if let ([last], 3..) = (&waiting[..], count) {
@@ -109,9 +110,12 @@ impl OpenExtent {
             };
             waiting.retain(|other| other.store != peer.store);
             match &outcome {
-                Ok(_) | Err(Failure::Demoted(_) | Failure::Refused(_, Refusal::Closed)) => {}
+                Ok(_) => others_took = host.now() - began,
+                Err(Failure::Demoted(_) | Failure::Refused(_, Refusal::Closed)) => {}
                 // All may be slow, or this process's own link may be. That is no reason to write fewer copies.
-                Err(Failure::Unanswered(_)) if !waiting.is_empty() && host.now() - began >= PING => {
+                Err(Failure::Unanswered(_))
+                    if host.now() - began >= PING && (!waiting.is_empty() || 2 * others_took >= limit) =>
+                {
                     waiting.iter().for_each(|other| other.note_timeout(limit));
                 }
                 Err(_) => peer.avoid(host.now() - began, count > 2),

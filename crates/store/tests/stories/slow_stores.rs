@@ -112,6 +112,22 @@ fn a_write_keeps_three_copies_when_all_disks_are_slow() {
     });
 }
 
+/// Each store has a queue, so one copy of each try takes a little longer than the others, and it is another each time.
+#[test]
+fn a_store_that_times_out_just_after_the_others_have_answered_gets_more_time() {
+    check_seeds(0..40, async |simulation| {
+        let cluster = SimulatedCluster::start(&simulation, 5).await;
+        let slow = DiskFaults { delay: 3 * SECOND, ..DiskFaults::default() };
+        cluster.machines.iter().for_each(|machine| machine.process("store").disk().set_faults(slow));
+        for round in 0..3 {
+            let writes = (0..4).map(|tag| write_alone(&cluster.store, pattern(4 * round + tag, 100)));
+            simulation.within(MINUTE, "the writes", futures::future::join_all(writes)).await;
+        }
+        let failures = simulation.times_reached("append-failed");
+        assert!(failures <= 12, "{failures} tries failed");
+    });
+}
+
 #[test]
 fn repairs_that_fill_the_links_or_the_disks_get_no_sound_machine_a_verdict() {
     check_seeds(0..8, async |simulation| {
