@@ -72,11 +72,6 @@ impl Listener for Port {
                 Some(step) = self.members.next() => step,
                 Some(step) = self.first.next() => step,
                 Some(step) = self.others.next() => step,
-                (stream, caller, stamp) = self.line.next() => {
-                    let handshake = self.line.charge(secure(self.acceptor(), stream));
-                    self.others.begin(stamp, shake_hands(handshake.boxed_local(), caller));
-                    None
-                }
                 call = self.listener.accept() => match call.and_then(|call| self.answer(call, stamp_now())) {
                     Ok(step) => step,
                     Err(error) => {
@@ -86,6 +81,12 @@ impl Listener for Port {
                         None
                     }
                 },
+                // Last, or a member whose call lies behind a flood in the kernel would wait for that flood's handshakes.
+                (stream, caller, stamp) = self.line.next() => {
+                    let handshake = self.line.charge(secure(self.acceptor(), stream));
+                    self.others.begin(stamp, shake_hands(handshake.boxed_local(), caller));
+                    None
+                }
             };
             match step {
                 Some((Step::Admit(caller), stamp)) => {
