@@ -273,14 +273,20 @@ impl Shell<'_> {
                 let (environment, events) = (self.environment.clone(), self.events.clone());
                 let committer = committer.clone();
                 self.probing = Some(host.spawn(async move {
-                    let has_passed = probe.passes_elsewhere(&environment, &suspects).await;
-                    _ = events.send(Event::Probed(has_passed)).await;
-                    if has_passed
-                        && suspects.contains(&environment.meta.identity().machine)
-                        && probe.at_any_pace().passes_here(&environment, &committer.job).await
-                    {
-                        _ = events.send(Event::ProbedHere).await;
-                    }
+                    let try_here = async || {
+                        let is_suspect = suspects.contains(&environment.meta.identity().machine);
+                        if is_suspect && probe.at_any_pace().passes_here(&environment, &committer.job).await {
+                            _ = events.send(Event::ProbedHere).await;
+                        }
+                    };
+                    // Its first try has as long as the others. An outage for all may end before its second.
+                    futures::join!(try_here(), async {
+                        let has_passed = probe.passes_elsewhere(&environment, &suspects).await;
+                        _ = events.send(Event::Probed(has_passed)).await;
+                        if has_passed {
+                            try_here().await;
+                        }
+                    });
                 }));
                 return;
             }

@@ -174,14 +174,29 @@ fn commits_that_take_long_everywhere_get_done() {
     });
 }
 
+/// The coordinator's own probe is no quicker than the others', and that is no failure.
+#[test]
+fn no_machine_is_left_out_for_a_sink_that_answers_all_slowly() {
+    check_seeds(0..3, async |simulation| {
+        let (cluster, outside) = start(&simulation, Firewall::Drops).await;
+        outside.commit_time.set(SECOND * 40);
+        outside.check_time.set(SECOND * [6, 7, 9][simulation.seed() as usize % 3]);
+        cluster.send("numbers", "1", "1").await;
+        simulation.sleep(SECOND * 100).await;
+        assert!(simulation.times_reached("coordinator-gives-way") > 0);
+        assert_eq!(simulation.times_reached("machine-is-left-out"), 0);
+    });
+}
+
 async fn start(simulation: &Simulation, firewall: Firewall) -> (TestCluster, Outside) {
-    let (coordinator, cut_off, commit_time, least_offset, reader_patience) = Default::default();
+    let (coordinator, cut_off, commit_time, check_time, least_offset, reader_patience) = Default::default();
     let outside = Outside {
         simulation: simulation.clone(),
         firewall,
         coordinator,
         cut_off,
         commit_time,
+        check_time,
         least_offset,
         reader_patience,
     };
@@ -247,6 +262,7 @@ struct Outside {
     coordinator: Rc<Cell<String>>,
     cut_off: Rc<RefCell<Vec<String>>>,
     commit_time: Rc<Cell<Duration>>,
+    check_time: Rc<Cell<Duration>>,
     /// Of the last commit.
     least_offset: Rc<Cell<i64>>,
     /// For how long a reader may be cut off before it fails, if it ever does.
@@ -368,6 +384,13 @@ impl Sink for Outside {
 
     fn buffered_bytes(&self) -> u64 {
         0
+    }
+
+    async fn check(&self) -> Result<()> {
+        if !self.check_time.get().is_zero() {
+            self.simulation.sleep(self.check_time.get()).await;
+        }
+        Ok(())
     }
 
     async fn fence(&self, _: Generation) -> Result<()> {
