@@ -22,7 +22,7 @@ fn a_format_that_changes_gets_a_new_version() {
         ("WME7", vec![mark::<AnyQuery>()]),
         ("the checkpoint 9", vec![mark::<Manifest>()]),
         ("the exported savepoint 7", vec![mark::<Origin>()]),
-        ("WEN6", vec![mark::<Hello>(), mark::<Order>(), mark::<Notice>(), mark::<PeerMessage>()]),
+        ("WEN7", vec![mark::<Hello>(), mark::<Order>(), mark::<Notice>(), mark::<PeerMessage>()]),
         ("WJR6", vec![mark::<JobReport>()]),
     ];
     let known: [&[u16]; 6] = [&[55795, 17594], &[9263], &[46484], &[7898], &[46447, 24546, 30832, 33853], &[36215]];

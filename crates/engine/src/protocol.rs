@@ -147,7 +147,6 @@ pub(crate) struct Activity {
     pub records_read: u64,
     pub backlog: Option<u64>,
     pub archives: ArchiveReport,
-    pub watermark: Option<i64>,
     /// The stage whose barriers it waits for.
     pub aligning: Option<Stage>,
     pub is_uploading: bool,

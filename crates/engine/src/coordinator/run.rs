@@ -32,6 +32,8 @@ pub(super) struct Run {
     /// Of all epochs that have been collected, and of the last alone.
     pub counts: Counts,
     pub latest_counts: Counts,
+    /// That of the last checkpoint that was collected.
+    pub watermark_ms: Option<i64>,
     places: BTreeMap<SessionId, WorkerIndex>,
     identities: Identities,
     former_sources: FormerSources,
@@ -78,6 +80,7 @@ impl Run {
             standstill: Standstill::default(),
             counts: restored.counts.clone(),
             latest_counts: Counts::default(),
+            watermark_ms: None,
             members,
             epoch: restored.epoch.next(),
             identities: restored.identities.clone(),
@@ -209,6 +212,7 @@ impl Run {
         manifest.identities = self.identities.clone();
         manifest.former_sources = self.former_sources.clone();
         manifest.former_sinks = self.former_sinks.clone();
+        self.watermark_ms = manifest.clock.known_watermark();
         self.counts.add(&manifest.counts);
         self.latest_counts = std::mem::replace(&mut manifest.counts, self.counts.clone());
         if faults::planted("manifest-leaves-out-a-transaction") {

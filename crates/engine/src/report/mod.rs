@@ -26,7 +26,7 @@ pub struct JobReport {
     pub release: ReleaseId,
     /// The newest epoch that readers can see.
     pub committed: Epoch,
-    /// How far event time has come, in milliseconds since 1970, if the job is running and has a watermark.
+    /// How far event time had come at the latest checkpoint, in milliseconds since 1970, if the job has a watermark.
     pub watermark_ms: Option<i64>,
     /// The generation's workers. Empty while the job is not running.
     pub workers: Vec<WorkerReport>,

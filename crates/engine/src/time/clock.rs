@@ -68,6 +68,11 @@ impl Position {
         self.target
     }
 
+    /// The watermark, once it has moved.
+    pub fn known_watermark(&self) -> Option<i64> {
+        Some(self.watermark).filter(|&watermark| watermark > -FURTHEST)
+    }
+
     pub fn has_moved(&self) -> bool {
         self.target > -FURTHEST
     }
@@ -129,11 +134,6 @@ impl Clock {
     /// One of `operators` that may have fired up to the target before an upgrade, while the job is still behind.
     pub fn fired_under_earlier_program(&self, operators: &BTreeSet<String>) -> Option<String> {
         self.position.borrow().fired_before.intersection(operators).next().cloned()
-    }
-
-    /// The watermark, once it has moved.
-    pub fn known_watermark(&self) -> Option<i64> {
-        Some(self.watermark()).filter(|&watermark| watermark > -FURTHEST)
     }
 
     /// Whether timers of an earlier barrier have yet to fire.

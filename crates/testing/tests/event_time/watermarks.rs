@@ -265,3 +265,26 @@ fn a_job_that_would_drop_late_records_or_never_fire_is_refused() {
 fn read_without_rejects(pipeline: &Pipeline) -> weir::Timed<()> {
     weir::log::read_timed(pipeline, "events", Watermarks::with_lateness(SECOND), |_| Ok::<_, ()>((0, ()))).0
 }
+
+/// Workers move theirs at the barrier, and take it back if that checkpoint is given up.
+#[test]
+fn the_status_shows_no_watermark_that_a_recovery_could_take_back() {
+    run_with(settings(), counting(Duration::MAX), async |cluster| {
+        send_times(cluster, &[(0, 1000), (1, 1000), (2, 1000), (3, 1000)]).await;
+        cluster.simulation().sleep(3 * SECOND).await;
+        // No checkpoint that moves it further gets anywhere.
+        let machines = cluster.machines().to_vec();
+        cluster.commit().await;
+        send_times(cluster, &[(0, 2000), (1, 2000), (2, 2000), (3, 2000)]).await;
+        cluster.simulation().at_crash_point("worker-before-snapshot", move |_| {
+            machines.iter().for_each(|machine| machine.process("store").pause());
+        });
+        for _ in 0..30 {
+            cluster.simulation().sleep(SECOND / 10).await;
+            assert_eq!(cluster.report().await.unwrap().watermark_ms, Some(1000));
+        }
+        cluster.machines().iter().for_each(|machine| machine.process("store").resume());
+        assert_eq!(rows_after(cluster, 20 * SECOND).await, ["4 from 1000"]);
+        assert_eq!(cluster.report().await.unwrap().watermark_ms, Some(2000));
+    });
+}

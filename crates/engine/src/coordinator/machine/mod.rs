@@ -100,7 +100,7 @@ pub(super) enum Event {
     Obstructed(String),
     /// The outcome of [`Effect::Probe`]: whether it passed.
     Probed(bool),
-    /// The probe, which had passed elsewhere, has now passed on this machine too.
+    /// The probe has passed on this machine.
     ProbedHere,
     /// The source of this name has new partitions. It never comes while an effect is under way.
     InputGrew(String),
@@ -221,6 +221,7 @@ impl Coordinator {
                 let Phase::Preparing { recovered, .. } = &mut self.phase else { panic!("recovered while running") };
                 (self.report.generation, self.report.committed) = (generation, checkpoint.epoch);
                 self.report.counts = checkpoint.counts.clone();
+                self.report.watermark_ms = checkpoint.clock.known_watermark();
                 self.freshness.resume(&checkpoint.offsets);
                 *recovered = Some((generation, *checkpoint));
             }
@@ -308,6 +309,7 @@ impl Coordinator {
         let covers_ms = self.freshness.covers_ms();
         let report = CheckpointReport { committed_at_ms, covers_ms, decision, commit, total, ..report.clone() };
         (self.report.counts, self.report.latest_counts) = (run.counts.clone(), run.latest_counts.clone());
+        self.report.watermark_ms = run.watermark_ms;
         let took_ms = report.total.as_millis() as u64;
         tracing::info!(generation = run.generation.0, epoch = run.epoch.0, took_ms, "an epoch is committed");
         push_bounded(&mut self.report.checkpoints, report, KEPT_CHECKPOINTS);

@@ -20,7 +20,6 @@ impl Coordinator {
             JobReport { release, interval: self.interval(), lag, busy: self.busy.report(now), ..self.report.clone() };
         let Phase::Running(run) = &self.phase else { return JobReport { graph: loads::graph(parts, &[]), ..report } };
         JobReport {
-            watermark_ms: run.activities.iter().filter_map(|activity| activity.watermark).min(),
             bucket_problem: run.activities.iter().find_map(|activity| activity.bucket_problem.clone()),
             workers: run.workers(parts),
             straggler: run.straggler(now),

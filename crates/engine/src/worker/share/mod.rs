@@ -343,7 +343,6 @@ impl Share {
             records_read: self.records_read.get(),
             backlog: backlog(&dataflow),
             archives: dataflow.states.values().map(|state| state.archived()).sum(),
-            watermark: self.context.clock.known_watermark().filter(|_| !dataflow.timed_sources.is_empty()),
             aligning: self.aligning(),
             is_uploading: self.snapshots.is_uploading(),
             bucket_problem: self.context.environment.bucket_problem(),
