@@ -20,3 +20,6 @@ has only P-384 is refused.
 `cluster.toml` can skip the line, though not the login. [C18](C18-suspected-from-reading.md) judges these, and gave the internal ports a line too.
 
 **Attack.** Only read. Nothing new was found.
+
+**A second fix.** `nor_does_it_at_an_internal_port` failed once on a crowded computer, and was right to. The port preferred its line to accepting, so a member whose call lay behind a flood in the kernel
+waited whenever the line had time to spend. It now accepts first. No test forces that order: it shows only where accepting is slow.

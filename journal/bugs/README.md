@@ -134,6 +134,8 @@ Also:
 - [An upgrade misread plain, derived types](upgrade-misreads-derived-types.md)
 - [A limping worker on a sound machine was never left out](limping-worker.md)
 - [Four late or false verdicts, which other seeds showed](late-and-false-verdicts.md)
+- [The status showed a watermark that a recovery then took back](watermark-in-the-status.md)
+- [With all disks very slow, a write could fail for over a minute](write-never-gets-more-time.md)
 - [A leader with very slow links never convicted itself](slow-leader-questions-no-witness.md)
 - [Tests that were changed, as checked by somebody else](review-of-changed-tests.md)
 - [The windows that old disks leave](old-disks-windows.md)

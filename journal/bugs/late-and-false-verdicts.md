@@ -17,3 +17,6 @@ Each change of timing gives the simulator's tests other seeds. These failed afte
 No coordinator left its machine out by this rule while PostgreSQL was locked, paused, killed or cut off for all, for 35 s each. One sound machine was still left out then, by the older rule for two cures within ten commits.
 But the fix has a false verdict of its own. With each of PostgreSQL's answers 1 s late for all, two or three sound machines were left out in turn, in each of three runs.
 The probe may take 10 s elsewhere, and the coordinator's own then has only 5 s before it counts as failed. With answers 0.4, 0.8 or 2 s late, nobody was left out. The other three fixes were only read.
+
+**A bug of the first fix.** A tester of that fix made PostgreSQL's answers 1 s late for all, and one coordinator's machine after another was left out. Its own probe began only once the others' had passed,
+and so had less time. It now also begins with theirs. `no_machine_is_left_out_for_a_sink_that_answers_all_slowly` in `testing/tests/sinks/out_of_reach.rs` failed before.

@@ -18,3 +18,6 @@ A column's name is found from the text, before `*` is expanded.
 Two users who took turns on a secured cluster each got their own name, also from a prepared statement.
 Three older wrong answers turned up. `generate_series(1, $1)` was of `bigint` if `$1` had no declared type, which changed `sum(g) / 4`.
 A key of `ROLLUP` such as `id / coalesce(3, 12)` was not taken for `id / 3`, as it is in PostgreSQL, so subtotals differed. And a bare `current_role` read a column of that name.
+
+**Mended.** An open bound of a series has the type of the others, and `current_role` is refused. So is a key of `ROLLUP` that overlaps another, if it or an expression
+on its columns has a choice or a condition that constants decide. The last three tests in `exactness.rs` show them.

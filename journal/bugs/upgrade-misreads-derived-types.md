@@ -18,3 +18,6 @@ A savepoint from before this change is refused if its state has a set.
 **Attack.** On real processes, all three of the first upgrades are now refused. Clusters of the billing and stock jobs from before the change still start and upgrade, though they had seen no input.
 Two other changes still passed for plain. A type with `serde(remote = "Self")`, whose own `Deserialize` calls the derived one and then drops repeats, was accepted without vouching, and committed a wrong sum.
 A `u32` that became a `NonZeroU32` was not refused, and a saved 0 stopped the job until the old program was put back, with nothing lost. Other crates' collections, `serde(other)`, archives and savepoints were not run.
+
+**Mended.** Derived code counts only within an `impl` of `Deserialize`, and a `NonZero` has a shape of its own. `nor_is_one_that_tidies_what_the_derived_code_has_read` and
+`a_number_that_cannot_be_zero_is_another_type` failed before. All of this rests on the names that the compiler gives serde's types, so these tests also guard against a change of either.
