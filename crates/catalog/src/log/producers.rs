@@ -2,6 +2,10 @@
 //!
 //! A producer's batches for one partition are a *stream*. Each stream takes room here, and forgetting one could let a
 //! retry in twice. So none is ever forgotten to make room: a user who has too many can only begin more slowly.
+//!
+//! A producer may outlive the history that gave it its id, if the cluster is restored from a backup or founded again.
+//! Were the id given out once more, one's batches would pass for repeats of the other's. So each timeline has a *series*
+//! of ids of its own, which begins at a random place.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -30,10 +34,17 @@ const SWEEPS: u64 = 144;
 pub(super) struct Producers {
     /// Ids are easy to guess, so each user has streams of their own, which no other can disturb.
     users: BTreeMap<UserId, UserStreams>,
+    /// By the first id of each.
+    series: BTreeMap<ProducerId, Series>,
+    last_sweep_ms: u64,
+}
+
+/// The ids that one timeline has given out.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Series {
     next_id: ProducerId,
     /// No producer from this one on has been forgotten.
     forgotten_below: ProducerId,
-    last_sweep_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -82,15 +93,18 @@ struct Remembered {
 impl Producers {
     /// Notes that `batch` goes at `offset` if it is the next of its stream, and otherwise says what it is.
     pub fn admit(&mut self, batch: &StagedBatch, sequence: Sequence, offset: i64, clock_ms: u64) -> Result<(), Fate> {
-        if sequence.producer >= self.next_id {
+        // One of another history is treated like one that was forgotten, once it has been told so and begun a new epoch.
+        let forgotten_below = series_of(&mut self.series, sequence.producer).map(|series| series.forgotten_below);
+        if forgotten_below.is_none() && sequence.epoch == 0 {
             return Err(Fate::UnknownProducer);
         }
+        let may_be_forgotten = forgotten_below.is_none_or(|below| sequence.producer < below);
         let (user, key) = (self.users.entry(sequence.user).or_default(), (sequence.producer, batch.partition));
         if let Some(stream) = user.streams.get_mut(&key) {
             return stream.admit(sequence, batch.records, offset, clock_ms);
         }
         let sibling = user.streams_of(sequence.producer).next();
-        let has_lost_others = sibling.map_or(sequence.producer < self.forgotten_below, |it| it.has_lost_others);
+        let has_lost_others = sibling.map_or(may_be_forgotten, |it| it.has_lost_others);
         // A producer that was forgotten carries on under its old id, counting from 0 in a new epoch. Any other must
         // not be told to: its first batch is only late.
         if (sequence.first > 0 || planted("log-shuts-out-forgotten-producer")) && has_lost_others {
@@ -119,14 +133,20 @@ impl Producers {
         for UserStreams { streams, .. } in self.users.values_mut() {
             let recent = streams.iter().filter(|(_, stream)| clock_ms - stream.last_used_ms < idle_ms);
             let active = BTreeSet::from_iter(recent.map(|(&(producer, _), _)| producer));
-            let forgotten = streams.extract_if(.., |(producer, _), _| !active.contains(producer));
-            if let Some(((newest, _), _)) = forgotten.last() {
+            for ((producer, _), _) in streams.extract_if(.., |(producer, _), _| !active.contains(producer)) {
                 reached("log-forgets-producer");
-                self.forgotten_below = self.forgotten_below.max(ProducerId(newest.0 + 1));
+                if let Some(series) = series_of(&mut self.series, producer) {
+                    series.forgotten_below = series.forgotten_below.max(ProducerId(producer.0 + 1));
+                }
             }
         }
         self.users.retain(|_, user| !user.streams.is_empty());
     }
+}
+
+/// `None` if this history has not given out `id`.
+fn series_of(series: &mut BTreeMap<ProducerId, Series>, id: ProducerId) -> Option<&mut Series> {
+    series.range_mut(..=id).next_back().map(|(_, series)| series).filter(|series| id < series.next_id)
 }
 
 impl UserStreams {
@@ -207,8 +227,11 @@ pub struct NewProducer;
 impl Command for NewProducer {
     type Reply = ProducerId;
 
-    fn apply(self, Catalog { log, .. }: &mut Catalog, _: &Context) -> ProducerId {
-        let next_id = &mut log.producers.next_id;
+    fn apply(self, Catalog { log, history, .. }: &mut Catalog, _: &Context) -> ProducerId {
+        // Two bits less leave it positive, with room to count.
+        let first = ProducerId((history.timelines.latest().timeline.reverse_bits() >> 2) as i64);
+        let Series { next_id, .. } =
+            log.producers.series.entry(first).or_insert(Series { next_id: first, forgotten_below: first });
         std::mem::replace(next_id, ProducerId(next_id.0 + 1))
     }
 }

@@ -11,5 +11,6 @@ mod new_epochs;
 mod prices;
 mod reading;
 mod recompression;
+mod restores;
 mod slow_links;
 mod world;

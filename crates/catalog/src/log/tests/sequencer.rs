@@ -79,3 +79,28 @@ fn a_producer_is_remembered_for_just_its_idle_time() {
     assert_eq!(log.send(newer, 0, 10, 10), Fate::OutOfOrder, "it was never forgotten, so its first batch is only late");
     assert_eq!(log.send(ProducerId(newer.0 + 1), 0, 0, 10), Fate::UnknownProducer);
 }
+
+#[test]
+fn a_producer_of_another_history_is_unknown_and_those_of_earlier_timelines_are_not() {
+    let mut log = Fixture::new(1);
+    let begin = |log: &mut Fixture, run| {
+        log.change(Change::BeginTimeline(crate::timelines::VoterRuns(vec![run])));
+        log.apply(NewProducer)
+    };
+    let earlier = Vec::from_iter((0..10).map(|run| begin(&mut log, run)));
+    let backup = log.catalog.clone();
+    let survivor = begin(&mut log, 10);
+    log.catalog = backup;
+    let newcomer = begin(&mut log, 11);
+
+    assert_eq!(log.send(newcomer, 0, 0, 10), Fate::Appended(0));
+    assert_eq!(log.send(survivor, 0, 0, 10), Fate::UnknownProducer);
+    assert_eq!(log.send(survivor, 1, 10, 10), Fate::UnknownProducer);
+    assert_eq!(log.send(survivor, 2, 0, 10), Fate::Appended(10));
+    assert_eq!(log.send(survivor, 2, 0, 10), Fate::Repeated(10));
+    log.pass(25 * HOUR_MS);
+    assert_eq!(log.send(newcomer, 0, 10, 10), Fate::UnknownProducer);
+    for producer in earlier {
+        assert_eq!(log.send(producer, 0, 10, 10), Fate::OutOfOrder, "it was never forgotten");
+    }
+}
