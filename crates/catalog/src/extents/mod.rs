@@ -199,6 +199,12 @@ impl Extents {
         self.extents.iter().map(move |(id, extent)| (*id, extent.references as i64 - i64::from(held.contains(id))))
     }
 
+    /// A block's checksum covers the last 32 bits of its extent's id. So after a random `step`, a copy that another
+    /// history wrote under the same name is found damaged.
+    pub(crate) fn skip_ids(&mut self, step: u32) {
+        self.last_extent.0 += u64::from(step);
+    }
+
     /// Whether `extent` is alive.
     pub fn contains(&self, extent: ExtentId) -> bool {
         self.extents.contains_key(&extent)

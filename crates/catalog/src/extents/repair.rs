@@ -69,7 +69,7 @@ impl Extents {
         let elsewhere = self.repair_queue.last().into_iter().flat_map(move |(last, _)| {
             let failed_repairs = ((seed >> 56) % (u64::from(last.failed_repairs) + 1)) as u8;
             let urgency = Urgency { failed_repairs, copies: (seed >> 48) as u8 % 4 };
-            self.repair_queue.range((urgency, ExtentId(seed % (self.last_extent.0 + 1)))..).take(SEARCH_LENGTH)
+            self.repair_queue.range((urgency, self.random_extent(seed))..).take(SEARCH_LENGTH)
         });
         let searched = self.repair_queue.iter().take(SEARCH_LENGTH).chain(elsewhere).take_while(move |_| is_able);
         searched.map(|(_, id)| *id).filter(move |id| {
@@ -83,6 +83,12 @@ impl Extents {
                 && extent.copies.iter().any(is_source)
                 && (self.is_fit(store) || !self.each_store().any(|(other, _)| is_better(other)))
         })
+    }
+
+    /// Goes by way of a copy, since the ids of extents have wide gaps and those of copies have none.
+    fn random_extent(&self, seed: u64) -> ExtentId {
+        let copies = &self.stores[usize::from((seed >> 32) as u16) % self.stores.len()].copies;
+        copies.range(CopyId(seed % (self.last_copy.0 + 1))..).next().map(|(_, extent)| *extent).unwrap_or_default()
     }
 
     /// The copies that need no replacement. That includes those on a store that may be back in a moment.

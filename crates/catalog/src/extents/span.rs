@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// Every append starts at a multiple of this, and a read costs one block for each that it touches.
 pub const BLOCK_BYTES: u64 = 4092;
 
-/// An append-only run of bytes with one writer and several copies. Never reused.
+/// An append-only run of bytes with one writer and several copies. Never reused, not even by another history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ExtentId(pub u64);
 
