@@ -150,3 +150,6 @@ Also:
 - [A rolling restart cut off the answer to an upgrade](restart-cuts-off-an-upgrade.md)
 - [A test of two PostgreSQL servers failed now and then](two-servers-test-was-flaky.md)
 - [What the fixes cost the standard run](what-the-fixes-cost.md)
+- [A producer that outlived a restore had its records acknowledged and dropped](producer-ids-given-out-again.md)
+- [After a loss was accepted, the other history's bytes were served](bytes-of-another-history.md)
+- [One machine of a former founding stopped the new cluster for good](former-founding-halts-the-new.md)

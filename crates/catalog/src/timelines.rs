@@ -2,6 +2,9 @@
 //!
 //! Voters can forget only by starting again, so a new *timeline* begins whenever one has. If too many came back with
 //! old disks, the changes that follow reuse the indexes of those that were lost, but on another timeline.
+//!
+//! A cluster may also be founded again, with the same id. What remains of the former *founding* shows no loss of the new
+//! one's. So the first timeline hands its first bits down to all later ones.
 
 use std::hash::Hasher;
 
@@ -10,13 +13,23 @@ use siphasher::sip::SipHasher13;
 
 use crate::changes::Rewound;
 
+/// The bits that all timelines of one founding share.
+const FOUNDING: u64 = !0 << 40;
+
 /// Names one change in one history. Of two in the same history, the later is the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
     /// Its place in the voters' log.
     pub index: u64,
-    /// The timeline that it was on.
+    /// The timeline that it was on, or 0 before the first.
     pub timeline: u64,
+}
+
+impl Position {
+    /// Whether it is known to be of some founding.
+    pub fn is_founded(self) -> bool {
+        self.timeline != 0
+    }
 }
 
 /// For each voter, a number that is new whenever it starts.
@@ -49,6 +62,11 @@ impl Timelines {
         &self.runs
     }
 
+    /// Whether `seen` is of another founding of the cluster.
+    pub fn is_foreign(&self, seen: Position) -> bool {
+        self.latest.is_founded() && seen.is_founded() && (self.latest.timeline ^ seen.timeline) & FOUNDING != 0
+    }
+
     /// Whether the change at `seen` is part of this history.
     pub fn check(&self, seen: Position) -> Result<(), Rewound> {
         let found = match self.starts.iter().rfind(|start| start.index <= seen.index) {
@@ -56,7 +74,7 @@ impl Timelines {
             Some(start) if start.timeline != seen.timeline => start.index.saturating_sub(1),
             _ => return Ok(()),
         };
-        Err(Rewound { seen: seen.index, found })
+        Err(Rewound { seen: seen.index, found, is_foreign: self.is_foreign(seen) })
     }
 
     pub(crate) fn advance(&mut self, index: u64) {
@@ -67,7 +85,8 @@ impl Timelines {
     pub(crate) fn begin(&mut self, runs: VoterRuns) {
         let mut hasher = SipHasher13::new();
         runs.0.iter().for_each(|run| hasher.write(&run.to_le_bytes()));
-        (self.latest.timeline, self.runs) = (hasher.finish(), runs);
+        let inherited = if self.latest.is_founded() { FOUNDING } else { 0 };
+        (self.latest.timeline, self.runs) = (self.latest.timeline & inherited | hasher.finish() & !inherited, runs);
         self.starts.push(self.latest);
     }
 }
@@ -76,5 +95,23 @@ impl VoterRuns {
     /// How many voters have started again since `earlier`.
     pub fn restarts_since(&self, earlier: &VoterRuns) -> usize {
         self.0.iter().enumerate().filter(|(slot, run)| earlier.0.get(*slot) != Some(run)).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::changes::Change;
+    use crate::fixture::Fixture;
+    use crate::sessions::Role;
+
+    #[test]
+    fn two_histories_give_out_different_sessions() {
+        let [one, other] = [1, 2].map(|run| {
+            let mut fixture = Fixture::new(1, 1);
+            fixture.change(Change::BeginTimeline(VoterRuns(vec![run])));
+            fixture.register(0, 0, Role::Worker, 0)
+        });
+        assert_ne!(one, other);
     }
 }

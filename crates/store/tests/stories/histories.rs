@@ -1,0 +1,146 @@
+//! Disks and processes of one history of a cluster meet those of another.
+
+use weir_catalog::counter::{Count, Increment};
+use weir_catalog::extents::{Census, Span};
+use weir_meta::{Identity, Meta, Voters};
+use weir_simulator::{Machine, MachineImage, Simulation, check_seeds};
+use weir_store::{SimulatedCluster, Store};
+
+use crate::{MINUTE, SECOND, delete_bookmark, pattern, write_alone};
+
+/// A cluster of which no process outside its machines knows anything.
+struct Site {
+    simulation: Simulation,
+    machines: Vec<Machine>,
+    identity: Identity,
+}
+
+impl Site {
+    async fn of(simulation: &Simulation, size: usize) -> Site {
+        let SimulatedCluster { machines, voters, meta, .. } = SimulatedCluster::start(simulation, size).await;
+        meta.leave().await;
+        Site { simulation: simulation.clone(), machines, identity: voters.tool() }
+    }
+
+    fn back_up(&self) -> Vec<MachineImage> {
+        self.machines.iter().for_each(Machine::cut_power);
+        self.machines.iter().map(Machine::image).collect()
+    }
+
+    fn restore(&self, images: &[MachineImage]) {
+        self.machines.iter().zip(images).for_each(|(machine, image)| machine.restore(image));
+    }
+
+    /// Starts the machines, and writes from a process that dies with them.
+    async fn start_and_write(&self, tag: u64) -> Span {
+        self.machines.iter().for_each(Machine::start);
+        self.simulation.sleep(10 * SECOND).await;
+        let (host, identity) = (self.machines[0].client(&format!("writer-{tag}")).host(), self.identity.clone());
+        let writing = host.clone().spawn(async move {
+            let store = Store::new(host.clone(), Meta::join(&host, identity).await);
+            std::mem::ManuallyDrop::new(write_alone(&store, pattern(tag, 9000)).await).span
+        });
+        writing.await
+    }
+
+    /// Wipes the five machines that have voters, and founds the cluster again with the same id.
+    async fn found_again(&self) {
+        for (slot, machine) in self.machines[..5].iter().enumerate() {
+            machine.cut_power();
+            machine.process("store").disk().wipe();
+            let Identity { cluster, voters, .. } = self.identity.clone();
+            let founder = self.simulation.machine("elsewhere").client(machine.name());
+            weir_meta::format(&founder.host(), &weir_meta::Settings::new(cluster, voters, slot)).await.unwrap();
+            machine.process("meta").disk().restore(&founder.disk().image());
+        }
+        self.machines[..5].iter().for_each(Machine::start);
+    }
+
+    async fn join(&self) -> Meta {
+        self.simulation.within(MINUTE, "joining", Meta::join(&self.simulation.host(), self.identity.clone())).await
+    }
+
+    fn client(&self) -> Voters {
+        Voters::new(&self.simulation.host(), self.identity.cluster, &self.identity.voters)
+    }
+}
+
+#[test]
+fn a_store_that_has_only_the_history_that_was_given_up_serves_none_of_it() {
+    check_seeds(0..10, async |simulation| {
+        let site = Site::of(&simulation, 3).await;
+        let backup = site.back_up();
+        let span = site.start_and_write(1).await;
+        let kept = site.back_up();
+        site.restore(&backup);
+        site.start_and_write(2).await;
+        let other = site.back_up();
+
+        // As docs/guarantees.md has it, under "Accepting a loss".
+        let stray = simulation.pick(&[0, 1, 2]);
+        site.restore(&kept);
+        site.machines[stray].restore(&other[stray]);
+        site.machines[stray].process("meta").disk().wipe();
+        for machine in &site.machines {
+            delete_bookmark(machine);
+            ["meta", "store"].into_iter().for_each(|role| machine.process(role).disk().plant("accept-loss"));
+            machine.start();
+        }
+        // Readers begin with different copies.
+        for _ in 0..6 {
+            let store = Store::new(simulation.host(), site.join().await);
+            assert!(store.read(span).await == Ok(pattern(1, 9000)), "the other history's bytes were served");
+        }
+    });
+}
+
+#[test]
+fn a_machine_of_a_former_founding_is_refused_and_stops_nothing() {
+    check_seeds(0..20, async |simulation| {
+        let site = Site::of(&simulation, 6).await;
+        site.start_and_write(1).await;
+        let (late, was_off) = (&site.machines[5], simulation.chance(0.5));
+        if was_off {
+            late.cut_power();
+        }
+        site.found_again().await;
+        site.join().await;
+        let files = late.process("store").disk().files();
+        late.start();
+        simulation.sleep(30 * SECOND).await;
+        assert_eq!(site.client().query(Census).await.map(|health| health.ready_stores), Ok(5));
+        assert_eq!(late.process("store").disk().files(), files);
+
+        late.cut_power();
+        late.process("store").disk().wipe();
+        late.start();
+        simulation.sleep(10 * SECOND).await;
+        assert_eq!(site.client().query(Census).await.map(|health| health.ready_stores), Ok(6));
+    });
+}
+
+#[test]
+fn a_voter_of_a_former_founding_is_ignored_whichever_log_is_longer() {
+    check_seeds(0..20, async |simulation| {
+        let site = Site::of(&simulation, 5).await;
+        let count = async |times| {
+            let meta = site.join().await;
+            for _ in 0..times {
+                simulation.within(MINUTE, "counting", meta.execute(Increment)).await;
+            }
+            meta.leave().await;
+        };
+        count(simulation.pick(&[0, 300])).await;
+        let former = site.back_up();
+        site.found_again().await;
+        count(100).await;
+
+        let stray = simulation.pick(&[0, 1, 2, 3, 4]);
+        site.machines[stray].cut_power();
+        site.machines[stray].restore(&former[stray]);
+        site.machines[stray].start();
+        simulation.sleep(30 * SECOND).await;
+        assert_eq!(simulation.within(MINUTE, "the count", site.client().query(Count)).await, Ok(100));
+        count(1).await;
+    });
+}

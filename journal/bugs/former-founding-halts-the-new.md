@@ -1,0 +1,19 @@
+# One machine of a former founding stopped the new cluster for good
+
+**How it showed.** A tester of the operator's tools founded a cluster again from its `cluster.toml`. One machine had been off, and came back with its
+folder. The new cluster halted, because its metadata had "gone backwards". An old voter's folder did the same.
+
+**Cause.** A founding keeps the cluster's id, so the old bookmark was taken for proof that the new catalog had lost changes.
+
+**Fix.** All timelines of a founding share the first 24 bits of its first (`catalog/src/timelines.rs`), so every position says which founding it is of.
+The leader turns away a caller of another, and goes on. Voters ignore a voter of another. Neither folder's data is changed. A `weir machine` that has run
+all along ends, since it has the former plan and program in mind.
+
+Until its first timeline, a new cluster cannot be told from one whose voters went back to the day that they were formatted. It then halts only if the leader's own machine knows better.
+If only other voters' machines do, it waits for their stores, as far as it ever does.
+
+**Test.** `a_machine_of_a_former_founding_is_refused_and_stops_nothing` and `a_voter_of_a_former_founding_is_ignored_whichever_log_is_longer` in
+`store/tests/stories/histories.rs` failed without the fix.
+
+**Cost.** If the voters' machines are put back whole to before the cluster first ran, that is a new founding, byte for byte. The other machines' stores used to stop
+it, and are now turned away. The refusal has one more field, within `WME7`.
