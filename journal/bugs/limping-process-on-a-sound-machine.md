@@ -15,7 +15,7 @@ In one more run of the first case every promise held. The broker and the coordin
 
 **Cost.** One limping process costs its whole machine, and a recovery. Each such process wakes about seven more times a second, and a coordinator now beats even while it has other requests.
 
-**Left.** A process whose stops are shorter than 100 ms, or that runs for over 20 ms between them, may get no verdict. It then has a share of a processor, but may still be too slow for its load.
+**Left.** A process whose stops are shorter than 100 ms, or than about 250 ms if it runs for over 20 ms between them, may get no verdict. It then has a share of a processor, but may still be too slow for its load.
 Clients that are connected to a limping ledger node wait for it.
 
 **Attack.** On real processes, all brokers, all stores and all coordinators were stopped in one rhythm, for 35 s each. Nobody became a suspect.

@@ -14,3 +14,6 @@
 With all workers stopped in that rhythm, no machine was left out. An operator that blocks or computes was only read.
 One sibling breaks P36: workers that are stopped for 900 ms and run for 25. The watchdog's long sleep ends during a stop, so its nap of 20 ms always fits into the run that follows.
 At 100,000 readings a second, lag reached 135 s and 103 s in two runs. At half that load it reached 21 s. With runs of 5 ms the machine was left out, and lag stayed under 10 s.
+
+**Mended.** The nap began just as a stop ended, so a run of 25 ms hid it. A process now naps all the time, twice as long each time (`Host::doze`), so one nap meets the stop.
+`so_is_a_worker_or_a_broker_that_runs_a_little_longer_between_its_stops` failed before. Each such process wakes 16 times a second.

@@ -278,8 +278,7 @@ impl Shared {
     /// Shows the judge if this process alone is kept from running, which no ping to its machine does.
     async fn keep_napping(&self) {
         loop {
-            self.host.sleep(timeouts::ROUND).await;
-            self.vitals.note_nap(self.host.nap(timeouts::NAP).await);
+            self.vitals.note_nap(self.host.doze(timeouts::NAP, timeouts::ROUND).await);
         }
     }
 

@@ -75,6 +75,20 @@ impl Host {
         if work * 8 > late { Duration::ZERO } else { late }
     }
 
+    /// Sleeps for `time`, in naps that double from `first`, and says how late it woke.
+    ///
+    /// A thread that is stopped in a rhythm begins as a stop ends, and its first naps may be over before the next.
+    /// The worst of the later ones is no fair sample, and counts by half.
+    pub async fn doze(&self, first: Duration, time: Duration) -> Duration {
+        let end = self.now() + time;
+        let (mut overslept, mut length) = (self.nap(first).await, first);
+        while self.now() < end {
+            length *= 2;
+            overslept = overslept.max(self.nap(length.min(end - self.now())).await / 2);
+        }
+        overslept
+    }
+
     /// Runs `future` for at most `limit`, and then cancels it.
     pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Result<T, TimedOut> {
         match select(pin!(future), self.sleep(limit)).await {

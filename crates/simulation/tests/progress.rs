@@ -426,6 +426,10 @@ fn a_machine_that_is_mostly_stopped_is_found_though_all_are_short_of_processor_t
 
 /// Stops the process of that `name` nearly all the time, on the machine where that does most harm. Its machine is sound.
 fn check_limping(name: &'static str, is_convicted: bool) {
+    check_limping_in_runs_of(MILLISECOND, name, is_convicted);
+}
+
+fn check_limping_in_runs_of(run: Duration, name: &'static str, is_convicted: bool) {
     check_seeds(0..4, async move |simulation| {
         let trial = start(&simulation, 5, 5, SECOND).await;
         let cluster = &trial.cluster;
@@ -442,7 +446,7 @@ fn check_limping(name: &'static str, is_convicted: bool) {
                 process.pause();
                 host.sleep(stopped).await;
                 process.resume();
-                host.sleep(MILLISECOND).await;
+                host.sleep(run).await;
             }
         });
         if is_convicted {
@@ -475,6 +479,13 @@ fn a_limping_store_is_done_without() {
 #[test]
 fn a_limping_worker_is_done_without() {
     check_limping("worker0", true);
+}
+
+/// A short nap that begins as a stop ends is over before the next.
+#[test]
+fn so_is_a_worker_or_a_broker_that_runs_a_little_longer_between_its_stops() {
+    check_limping_in_runs_of(MILLISECOND * 25, "worker0", true);
+    check_limping_in_runs_of(MILLISECOND * 25, "log", true);
 }
 
 #[test]

@@ -10,7 +10,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
-use futures::FutureExt;
 use tokio::sync::Notify;
 use weir_catalog::sessions::SessionId;
 use weir_health::timeouts::{self, LOOK, MISSED_LOOKS, NAP, TURN};
@@ -84,7 +83,7 @@ async fn keep_looking(host: &Host, identity: &Identity, session: SessionId, watc
     let (mut turns, mut missed, mut coordinator) = (0, 0, None);
     let mut idle = 0;
     loop {
-        let overslept = host.sleep(LOOK - NAP).then(|()| host.nap(NAP)).await;
+        let overslept = host.doze(NAP, LOOK).await;
         let Some(watchdog) = watched.upgrade() else { return };
         *lock(&watchdog.overslept) = Some(overslept);
         let before = std::mem::replace(&mut turns, watchdog.turns.load(Ordering::Relaxed));
