@@ -1,6 +1,6 @@
 # Four late or false verdicts, which other seeds showed
 
-Each change of timing gives the simulator's tests other seeds. These failed after one. Each test was then run on 60 to 200 seeds, and is unchanged.
+Each change of timing gives the simulator's tests other seeds. These failed after one. Each test was then run on 60 to 200 seeds, unchanged.
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
@@ -11,7 +11,8 @@ Each change of timing gives the simulator's tests other seeds. These failed afte
 
 **Cost.** Where most machines wake late, a ping must wait twice as long as their processes do to count as late.
 
-**Left.** In about one seed of 40, the first two tests' firewall harms nothing for many seconds: the job goes on committing, so nobody is left out within their limit. None of their own seeds is such a one.
+**Left.** In about one seed of 40, the first two tests' firewall harms nothing for many seconds: the job goes on committing, so nobody is left out within their limit. The second test was wrong to count that time,
+and failed for it after two more changes of timing. Its 20 s now run from the start of the last epoch that was committed, and it passes 128 seeds.
 
 **Attack.** The first fix was run on real processes. A coordinator's machine that reached no store was left out after 14 s, and one that did not reach PostgreSQL after 22 s.
 No coordinator left its machine out by this rule while PostgreSQL was locked, paused, killed or cut off for all, for 35 s each. One sound machine was still left out then, by the older rule for two cures within ten commits.

@@ -530,7 +530,18 @@ fn a_worker_whose_output_is_stuck_is_not_excused_by_its_other_writes() {
         let (cluster, victim) = (&trial.cluster, &trial.cluster.machines[1]);
         simulation.sleep(SECOND * 10).await;
         Hindrance::Firewall(Port::Store).impose(&simulation, cluster, victim);
-        until_suspects(&simulation, cluster, 20, |suspects| suspects == [victim.name()]).await;
+        // The victim may have no output for a while. An epoch that commits meanwhile was not stuck when it began.
+        let (imposed_at, mut epoch) = (simulation.elapsed(), cluster.query(LatestCheckpoint).await);
+        let mut stuck_since = imposed_at;
+        while suspects(cluster).await != [victim.name()] {
+            let (now, latest) = (simulation.elapsed(), cluster.query(LatestCheckpoint).await);
+            if std::mem::replace(&mut epoch, latest) != epoch {
+                stuck_since = imposed_at.max(now - SECOND);
+            }
+            assert!(now < stuck_since + SECOND * 20, "it has held the job up for 20 s");
+            assert!(now < imposed_at + SECOND * 60, "it was never left out");
+            simulation.sleep(SECOND / 10).await;
+        }
         trial.expect_progress().await;
     });
 }
