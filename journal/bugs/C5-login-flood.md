@@ -23,3 +23,6 @@ has only P-384 is refused.
 
 **A second fix.** `nor_does_it_at_an_internal_port` failed once on a crowded computer, and was right to. The port preferred its line to accepting, so a member whose call lay behind a flood in the kernel
 waited whenever the line had time to spend. It now accepts first. No test forces that order: it shows only where accepting is slow.
+
+**Attack on the second fix.** The first script still passes: a recovery took 0.5 s in the flood. But the line now starves while the kernel's queue is never empty. Six loops that only connected and hung up
+let none of 48 honest TLS handshakes finish within 4 s, and before the fix 41 did. With three loops it was 23 against 48. The cluster's own processes were not tried in that flood.

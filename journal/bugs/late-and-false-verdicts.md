@@ -21,3 +21,6 @@ The probe may take 10 s elsewhere, and the coordinator's own then has only 5 s b
 
 **A bug of the first fix.** A tester of that fix made PostgreSQL's answers 1 s late for all, and one coordinator's machine after another was left out. Its own probe began only once the others' had passed,
 and so had less time. It now also begins with theirs. `no_machine_is_left_out_for_a_sink_that_answers_all_slowly` in `testing/tests/sinks/out_of_reach.rs` failed before.
+
+**Attack on that.** With PostgreSQL's answers 1 s late for 100 s, nobody is left out now. Nor was anybody in 200 s with each answer late by 0.55 to 1.65 s at random, which is about the probe's limit.
+In that run the status gave an epoch one behind the readers' in three looks, within about a second (P69). That was not traced. A machine that alone cannot reach its sink was not tried again.

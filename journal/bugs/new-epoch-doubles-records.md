@@ -28,3 +28,9 @@ The first reproduction now stores each record once. So it does with Java, and wi
   The two differ only in whether an answer arrived, which no broker can know. To drop the copy would lose that acknowledged record, and to refuse it would stop a sound producer.
 - *Another error code.* librdkafka has three reactions. It retries until the record times out, and then raises its epoch; or it raises it at once; or it stops for good, which its user can choose already.
 - *Ask the catalog, or wait for a flush, before refusing.* The catalog knows what is stored, but not what the client has heard. Any answer of any broker may be lost just as the refusal arrives, and a timeout needs no refusal at all.
+
+**Attack.** The first reproduction now stores each record once. But the two settings are not enough: with both, and only small records, a paused broker made librdkafka 2.16 store records twice.
+When a partition's leader moves, the client may send a later batch to the new leader before it repeats the one that the old leader turned away. That connection has had no retriable error, so it is told of the gap.
+The client then begins a new epoch for all partitions, and sends again what the paused broker had stored. One such case was traced. With 40 producers, and the voters stopped for 0.2 s before each pause,
+three runs of 130 s doubled 9, 21 and 10 of 814,000 records. A minute without faults doubled none. Java's client was not tried.
+From reading only: `CORRUPT_MESSAGE` counts as retriable here and so is not put off, though librdkafka may take it as final.

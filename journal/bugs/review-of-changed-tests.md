@@ -131,3 +131,15 @@ Read, and not run, by somebody who had not written it.
 | Test | Verdict |
 |---|---|
 | `every_partition_is_read_though_a_commit_takes_twelve_seconds_or_more` | Stricter. An expected failure became a test. Seed 0 has the old fault, times and demand. It adds eleven cases and a second round. |
+
+## The replaced checkpoint, and the producers' timeouts
+
+Checked by somebody who had written none of these changes.
+
+| Test | Verdict |
+|---|---|
+| `slow_stores_keep_what_a_checkpoint_replaces_while_the_voters_may_yet_lose_that` | **The old one was wrong**, by reading: its client outlived the voters and knew of the lost change, so the cluster was right to stop. The new one has the same seeds, limits and demand. It was run: it passes, and with the fix taken out it finds the copies gone. |
+| The producers of the simulations, of upgrades, of the log's storm and slow links, and of `weir chaos` | Stricter: they have one timeout of 3 s again, in place of up to four. Only read. Some plain tests still use the default producer, among them two in the log's `failover.rs` and those of `weir-testing`. |
+| `producers_with_a_fixed_timeout_of_ten_round_trips_…` and `weirs_own_producers_keep_up_…` | The first is unchanged, but for a shared function. The second is new, and keeps the four timeouts under test. Only read. |
+| The checker's rule for P33 | Stricter. The first read of the log now counts towards the 60 s. Only read. |
+| The fix for [a busy producer](busy-producer-waits-for-two-flushes.md) | It changes the flusher, and no test. Only read. |

@@ -21,3 +21,7 @@ A key of `ROLLUP` such as `id / coalesce(3, 12)` was not taken for `id / 3`, as 
 
 **Mended.** An open bound of a series has the type of the others, and `current_role` is refused. So is a key of `ROLLUP` that overlaps another, if it or an expression
 on its columns has a choice or a condition that constants decide. The last three tests in `exactness.rs` show them.
+
+**Attack on the mends.** The first cases are now right or refused. Of 9,330 series with constants and parameters, none differed from PostgreSQL 15 where both answered; the ledger answers seven that PostgreSQL refuses.
+But PostgreSQL simplifies more than constants before it looks for keys. Inside a key of `ROLLUP` that overlaps another, it takes `id IN (7)` for `id = 7`, `NOT id <= 3` for `id > 3`, and `nullif(id, NULL)` for `id`.
+The ledger does not, so subtotals differ if a query uses both spellings.

@@ -9,3 +9,5 @@
 **Test.** `the_status_shows_no_watermark_that_a_recovery_could_take_back` in `testing/tests/event_time/watermarks.rs`. It was seen to fail first.
 
 **Cost.** The workers' protocol is `WEN7`.
+
+**Attack.** The scenario `given-up`, with the seed that showed it, now holds P88 through eight recoveries. The change was also read, and nothing was found.

@@ -10,3 +10,5 @@ Each try found another store to spare, and so no limit stayed long enough.
 **Test.** `a_store_that_times_out_just_after_the_others_have_answered_gets_more_time` in `store/tests/stories/slow_stores.rs`. It failed in 14 of 40 seeds before, and passes 80.
 
 **Cost.** Where all stores take seconds, a dead one may be tried once more before the judge's verdict.
+
+**Attack.** The change was read, and nothing was found. The new test passes, and fails with the fix taken out. Slow disks were not tried on real processes. Runs that paused all stores for 3 to 8 s lost nothing.
