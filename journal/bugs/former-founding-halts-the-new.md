@@ -17,3 +17,8 @@ If only other voters' machines do, it waits for their stores, as far as it ever 
 
 **Cost.** If the voters' machines are put back whole to before the cluster first ran, that is a new founding, byte for byte. The other machines' stores used to stop
 it, and are now turned away. The refusal has one more field, within `WME7`.
+
+**Attack.** The first case passes. So does an old voter with a higher term and a longer history, through three restarts of all machines. A `weir machine` that ran, or was frozen, through the founding ended and said why.
+The cost is wider than stated, and narrows P48. Of seven machines, the five with voters went back to images made just after `weir format`. An empty cluster then acknowledged a record at offset 0, and told
+the other two to move their folders away. The same happened when two of the voters' machines kept their stores and the other two came back empty. The build before this fix halted in both cases.
+When all four kept their stores, nothing was served, but the status said only that no coordinator led the job. A number drawn by `weir format` would tell old images from a new founding.

@@ -13,3 +13,7 @@ series is answered like one that was forgotten: it is unknown, and is admitted o
 the fix. `a_producer_of_another_history_is_unknown_and_those_of_earlier_timelines_are_not` in the catalog has the edges.
 
 **Cost.** An id takes nine bytes in commands and snapshots, and not one to three. The catalog keeps 24 bytes for each timeline that gave one out.
+
+**Attack.** The first case passes, with a new founding, a new `cluster.toml` and a backup. Java and librdkafka producers then wrote through 70 crashes and pauses of voters, brokers,
+machines and whole clusters of one, three and five, 30 of them after a restore. No record acknowledged since the restore was lost, stored twice or reordered, and no such fault made a producer fail.
+Java always carried on through a restore. A librdkafka producer that was sending during it failed for good, with an error, in five runs of five. So did an idle one whose id was older than the backup.
