@@ -132,6 +132,7 @@ Also:
 - [A broker that limped on a sound machine kept its partitions](limping-process-on-a-sound-machine.md)
 - [A stray `END` cut a query short, and two names were wrong](stray-end-and-names.md)
 - [An upgrade misread plain, derived types](upgrade-misreads-derived-types.md)
+- [A firewall around one zone's stores stopped commits for over a minute](zone-behind-a-firewall.md)
 - [A limping worker on a sound machine was never left out](limping-worker.md)
 - [Four late or false verdicts, which other seeds showed](late-and-false-verdicts.md)
 - [The status showed a watermark that a recovery then took back](watermark-in-the-status.md)

@@ -335,6 +335,60 @@ fn both_machines_of_a_zone_reach_no_other_store() {
     });
 }
 
+/// Puts a firewall between the stores of a zone without the coordinator and the rest, on one machine after the other.
+/// Demands a commit in every minute, and says whether a machine was taken back with none since it was left out.
+async fn wall_off_zone(simulation: &Simulation, cluster: &Cluster, skipped: usize) -> bool {
+    let own = coordinator(simulation, cluster).await;
+    let zones = (0..5).map(|first| Vec::from_iter(cluster.machines.iter().skip(first).step_by(5)));
+    let zone = zones.filter(|zone| zone.iter().all(|it| it.name() != own.name())).cycle().nth(skipped).unwrap();
+    let wall_off = async {
+        for machine in &zone {
+            for other in cluster.machines.iter().filter(|other| zone.iter().all(|it| it.name() != other.name())) {
+                simulation.block_port(machine, other, Cluster::STORE_PORT);
+                simulation.block_port(other, machine, Cluster::STORE_PORT);
+            }
+            simulation.sleep(SECOND * 6).await;
+        }
+    };
+    let watch = async {
+        let (began, mut out, mut latest) = (simulation.elapsed(), Vec::new(), cluster.query(LatestCheckpoint).await);
+        let (mut committed_at, mut out_at_commit, mut has_returned) = (began, Vec::new(), false);
+        while committed_at - began < SECOND * 30 {
+            simulation.sleep(SECOND / 10).await;
+            let earlier = std::mem::replace(&mut out, suspects(cluster).await);
+            assert!(simulation.elapsed() - committed_at < SECOND * 60, "nothing was committed for a minute");
+            if std::mem::replace(&mut latest, cluster.query(LatestCheckpoint).await) == latest {
+                has_returned |= earlier.iter().any(|it| !out.contains(it) && !out_at_commit.contains(it));
+            } else {
+                (committed_at, out_at_commit) = (simulation.elapsed(), out.clone());
+            }
+        }
+        has_returned
+    };
+    futures::join!(wall_off, watch).1
+}
+
+/// A zone's machines still reach each other's stores, so the second gets its state back a piece now and then. And
+/// the workers of the first zone have learnt to wait long for a store, so one of them may finish late the next time.
+#[test]
+fn a_firewall_around_the_stores_of_one_zone_and_then_another_stops_commits_for_under_a_minute() {
+    check_seeds(0..14, async |simulation| {
+        let trial = start(&simulation, 10, 20, SECOND * 2).await;
+        let cluster = &trial.cluster;
+        simulation.sleep(SECOND * 20).await;
+        let mut has_returned = false;
+        for turn in 0..2 {
+            has_returned |= wall_off_zone(&simulation, cluster, simulation.seed() as usize + turn).await;
+            simulation.heal();
+            while cluster.report().await.is_none_or(|report| report.workers.len() < 20) {
+                simulation.sleep(SECOND).await;
+            }
+        }
+        assert!(!has_returned, "a machine was taken back while the job waited for its neighbour");
+        trial.finish().await;
+    });
+}
+
 /// The first holds up a checkpoint, and the coordinator's own machine the next try.
 #[test]
 fn a_coordinator_that_finds_its_own_machine_second_leaves_both_out() {

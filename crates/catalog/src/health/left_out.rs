@@ -47,6 +47,8 @@ impl LeftOut {
 }
 
 /// Has all roles do without some machines for a while, as if they were suspects. No quota applies.
+///
+/// The terms of all that were left out since the last commit begin anew, even if it names nobody.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaveOut {
     /// The machines.
@@ -59,9 +61,9 @@ impl Command for LeaveOut {
     type Reply = ();
 
     fn apply(self, catalog: &mut Catalog, context: &Context) {
-        reached("machine-is-left-out");
         let (epoch, left_out) = (catalog.latest_epoch(), &mut catalog.health.left_out);
         for machine in self.machines {
+            reached("machine-is-left-out");
             let entry = left_out.entry(machine).or_default();
             (entry.is_out, entry.epoch) = (true, epoch);
         }

@@ -1,6 +1,6 @@
 //! What this process knows of where extents lie, and which stores are fit. All of it may be out of date.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
@@ -21,6 +21,8 @@ pub(super) struct Directory {
     meta: Meta,
     peers: RefCell<BTreeMap<StoreId, Rc<Peer>>>,
     unfit: RefCell<BTreeMap<StoreId, Fitness>>,
+    /// The store of this process's own machine, once it has been met.
+    home: Cell<Option<StoreId>>,
     extents: RefCell<BTreeMap<ExtentId, Rc<Copies>>>,
     _following: Task,
 }
@@ -40,10 +42,10 @@ pub(super) struct Source {
 
 impl Directory {
     pub(super) fn new(host: &Host, meta: &Meta) -> Rc<Directory> {
-        let (peers, unfit, extents) = Default::default();
+        let (peers, unfit, home, extents) = Default::default();
         Rc::new_cyclic(|directory| {
             let _following = host.spawn(follow_verdicts(meta.clone(), directory.clone()));
-            Directory { host: host.clone(), meta: meta.clone(), peers, unfit, extents, _following }
+            Directory { host: host.clone(), meta: meta.clone(), peers, unfit, home, extents, _following }
         })
     }
 
@@ -99,7 +101,10 @@ impl Directory {
         self.peers.borrow().iter().filter(|(_, peer)| is_wanted(peer)).map(|(store, _)| *store).collect()
     }
 
-    fn source(&self, Replica { copy, store, session, address, .. }: Replica) -> Source {
+    fn source(&self, Replica { copy, store, session, address, machine, .. }: Replica) -> Source {
+        if machine == self.meta.identity().machine {
+            self.home.set(Some(store));
+        }
         let new_peer = || Rc::new(Peer::new(&self.host, &self.meta, store, address.clone(), self.fitness(store)));
         let peer = self.peers.borrow_mut().entry(store).or_insert_with(new_peer).clone();
         peer.move_to(address);
@@ -117,7 +122,11 @@ async fn follow_verdicts(meta: Meta, directory: Weak<Directory>) {
     while !planted("store-client-ignores-verdicts") {
         unfit = meta.watch(UnfitStores, &unfit).await;
         let Some(directory) = directory.upgrade() else { return };
-        directory.unfit.replace(unfit.clone());
+        let before = directory.unfit.replace(unfit.clone());
+        // Its own machine is cleared, and was at fault. It must not wait half a minute for the next store that fails.
+        if directory.home.get().is_some_and(|home| before.contains_key(&home) && !unfit.contains_key(&home)) {
+            directory.peers.borrow().values().for_each(|peer| peer.forgive());
+        }
         directory.peers.borrow().values().for_each(|peer| peer.follow(directory.fitness(peer.store)));
     }
 }

@@ -100,6 +100,13 @@ impl Peer {
         }
     }
 
+    /// Forgets what it has done to this process.
+    pub(super) fn forgive(&self) {
+        self.disliked_until.take();
+        self.avoided_until.take();
+        self.longer_limit.take();
+    }
+
     /// Least is best. Of stores that have all failed this process, the one that did so longest ago is the best bet.
     pub(super) fn rank(&self) -> (Fitness, Duration) {
         (self.fitness.get(), self.disliked_until.get() - self.host.now())

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_catalog::health::Ailment;
-use weir_engine::report::RecoveryReport;
+use weir_engine::report::{Delay, RecoveryReport};
 
 use super::{Finding, Overview, list, show};
 use crate::status::{LEADER_UNHEARD, OUT_OF_REACH, UNASKED};
@@ -203,7 +203,10 @@ fn advise(cause: &str, otherwise: &'static str) -> &'static str {
 
 pub(super) fn recent_recovery(overview: &Overview) -> Option<Finding> {
     let latest_ms = recent_recoveries(overview).map(|recovery| recovery.began_at_ms).max()?;
-    (!has_caught_up_since(overview, latest_ms)).then_some(())?;
+    // One that waits so long for a write is not catching up.
+    let straggler = overview.job.as_ref().and_then(|job| job.straggler.as_ref());
+    let is_stuck = straggler.is_some_and(|it| matches!(it.cause, Delay::Upload) && it.waited > overview.promise);
+    (!is_stuck && !has_caught_up_since(overview, latest_ms)).then_some(())?;
     let incident = recent_recoveries(overview).filter(|recovery| latest_ms - recovery.began_at_ms <= INCIDENT_MS);
     let last = incident.max_by_key(|recovery| (recovery.is_failure, recovery.began_at_ms))?;
     let ago = since(overview, last);

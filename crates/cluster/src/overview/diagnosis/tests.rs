@@ -1,6 +1,8 @@
 use weir_catalog::health::{Ailment, Verdict};
 use weir_catalog::job::{Epoch, ReleaseId};
-use weir_engine::report::{BusyWorker, CheckpointReport, HotKey, JobReport, Load, RecoveryReport, WorkerReport};
+use weir_engine::report::{
+    BusyWorker, CheckpointReport, Delay, HotKey, JobReport, Load, RecoveryReport, Straggler, WorkerReport,
+};
 
 use super::*;
 use crate::machine::DiskReading;
@@ -257,6 +259,19 @@ fn a_lost_machine_is_a_warning_and_its_recovery_explains_lateness() {
     let sentence = "Output is late (45 s, promised 20 s) because the job is catching up after it began again 30 s \
                     ago: lost worker 0 of m3.";
     check(|it| fail(late(it), 30), Level::Critical, None, sentence);
+}
+
+#[test]
+fn a_job_whose_checkpoint_is_stuck_is_not_said_to_be_catching_up() {
+    let stuck = |overview: &mut Overview| {
+        fail(late(overview), 30);
+        let waited = Duration::from_secs(25);
+        job(overview).straggler =
+            Some(Straggler { epoch: Epoch(8), waited, worker: SLOWED.into(), cause: Delay::Upload });
+    };
+    let sentence = "Output is late (45 s, promised 20 s) because a checkpoint is stuck: epoch 8 has waited 25.0s for \
+                    worker 0 of m3, which is writing its snapshot and pre-committing its output.";
+    check(stuck, Level::Critical, None, sentence);
 }
 
 #[test]

@@ -17,6 +17,7 @@ use crate::coordinator::brokers::{Brokers, Server};
 use crate::coordinator::loads;
 use crate::coordinator::roster::Member;
 use crate::coordinator::run::{Run, Step};
+use crate::protocol::WorkerIndex;
 
 /// How often it looks. Time is counted in looks, so that a coordinator that was paused blames nobody.
 const LOOK: Duration = Duration::from_secs(1);
@@ -50,17 +51,20 @@ pub(super) struct Stalls {
 #[derive(Debug, Default)]
 pub(in crate::coordinator) struct Standstill {
     /// The steps of each worker that is awaited.
-    steps: Vec<u64>,
+    steps: BTreeMap<WorkerIndex, u64>,
     /// For how long those have been awaited, and for how long they have all stood still.
     pub awaited_for: Duration,
     still: Wait,
+    /// Whether the workers of most machines wait for storage, and for how long they did before the latest step.
+    do_most_wait: bool,
+    most_waited: Duration,
     /// For how long each partition has been stuck at an offset, and between which machines.
     starved: BTreeMap<(String, u32, i64, Parties), Duration>,
 }
 
 impl Standstill {
     pub fn begin_checkpoint(&mut self) {
-        (self.steps, self.awaited_for, self.still) = Default::default();
+        (self.steps, self.awaited_for, self.still, self.do_most_wait, self.most_waited) = Default::default();
     }
 }
 
@@ -188,23 +192,30 @@ impl Coordinator {
         let limit = self.stretch(STALL).max((2 * self.slowest_checkpoint()).min(LONGEST_ALLOWANCE));
         let Phase::Running(run) = &mut self.phase else { return };
         let awaited = run.awaited();
-        let steps = Vec::from_iter(awaited.iter().map(|worker| run.activities[worker.0].headway.steps));
+        let steps = BTreeMap::from_iter(awaited.iter().map(|&worker| (worker, run.activities[worker.0].headway.steps)));
         let is_any_busy = awaited.iter().any(|worker| self.busy.contains(now, run.members[worker.0].session));
+        let stuck = Vec::from_iter(awaited.into_iter().filter(|it| run.activities[it.0].headway.waits_for_storage));
+        let machines = run.parties((0..run.members.len()).map(WorkerIndex)).len();
+        let do_most_wait = run.parties(stuck.iter().copied()).len() > (machines / 2).max(1);
         let standstill = &mut run.standstill;
-        let has_moved = std::mem::replace(&mut standstill.steps, steps) != standstill.steps || is_any_busy;
-        standstill.awaited_for = if awaited.is_empty() { Duration::ZERO } else { standstill.awaited_for + passed };
+        let did_most_wait = std::mem::replace(&mut standstill.do_most_wait, do_most_wait);
+        let (before, steps) = (std::mem::replace(&mut standstill.steps, steps), &standstill.steps);
+        // Among a few that wait, one that finishes does not excuse the others.
+        let has_moved = is_any_busy
+            || steps.iter().any(|(worker, steps)| before.get(worker) != Some(steps))
+            || (did_most_wait && steps.len() < before.len());
+        standstill.awaited_for = if steps.is_empty() { Duration::ZERO } else { standstill.awaited_for + passed };
         standstill.still.lasted += passed;
-        if has_moved || awaited.is_empty() {
-            standstill.still = Wait::default();
+        if has_moved || steps.is_empty() {
+            let lasted = std::mem::take(&mut standstill.still).lasted;
+            standstill.most_waited += if did_most_wait { lasted } else { Duration::ZERO };
         }
         let still_for = standstill.still.lasted;
-        // If the others took seconds, all stores are slow, and one write may time out and start over a few times.
-        let others_took = (standstill.awaited_for - still_for).saturating_sub(LOOK);
-        let limit = limit.max((STALL + 4 * others_took).min(LONGEST_ALLOWANCE));
-        if still_for + GRACE < limit {
+        // If most waited seconds, all stores are slow, and one write may time out and start over a few times.
+        let limit = limit.max((STALL + 4 * standstill.most_waited).min(LONGEST_ALLOWANCE));
+        if still_for < GRACE {
             return;
         }
-        let stuck = Vec::from_iter(awaited.into_iter().filter(|it| run.activities[it.0].headway.waits_for_storage));
         let Some(&first) = stuck.first() else { return };
         let (name, seconds) = (run.name(first), still_for.as_secs());
         let cause = format!("{name} alone has waited {seconds} s for the stores, the bucket or a sink");
@@ -224,6 +235,10 @@ impl Coordinator {
             }
             return;
         };
+        if still_for < limit && !self.progress.suspects.is_empty() {
+            // Those that are out already have not had their try until this wait is over, so their terms begin anew.
+            self.effects.push_back(Effect::LeaveOut(LeaveOut::default()));
+        }
         let Phase::Running(run) = &mut self.phase else { return };
         // Its own recovery would not show whether the sinks work for others, so the probe must.
         let is_own = leave_out.machines.contains(&self.progress.own_machine);

@@ -2,8 +2,15 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+
+use weir_health::timeouts::UNANSWERED;
+use weir_store::{AppenderOptions, PROBE};
 
 use super::Share;
+use crate::Environment;
 use crate::dataflow::Dataflow;
 use crate::protocol::{Headway, WorkerIndex};
 use crate::worker::peers::Peers;
@@ -18,6 +25,10 @@ pub(super) struct Waits {
     /// How many rounds have done anything while an epoch was closing.
     pub closing_rounds: Cell<u64>,
     is_on_storage: Cell<bool>,
+    /// Whether a slow restore has yet to show that the worker can write.
+    is_in_doubt: Cell<bool>,
+    /// As it last told them.
+    steps: Cell<u64>,
 }
 
 impl Waits {
@@ -27,6 +38,30 @@ impl Waits {
         let outcome = work.await;
         self.is_on_storage.set(false);
         outcome
+    }
+
+    /// Awaits a `restore`. A worker that reaches too few stores for a write may still read from those, a piece now and
+    /// then. So if this takes long, it makes a small write, and nothing counts as a step until that has succeeded.
+    pub async fn on_restore<E>(
+        &self,
+        environment: &Environment,
+        restore: impl Future<Output = Result<(), E>>,
+    ) -> Result<(), E> {
+        let (mut restore, due) = (pin!(restore), environment.host.now() + UNANSWERED);
+        // It needs no timer, since each step wakes it.
+        let is_slow = poll_fn(|_| if environment.host.now() < due { Poll::Pending } else { Poll::Ready(()) });
+        tokio::select! {
+            biased;
+            () = is_slow => {}
+            outcome = &mut restore => return outcome,
+        }
+        let write = async {
+            self.is_in_doubt.set(true);
+            environment.depot().appender(AppenderOptions::default()).write_parts(&[PROBE.into()]).await;
+            self.is_in_doubt.set(false);
+            Ok(())
+        };
+        futures::try_join!(restore, write).map(|_| ())
     }
 }
 
@@ -41,8 +76,11 @@ impl Share {
         });
         let mut silent_peers = waits.dialling.borrow().clone();
         silent_peers.extend(self.peers.get().into_iter().flat_map(Peers::silent));
+        if !waits.is_in_doubt.get() {
+            waits.steps.set(waits.closing_rounds.get() + reads + self.snapshots.writes());
+        }
         Headway {
-            steps: waits.closing_rounds.get() + reads + self.snapshots.writes(),
+            steps: waits.steps.get(),
             waits_for_storage: waits.is_on_storage.get()
                 || self.snapshots.is_uploading()
                 || dataflow.restatements.last().is_some_and(|restatement| restatement.is_waiting)

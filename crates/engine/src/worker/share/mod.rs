@@ -126,8 +126,8 @@ impl Share {
             &self.reporter,
             &self.waits.dialling,
         );
-        let restoring = self.waits.on_storage(restore(&self.context, &states, &deployment));
-        let (peers, ()) = futures::try_join!(connecting, restoring)?;
+        let restoring = self.waits.on_restore(&self.context.environment, restore(&self.context, &states, &deployment));
+        let (peers, ()) = futures::try_join!(connecting, self.waits.on_storage(restoring))?;
         let peers = self.peers.get_or_init(|| peers);
         drop(deployment);
         self.reporter.report(Progress::Running);
