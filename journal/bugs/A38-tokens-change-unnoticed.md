@@ -81,3 +81,7 @@ A job that tidies an archive's keys as it reads them stops at the first such key
 **Left.** The job gets what its type reads. A restored table holds that, and writes it anew when the entry is saved again or exported, as does an import. So 29 cents still become 28 then, as they did before any of this.
 Weir sees a value only through the type's own code, so it cannot give back the one that was written. It could only stop the job, and with it every type that tidies harmlessly.
 `nor_does_it_lose_more_when_it_is_read_and_written_again` is expected to fail.
+
+**Attack.** Somebody else read the change, and ran it on real processes, with 3 million values that lose a trailing space at each reading, in a table, a table that spills and an archive.
+A rescale, an upgrade to the same type, an export and an import all went on, with the right totals. An upgrade to a type that ceases to tidy, and one to a type that tidies otherwise, each stopped the job
+and said why, and going back lost nothing. The table's check stopped both, so an archive's refusal was only read, as were keys and exports of format 6. Nothing was found.

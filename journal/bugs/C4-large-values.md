@@ -45,3 +45,14 @@ turned the second case into the first.
 - While records take turns among more than fits, each pass over those values serves about 8,000 records of each topic. With those three lists that was 5,000 to 16,000 prices a second,
   on a crowded computer, and it falls with their total size. To end that, periods would have to be saved in pieces.
 - A job's own `Archive` still fetches all that was asked for, and its own `Spilling` state spills within an epoch only if it says so.
+
+## Attack
+
+Somebody else read the change, and found no way to a wrong bill. On real processes, both first cases now pass: the first in 5 s with 365 MB at most.
+An independent model of billing agreed with every epoch's rows in three runs of two to three million records, with 16 MiB a worker, kills, pauses and rescales.
+In two of them held usage, contracts and prices were all large, came in any order, and all spilled. A late price, and late contracts, each released 11.5 million readings of 30 days exactly, under 300 MB.
+
+Two cases still abort a worker with 1 GB of address space, at each replay, with nothing lost. In both, 17,000 meters have one held reading in each of 672 months, so the charges cannot be merged.
+
+- **Late contracts.** Without the limit the worker took 1.7 GB. By reading: a fetch's records are resumed whether or not the next stage has room, and each contract emits all of its charges.
+- **A late price**, near the end of the epoch that makes the 11 million bills. Without the limit it took 682 MB, and 753 MB for twice as many, which is over the eight budgets that the documents give. It did so before this change too. The cause was not found.

@@ -15,3 +15,7 @@ The first barrier may come meanwhile, and waits at the sources. That lets output
 
 **Cost.** After an import the job counts as running sooner, and its first checkpoint takes that much longer. A worker whose output is over its budget waits for the first barrier,
 which comes at most ten seconds after all have restored. No format changes.
+
+**Attack.** Somebody else read the change, and ran it on real processes with 16 MiB a worker. A job restated 2.85 million keys, most of them spilled, as records of 1 KB that changed workers.
+No worker took over 127 MB. Epoch 1 had one row for each key, and the totals were right, also with three workers and five kills of workers, a store and a coordinator.
+Billing restated 65,000 bills and its held rows exactly, with three kills before its first epoch. Two stages that both restate were only read.

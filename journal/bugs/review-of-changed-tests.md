@@ -143,3 +143,13 @@ Checked by somebody who had written none of these changes.
 | `producers_with_a_fixed_timeout_of_ten_round_trips_…` and `weirs_own_producers_keep_up_…` | The first is unchanged, but for a shared function. The second is new, and keeps the four timeouts under test. Only read. |
 | The checker's rule for P33 | Stricter. The first read of the log now counts towards the 60 s. Only read. |
 | The fix for [a busy producer](busy-producer-waits-for-two-flushes.md) | It changes the flusher, and no test. Only read. |
+
+## The tests that changed with the checksum of what a type reads
+
+Read, and not run, by somebody who had not written them. All but the last are in `upgrades/types.rs`.
+
+| Test | Verdict |
+|---|---|
+| `nor_does_one_that_is_never_done_with_tidying_stop_the_job`, `a_type_that_loses_something_as_it_is_written_loses_it_only_once` | Stricter. Expected failures became tests, and each has more cases. The second now finds the cents before the checksum, and still demands 29. Its case for a table is a new expected failure, which the README lists. |
+| `one_that_stops_tidying_does_not_read_what_the_old_program_would_not_have` | As strict against a misreading, with six cases for one. The test that it replaces also demanded that such a program is accepted. It is now refused, and the documents say so. |
+| `restated_records_wait_for_room_on_their_way_to_another_worker`, in `spilling.rs` | Stricter. It only lost its mark as an expected failure. |

@@ -21,3 +21,6 @@ A `u32` that became a `NonZeroU32` was not refused, and a saved 0 stopped the jo
 
 **Mended.** Derived code counts only within an `impl` of `Deserialize`, and a `NonZero` has a shape of its own. `nor_is_one_that_tidies_what_the_derived_code_has_read` and
 `a_number_that_cannot_be_zero_is_another_type` failed before. All of this rests on the names that the compiler gives serde's types, so these tests also guard against a change of either.
+
+**Attack.** On real processes, both are now refused, and an unchanged type is accepted. One sibling still passed, and committed a wrong sum: a `Deserialize` of its own that lies in another module than its type,
+and declares a `serde(remote)` helper inside its method. By reading, the helper's name then contains that of the enclosing `impl`. The same code in the type's own module is refused.
