@@ -196,6 +196,25 @@ fn a_key_of_rollup_is_not_told_from_an_expression_by_its_constants_alone() {
 }
 
 #[test]
+fn nor_by_a_condition_that_postgresql_rewrites_or_a_null() {
+    let fixture = Fixture::small();
+    let mut client = fixture.client();
+    let rollup = |value, key| format!("SELECT {value} FROM (VALUES (7)) v (id) GROUP BY id, ROLLUP ({key})");
+    for (one, other) in [
+        ("1 + (id = 7)::int", "1 + (id IN (7))::int"),
+        ("1 + (id > 3)::int", "1 + (NOT id <= 3)::int"),
+        ("id / 3", "nullif(id, NULL) / 3"),
+        ("id / 3", "id / coalesce(id + NULL, 3)"),
+    ] {
+        client.fails(&rollup(one, other), "0A000");
+        client.fails(&rollup(other, one), "0A000");
+    }
+    let filtered = "SELECT sum(CASE WHEN id > 3 THEN 1 END) FROM (VALUES (7)) v (id)
+                    WHERE $1::int IS NULL OR id > $1 GROUP BY ROLLUP (id / 10, id / 2)";
+    assert_eq!(client.query_with(filtered, 0, "1").rows, ["1"; 3]);
+}
+
+#[test]
 fn current_role_is_no_column() {
     let fixture = Fixture::small();
     fixture.client().fails(r#"SELECT current_role FROM (SELECT 1 AS "current_role") t"#, "0A000");

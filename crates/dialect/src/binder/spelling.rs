@@ -65,9 +65,15 @@ impl Binder<'_> {
             if is_part_of_a_form(key) && has_part(key, |part| others().any(|other| other.expr == *part)) {
                 return Err(ambiguous("cannot be a condition, a choice or a cast of another key"));
             }
-            let mut rivals = self.written.iter().flatten().filter(|(value, _)| value != key);
-            let is_rival = |value: &Typed| !self.columns_read([&value.expr]).is_disjoint(&read);
-            if has_part(key, is_foregone) || rivals.any(|(value, _)| is_rival(value) && has_part(value, is_foregone)) {
+            let written = || self.written.iter().flatten().map(|(value, _)| value).filter(|value| *value != key);
+            let is_condition =
+                |part: &Planned| written().any(|it| it.kind() == Some(Type::Boolean) && it.expr == *part);
+            let is_rival = |it: &&Typed| it.kind() == key.kind() && !self.columns_read([&it.expr]).is_disjoint(&read);
+            // PostgreSQL has many ways to rewrite those.
+            if has_part(key, is_condition) {
+                return Err(ambiguous("cannot have both a condition and a column of another key"));
+            }
+            if written().filter(is_rival).chain([key]).any(|value| has_part(value, is_foregone)) {
                 return Err(ambiguous("cannot share a column with a condition or a choice that constants decide"));
             }
             let mut uses = self.written.iter().flatten().filter(|(value, _)| value == key);
@@ -103,9 +109,12 @@ fn is_part_of_a_form(key: &Typed) -> bool {
 /// Whether PostgreSQL would put something simpler in its place before it looks for keys. The binder folds only calls.
 fn is_foregone(part: &Planned) -> bool {
     let is_constant = |part: &Planned| !part.any_column_refs();
+    let is_null = |part: &Planned| part.as_literal().is_some_and(|value| value.is_null());
     match part {
         Planned::Case(choice) => choice.when_then_expr.iter().any(|(condition, _)| is_constant(condition)),
         Planned::BinaryExpr(both) if both.op.is_logic_operator() => is_constant(&both.left) || is_constant(&both.right),
+        Planned::BinaryExpr(both) if is_null(&both.left) || is_null(&both.right) => true,
+        Planned::ScalarFunction(call) if call.args.iter().any(is_null) => true,
         _ => is_constant(part) && part.as_literal().is_none(),
     }
 }
