@@ -1,7 +1,7 @@
 //! Answers on which a producer would begin a new epoch, and send again what is already stored.
 
 use kafka_protocol::messages::ProduceRequest;
-use weir_kafka::ErrorCode::{MessageTooLarge, NotEnoughReplicas, OutOfOrderSequenceNumber, RequestTimedOut};
+use weir_kafka::ErrorCode::{MessageTooLarge, NotEnoughReplicas, RequestTimedOut};
 use weir_kafka::{Connection, ErrorCode, Sequence};
 use weir_log::{LogLimits, LogPolicy};
 use weir_simulator::check_seeds;
@@ -57,7 +57,26 @@ fn a_gap_is_not_reported_to_requests_that_were_under_way_however_late_they_come(
             assert_eq!(write(&mut connection, small(first.after(number))).await, Err(NotEnoughReplicas));
         }
         // A client that has given up on the missing batch needs to hear this.
-        assert_eq!(write(&mut connection, small(first.after(2))).await, Err(OutOfOrderSequenceNumber));
+        world.expect_gap(&mut connection, small(first.after(2))).await;
+    });
+}
+
+/// When a leader moves, librdkafka may send the new one a batch before it has put back the one that the old refused.
+#[test]
+fn a_gap_that_the_client_will_fill_is_not_reported_on_a_connection_that_has_had_no_trouble() {
+    check_seeds(0..2, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (mut connection, first) = (world.connect().await, world.new_producer().await);
+        assert_eq!(write(&mut connection, small(first)).await, Ok(0));
+        for number in [1, 3, 5] {
+            assert_eq!(write(&mut connection, small(first.after(number + 1))).await, Err(NotEnoughReplicas));
+            // The leader may have moved on again.
+            let mut other = world.connect().await;
+            for number in [number, number + 1] {
+                assert_eq!(write(&mut other, small(first.after(number))).await, Ok(number as i64));
+            }
+            simulation.sleep(seconds(10)).await;
+        }
     });
 }
 

@@ -77,6 +77,15 @@ impl World {
         connection
     }
 
+    /// A client hears of a gap once it has insisted on the batch behind it for a while.
+    pub async fn expect_gap(&self, connection: &mut Connection, request: ProduceRequest) {
+        for _ in 0..2 {
+            assert_eq!(write(connection, request.clone()).await, Err(ErrorCode::NotEnoughReplicas));
+        }
+        self.simulation.sleep(seconds(5)).await;
+        assert_eq!(write(connection, request).await, Err(ErrorCode::OutOfOrderSequenceNumber));
+    }
+
     pub async fn new_producer(&self) -> Sequence {
         let request = InitProducerIdRequest::default().with_transactional_id(None);
         let response = self.connect().await.call(&request).await.unwrap();
