@@ -5,7 +5,7 @@ folder. The new cluster halted, because its metadata had "gone backwards". An ol
 
 **Cause.** A founding keeps the cluster's id, so the old bookmark was taken for proof that the new catalog had lost changes.
 
-**Fix.** All timelines of a founding share the first 24 bits of its first (`catalog/src/timelines.rs`), so every position says which founding it is of.
+**What was tried, and undone.** In `30218c3`, all timelines of a founding share the first 24 bits of its first (`catalog/src/timelines.rs`), so every position says which founding it is of.
 The leader turns away a caller of another, and goes on. Voters ignore a voter of another. Neither folder's data is changed. A `weir machine` that has run
 all along ends, since it has the former plan and program in mind.
 
@@ -22,3 +22,6 @@ it, and are now turned away. The refusal has one more field, within `WME7`.
 The cost is wider than stated, and narrows P48. Of seven machines, the five with voters went back to images made just after `weir format`. An empty cluster then acknowledged a record at offset 0, and told
 the other two to move their folders away. The same happened when two of the voters' machines kept their stores and the other two came back empty. The build before this fix halted in both cases.
 When all four kept their stores, nothing was served, but the status said only that no coordinator led the job. A number drawn by `weir format` would tell old images from a new founding.
+
+**Undone.** That fix let an empty cluster acknowledge records where it had halted, which is worse than the halt that it ended. So this bug is open, and both tests are expected to fail.
+Not tried: to draw the founding's number at `weir format`, and not at the first start. Disks that are put back would then be of the same founding, and formatting again would give another.

@@ -4,7 +4,6 @@
 //! The first is applied and its reply is kept. The others get that reply, until the client has settled it.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -83,37 +82,22 @@ pub enum Outcome {
     Done,
     /// The session has ended, and nothing was applied.
     SessionEnded,
-    /// The catalog has stopped, or the caller is of another founding. Nothing was applied.
+    /// The catalog has stopped, and nothing was applied.
     Halted(Rewound),
 }
 
-/// The catalog lacks changes that were once committed.
+/// The catalog has lost changes that it once committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error(
+    "the cluster's metadata has gone backwards: a process knew of change or copy {seen}, and the voters later had only {found}. \
+     Several voters must have returned with old disks at once. The cluster has stopped rather than give wrong \
+     answers. Stop it, and put back the voters' newest folders"
+)]
 pub struct Rewound {
     /// The index that a client had seen, or the copy that a store holds.
     pub seen: u64,
     /// How far the voters had got.
     pub found: u64,
-    /// They are another founding's. Then only whoever knows of them is turned away, and the cluster goes on.
-    pub is_foreign: bool,
-}
-
-impl fmt::Display for Rewound {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Rewound { seen, found, is_foreign } = self;
-        if *is_foreign {
-            return formatter.write_str(
-                "the cluster has been founded again, and this process or its folder is of another founding. Its data \
-                 was not changed. Stop the machine, move its folder away, and start it with an empty one",
-            );
-        }
-        write!(
-            formatter,
-            "the cluster's metadata has gone backwards: a process knew of change or copy {seen}, and the voters later had \
-             only {found}. Several voters must have returned with old disks at once. The cluster has stopped rather than \
-             give wrong answers. Stop it, and put back the voters' newest folders"
-        )
-    }
 }
 
 /// Says that the sender's disk shows more than the catalog knows. Two machines that say so stop the cluster.

@@ -2,9 +2,6 @@
 //!
 //! Voters can forget only by starting again, so a new *timeline* begins whenever one has. If too many came back with
 //! old disks, the changes that follow reuse the indexes of those that were lost, but on another timeline.
-//!
-//! A cluster may also be founded again, with the same id. What remains of the former *founding* shows no loss of the new
-//! one's. So the first timeline hands its first bits down to all later ones.
 
 use std::hash::Hasher;
 
@@ -13,23 +10,13 @@ use siphasher::sip::SipHasher13;
 
 use crate::changes::Rewound;
 
-/// The bits that all timelines of one founding share.
-const FOUNDING: u64 = !0 << 40;
-
 /// Names one change in one history. Of two in the same history, the later is the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
     /// Its place in the voters' log.
     pub index: u64,
-    /// The timeline that it was on, or 0 before the first.
+    /// The timeline that it was on.
     pub timeline: u64,
-}
-
-impl Position {
-    /// Whether it is known to be of some founding.
-    pub fn is_founded(self) -> bool {
-        self.timeline != 0
-    }
 }
 
 /// For each voter, a number that is new whenever it starts.
@@ -62,11 +49,6 @@ impl Timelines {
         &self.runs
     }
 
-    /// Whether `seen` is of another founding of the cluster.
-    pub fn is_foreign(&self, seen: Position) -> bool {
-        self.latest.is_founded() && seen.is_founded() && (self.latest.timeline ^ seen.timeline) & FOUNDING != 0
-    }
-
     /// Whether the change at `seen` is part of this history.
     pub fn check(&self, seen: Position) -> Result<(), Rewound> {
         let found = match self.starts.iter().rfind(|start| start.index <= seen.index) {
@@ -74,7 +56,7 @@ impl Timelines {
             Some(start) if start.timeline != seen.timeline => start.index.saturating_sub(1),
             _ => return Ok(()),
         };
-        Err(Rewound { seen: seen.index, found, is_foreign: self.is_foreign(seen) })
+        Err(Rewound { seen: seen.index, found })
     }
 
     pub(crate) fn advance(&mut self, index: u64) {
@@ -85,8 +67,7 @@ impl Timelines {
     pub(crate) fn begin(&mut self, runs: VoterRuns) {
         let mut hasher = SipHasher13::new();
         runs.0.iter().for_each(|run| hasher.write(&run.to_le_bytes()));
-        let inherited = if self.latest.is_founded() { FOUNDING } else { 0 };
-        (self.latest.timeline, self.runs) = (self.latest.timeline & inherited | hasher.finish() & !inherited, runs);
+        (self.latest.timeline, self.runs) = (hasher.finish(), runs);
         self.starts.push(self.latest);
     }
 }

@@ -25,7 +25,7 @@ fn a_format_that_changes_gets_a_new_version() {
         ("WEN7", vec![mark::<Hello>(), mark::<Order>(), mark::<Notice>(), mark::<PeerMessage>()]),
         ("WJR6", vec![mark::<JobReport>()]),
     ];
-    let known: [&[u16]; 6] = [&[19237, 63773], &[9263], &[46484], &[7898], &[46447, 24546, 3448, 33853], &[36215]];
+    let known: [&[u16]; 6] = [&[46396, 17594], &[9263], &[46484], &[7898], &[46447, 24546, 3448, 33853], &[36215]];
     let changed = Vec::from_iter(formats.iter().zip(known).filter(|((_, marks), known)| marks != known).map(|it| it.0));
     assert!(changed.is_empty(), "raise these versions, and then note the new marks here: {changed:?}");
 }

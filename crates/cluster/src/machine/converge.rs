@@ -9,7 +9,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use weir_catalog::changes::Rewound;
 use weir_catalog::plan::{Duty, Plan, PlanRevision, ReadPlan, Revision};
 use weir_catalog::settings::Found;
 use weir_meta::{Roster, Voters};
@@ -32,8 +31,6 @@ pub(super) enum Ending {
     Removed,
     /// The plan never had one.
     Unknown,
-    /// It has outlived the cluster's former founding, whose plan and program it still has in mind.
-    Foreign(Rewound),
     /// It is its turn in this rolling restart.
     Restart(Revision),
 }
@@ -61,10 +58,7 @@ pub(super) async fn supervise(site: &Rc<Site>, folder: &Rc<Folder>, launcher: &L
         }
         let restart = plan.restart_due(&name).filter(|_| is_fresh);
         let newer = tokio::select! {
-            newer = next_plan(&site.host, &site.voters, is_fresh.then_some(plan.revision)) => match newer {
-                Ok(newer) => newer,
-                Err(foreign) => break Ending::Foreign(foreign),
-            },
+            newer = next_plan(&site.host, &site.voters, is_fresh.then_some(plan.revision)) => newer,
             restart = take_turn(site, launcher, restart) => match take_leave(site).await {
                 true => break Ending::Restart(restart),
                 false => continue,
@@ -143,9 +137,8 @@ fn converge(site: &Rc<Site>, folder: &Rc<Folder>, running: &mut BTreeMap<String,
     before.keys().for_each(|name| tracing::info!("stopping {name}, which the plan no longer has"));
 }
 
-/// The catalog's plan, once there is a quorum, and once it is not the `known` one. Fails if `voters` has been used
-/// with another founding.
-pub(super) async fn next_plan(host: &Host, voters: &Voters, known: Option<Revision>) -> Result<Plan, Rewound> {
+/// The catalog's plan, once there is a quorum, and once it is not the `known` one.
+pub(super) async fn next_plan(host: &Host, voters: &Voters, known: Option<Revision>) -> Plan {
     loop {
         let answer = async {
             if let Some(known) = known {
@@ -154,8 +147,8 @@ pub(super) async fn next_plan(host: &Host, voters: &Voters, known: Option<Revisi
             voters.query(ReadPlan).await
         };
         match answer.await {
-            Err(rewound) if !rewound.is_foreign => host.sleep(HALTED_PAUSE).await,
-            answer => return answer,
+            Ok(plan) => return plan,
+            Err(_) => host.sleep(HALTED_PAUSE).await,
         }
     }
 }

@@ -110,7 +110,6 @@ pub fn run(
     match ending? {
         Some(Ending::Restart(restart)) => Err(restart::start_again(&launcher, restart)).context("cannot restart"),
         Some(Ending::Removed) => Err(removed(name)),
-        Some(Ending::Foreign(foreign)) => Err(foreign.into()),
         Some(Ending::Unknown) => {
             bail!("the cluster has no machine {name}, whatever cluster.toml says: run `weir add {name}`")
         }
@@ -148,7 +147,7 @@ fn first_plan(file: &Config, name: &str, dir: &Path) -> Result<Plan> {
             host.timeout(ADDED_PATIENCE, converge::next_plan(&host, &voters, None)).await
         });
         let Ok(answer) = answer else { bail!("{unknown}. If it was added, try again once the cluster has a quorum") };
-        plan = answer?;
+        plan = answer;
     }
     if plan.wanted.duty_of(name) == Duty::Removed { Err(removed(name)) } else { Ok(plan) }
 }

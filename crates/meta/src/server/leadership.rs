@@ -13,7 +13,7 @@ use weir_runtime::faults::{planted, reached};
 use super::Settings;
 use super::stakes::Stake;
 use super::voter::{Call, Responder, State, respond};
-use super::vouching::{Vouching, sender};
+use super::vouching::Vouching;
 use super::witnesses::Witnesses;
 use crate::protocol::{Ask, LONGEST_WATCH, Reply, Urgency, digest, encode};
 
@@ -126,18 +126,8 @@ impl Leadership {
         if self.is_halting {
             return;
         }
-        if let Err(rewound) = state.catalog.history.timelines.check(caller.seen) {
-            if rewound.is_foreign {
-                return respond(responder, state.position(), Outcome::Halted(rewound));
-            }
-            // Voters that are as they were formatted have gone back if their own machines know better. Anybody else may
-            // be left over from a former founding, and asks again until this one has its first timeline.
-            let may_be_foreign = caller.seen.is_founded() && !state.position().is_founded();
-            let is_own = || sender(&state.catalog, None, ask, &payload).is_some_and(|it| it.machine == self.machine);
-            if !may_be_foreign || is_own() {
-                self.next_reads.push(Read::Doubt(caller.seen, responder));
-            }
-            return;
+        if state.catalog.history.timelines.check(caller.seen).is_err() {
+            return self.next_reads.push(Read::Doubt(caller.seen, responder));
         }
         // Even while stores are awaited, since one whose session has ended can vouch only with a new one. It is told of
         // no later position, which it might bookmark before the catalog has been vouched for.
@@ -200,7 +190,7 @@ impl Leadership {
 
     /// Stops the catalog, because somebody knows of a change that it has lost.
     pub fn halt(&mut self, state: &mut State, rewound: Rewound) {
-        if !rewound.is_foreign && !self.is_halting && state.catalog.history.halted().is_none() {
+        if !self.is_halting && state.catalog.history.halted().is_none() {
             reached("meta-finds-itself-rewound");
             tracing::error!("{rewound}");
             self.is_halting = state.propose(&encode(&Change::Halt(rewound)), self.now_ms).is_some();

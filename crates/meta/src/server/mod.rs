@@ -137,7 +137,6 @@ struct Server {
     roster: Roster,
     slot: usize,
     has_heard_stranger: Cell<bool>,
-    has_heard_foreigner: Cell<bool>,
     /// It is alone, yet other voters keep a catalog under its cluster's id. What it took would be missing from theirs.
     has_rival: Cell<bool>,
     /// It was formatted, and tells only its status until it has made sure that the cluster is new.
@@ -181,7 +180,6 @@ impl Server {
             roster: settings.roster,
             slot: settings.slot,
             has_heard_stranger: Cell::new(false),
-            has_heard_foreigner: Cell::new(false),
             has_rival: Cell::new(false),
             is_held_back,
             voter: RefCell::new(voter),
@@ -203,15 +201,6 @@ impl Server {
             tracing::warn!(
                 "ignoring a process that takes this voter for another: their copies of cluster.toml differ in the \
                  voters' order, roles or addresses"
-            );
-        }
-    }
-
-    fn warn_of_foreigner(&self) {
-        if !self.has_heard_foreigner.replace(true) {
-            tracing::warn!(
-                "ignoring a voter of another founding of the cluster. Stop the machine whose folder is from before the \
-                 cluster was founded again, move that away, and start it with an empty one"
             );
         }
     }
@@ -327,7 +316,6 @@ impl Visitor {
         self.server.feed(|voter| match request {
             Request::Peer { .. } if self.server.is_held_back.get() => {}
             Request::Peer { seen, .. } if seen.index > 0 && voter.status().is_alone => self.server.note_rival(),
-            Request::Peer { seen, .. } if voter.is_foreign(seen) => self.server.warn_of_foreigner(),
             Request::Peer { roster, to, seen } if (roster, to) == (self.server.roster, self.server.slot) => {
                 voter.receive(seen, &payload)
             }

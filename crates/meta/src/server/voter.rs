@@ -83,11 +83,6 @@ impl Voter {
         }
     }
 
-    /// Whether `seen` is of another founding of the cluster.
-    pub fn is_foreign(&self, seen: Position) -> bool {
-        self.state.catalog.history.timelines.is_foreign(seen)
-    }
-
     pub fn handle(&mut self, call: Call, now_ms: i64) {
         match &mut self.leadership {
             Some(leadership) => leadership.handle(&mut self.state, call, now_ms),

@@ -69,7 +69,7 @@ impl Vouching {
 }
 
 /// Who sent a request: the owner of its session, or else the process that asks for one.
-pub(super) fn sender(catalog: &Catalog, session: Option<SessionId>, ask: Ask, payload: &[u8]) -> Option<NodeId> {
+fn sender(catalog: &Catalog, session: Option<SessionId>, ask: Ask, payload: &[u8]) -> Option<NodeId> {
     match (session, ask) {
         (Some(session), _) => Some(catalog.sessions.get(session)?.node.clone()),
         (None, Ask::Change(_)) => match postcard::from_bytes(payload) {
