@@ -1,5 +1,6 @@
 //! Mutual TLS on real sockets: whom a port lets in, and that frames behave as they do on a bare one.
 
+use std::cell::Cell;
 use std::io::{ErrorKind, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
@@ -128,6 +129,34 @@ fn the_clusters_own_caller_does_not_wait_behind_a_flood_of_handshakes() {
 #[test]
 fn nor_does_it_at_an_internal_port() {
     check_flood(false);
+}
+
+#[test]
+fn a_user_does_not_wait_for_the_end_of_a_flood_of_calls() {
+    const FLOOD: usize = 2000;
+    check(async |host, folders| {
+        let address = free_address();
+        let mut port = host.listen_publicly(REALM, &address, LARGEST_FRAME).await.unwrap();
+        let (name, mut hello) = ("127.0.0.1".try_into().unwrap(), Vec::new());
+        let mut client = rustls::ClientConnection::new(caller(&folders.own, None).config().into(), name).unwrap();
+        client.write_tls(&mut hello).unwrap();
+        let call = || TcpStream::connect(("127.0.0.1", address.port)).unwrap();
+        let mut user = call();
+        user.write_all(&hello).and_then(|()| user.set_nonblocking(true)).unwrap();
+        let _flood = Vec::from_iter((0..FLOOD).map(|_| call()));
+
+        // Each call is stamped as it is accepted.
+        let (accepted, unanswered) = (Cell::new(0), Cell::new(0));
+        let stamp = || {
+            accepted.update(|count| count + 1);
+            unanswered.update(|count| count + usize::from(user.peek(&mut [0]).is_err()));
+            0
+        };
+        while accepted.get() <= FLOOD {
+            _ = host.timeout(Duration::from_millis(100), port.accept_stamped(&stamp)).await;
+        }
+        assert!(unanswered.get() < FLOOD / 2, "it waited for {} calls", unanswered.get());
+    });
 }
 
 fn check_flood(is_public: bool) {

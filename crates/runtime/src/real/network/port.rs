@@ -72,7 +72,8 @@ impl Listener for Port {
                 Some(step) = self.members.next() => step,
                 Some(step) = self.first.next() => step,
                 Some(step) = self.others.next() => step,
-                call = self.listener.accept() => match call.and_then(|call| self.answer(call, stamp_now())) {
+                // A member's call may lie behind a flood in the kernel, so the line waits. But not for an endless flood.
+                call = self.listener.accept(), if !self.line.is_overdue() => match call.and_then(|call| self.answer(call, stamp_now())) {
                     Ok(step) => step,
                     Err(error) => {
                         // Usually the process is out of file descriptors, which only time can cure.
@@ -81,7 +82,6 @@ impl Listener for Port {
                         None
                     }
                 },
-                // Last, or a member whose call lies behind a flood in the kernel would wait for that flood's handshakes.
                 (stream, caller, stamp) = self.line.next() => {
                     let handshake = self.line.charge(secure(self.acceptor(), stream));
                     self.others.begin(stamp, shake_hands(handshake.boxed_local(), caller));
@@ -114,6 +114,7 @@ impl Port {
 
     /// Admits a caller at once only if the port has no guard.
     fn answer(&mut self, (stream, caller): (TcpStream, SocketAddr), stamp: u64) -> io::Result<Option<Stamped>> {
+        self.line.pass_over();
         stream.set_nodelay(true)?;
         let handshake = match &self.guard {
             Some(Guard::Internal(None, _)) => secure(self.acceptor(), stream).boxed_local(),
