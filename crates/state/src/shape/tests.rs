@@ -215,6 +215,25 @@ fn nor_is_one_that_tidies_what_the_derived_code_has_read() {
     }
 
     assert!(Shape::of::<Bill<Payments>>().is_packed_by_hand());
+    assert!(Shape::of::<Bill<Refunds>>().is_packed_by_hand());
+}
+
+struct Refunds(Vec<u8>);
+
+mod elsewhere {
+    use super::*;
+
+    impl<'de> Deserialize<'de> for Refunds {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Refunds, D::Error> {
+            #[derive(Deserialize)]
+            #[serde(remote = "Refunds")]
+            struct Saved(Vec<u8>);
+
+            let mut refunds = Saved::deserialize(deserializer)?;
+            refunds.0.dedup();
+            Ok(refunds)
+        }
+    }
 }
 
 #[test]

@@ -224,7 +224,9 @@ impl<'a> Tracer<'a> {
     /// `serde(remote)` has derived, which lies in no `impl` of that trait.
     fn compose<'de, V: Visitor<'de>>(&mut self) {
         let home = type_name::<V>().split_once("::__Visitor").and_then(|(path, _)| path.rsplit_once("::_::<impl "));
-        let is_derived = home.and_then(|(_, it)| it.split_once(" for ")).is_some_and(|it| it.0.contains("Deserialize"));
+        let implemented = home.and_then(|(_, it)| Some(it.split_once(" for ")?.0));
+        // If another `impl` is named first, that only surrounds the type.
+        let is_derived = implemented.is_some_and(|it| it.contains("Deserialize") && !it.contains("<impl "));
         self.node.composed = is_derived.then(type_name::<V::Value>);
     }
 
