@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use weir_simulator::simulate;
 
@@ -9,6 +10,8 @@ use crate::cluster::{Cluster, VOTERS};
 
 /// The source's name, which an epoch's description has once for each partition.
 const SOURCE: &[u8] = b"clock";
+/// Two voters are not needed for a commit, and hear of it only a little later.
+const CATCHING_UP: Duration = Duration::from_secs(1);
 
 /// Each is for one worker and one epoch.
 #[derive(Debug)]
@@ -32,6 +35,8 @@ fn cost_of_an_epoch(workers: usize) -> Cost {
     simulate(0, async move |simulation| {
         let cluster = Cluster::start(&simulation, workers, 0).await;
         cluster.next_commit(workers).await;
+        let before = cluster.traffic();
+        simulation.sleep(CATCHING_UP).await;
         let mentions = Rc::new(Cell::new(0));
         let tally = mentions.clone();
         let voters = cluster.base.voters.tool().voters;
@@ -40,9 +45,9 @@ fn cost_of_an_epoch(workers: usize) -> Cost {
                 tally.update(|count| count + frame.windows(SOURCE.len()).filter(|bytes| *bytes == SOURCE).count());
             }
         });
-        let before = cluster.traffic();
         cluster.next_commit(workers).await;
         let [voters, coordinator, _] = cluster.traffic_since(before).map(|traffic| traffic.bytes / workers as u64);
+        simulation.sleep(CATCHING_UP).await;
         Cost { descriptions: mentions.get() / workers, voters_bytes: voters, coordinator_bytes: coordinator }
     })
     .value

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir::ledger::{Cells, ColumnType, Ledger, Row, TableSchema};
 use weir::{Data, Pipeline, Watermarks, Windows};
+use weir_catalog::job::ReleaseId;
 use weir_testing::{TestCluster, run};
 
 use crate::job::{Counted, count, counts, expect_rounds, note, send_round, settle, version, with};
@@ -89,9 +90,20 @@ fn state_is_dropped_only_on_request_and_starts_empty_if_it_comes_back() {
         cluster.commit().await;
         let changes = cluster.upgrade(version(0), &["added 0/notes"]).await.unwrap();
         assert_eq!(Vec::from_iter(changes.dropped), ["added 0/notes"]);
+        // Machines hear of it up to three seconds apart, and the job does not wait that long for the last.
+        let began_short = async {
+            loop {
+                match cluster.report().await.filter(|it| it.release == ReleaseId(1) && !it.workers.is_empty()) {
+                    Some(report) => return report.workers.len() < cluster.machines().len(),
+                    None => cluster.simulation().sleep(Duration::from_millis(10)).await,
+                }
+            }
+        };
+        let began_short = cluster.simulation().within(Duration::from_secs(60), "the new program", began_short).await;
         settle(cluster).await;
         let planned = cluster.report().await.unwrap().recoveries.into_iter().filter(|recovery| recovery.is_planned);
-        assert_eq!(Vec::from_iter(planned.map(|recovery| recovery.cause)), ["the job is upgraded to /job-1"]);
+        let causes = ["the job is upgraded to /job-1", "more workers are available"];
+        assert_eq!(Vec::from_iter(planned.map(|recovery| recovery.cause)), causes[..=usize::from(began_short)]);
         let changes = cluster.upgrade(version(1), &[]).await.unwrap();
         assert_eq!(Vec::from_iter(changes.added), ["added 0/notes"]);
         settle(cluster).await;
