@@ -88,7 +88,6 @@ impl Command for Append {
         let chunk = Span { length: sizes.map(u64::from).sum(), ..self.chunk };
         extents.check_confirm(chunk)?;
         extents.confirm(chunk);
-        log.history.note_write(extents, chunk, context.index);
 
         let mut offset = chunk.offset;
         let mut next_span = |bytes: u32| {
@@ -96,7 +95,11 @@ impl Command for Append {
             Span { extent: chunk.extent, offset: offset - u64::from(bytes), length: bytes.into() }
         };
         let broker = log.layout.broker_of(context.session).map(|broker| broker.id);
-        let fates = self.batches.iter().map(|batch| log.sequence(batch, next_span(batch.bytes), broker)).collect();
+        let fates =
+            Vec::from_iter(self.batches.iter().map(|batch| log.sequence(batch, next_span(batch.bytes), broker)));
+        let wasted = self.batches.iter().zip(&fates).filter(|(_, fate)| !matches!(fate, Fate::Appended(_)));
+        let wasted_bytes = wasted.map(|(batch, _)| u64::from(batch.bytes)).sum();
+        log.history.note_write(extents, chunk, wasted_bytes, context.index);
         for page in &self.pages {
             let span = next_span(page.bytes);
             if let Some(partition) = log.partitions.get_mut(page.partition.0 as usize) {

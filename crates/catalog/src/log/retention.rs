@@ -54,8 +54,10 @@ struct Mark {
 }
 
 impl History {
-    pub fn note_write(&mut self, extents: &mut Extents, chunk: Span, command_index: u64) {
-        self.bytes_written += chunk.length;
+    /// Of `chunk`, `wasted_bytes` are refused or repeated batches. They are no newer data, so they push no records out.
+    pub fn note_write(&mut self, extents: &mut Extents, chunk: Span, wasted_bytes: u64, command_index: u64) {
+        // Each write counts for something, or no mark would follow it, and its extent could never expire.
+        self.bytes_written += (chunk.length - wasted_bytes).max(1);
         if self.last_writes.insert(chunk.extent, command_index).is_none() {
             extents.retain(chunk.extent);
         }

@@ -233,6 +233,25 @@ fn retention_by_size_keeps_the_newest_bytes() {
 }
 
 #[test]
+fn refused_and_repeated_batches_push_no_records_out() {
+    let mut log = Fixture::new(1);
+    let policy = LogPolicy { retention: Retention { bytes: 1_000, ..Retention::default() }, ..LogPolicy::default() };
+    log.apply(Found { machines: Vec::new(), settings: Settings { log: policy, ..Settings::default() } });
+    let producer = log.apply(NewProducer);
+    log.send(producer, 0, 0, 10);
+    for _ in 0..50 {
+        log.pass(MINUTE_MS);
+        assert_eq!(log.send(producer, 0, 0, 10), Fate::Repeated(0));
+        assert_eq!(log.send(producer, 0, 20, 10), Fate::OutOfOrder);
+    }
+    assert_eq!(log.bounds(), Bounds { start: 0, end: 10 });
+
+    log.catalog.log.policy.retention.age_ms = 1000;
+    log.pass(2 * MINUTE_MS);
+    assert_eq!(log.catalog.log.references().count(), 0, "their bytes expire, though no record follows them");
+}
+
+#[test]
 fn nothing_expires_while_a_job_has_yet_to_run() {
     let mut log = Fixture::new(1);
     let policy = LogPolicy { retention: Retention { bytes: 1_000, age_ms: 1_000 }, ..LogPolicy::default() };
