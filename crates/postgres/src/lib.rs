@@ -30,7 +30,7 @@ use weir_engine::connections::Postgres;
 use weir_engine::{Commit, Recovery, Settings, Sink, Skip, Transaction};
 use weir_ledger::{Epoch, Generation, RowBuffer, Store, TableSchema};
 use weir_runtime::rpc::Realm;
-use weir_runtime::{Host, Task, faults};
+use weir_runtime::{Host, Moment, Task, faults};
 
 use crate::names::{Owner, array, quote};
 use crate::recovery::{finish, list_prepared, making_way};
@@ -48,6 +48,8 @@ pub struct PostgresSink {
     decided: Cell<Option<Transaction>>,
     /// Tells the last recovery from one with the same generation in a copy of the cluster.
     recovery: Cell<u64>,
+    /// When this coordinator last published an epoch, unless the job has recovered since.
+    published_at: Cell<Option<Moment>>,
     /// Runs on a coordinator, from its first epoch on.
     scrub: OnceCell<Task<Infallible>>,
     buffers: Rc<RefCell<Vec<RowBuffer>>>,
@@ -65,7 +67,7 @@ impl PostgresSink {
     ) -> PostgresSink {
         let server = Rc::new(Server { host: host.clone(), connection: connection.clone() });
         let (owner, workers) = (Owner::new(realm, &connection.schema), Cell::new(settings.workers));
-        let (decided, recovery, scrub) = Default::default();
+        let (decided, recovery, published_at, scrub) = Default::default();
         PostgresSink {
             server,
             owner,
@@ -73,6 +75,7 @@ impl PostgresSink {
             workers,
             decided,
             recovery,
+            published_at,
             scrub,
             buffers,
             parking: None,
@@ -90,8 +93,10 @@ impl PostgresSink {
 
     fn publication(&self, Commit { epoch, transactions, offsets }: Commit<'_>) -> String {
         let offsets = || offsets.iter().flat_map(|(topic, all)| all.iter().map(move |offset| (topic, offset)));
+        let now = self.server.host.now();
+        let passed = now - self.published_at.replace(Some(now)).unwrap_or(now);
         format!(
-            "SELECT publish({}, {}, {}, {}, {}, {}, {})",
+            "SELECT publish({}, {}, {}, {}, {}, {}, {}, {})",
             epoch.0,
             array("bigint", transactions.iter().map(|transaction| transaction.generation.0)),
             array("bigint", transactions.iter().map(|transaction| transaction.writer)),
@@ -99,6 +104,7 @@ impl PostgresSink {
             array("bigint", offsets().map(|(_, (partition, _))| partition)),
             array("bigint", offsets().map(|(_, (_, next_offset))| next_offset)),
             self.settings.kept_changes.as_secs_f64(),
+            passed.as_millis(),
         )
     }
 }
@@ -159,6 +165,7 @@ impl Sink for PostgresSink {
 
     async fn settle(&self, recovery: Recovery<'_>) -> Result<()> {
         self.workers.set(recovery.workers);
+        self.published_at.set(None);
         self.decided.set(recovery.transactions.first().copied());
         let schema = &self.server.connection.schema;
         let settle = async |session: &Session| {

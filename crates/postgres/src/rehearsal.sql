@@ -11,7 +11,7 @@ BEGIN
         RAISE 'the sink''s table `job` must have one row';
     ELSIF EXISTS (SELECT FROM epochs WHERE epoch > (SELECT head FROM job)) THEN
         RAISE 'the sink''s tables `epochs` and `job` are of different times';
-    ELSIF NOT has_function_privilege('publish(bigint, bigint[], bigint[], text[], bigint[], bigint[], float8)', 'EXECUTE') THEN
+    ELSIF NOT has_function_privilege('publish(bigint, bigint[], bigint[], text[], bigint[], bigint[], float8, bigint)', 'EXECUTE') THEN
         RAISE 'permission denied for function publish';
     END IF;
 
@@ -54,7 +54,7 @@ BEGIN
     FOR found_name IN TABLE written UNION ALL SELECT 'aside' LOOP
         EXECUTE format('DELETE FROM %I WHERE false', found_name);
     END LOOP;
-    INSERT INTO epochs SELECT 0, now(), 0 WHERE false;
+    INSERT INTO epochs SELECT 0, now(), 0, 0 WHERE false;
     INSERT INTO epoch_offsets SELECT 0, '', 0, 0 WHERE false;
     UPDATE job SET head = head, trimmed = trimmed WHERE false;
 END $$;

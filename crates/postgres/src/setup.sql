@@ -19,7 +19,8 @@ CREATE TABLE receipts (
     UNIQUE (generation, epoch, writer)
 );
 
-CREATE TABLE epochs (epoch bigint PRIMARY KEY, committed_at timestamptz NOT NULL, generation bigint);
+-- `running_ms` is for how long the job had run by then. Changes expire by that, so neither a stop nor a wrong clock counts.
+CREATE TABLE epochs (epoch bigint PRIMARY KEY, committed_at timestamptz NOT NULL, generation bigint, running_ms bigint);
 CREATE TABLE epoch_offsets (
     epoch bigint, topic text, log_partition bigint, next_offset bigint NOT NULL,
     PRIMARY KEY (epoch, topic, log_partition)
@@ -84,13 +85,14 @@ END $$;
 -- Shows an epoch whose transactions have been committed, and trims old changes. Calling it again does nothing.
 CREATE FUNCTION publish(
     new_epoch bigint, generations bigint[], writers bigint[],
-    topics text[], partitions bigint[], offsets bigint[], kept_seconds float8
+    topics text[], partitions bigint[], offsets bigint[], kept_seconds float8, passed_ms bigint
 ) RETURNS void LANGUAGE plpgsql
 -- Statistics never know the newest epoch, and a plan that scans whole tables would get slower as they grow.
 SET enable_seqscan = off SET work_mem = '64MB' AS $$
 DECLARE
     state job;
     lost bigint[];
+    now_ms bigint;
     expired bigint;
     keyed text;
 BEGIN
@@ -117,15 +119,16 @@ BEGIN
     PERFORM add_to_count(relation, total, digest) FROM unpublished;
     DELETE FROM receipts;
 
+    now_ms := coalesce((SELECT running_ms FROM epochs ORDER BY epoch DESC LIMIT 1), 0) + passed_ms;
     -- A few epochs at a time, so that the first commit after a long stop is as quick as any.
     SELECT coalesce(max(epoch), state.trimmed) INTO expired
     FROM (SELECT * FROM epochs WHERE epoch > state.trimmed ORDER BY epoch LIMIT 4) AS oldest
-    WHERE extract(epoch FROM now() - committed_at) > kept_seconds;
+    WHERE now_ms - running_ms >= kept_seconds * 1000;
     FOR keyed IN SELECT name FROM tables WHERE is_keyed LOOP
         EXECUTE format('SELECT %I($1, $2, $3)', keyed || '_merge') USING new_epoch, state.trimmed, expired;
     END LOOP;
 
-    INSERT INTO epochs VALUES (new_epoch, clock_timestamp(), generations[1]);
+    INSERT INTO epochs VALUES (new_epoch, clock_timestamp(), generations[1], now_ms);
     INSERT INTO epoch_offsets SELECT new_epoch, * FROM unnest(topics, partitions, offsets);
     PERFORM add_to_count('epochs', 1, digest_of(_row)) FROM epochs AS _row WHERE epoch = new_epoch;
     PERFORM add_to_count('epoch_offsets', count(*), sum(digest_of(_row))) FROM epoch_offsets AS _row WHERE epoch = new_epoch;

@@ -52,6 +52,29 @@ fn the_last_write_of_a_key_wins_and_old_changes_are_trimmed() {
 }
 
 #[test]
+fn time_in_which_the_cluster_is_stopped_does_not_count_towards_kept_changes() {
+    const KEPT: Duration = Duration::from_secs(1);
+    let server = Server::start(SETTINGS);
+    let oldest = || server.query("SET weir.expired_changes = 'skip'; SELECT min(epoch) FROM order_changes");
+    on_real_host(async |host| {
+        let settings = Settings { kept_changes: KEPT, ..Settings::default() };
+        let start = || Process::with(&host, Realm::new(1, 0), &connection(&server), &settings, stock());
+        let job = start();
+        job.fence(1).await.unwrap();
+        job.write_epoch(1, |rows| set(rows, "a", 1)).await;
+        drop(job);
+        host.sleep(KEPT).await;
+
+        let job = start();
+        job.write_epoch(2, |rows| set(rows, "a", 2)).await;
+        assert_eq!(oldest().lines().last(), Some("1"));
+        host.sleep(KEPT).await;
+        job.write_epoch(3, |rows| set(rows, "a", 3)).await;
+        assert_eq!(oldest().lines().last(), Some("3"));
+    });
+}
+
+#[test]
 fn a_reader_that_may_need_expired_changes_gets_an_error() {
     let server = Server::start(SETTINGS);
     on_real_host(async |host| {

@@ -1,0 +1,14 @@
+# In PostgreSQL, stopped time counted towards `kept_changes`
+
+Found by a tester who compared the sink with [A33](A33-clock-jumps-and-stopped-time.md).
+
+**How it showed.** After a stop that was longer than `kept_changes`, the first commits deleted the changes from before it. The ledger keeps them, and the sink is to have its promises. A reader that needed them got an error, and no wrong answer.
+
+**Cause.** `publish` compared `committed_at` with the server's wall clock.
+
+**Fix.** Each epoch notes for how long the job has run (`running_ms` in `postgres/src/setup.sql`). The coordinator adds the time since it published the last one, by its steady clock, and nothing for its first epoch or across a recovery.
+
+**Test.** `time_in_which_the_cluster_is_stopped_does_not_count_towards_kept_changes` in `testing/tests/sinks/postgres/tables.rs`, seen to fail first.
+
+**Cost.** Each recovery keeps changes for an interval longer, and for as long as it took. The sink's own table `epochs` has a new column, and `publish` a new argument. A schema belongs to one cluster, and
+clusters made by `6ce34e4` are refused already. A coordinator that is frozen, and then goes on without a recovery, counts that time.
