@@ -87,9 +87,25 @@ And suspects were excused at once, which gave up P48 for two disks that take hal
 
 **Attack.** Somebody who had not written the fix found that it could lose the latest checkpoint. A store is told of its duties without waiting for slow witnesses, so it deleted the copies that a new checkpoint replaced.
 If the voters then lost that checkpoint, no bookmark showed it, and the cluster went on from one that was gone. A store now first asks a question that does wait for them (`remove_doomed` in `store/src/server/upkeep.rs`).
-That costs a query for each round of deletions. It waits a minute at most, since a full disk may need the room. So the window stays open for voters that go back by more than that, while no bookmark has moved.
+That costs a query for each round of deletions. At first it waited [a minute at most](#stores-that-are-stuck-for-minutes).
 
 `slow_stores_keep_what_a_checkpoint_replaces_while_the_voters_may_yet_lose_that` shows it: without the fix, all ten seeds find the copies gone. As first written it was wrong, and failed with the fix too:
 its own client outlived the voters and knew of the lost change, as could a store whose sync was drawn short. The cluster then rightly stopped. Its writer now dies with the machines, and each bookmark is stuck.
 
 `in_any_shape_a_command_gets_its_reply_once_enough_stores_are_back` found no reply that waits for ever. SQL and the commands keep their limits while the stores are away, but [a broker that started then did not](broker-starts-while-stores-are-away.md).
+
+## Stores that are stuck for minutes
+
+Found by a tester who read the above.
+
+**How it showed.** No bookmark moved for three minutes, and then the voters lost a checkpoint that nobody had witnessed. The cluster went on from the one before it, which the stores had deleted.
+
+**Cause.** A deletion waited for the witnesses for only a minute, in case a full disk needed the room.
+
+**Fix.** It waits without limit, unless the store finds its disk full. It looks once a minute.
+
+**Test.** `stuck_stores_keep_what_a_checkpoint_replaces_for_however_long`, seen to fail first. It shares its story with `slow_stores_keep_what_a_checkpoint_replaces_while_the_voters_may_yet_lose_that`.
+
+**Cost.** While promises wait for the stores, a disk that has room frees none.
+
+**Left.** A full store still deletes after a minute, or a cluster whose bookmarks lack room could never go on. `stuck_stores_keep_what_a_checkpoint_replaces_though_their_disks_are_full` is expected to fail.

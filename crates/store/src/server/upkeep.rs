@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,8 +21,8 @@ const PARALLEL_CHECKS: usize = 8;
 const DAMAGE_PER_COMMAND: usize = 1024;
 /// How often free space is looked at, and removals that failed are tried again.
 const ROUNDS: Duration = Duration::from_secs(5);
-/// A disk may be so full that no bookmark can move until something is deleted.
-const LONGEST_REPRIEVE: Duration = Duration::from_secs(60);
+/// A disk may be so full that no bookmark can move until something is deleted. A deletion that waits looks this often.
+const REPRIEVE: Duration = Duration::from_secs(60);
 /// Among many, a store rests after each piece of news, so that all together ask the catalog only so often.
 const FEW_STORES: usize = 10;
 const REST_PER_STORE: Duration = Duration::from_millis(15);
@@ -110,7 +111,8 @@ impl Server {
             if !doomed.is_empty() {
                 // Duties are told without waiting for slow witnesses, but this is not. Until it is answered, the voters
                 // may lose the change that replaced these copies, and no bookmark would show it.
-                _ = self.host.timeout(LONGEST_REPRIEVE, self.meta.query(LatestCheckpoint)).await;
+                let mut answer = pin!(self.meta.query(LatestCheckpoint));
+                while self.host.timeout(REPRIEVE, &mut answer).await.is_err() && !self.is_full().await {}
             }
             for copy in doomed {
                 if let Err(error) = self.files.remove(copy).await {

@@ -511,49 +511,67 @@ fn while_no_store_can_witness_a_command_no_reader_is_told_of_it_but_the_status_a
     });
 }
 
-/// No bookmark knows of the second checkpoint, so nothing keeps the cluster from going on from the first.
 #[test]
 fn slow_stores_keep_what_a_checkpoint_replaces_while_the_voters_may_yet_lose_that() {
-    check_seeds(0..10, async |simulation| {
-        let SimulatedCluster { machines, voters, meta, store, .. } = SimulatedCluster::start(&simulation, 5).await;
-        drop(store);
-        meta.leave().await;
-        // This writer dies with the machines, so that no running process remembers what the voters lose.
-        let writer = machines[0].client("writer").host();
-        let meta = Meta::join(&writer, voters.tool()).await;
-        let store = Store::new(writer, meta.clone());
-        let generation = meta.execute(ClaimJob(ReleaseId::default())).await.unwrap();
-        let complete = async |epoch, manifest| {
-            let checkpoint = Checkpoint { epoch: Epoch(epoch), manifest };
-            meta.execute(CompleteCheckpoint { generation, checkpoint, extents: Default::default() }).await.unwrap();
-        };
-        let (first, second) =
-            (write_alone(&store, pattern(1, 9000)).await, write_alone(&store, pattern(2, 9000)).await);
-        complete(1, first.span).await;
-        drop(first.hold);
-        simulation.sleep(2 * SECOND).await;
+    check_seeds(0..10, async |simulation| lose_unwitnessed_checkpoint(simulation, 2 * SECOND, None).await);
+}
 
-        let set_delay = |delay| {
-            let faults = DiskFaults { delay, ..DiskFaults::default() };
-            machines.iter().for_each(|machine| machine.process("store").disk().set_faults(faults));
-        };
-        // This keeps each store busy with an earlier bookmark, while it could delete a copy at once.
-        set_delay(600 * MINUTE);
-        try_to_count(&simulation, &meta, SECOND).await;
-        set_delay(Duration::ZERO);
-        let images = Vec::from_iter(voters.processes().iter().map(|voter| (voter, voter.disk().image())));
-        _ = simulation.host().timeout(2 * SECOND, complete(2, second.span)).await;
-        machines.iter().for_each(Machine::stop);
-        std::mem::forget(second.hold);
-        images.iter().for_each(|(voter, image)| voter.disk().restore(image));
-        machines.iter().for_each(Machine::start);
+#[test]
+fn stuck_stores_keep_what_a_checkpoint_replaces_for_however_long() {
+    check_seeds(0..10, async |simulation| lose_unwitnessed_checkpoint(simulation, 3 * MINUTE, None).await);
+}
 
-        let read = async {
-            let meta = Meta::join(&simulation.host(), voters.tool()).await;
-            Store::new(simulation.host(), meta).read(first.span).await
-        };
-        assert_eq!(simulation.within(MINUTE, "the last checkpoint", read).await, Ok(pattern(1, 9000)));
-    });
+// Expected to fail: known issue A9. On a full disk, no bookmark may be able to move until something is deleted.
+#[test]
+#[should_panic(expected = "it was deleted")]
+fn stuck_stores_keep_what_a_checkpoint_replaces_though_their_disks_are_full() {
+    check_seeds(0..10, async |simulation| lose_unwitnessed_checkpoint(simulation, 3 * MINUTE, Some(0)).await);
+}
+
+/// No bookmark knows of the second checkpoint, so nothing keeps the cluster from going on from the first.
+///
+/// The voters lose it after `wait`. Until then, the stores' disks have this `capacity`.
+async fn lose_unwitnessed_checkpoint(simulation: Simulation, wait: Duration, capacity: Option<u64>) {
+    let SimulatedCluster { machines, voters, meta, store, .. } = SimulatedCluster::start(&simulation, 5).await;
+    drop(store);
+    meta.leave().await;
+    // This writer dies with the machines, so that no running process remembers what the voters lose.
+    let writer = machines[0].client("writer").host();
+    let meta = Meta::join(&writer, voters.tool()).await;
+    let store = Store::new(writer, meta.clone());
+    let generation = meta.execute(ClaimJob(ReleaseId::default())).await.unwrap();
+    let complete = async |epoch, manifest| {
+        let checkpoint = Checkpoint { epoch: Epoch(epoch), manifest };
+        meta.execute(CompleteCheckpoint { generation, checkpoint, extents: Default::default() }).await.unwrap();
+    };
+    let (first, second) = (write_alone(&store, pattern(1, 9000)).await, write_alone(&store, pattern(2, 9000)).await);
+    complete(1, first.span).await;
+    drop(first.hold);
+    simulation.sleep(2 * SECOND).await;
+
+    let set_delay = |delay| {
+        let faults = DiskFaults { delay, ..DiskFaults::default() };
+        machines.iter().for_each(|machine| machine.process("store").disk().set_faults(faults));
+    };
+    // This keeps each store busy with an earlier bookmark, while it could delete a copy at once.
+    set_delay(600 * MINUTE);
+    try_to_count(&simulation, &meta, SECOND).await;
+    set_delay(Duration::ZERO);
+    let faults = DiskFaults { capacity, ..DiskFaults::default() };
+    machines.iter().for_each(|machine| machine.process("store").disk().set_faults(faults));
+    let images = Vec::from_iter(voters.processes().iter().map(|voter| (voter, voter.disk().image())));
+    _ = simulation.host().timeout(wait, complete(2, second.span)).await;
+    machines.iter().for_each(Machine::stop);
+    std::mem::forget(second.hold);
+    images.iter().for_each(|(voter, image)| voter.disk().restore(image));
+    set_delay(Duration::ZERO);
+    machines.iter().for_each(Machine::start);
+
+    let read = async {
+        let meta = Meta::join(&simulation.host(), voters.tool()).await;
+        Store::new(simulation.host(), meta).read(first.span).await
+    };
+    assert_eq!(simulation.within(MINUTE, "the last checkpoint", read).await, Ok(pattern(1, 9000)), "it was deleted");
 }
 
 /// Whatever has happened to the stores, a promise that waits for them is answered once a write could be made.
