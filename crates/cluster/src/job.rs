@@ -224,8 +224,12 @@ async fn put(site: &Site, program: &Vouched, launch: &Launch, question: &Questio
     let mut command = tokio::process::Command::from(question.command(program, launch)?);
     command.current_dir(site.dir()).env_remove(NODE_VARIABLE).kill_on_drop(true);
     let child = command.spawn().context("cannot run the job's program")?;
-    let output = site.host.timeout(PATIENCE, child.wait_with_output()).await;
-    Ok(output.context("the job's program does not answer")??.stdout)
+    let Ok(output) = site.host.timeout(PATIENCE, child.wait_with_output()).await else {
+        // The program asks this too, and is not to blame if it gets no answer.
+        query(site, LatestCheckpoint).await?;
+        bail!("the job's program does not answer. It may be waiting for stores that are away: see `weir status`");
+    };
+    Ok(output?.stdout)
 }
 
 pub(crate) async fn query<Q: weir_catalog::Query>(site: &Site, query: Q) -> Result<Q::Reply> {

@@ -398,3 +398,19 @@ fn a_look_up_leaves_out_a_value_that_is_too_large_for_an_answer() {
     let found = String::from_utf8(found.unwrap().stdout).unwrap();
     assert!(found.len() < 4 << 20 && found.contains(r#""left_out":1"#), "{found:.500}");
 }
+
+#[test]
+fn the_program_is_not_blamed_while_most_stores_are_away() {
+    let cluster = cluster(Layout::default());
+    goes_on(&cluster);
+    let stores = Vec::from_iter(cluster.processes().into_iter().filter(|it| it.role == Role::Store).skip(1));
+    stores.iter().for_each(Process::pause);
+    std::thread::scope(|scope| {
+        let dir = cluster.dir();
+        // Once a change waits for the stores, readers wait too.
+        fail(dir, "savepoint delete --dir . none", "most stores do not answer");
+        scope.spawn(move || fail(dir, "lookup --dir . aggregate 17", "most stores do not answer"));
+        fail(dir, &format!("upgrade --dir . --job {WEIR}"), "most stores do not answer");
+    });
+    stores.iter().for_each(Process::resume);
+}
