@@ -46,6 +46,8 @@ turned the second case into the first.
   on a crowded computer, and it falls with their total size. To end that, periods would have to be saved in pieces.
 - A job's own `Archive` still fetches all that was asked for, and its own `Spilling` state spills within an epoch only if it says so.
 
+Two tests in `large_values.rs` are expected to fail: `a_worker_keeps_to_eight_times_its_budget_though_single_values_are_larger_than_that_budget` and `a_jobs_own_archive_does_not_bring_many_large_values_back_at_once`.
+
 ## Attack
 
 Somebody else read the change, and found no way to a wrong bill. On real processes, both first cases now pass: the first in 5 s with 365 MB at most.

@@ -64,7 +64,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [C3](C3-root-changes-credentials.md) | a user that root removed could still log in | fixed |
 | [C4](C4-made-up-keys.md) | made-up meters or prices stopped billing for good | fixed |
 | [C4](C4-restated-records-wait-in-memory.md) | what a job restated after an import waited in memory on its way to another worker | fixed |
-| [C4](C4-large-values.md) | large values that had spilled aborted a worker, or brought the job to a crawl | fixed |
+| [C4](C4-large-values.md) | large values that had spilled aborted a worker, or brought the job to a crawl | fixed in part |
 | [C5](C5-login-flood.md) | a flood of TLS greetings held up the job | fixed |
 | [C6](C6-odd-host.md) | one odd host ended every machine | fixed |
 | [C7](C7-long-failure-message.md) | one long failure message broke the status and swelled the voters | fixed |
@@ -154,3 +154,7 @@ Also:
 - [A producer that outlived a restore had its records acknowledged and dropped](producer-ids-given-out-again.md)
 - [After a loss was accepted, the other history's bytes were served](bytes-of-another-history.md)
 - [One machine of a former founding stopped the new cluster for good](former-founding-halts-the-new.md)
+- [Refused and repeated batches pushed records out of the log](refused-batches-push-records-out.md)
+- [In PostgreSQL, stopped time counted towards `kept_changes`](postgres-counts-stopped-time.md)
+- [`weir upgrade` and `weir lookup` blamed the job's program while most stores were away](program-blamed-for-absent-stores.md)
+- [What testers suspected from reading the code](leads-of-testers.md)

@@ -1,11 +1,13 @@
 //! Values so large that a batch of them does not fit in the workers' memory.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir::ledger::Ledger;
-use weir::{Current, HeapSize, Interrupt, Operator, Output, Pipeline, Settings, Spilling};
+use weir::{Archive, Current, HeapSize, Interrupt, Operator, Output, Pipeline, Settings, Spilling};
+use weir_runtime::{Host, Moment};
 use weir_simulator::Simulation;
 use weir_testing::{TestCluster, run_with};
 
@@ -23,6 +25,8 @@ thread_local! {
     static LOADS: Cell<usize> = const { Cell::new(0) };
     /// While this is set, each of those takes time.
     static SLOWING: RefCell<Option<Simulation>> = const { RefCell::new(None) };
+    /// How many bytes an archive has given at each moment.
+    static GIVEN: RefCell<BTreeMap<Moment, usize>> = const { RefCell::new(BTreeMap::new()) };
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -139,5 +143,54 @@ fn the_job_crawls_if_the_first_of_them_brings_it_back_at_once() {
     run(3, BUDGET, async |cluster| {
         cluster.simulation().plant("large-value-comes-unfetched");
         three_keys_take_turns(cluster).await;
+    });
+}
+
+// Expected to fail: known issue C4. A value is in memory whole.
+#[test]
+#[should_panic(expected = "were in memory at once")]
+fn a_worker_keeps_to_eight_times_its_budget_though_single_values_are_larger_than_that_budget() {
+    run(3, 5 * BUDGET, async |_| {
+        let most = VALUES.get().1 * VALUE_BYTES.get();
+        assert!(most <= 8 * BUDGET, "with a budget of {BUDGET}, {most} bytes were in memory at once");
+    });
+}
+
+struct Filer(Archive<u64, String>, Host);
+
+impl Operator for Filer {
+    type Key = u64;
+    type Input = ();
+    type Output = i64;
+
+    fn process(&mut self, key: Current<u64>, (): &(), output: &mut Output<Self>) -> Result<(), Interrupt> {
+        match self.0.get(key, 0)? {
+            Some(value) => GIVEN.with_borrow_mut(|given| *given.entry(self.1.now()).or_default() += value.len()),
+            None => self.0.put(key, 0, &"x".repeat(SAVED_BYTES)),
+        }
+        output.emit(key, 1);
+        Ok(())
+    }
+}
+
+// Expected to fail: known issue C4. Only a fetch for a `Spilling` state is bounded.
+#[test]
+#[should_panic(expected = "were in memory at once")]
+fn a_jobs_own_archive_does_not_bring_many_large_values_back_at_once() {
+    const KEYS: u64 = 600;
+    let job = |pipeline: &Pipeline| {
+        let numbers = weir::log::read(pipeline, "numbers", number).key_by(|number| (number, ()));
+        let host = pipeline.environment().host.clone();
+        let counts = numbers.process("file", |setup| Filer(setup.archive("files", None), host));
+        let rows = counts.into_stream().map(|(number, count)| Counted(number, count, [0; 2]));
+        rows.write_to(Ledger::new(pipeline).table());
+    };
+    let settings = Settings { workers: 1, partitions: 1, memory_budget: BUDGET as u64, ..Settings::default() };
+    run_with(settings, job, async |cluster| {
+        take_turns(cluster, KEYS, 1).await;
+        take_turns(cluster, KEYS, 1).await;
+        // To read the store takes time, so all that was given at one moment was in memory before it.
+        let most = GIVEN.take().into_values().max().unwrap();
+        assert!(most <= 8 * BUDGET, "with a budget of {BUDGET}, {most} bytes were in memory at once");
     });
 }

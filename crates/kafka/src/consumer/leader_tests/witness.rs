@@ -23,6 +23,17 @@ fn a_restore_is_noticed_by_the_group_alone() {
     });
 }
 
+/// As after an import of a savepoint.
+#[test]
+fn a_reader_with_other_groups_asks_those_that_witnessed_its_offset() {
+    simulated(async |host, cluster| {
+        let kept = ConsumerSettings { witness_group: Some("other".into()), ..read_three(host, cluster, true).await };
+        restore(cluster);
+        let outcome = resume(host, cluster, kept).await;
+        assert!(matches!(outcome, Err(Error::Restored { group, .. }) if group == "witness"));
+    });
+}
+
 #[test]
 fn a_restore_is_not_put_down_to_an_expired_group_if_the_last_batch_is_another() {
     simulated(async |host, cluster| {
