@@ -26,3 +26,5 @@ waited whenever the line had time to spend. It now accepts first. No test forces
 
 **Attack on the second fix.** The first script still passes: a recovery took 0.5 s in the flood. But the line now starves while the kernel's queue is never empty. Six loops that only connected and hung up
 let none of 48 honest TLS handshakes finish within 4 s, and before the fix 41 did. With three loops it was 23 against 48. The cluster's own processes were not tried in that flood.
+
+**Mended.** The line now has a turn after every 16 calls, if it has time to spend.

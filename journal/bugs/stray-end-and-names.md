@@ -25,3 +25,5 @@ on its columns has a choice or a condition that constants decide. The last three
 **Attack on the mends.** The first cases are now right or refused. Of 9,330 series with constants and parameters, none differed from PostgreSQL 15 where both answered; the ledger answers seven that PostgreSQL refuses.
 But PostgreSQL simplifies more than constants before it looks for keys. Inside a key of `ROLLUP` that overlaps another, it takes `id IN (7)` for `id = 7`, `NOT id <= 3` for `id > 3`, and `nullif(id, NULL)` for `id`.
 The ledger does not, so subtotals differ if a query uses both spellings.
+
+**Mended again.** Such a key may have no condition inside it at all, and neither it nor an expression of its type may compute with `NULL`. `nor_by_a_condition_that_postgresql_rewrites_or_a_null` shows it.

@@ -24,3 +24,5 @@ A `u32` that became a `NonZeroU32` was not refused, and a saved 0 stopped the jo
 
 **Attack.** On real processes, both are now refused, and an unchanged type is accepted. One sibling still passed, and committed a wrong sum: a `Deserialize` of its own that lies in another module than its type,
 and declares a `serde(remote)` helper inside its method. By reading, the helper's name then contains that of the enclosing `impl`. The same code in the type's own module is refused.
+
+**Mended again.** An `impl` of `Deserialize` that only surrounds the derived code no longer counts. The test of `serde(remote)` has that case too.
