@@ -54,7 +54,25 @@ Somebody else read the change, and found no way to a wrong bill. On real process
 An independent model of billing agreed with every epoch's rows in three runs of two to three million records, with 16 MiB a worker, kills, pauses and rescales.
 In two of them held usage, contracts and prices were all large, came in any order, and all spilled. A late price, and late contracts, each released 11.5 million readings of 30 days exactly, under 300 MB.
 
-Two cases still abort a worker with 1 GB of address space, at each replay, with nothing lost. In both, 17,000 meters have one held reading in each of 672 months, so the charges cannot be merged.
+Two cases still aborted a worker with 1 GB of address space, at each replay, with nothing lost. In both, 17,000 meters have one held reading in each of 672 months, so the charges cannot be merged.
 
-- **Late contracts.** Without the limit the worker took 1.7 GB. By reading: a fetch's records are resumed whether or not the next stage has room, and each contract emits all of its charges.
+- **Late contracts.** Without the limit the worker took 1.7 GB. By reading: a fetch's records are resumed whether or not the next stage has room, and each contract emits all of its charges. [Fixed since](#late-contracts).
 - **A late price**, near the end of the epoch that makes the 11 million bills. Without the limit it took 682 MB, and 753 MB for twice as many, which is over the eight budgets that the documents give. It did so before this change too. The cause was not found.
+
+## Late contracts
+
+Found by a tester of these fixes, as told above.
+
+**Cause.** Records that had waited for the store went on as soon as it answered, all of a fetch at once. A fetch is bounded by what it brings, but not by what its records emit.
+
+**Fix.**
+
+- They go on only if the exchange has room after their stage, and no later operator is full (`Share::advance`). An operator never waits for itself or an earlier one, so the last that is full can always go on, and the barrier passes.
+- The keys of a fetch pause after 32 batches' worth of writes and output (`KeyedNode::resume_some`), so that tables can spill in between. With the first point alone the real case still aborted, asking for 328 MB at once.
+
+**Test.** The two `records_whose_values_have_come_back_wait_…` in `large_values.rs`. With one worker, 24,180 of 200,000 released records are under way at once. Planted bugs take out each point: 192,080 without the first, and 40,966 without the second.
+On real processes the case is now billed in 64 s with no abort, in one run.
+
+**Cost.** A fetch stays in memory while its keys wait for room. No format has changed. Speed was not measured.
+
+**Left.** That run took 569 MB, nearly nine budgets. It makes the same 11 million bills as the late price, whose case is open. One key's waiting records still go on all at once.

@@ -21,6 +21,8 @@ const BATCHES_WORTH_A_FETCH: usize = 2;
 const MOST_BATCHES_PARKED: usize = 16;
 /// Each takes memory for what it brings.
 const MOST_REQUESTS: usize = MOST_BATCHES_PARKED / BATCHES_WORTH_A_FETCH;
+/// A small record may release much, so the keys of a fetch pause after this many batches' worth of writes and output.
+const MOST_BATCHES_RESUMED: usize = 32;
 /// Prefetches overlap the work best in small bursts, but each burst costs a call.
 const RECORDS_PER_PREFETCH: usize = 4;
 const FILTER_SLOTS: usize = 1 << 15;
@@ -45,6 +47,8 @@ pub(crate) struct KeyedNode<O: Operator> {
     /// Parked keys whose state has not been asked for yet.
     unrequested: Vec<O::Key>,
     requests: Vec<(Vec<O::Key>, Task<Resident>)>,
+    /// A fetch that has come, and those of its keys that have yet to go on.
+    arrived: Option<(std::vec::IntoIter<O::Key>, Resident)>,
     revisits: Vec<Box<dyn Revisit<O>>>,
     has_begun_revisits: bool,
     revisiting: Option<Task>,
@@ -88,6 +92,7 @@ impl<O: Operator> KeyedNode<O> {
             parked,
             unrequested,
             requests,
+            arrived: None,
             revisits,
             has_begun_revisits: false,
             revisiting: None,
@@ -159,6 +164,30 @@ impl<O: Operator> KeyedNode<O> {
         self.unrequested.push(key);
     }
 
+    /// Goes on with some of the keys whose state has come. Says whether there were any.
+    fn resume_some(&mut self) -> anyhow::Result<bool> {
+        let Some((mut keys, resident)) = self.arrived.take().or_else(|| self.take_finished_request()) else {
+            return Ok(false);
+        };
+        let enough = self.context.effects() + (MOST_BATCHES_RESUMED * self.context.batch_records()) as u64;
+        while let Some(key) = keys.next() {
+            self.resume(key, &resident)?;
+            if self.context.effects() >= enough && keys.len() > 0 && !faults::planted("whole-fetch-goes-on-at-once") {
+                self.arrived = Some((keys, resident));
+                return Ok(true);
+            }
+        }
+        // Its large values are in their tables now, and the keys that still wait must not keep a second copy.
+        resident.borrow_mut().iter_mut().for_each(Fetched::shrink);
+        Ok(true)
+    }
+
+    fn take_finished_request(&mut self) -> Option<(std::vec::IntoIter<O::Key>, Resident)> {
+        let mut requests = self.requests.iter_mut().enumerate();
+        let (place, resident) = requests.find_map(|(place, (_, task))| Some((place, task.now_or_never()?)))?;
+        Some((self.requests.remove(place).0.into_iter(), resident))
+    }
+
     fn resume(&mut self, key: O::Key, resident: &Resident) -> anyhow::Result<()> {
         let mut waiting = self.parked.keys.remove(&key).expect("only parked keys are fetched for");
         let slot = self.filter_slot(&key);
@@ -195,16 +224,9 @@ impl<O: Operator> KeyedNode<O> {
 }
 
 impl<O: Operator> Node for RefCell<KeyedNode<O>> {
-    fn advance(&self, is_closing: bool) -> anyhow::Result<bool> {
+    fn advance(&self, is_closing: bool, has_room: bool) -> anyhow::Result<bool> {
         let mut node = self.borrow_mut();
-        let mut requests = node.requests.iter_mut().enumerate();
-        let done = requests.find_map(|(place, (_, task))| Some((place, task.now_or_never()?)));
-        if let Some((place, resident)) = &done {
-            let (keys, _) = node.requests.remove(*place);
-            keys.into_iter().try_for_each(|key| node.resume(key, resident))?;
-            // Its large values are in their tables now, and the keys that still wait must not keep a second copy.
-            resident.borrow_mut().iter_mut().for_each(Fetched::shrink);
-        }
+        let has_resumed = has_room && node.resume_some()?;
         let enough = BATCHES_WORTH_A_FETCH * node.context.batch_records();
         let is_urgent = node.requests.is_empty() && node.parked.records >= enough;
         let is_due = !node.unrequested.is_empty() && (is_closing || is_urgent || node.unrequested.len() >= enough);
@@ -212,7 +234,7 @@ impl<O: Operator> Node for RefCell<KeyedNode<O>> {
             node.request();
         }
         let has_revisited = node.revisiting.take_if(|task| task.now_or_never().is_some()).is_some();
-        Ok(done.is_some() || has_revisited)
+        Ok(has_resumed || has_revisited)
     }
 
     fn is_full(&self) -> bool {

@@ -90,8 +90,8 @@ pub(crate) struct Placed {
 
 /// An operator that holds records back, and so has a part in closing an epoch.
 pub(crate) trait Node {
-    /// Goes on with records that were waiting, and says whether there were any.
-    fn advance(&self, _is_closing: bool) -> anyhow::Result<bool> {
+    /// Asks for what records wait for. If it `has_room`, goes on with some that have it. Says whether there were any.
+    fn advance(&self, _is_closing: bool, _has_room: bool) -> anyhow::Result<bool> {
         Ok(false)
     }
 

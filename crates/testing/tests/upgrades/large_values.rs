@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir::ledger::Ledger;
-use weir::{Archive, Current, HeapSize, Interrupt, Operator, Output, Pipeline, Settings, Spilling};
+use weir::{Archive, Current, HeapSize, Interrupt, Operator, Output, Pipeline, QueueBound, Settings, Spilling};
 use weir_runtime::{Host, Moment};
 use weir_simulator::Simulation;
 use weir_testing::{TestCluster, run_with};
@@ -193,4 +193,94 @@ fn a_jobs_own_archive_does_not_bring_many_large_values_back_at_once() {
         let most = GIVEN.take().into_values().max().unwrap();
         assert!(most <= 8 * BUDGET, "with a budget of {BUDGET}, {most} bytes were in memory at once");
     });
+}
+
+thread_local! {
+    /// How many records have been released and not yet counted, and the most that have been.
+    static UNDER_WAY: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
+}
+
+const HOLDERS: u64 = 200;
+const HELD_EACH: u64 = 10 * HOLDERS;
+/// How many of them get a second record.
+const RELEASING: u64 = 100;
+
+/// Passes on a key's first record. Its second releases many, as a late contract does with held usage.
+struct Holder(Spilling<u64, Count>);
+
+impl Operator for Holder {
+    type Key = u64;
+    type Input = ();
+    type Output = u64;
+
+    fn process(&mut self, key: Current<u64>, (): &(), output: &mut Output<Self>) -> Result<(), Interrupt> {
+        let mut count = self.0.get_mut(key)?;
+        let released = if count.0 == 0 { *key..*key + 1 } else { 0..HELD_EACH };
+        (count.0, count.1) = (count.0 + 1, "x".repeat(5 << 10));
+        for number in released {
+            UNDER_WAY.with(|records| records.update(|(now, most)| (now + 1, most.max(now + 1))));
+            output.emit(key, number % HOLDERS);
+        }
+        Ok(())
+    }
+}
+
+fn releasing_job(pipeline: &Pipeline) {
+    let numbers = weir::log::read(pipeline, "numbers", number).key_by(|number| (number, ()));
+    let released = numbers.process("hold", |setup| Holder(setup.spilling_state("held").spilling_early()));
+    let counts = (released.into_stream().key_by_unordered(|(_, number)| (number, ())))
+        .process("count", |setup| Counter(["one", "other"].map(|name| setup.spilling_state(name).spilling_early())));
+    let rows = counts.into_stream().map(|(number, count)| {
+        UNDER_WAY.with(|records| records.update(|(now, most)| (now - 1, most)));
+        Counted(number, count, [0; 2])
+    });
+    rows.write_to(Ledger::new(pipeline).table());
+}
+
+/// The counter is the slower of the two, since its values have spilled too.
+fn release_what_has_spilled(workers: usize, bug: Option<&'static str>) {
+    let (interval, memory_budget) = (Duration::from_secs(1), BUDGET as u64);
+    // These records are so small that the usual queues would have room for most of them.
+    let queue_bound = Some(QueueBound::Bytes(1 << 10));
+    let settings = Settings { workers, partitions: 1, interval, memory_budget, queue_bound, ..Settings::default() };
+    VALUE_BYTES.set(SAVED_BYTES);
+    run_with(settings, releasing_job, async move |cluster| {
+        bug.into_iter().for_each(|bug| cluster.simulation().plant(bug));
+        take_turns(cluster, HOLDERS, 1).await;
+        take_turns(cluster, RELEASING, 1).await;
+        let (most, all) = (UNDER_WAY.get().1, RELEASING * HELD_EACH);
+        // An operator is full with 8,192 records, and gets 16,384 more and one key's at most. A fetch releases 50,000.
+        // A parcel goes whole on a byte of credit, so each receiver may also have half of such a piece in its queue.
+        let bound = if workers == 1 { 30_000 } else { 2 * (30_000 + 9_200) };
+        assert!(most <= bound, "{most} of {all} records were under way at once");
+        expect_counts(cluster, HOLDERS, 1 + all / HOLDERS).await;
+    });
+}
+
+#[test]
+fn records_whose_values_have_come_back_wait_while_a_later_operator_is_full() {
+    release_what_has_spilled(1, None);
+}
+
+#[test]
+fn records_whose_values_have_come_back_wait_for_room_at_other_workers_too() {
+    release_what_has_spilled(2, None);
+}
+
+#[test]
+#[should_panic(expected = "were under way at once")]
+fn what_they_release_piles_up_at_that_operator_if_they_do_not_wait() {
+    release_what_has_spilled(1, Some("waiting-records-go-on-without-room"));
+}
+
+#[test]
+#[should_panic(expected = "were under way at once")]
+fn what_they_release_piles_up_among_two_workers_if_they_do_not_wait() {
+    release_what_has_spilled(2, Some("waiting-records-go-on-without-room"));
+}
+
+#[test]
+#[should_panic(expected = "were under way at once")]
+fn it_piles_up_too_if_all_keys_of_a_fetch_go_on_at_once() {
+    release_what_has_spilled(1, Some("whole-fetch-goes-on-at-once"));
 }

@@ -143,7 +143,7 @@ impl Share {
                 return self.serve_node(dataflow, place, later_work, |helping| placed.node.revisit(helping));
             }
             if !placed.node.is_settled() {
-                self.context.run_as(&placed.name, || placed.node.advance(true).map(|_| ()));
+                self.advance(dataflow, place);
                 dataflow.flush();
                 if !placed.node.is_settled() {
                     return Ending::Waiting;

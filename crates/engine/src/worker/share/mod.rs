@@ -13,7 +13,7 @@ use std::task::{self, Poll};
 use std::time::Duration;
 
 use weir_catalog::job::{Epoch, Generation};
-use weir_runtime::Moment;
+use weir_runtime::{Moment, faults};
 
 use self::closing::Closing;
 use self::gauges::Meter;
@@ -243,11 +243,25 @@ impl Share {
     }
 
     fn resume_waiting_records(&self, dataflow: &Dataflow) -> bool {
-        let (is_closing, mut has_worked) = (self.closing.get().is_some(), false);
-        for placed in dataflow.nodes.iter().filter(|_| !self.awaits_barrier()) {
-            self.context.run_as(&placed.name, || placed.node.advance(is_closing).map(|it| has_worked |= it));
+        let mut has_worked = false;
+        for place in (0..dataflow.nodes.len()).filter(|_| !self.awaits_barrier()) {
+            has_worked |= self.advance(dataflow, place);
         }
         dataflow.flush();
+        has_worked
+    }
+
+    /// Lets a node go on with records that waited, if there is room for what they may emit. Says whether it did.
+    ///
+    /// Unlike [`Share::admits`], this asks only the nodes after it. A full node empties by going on, so if it waited
+    /// for itself, or two waited for each other, the barrier would never pass.
+    fn advance(&self, dataflow: &Dataflow, place: usize) -> bool {
+        let (placed, later) = (&dataflow.nodes[place], &dataflow.nodes[place + 1..]);
+        let has_room = self.exchange.borrow().has_room_after(placed.stage)
+            && !later.iter().any(|it| it.stage >= placed.stage && it.node.is_full())
+            || faults::planted("waiting-records-go-on-without-room");
+        let (is_closing, mut has_worked) = (self.closing.get().is_some(), false);
+        self.context.run_as(&placed.name, || placed.node.advance(is_closing, has_room).map(|it| has_worked = it));
         has_worked
     }
 
