@@ -80,6 +80,21 @@ fn a_gap_that_the_client_will_fill_is_not_reported_on_a_connection_that_has_had_
     });
 }
 
+/// It has given the first batch up, and does not begin a new epoch until it is told of the gap.
+#[test]
+fn a_producer_that_never_sends_a_batch_twice_hears_of_its_gap_too() {
+    check_seeds(0..2, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (mut connection, first) = (world.connect().await, world.new_producer().await);
+        assert_eq!(write(&mut connection, small(first)).await, Ok(0));
+        for number in 2..7 {
+            assert_eq!(write(&mut connection, small(first.after(number))).await, Err(NotEnoughReplicas));
+            simulation.sleep(seconds([1, 50][simulation.seed() as usize % 2])).await;
+        }
+        assert_eq!(write(&mut connection, small(first.after(7))).await, Err(ErrorCode::OutOfOrderSequenceNumber));
+    });
+}
+
 #[test]
 fn a_forgotten_producer_is_told_at_its_first_try() {
     check_seeds(0..1, async |simulation| {

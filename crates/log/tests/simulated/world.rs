@@ -79,7 +79,7 @@ impl World {
 
     /// A client hears of a gap once it has insisted on the batch behind it for a while.
     pub async fn expect_gap(&self, connection: &mut Connection, request: ProduceRequest) {
-        for _ in 0..2 {
+        for _ in 0..5 {
             assert_eq!(write(connection, request.clone()).await, Err(ErrorCode::NotEnoughReplicas));
         }
         self.simulation.sleep(seconds(5)).await;
