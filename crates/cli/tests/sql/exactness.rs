@@ -196,7 +196,7 @@ fn a_key_of_rollup_is_not_told_from_an_expression_by_its_constants_alone() {
 }
 
 #[test]
-fn nor_by_a_condition_that_postgresql_rewrites_or_a_null() {
+fn nor_by_anything_else_that_postgresql_rewrites() {
     let fixture = Fixture::small();
     let mut client = fixture.client();
     let rollup = |value, key| format!("SELECT {value} FROM (VALUES (7)) v (id) GROUP BY id, ROLLUP ({key})");
@@ -205,6 +205,9 @@ fn nor_by_a_condition_that_postgresql_rewrites_or_a_null() {
         ("1 + (id > 3)::int", "1 + (NOT id <= 3)::int"),
         ("id / 3", "nullif(id, NULL) / 3"),
         ("id / 3", "id / coalesce(id + NULL, 3)"),
+        ("round(id::numeric)", "round(id::numeric, 0)"),
+        ("lpad(id::text, 5)", "lpad(id::text, 5, ' ')"),
+        ("coalesce(id) + 1", "coalesce(id, NULL) + 1"),
     ] {
         client.fails(&rollup(one, other), "0A000");
         client.fails(&rollup(other, one), "0A000");

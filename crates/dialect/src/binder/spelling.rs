@@ -76,6 +76,14 @@ impl Binder<'_> {
             if written().filter(is_rival).chain([key]).any(|value| has_part(value, is_foregone)) {
                 return Err(ambiguous("cannot share a column with a condition or a choice that constants decide"));
             }
+            let is_within = |one: &Typed, other: &Typed| has_part(other, |part| *part == one.expr);
+            let is_apart = |it: &&Typed| !is_within(it, key) && !is_within(key, it) && !keys.contains(it);
+            let is_computed = |it: &Typed| it.expr.try_as_col().is_none();
+            if others().any(|other| is_within(other, key))
+                && written().filter(is_rival).filter(is_apart).any(is_computed)
+            {
+                return Err(ambiguous("that is computed from another cannot stand beside a second value like it"));
+            }
             let mut uses = self.written.iter().flatten().filter(|(value, _)| value == key);
             if uses.any(|(value, depth)| value.spelling != key.spelling || *depth != self.scopes.len()) {
                 return Err(ambiguous("must be written the same way each time, and not in a subquery"));
