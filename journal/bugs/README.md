@@ -127,34 +127,39 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [E11](E11-dropped-sink-keeps-transactions.md) | a dropped sink was left with transactions to abort by hand | fixed |
 | [E11](E11-precommitted-metric.md) | `weir_precommitted_transactions` was 0 with PostgreSQL | fixed |
 
+## Found since
+
+| what happened | found by | state |
+| --- | --- | --- |
+| [A stray `END` cut a query short, and two names were wrong](stray-end-and-names.md) | a tester | fixed |
+| [An upgrade misread plain, derived types](upgrade-misreads-derived-types.md) | a tester | fixed |
+| [A refusal made an idempotent producer store other records twice](new-epoch-doubles-records.md) | a tester | fixed in part; no broker can fix the rest |
+| [A producer that outlived a restore had its records acknowledged and dropped](producer-ids-given-out-again.md) | a tester | fixed |
+| [After a loss was accepted, the other history's bytes were served](bytes-of-another-history.md) | a tester | fixed |
+| [One machine of a former founding stopped the new cluster for good](former-founding-halts-the-new.md) | a tester | open; a fix was tried and undone, and another is left to try |
+| [Refused and repeated batches pushed records out of the log](refused-batches-push-records-out.md) | a tester, by reading | fixed |
+| [In PostgreSQL, stopped time counted towards `kept_changes`](postgres-counts-stopped-time.md) | a tester, by reading | fixed |
+| [A broker that limped on a sound machine kept its partitions](limping-process-on-a-sound-machine.md) | the check of the promises | fixed |
+| [A firewall around one zone's stores stopped commits for over a minute](zone-behind-a-firewall.md) | the check of the promises | fixed |
+| [A limping worker on a sound machine was never left out](limping-worker.md) | the check of the promises | fixed |
+| [The status showed a watermark that a recovery then took back](watermark-in-the-status.md) | the check of the promises | fixed |
+| [Four late or false verdicts, which other seeds showed](late-and-false-verdicts.md) | the simulator | fixed |
+| [With all disks very slow, a write could fail for over a minute](write-never-gets-more-time.md) | the simulator | fixed |
+| [A leader with very slow links never convicted itself](slow-leader-questions-no-witness.md) | the simulator | fixed |
+| [A writer kept a slow store whose verdict came while it was opening its first extent](verdict-before-first-contact.md) | the simulator | fixed |
+| [A job whose workers were all on one machine never left it](only-worker-is-never-blamed.md) | the simulator | fixed |
+| [Reads waited ever longer for the only store that was no suspect](reads-wait-for-the-only-fit-store.md) | the simulator | fixed |
+| [Mended suspects stayed out if the last two sound machines failed each other](no-witness-for-a-trial.md) | the simulator | fixed |
+| [On very slow links a busy producer waited for two flushes each time](busy-producer-waits-for-two-flushes.md) | the simulator | fixed |
+| [A broker that started while the stores were away answered nobody](broker-starts-while-stores-are-away.md) | a developer | fixed |
+| [`weir upgrade` and `weir lookup` blamed the job's program while most stores were away](program-blamed-for-absent-stores.md) | a developer | fixed |
+| [Two copies of the job's program were made at once](two-copies-of-a-program-at-once.md) | a test | fixed |
+| [A rolling restart cut off the answer to an upgrade](restart-cuts-off-an-upgrade.md) | a test | fixed |
+| [A test of two PostgreSQL servers failed now and then](two-servers-test-was-flaky.md) | a test | fixed |
+
 Also:
 
-- [A broker that limped on a sound machine kept its partitions](limping-process-on-a-sound-machine.md)
-- [A stray `END` cut a query short, and two names were wrong](stray-end-and-names.md)
-- [An upgrade misread plain, derived types](upgrade-misreads-derived-types.md)
-- [A firewall around one zone's stores stopped commits for over a minute](zone-behind-a-firewall.md)
-- [A limping worker on a sound machine was never left out](limping-worker.md)
-- [Four late or false verdicts, which other seeds showed](late-and-false-verdicts.md)
-- [The status showed a watermark that a recovery then took back](watermark-in-the-status.md)
-- [With all disks very slow, a write could fail for over a minute](write-never-gets-more-time.md)
-- [A leader with very slow links never convicted itself](slow-leader-questions-no-witness.md)
 - [Tests that were changed, as checked by somebody else](review-of-changed-tests.md)
 - [The windows that old disks leave](old-disks-windows.md)
-- [A writer kept a slow store whose verdict came while it was opening its first extent](verdict-before-first-contact.md)
-- [A job whose workers were all on one machine never left it](only-worker-is-never-blamed.md)
-- [Reads waited ever longer for the only store that was no suspect](reads-wait-for-the-only-fit-store.md)
-- [Mended suspects stayed out if the last two sound machines failed each other](no-witness-for-a-trial.md)
-- [A broker that started while the stores were away answered nobody](broker-starts-while-stores-are-away.md)
-- [On very slow links a busy producer waited for two flushes each time](busy-producer-waits-for-two-flushes.md)
-- [A refusal made an idempotent producer store other records twice](new-epoch-doubles-records.md): fixed in part; no broker can fix the rest
-- [Two copies of the job's program were made at once](two-copies-of-a-program-at-once.md)
-- [A rolling restart cut off the answer to an upgrade](restart-cuts-off-an-upgrade.md)
-- [A test of two PostgreSQL servers failed now and then](two-servers-test-was-flaky.md)
 - [What the fixes cost the standard run](what-the-fixes-cost.md)
-- [A producer that outlived a restore had its records acknowledged and dropped](producer-ids-given-out-again.md)
-- [After a loss was accepted, the other history's bytes were served](bytes-of-another-history.md)
-- [One machine of a former founding stopped the new cluster for good](former-founding-halts-the-new.md)
-- [Refused and repeated batches pushed records out of the log](refused-batches-push-records-out.md)
-- [In PostgreSQL, stopped time counted towards `kept_changes`](postgres-counts-stopped-time.md)
-- [`weir upgrade` and `weir lookup` blamed the job's program while most stores were away](program-blamed-for-absent-stores.md)
 - [What testers suspected from reading the code](leads-of-testers.md)

@@ -35,6 +35,8 @@ The client then begins a new epoch for all partitions, and sends again what the 
 three runs of 130 s doubled 9, 21 and 10 of 814,000 records. A minute without faults doubled none. Java's client was not tried.
 From reading only: `CORRUPT_MESSAGE` counts as retriable here and so is not put off, though librdkafka may take it as final.
 
-**Mended: gaps.** A batch behind a gap is now put off on any connection, until the client has sent that very batch three times, over 5 s. So a client that has really given a batch up hears of it that much later.
+**Mended: gaps.** A batch behind a gap is now put off on any connection, until its partition has had no other answer there for five tries and 5 s. So a client that has really given a batch up hears of it that much later.
 `a_gap_that_the_client_will_fill_is_not_reported_on_a_connection_that_has_had_no_trouble` failed before. The tester's case doubled 9 to 21 records in each run, and now none of 1.5 million in two, with no new epoch.
 Two tests that expected the error at once now insist first.
+That mend first counted the tries of each batch. Its tester found that a producer with few retries then never heard of its gap, and could not write to that partition again.
+`a_producer_that_never_sends_a_batch_twice_hears_of_its_gap_too` failed before.

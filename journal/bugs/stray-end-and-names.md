@@ -26,4 +26,5 @@ on its columns has a choice or a condition that constants decide. The last three
 But PostgreSQL simplifies more than constants before it looks for keys. Inside a key of `ROLLUP` that overlaps another, it takes `id IN (7)` for `id = 7`, `NOT id <= 3` for `id > 3`, and `nullif(id, NULL)` for `id`.
 The ledger does not, so subtotals differ if a query uses both spellings.
 
-**Mended again.** Such a key may have no condition inside it at all, and neither it nor an expression of its type may compute with `NULL`. `nor_by_a_condition_that_postgresql_rewrites_or_a_null` shows it.
+**Mended again.** Such a key may have no condition inside it at all, and neither it nor an expression of its type may compute with `NULL`. PostgreSQL also inlines functions, as in `round(x)` for `round(x, 0)`.
+So beside a key that is computed from another, no other value of its type may be computed from its columns, unless one of the two is a part of the other. `nor_by_anything_else_that_postgresql_rewrites` shows these.
