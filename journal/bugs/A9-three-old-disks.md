@@ -109,3 +109,7 @@ Found by a tester who read the above.
 **Cost.** While promises wait for the stores, a disk that has room frees none.
 
 **Left.** A full store still deletes after a minute, or a cluster whose bookmarks lack room could never go on. `stuck_stores_keep_what_a_checkpoint_replaces_though_their_disks_are_full` is expected to fail.
+
+**Attack.** Somebody who had not written the fix blocked the renaming of all bookmarks in a real cluster, shortened `retention`, and after two minutes put back the voters' disks from before that. The old build had deleted 100 acknowledged records, and the new one still had them.
+With the voters left alone, it deleted them once the bookmarks moved. With full disks it deleted them after a minute, so what is left can cost the log's records as well as the job's state. A disk counts as full for this while it still has its reserve, and so has room for a bookmark.
+Disks that were full to the last byte for 75 s under load only delayed the job, and every bill was right.

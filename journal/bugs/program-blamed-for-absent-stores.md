@@ -11,3 +11,6 @@ Found by a tester who read the code.
 **Test.** `the_program_is_not_blamed_while_most_stores_are_away` in `cli/tests/operate/upgrade.rs`. The failure was seen by hand, with the same pauses.
 
 **Cost.** That error comes 15 s later.
+
+**Attack.** Somebody who had not written the fix paused two stores of three. The old build blamed the program. The new one named the voters and the stores, after 75 s for a look-up and 91 s for an upgrade. Look-ups that had to wait for their turn said the same after 150 s.
+Once the stores were back, the job went on and a look-up was answered. Nothing new was found.

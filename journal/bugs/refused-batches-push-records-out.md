@@ -12,3 +12,6 @@ Found by a tester who read the code.
 
 **Cost.** Such bytes lie on the disks until the records around them go, and `retention_mib` no longer bounds them. So a producer that does nothing but repeat itself can fill the disks, which stops writes and loses nothing.
 A shorter `retention` frees them. No format has changed.
+
+**Attack.** Somebody who had not written the fix sent 20 MB each of repeats, of batches after a gap, of a stale epoch and of an unknown producer, with `retention_mib` at 8. The old build deleted the one record, and the new one kept it.
+Records that were too large took no room in either. New records between repeats still pushed old ones out. A flood of repeats filled the disks: shortening `retention_mib` then freed nothing, and shortening `retention` freed all. The old build did the same under that flood. Nothing new was found.

@@ -153,3 +153,13 @@ Read, and not run, by somebody who had not written them. All but the last are in
 | `nor_does_one_that_is_never_done_with_tidying_stop_the_job`, `a_type_that_loses_something_as_it_is_written_loses_it_only_once` | Stricter. Expected failures became tests, and each has more cases. The second now finds the cents before the checksum, and still demands 29. Its case for a table is a new expected failure, which the README lists. |
 | `one_that_stops_tidying_does_not_read_what_the_old_program_would_not_have` | As strict against a misreading, with six cases for one. The test that it replaces also demanded that such a program is accepted. It is now refused, and the documents say so. |
 | `restated_records_wait_for_room_on_their_way_to_another_worker`, in `spilling.rs` | Stricter. It only lost its mark as an expected failure. |
+
+## The tests of stores that are stuck for minutes
+
+Read and run by somebody who had not written them. They are in `old_disks.rs`.
+
+| Test | Verdict |
+|---|---|
+| `slow_stores_keep_what_a_checkpoint_replaces_while_the_voters_may_yet_lose_that` | As strict. Its story moved into a function, with the same seeds, wait, limit and demand. The two new steps leave its disks as they were. |
+| `stuck_stores_keep_what_a_checkpoint_replaces_for_however_long` | New, and stricter: the same demand after three minutes. |
+| `stuck_stores_keep_what_a_checkpoint_replaces_though_their_disks_are_full` | A new expected failure, which the README lists. It replaces no test. Any wrong result of the last read passes for the failure, and not only a deleted copy. |
