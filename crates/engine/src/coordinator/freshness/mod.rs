@@ -59,6 +59,7 @@ impl Freshness {
     pub fn recall(&mut self, covers_ms: i64) {
         let covers_ms = covers_ms.min(self.covers_ms);
         (self.marks[0].at_ms, self.barrier_ms, self.covers_ms) = (covers_ms, covers_ms, covers_ms);
+        self.next_mark_ms = covers_ms;
     }
 
     /// Notes the offsets that a generation starts from.

@@ -72,6 +72,15 @@ fn a_successor_knows_the_age_of_the_backlog_that_it_inherits() {
 }
 
 #[test]
+fn it_keeps_that_age_through_commits_while_a_source_does_not_say_where_it_ends() {
+    let mut freshness = Freshness::new(100_000);
+    freshness.resume(&at([20_000, 20_000]));
+    freshness.recall(20_000);
+    commit(&mut freshness, 102_000, [100_000, 20_000]);
+    assert_eq!(seconds(freshness.lag(103_000).now), 83);
+}
+
+#[test]
 fn a_partition_that_the_job_does_not_know_counts_as_lag() {
     let mut freshness = fed_until(5000);
     for now in (10_000..=60_000).step_by(5000) {
