@@ -22,6 +22,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use async_trait::async_trait;
@@ -94,7 +95,9 @@ impl PostgresSink {
     fn publication(&self, Commit { epoch, transactions, offsets }: Commit<'_>) -> String {
         let offsets = || offsets.iter().flat_map(|(topic, all)| all.iter().map(move |offset| (topic, offset)));
         let now = self.server.host.now();
-        let passed = now - self.published_at.replace(Some(now)).unwrap_or(now);
+        // In a longer time the job was frozen, or got nowhere.
+        let longest = 2 * self.settings.interval + Duration::from_secs(2);
+        let passed = longest.min(now - self.published_at.replace(Some(now)).unwrap_or(now));
         format!(
             "SELECT publish({}, {}, {}, {}, {}, {}, {}, {})",
             epoch.0,

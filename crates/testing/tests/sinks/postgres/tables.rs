@@ -75,6 +75,22 @@ fn time_in_which_the_cluster_is_stopped_does_not_count_towards_kept_changes() {
 }
 
 #[test]
+fn nor_does_most_of_a_time_in_which_it_is_frozen() {
+    const KEPT: Duration = Duration::from_secs(3);
+    let server = Server::start(SETTINGS);
+    on_real_host(async |host| {
+        let settings = Settings { kept_changes: KEPT, interval: Duration::from_millis(100), ..Settings::default() };
+        let job = Process::with(&host, Realm::new(1, 0), &connection(&server), &settings, stock());
+        job.fence(1).await.unwrap();
+        job.write_epoch(1, |rows| set(rows, "a", 1)).await;
+        host.sleep(KEPT).await;
+        job.write_epoch(2, |rows| set(rows, "a", 2)).await;
+        let oldest = server.query("SET weir.expired_changes = 'skip'; SELECT min(epoch) FROM order_changes");
+        assert_eq!(oldest.lines().last(), Some("1"));
+    });
+}
+
+#[test]
 fn a_reader_that_may_need_expired_changes_gets_an_error() {
     let server = Server::start(SETTINGS);
     on_real_host(async |host| {
