@@ -142,6 +142,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A broker that limped on a sound machine kept its partitions](limping-process-on-a-sound-machine.md) | the check of the promises | fixed |
 | [A firewall around one zone's stores stopped commits for over a minute](zone-behind-a-firewall.md) | the check of the promises | fixed |
 | [A limping worker on a sound machine was never left out](limping-worker.md) | the check of the promises | fixed |
+| [A new coordinator forgot the lag while a broker did not answer](successor-forgets-the-lag.md) | the check of the promises | fixed |
 | [The status showed a watermark that a recovery then took back](watermark-in-the-status.md) | the check of the promises | fixed |
 | [Four late or false verdicts, which other seeds showed](late-and-false-verdicts.md) | the simulator | fixed |
 | [With all disks very slow, a write could fail for over a minute](write-never-gets-more-time.md) | the simulator | fixed |

@@ -11,10 +11,12 @@ Found by a tester who compared the sink with [A33](A33-clock-jumps-and-stopped-t
 **Test.** `time_in_which_the_cluster_is_stopped_does_not_count_towards_kept_changes` in `testing/tests/sinks/postgres/tables.rs`, seen to fail first.
 
 **Cost.** Each recovery keeps changes for an interval longer, and for as long as it took. The sink's own table `epochs` has a new column, and `publish` a new argument. A schema belongs to one cluster, and
-clusters made by `6ce34e4` are refused already. A coordinator that is frozen, and then goes on without a recovery, counts that time.
+clusters made by `6ce34e4` are refused already.
 
 **Attack.** Somebody who had not written the fix stopped the cluster, and then PostgreSQL, each for longer than `kept_changes`. The old build let the changes expire, and the new one kept them. They still expired on time after four coordinators were killed, and after `weir set kept_changes`.
 The last cost is real: when all processes were paused for that long, the changes expired, while the ledger kept its own. Time in which the stores are paused counts in both.
 
 A schema from before this change was refused, and a dump of it was the same afterwards. That was tried with a cluster founded again under the same id, also where the first epoch was only prepared, and with a cluster started from its savepoint, which then went on in another schema.
 `weir upgrade` from a job of `deca3871` is refused too, since `publish` lacks its new argument, and the old job goes on.
+
+**Mended.** At most two intervals and 2 s count between two epochs, so a job whose epochs are slower than that keeps its changes longer. `nor_does_most_of_a_time_in_which_it_is_frozen` failed before.
