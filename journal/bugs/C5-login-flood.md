@@ -28,3 +28,6 @@ waited whenever the line had time to spend. It now accepts first. No test forces
 let none of 48 honest TLS handshakes finish within 4 s, and before the fix 41 did. With three loops it was 23 against 48. The cluster's own processes were not tried in that flood.
 
 **Mended.** The line now has a turn after every 16 calls, if it has time to spend.
+
+**Attack on that mend.** With six loops that connect and hang up, 32 of 48 honest handshakes now finish, where none of 24 did. Ten could not connect, and six had no answer in 4 s. The first script still passes, with a recovery in 0.5 s.
+With both floods at once, from five processes on the cluster's own four cores, a recovery took 0.5, 9.6 and 13.6 s. Before the mend it took 3.5 and 4.1 s. So few runs do not show whether the mend is the cause.

@@ -25,3 +25,7 @@ When all four kept their stores, nothing was served, but the status said only th
 
 **Undone.** That fix let an empty cluster acknowledge records where it had halted, which is worse than the halt that it ended. So this bug is open, and both tests are expected to fail.
 Not tried: to draw the founding's number at `weir format`, and not at the first start. Disks that are put back would then be of the same founding, and formatting again would give another.
+
+**Attack on the undoing.** On real processes, voters that go back to images made just after `weir format` halt the cluster again, and the status says why. That held whether the other machines ran on or were restarted,
+and whether or not two voters' machines kept their stores. With the newest disks back, all 50 records were there. The first cases of [producer ids](producer-ids-given-out-again.md), in three forms,
+and of [another history's bytes](bytes-of-another-history.md), on three machines and on five, are still gone.

@@ -40,3 +40,9 @@ From reading only: `CORRUPT_MESSAGE` counts as retriable here and so is not put 
 Two tests that expected the error at once now insist first.
 That mend first counted the tries of each batch. Its tester found that a producer with few retries then never heard of its gap, and could not write to that partition again.
 `a_producer_that_never_sends_a_batch_twice_hears_of_its_gap_too` failed before.
+
+
+**Attack on that mend.** The first case is gone. In two runs with 34 pauses, librdkafka began no new epoch, and none of 1.6 million records was doubled. Java's client 4.1 sent 235,000 of them, and lost none.
+But the mend has a new bug: **a producer with few retries never hears of a gap.** Neither client raises its epoch when a batch runs out of retries. Each later batch then runs out within its own 5 s, and the next begins the count again.
+After the stores had been paused for 20 s, librdkafka with 3 or 5 retries stored nothing in the 35 s that were watched, in both runs. Nor did Java's client with 3, in one of the two. Before the mend all had recovered within 5 s.
+Producers with the default retries, or with only a short timeout, recover. The count should be kept for the producer and its partition, and not for one batch.

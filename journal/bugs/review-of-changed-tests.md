@@ -163,3 +163,16 @@ Read and run by somebody who had not written them. They are in `old_disks.rs`.
 | `slow_stores_keep_what_a_checkpoint_replaces_while_the_voters_may_yet_lose_that` | As strict. Its story moved into a function, with the same seeds, wait, limit and demand. The two new steps leave its disks as they were. |
 | `stuck_stores_keep_what_a_checkpoint_replaces_for_however_long` | New, and stricter: the same demand after three minutes. |
 | `stuck_stores_keep_what_a_checkpoint_replaces_though_their_disks_are_full` | A new expected failure, which the README lists. It replaces no test. Any wrong result of the last read passes for the failure, and not only a deleted copy. |
+
+## The tests that changed with gaps, with the undone fix of foundings, and with new timings
+
+Checked by somebody who had written none of these changes. All the new tests were run. So were the old forms of the second and third.
+
+| Test | Verdict |
+|---|---|
+| `an_epoch_is_described_once_…`, in `scale/growth.rs` | **The old one was wrong**: it also counted the previous epoch's description, on its way to the two voters that lag. As strict. It still counts one whole interval, a second later, and finds exactly five. The limits are unchanged, and the voters' bytes come out as before. |
+| `state_is_dropped_only_on_request_…`, in `upgrades/refusals.rs` | **The old one was wrong**: its machines hear of an upgrade up to 3 s apart, and the job waits 1.5 s for the next worker, as it did at `6ce34e4`. In the failed run two machines came 2.3 s after the first. As strict about state, and it allows a second restart only if the job began short. But its one seed does begin short, so **it no longer shows an upgrade that takes one restart**. A job that waited for nobody would pass. |
+| `a_worker_whose_output_is_stuck_…`, in `progress.rs` | **The old one was wrong.** It failed 3 of 171 seeds, and in each the job went on committing every second, for 6 to 15 s after the fault. As strict where the job stops at once. Elsewhere its 20 s begin a second before the last commit, and it allows 60 s in all. It passed 64 seeds. |
+| `batches_resent_to_a_new_leader_get_their_first_offsets` | As strict. The old one was not wrong: it showed the answer that the fix has changed. The new one demands the same error and records, and the two answers before it. |
+| `a_gap_is_not_reported_to_requests_that_were_under_way_…` | **Weaker**, by reading. The first try of any gap is now put off, so it would pass without the rule of five requests, which it was written for. No other test shows that rule. It should send batches that are too large. And like the test above it repeats one batch, so both miss [a producer that moves on to the next](new-epoch-doubles-records.md). |
+| The two tests of a former founding, in `stories/histories.rs` | They were right, and their seeds and demands are unchanged. They are expected to fail because [their fix was undone](former-founding-halts-the-new.md). Both fail on the halt that the README's known issues describe. |

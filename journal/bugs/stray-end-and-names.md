@@ -28,3 +28,9 @@ The ledger does not, so subtotals differ if a query uses both spellings.
 
 **Mended again.** Such a key may have no condition inside it at all, and neither it nor an expression of its type may compute with `NULL`. PostgreSQL also inlines functions, as in `round(x)` for `round(x, 0)`.
 So beside a key that is computed from another, no other value of its type may be computed from its columns, unless one of the two is a part of the other. `nor_by_anything_else_that_postgresql_rewrites` shows these.
+
+**Mended again.** Such a key may have no condition inside it at all, and neither it nor an expression of its type may compute with `NULL`. `nor_by_a_condition_that_postgresql_rewrites_or_a_null` shows it.
+
+**Attack on that mend.** The first cases are refused. But of 803 queries with two spellings of a key, 28 still had other subtotals than in PostgreSQL 15, which also puts the bodies of its SQL functions in their place.
+It takes `round(x)` for `round(x, 0)` and `1 + d` for `d + 1`, and does the like with `trunc`, `lpad`, `rpad`, `log`, `date_part` and intervals. The rule for `NULL` also misses `coalesce(id, NULL)` and `id IN (NULL)`.
+Each takes a computed key that overlaps another, and both spellings in one query.

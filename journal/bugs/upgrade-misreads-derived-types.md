@@ -26,3 +26,5 @@ A `u32` that became a `NonZeroU32` was not refused, and a saved 0 stopped the jo
 and declares a `serde(remote)` helper inside its method. By reading, the helper's name then contains that of the enclosing `impl`. The same code in the type's own module is refused.
 
 **Mended again.** An `impl` of `Deserialize` that only surrounds the derived code no longer counts. The test of `serde(remote)` has that case too.
+
+**Attack on that mend.** On real processes, that upgrade is now refused, and the sum stays right. The three earlier cases are still refused, and an unchanged type is accepted. Reading the rule showed no further way past it.
