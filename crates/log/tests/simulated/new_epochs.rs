@@ -47,6 +47,20 @@ fn a_refusal_waits_until_the_batch_before_it_is_settled() {
 }
 
 #[test]
+fn a_refusal_is_not_reported_to_requests_that_were_under_way_however_late_they_come() {
+    check_seeds(0..4, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (mut connection, first) = (world.connect().await, world.new_producer().await);
+        leave_in_doubt(&world, &mut connection, first).await;
+        simulation.sleep(seconds(60)).await;
+        for number in 1..6 {
+            assert_eq!(write(&mut connection, large(first.after(number))).await, Err(NotEnoughReplicas));
+        }
+        assert_eq!(write(&mut connection, large(first.after(1))).await, Err(MessageTooLarge));
+    });
+}
+
+#[test]
 fn a_gap_is_not_reported_to_requests_that_were_under_way_however_late_they_come() {
     check_seeds(0..4, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;

@@ -83,6 +83,39 @@ fn a_program_that_would_misread_or_lose_anything_is_refused_and_the_job_never_no
     });
 }
 
+/// Machines hear of an upgrade up to three seconds apart, and the job does not wait that long for the last. So it restarts
+/// once more if it began without one. Says whether it did.
+async fn expect_planned_restarts(cluster: &TestCluster, release: u64) -> bool {
+    let began_short = async {
+        loop {
+            match cluster.report().await.filter(|it| it.release == ReleaseId(release) && !it.workers.is_empty()) {
+                Some(report) => return report.workers.len() < cluster.machines().len(),
+                None => cluster.simulation().sleep(Duration::from_millis(10)).await,
+            }
+        }
+    };
+    let began_short = cluster.simulation().within(Duration::from_secs(60), "the new program", began_short).await;
+    settle(cluster).await;
+    let planned = cluster.report().await.unwrap().recoveries.into_iter().filter(|recovery| recovery.is_planned);
+    let (causes, upgrade) = (planned.map(|recovery| recovery.cause), format!("the job is upgraded to /job-{release}"));
+    let causes = Vec::from_iter(causes.skip_while(|cause| release > 1 && *cause != upgrade));
+    assert_eq!(causes, [&upgrade, "more workers are available"][..=usize::from(began_short)]);
+    began_short
+}
+
+#[test]
+fn most_upgrades_cost_one_restart() {
+    run(version(1), async |cluster| {
+        let mut second_restarts = 0;
+        for release in 1..=8 {
+            cluster.commit().await;
+            cluster.upgrade(version(1), &[]).await.unwrap();
+            second_restarts += usize::from(expect_planned_restarts(cluster, release).await);
+        }
+        assert!(second_restarts < 4, "{second_restarts} of eight cost two");
+    });
+}
+
 #[test]
 fn state_is_dropped_only_on_request_and_starts_empty_if_it_comes_back() {
     run(version(1), async |cluster| {
@@ -90,20 +123,7 @@ fn state_is_dropped_only_on_request_and_starts_empty_if_it_comes_back() {
         cluster.commit().await;
         let changes = cluster.upgrade(version(0), &["added 0/notes"]).await.unwrap();
         assert_eq!(Vec::from_iter(changes.dropped), ["added 0/notes"]);
-        // Machines hear of it up to three seconds apart, and the job does not wait that long for the last.
-        let began_short = async {
-            loop {
-                match cluster.report().await.filter(|it| it.release == ReleaseId(1) && !it.workers.is_empty()) {
-                    Some(report) => return report.workers.len() < cluster.machines().len(),
-                    None => cluster.simulation().sleep(Duration::from_millis(10)).await,
-                }
-            }
-        };
-        let began_short = cluster.simulation().within(Duration::from_secs(60), "the new program", began_short).await;
-        settle(cluster).await;
-        let planned = cluster.report().await.unwrap().recoveries.into_iter().filter(|recovery| recovery.is_planned);
-        let causes = ["the job is upgraded to /job-1", "more workers are available"];
-        assert_eq!(Vec::from_iter(planned.map(|recovery| recovery.cause)), causes[..=usize::from(began_short)]);
+        expect_planned_restarts(cluster, 1).await;
         let changes = cluster.upgrade(version(1), &[]).await.unwrap();
         assert_eq!(Vec::from_iter(changes.added), ["added 0/notes"]);
         settle(cluster).await;
