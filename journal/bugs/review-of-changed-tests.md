@@ -176,3 +176,5 @@ Checked by somebody who had written none of these changes. All the new tests wer
 | `batches_resent_to_a_new_leader_get_their_first_offsets` | As strict. The old one was not wrong: it showed the answer that the fix has changed. The new one demands the same error and records, and the two answers before it. |
 | `a_gap_is_not_reported_to_requests_that_were_under_way_…` | **Weaker**, by reading. The first try of any gap is now put off, so it would pass without the rule of five requests, which it was written for. No other test shows that rule. It should send batches that are too large. And like the test above it repeats one batch, so both miss [a producer that moves on to the next](new-epoch-doubles-records.md). |
 | The two tests of a former founding, in `stories/histories.rs` | They were right, and their seeds and demands are unchanged. They are expected to fail because [their fix was undone](former-founding-halts-the-new.md). Both fail on the halt that the README's known issues describe. |
+
+What those two replacements had ceased to show has tests again: `a_refusal_is_not_reported_to_requests_that_were_under_way_however_late_they_come` and `most_upgrades_cost_one_restart`.

@@ -78,7 +78,8 @@ impl Binder<'_> {
             }
             let is_within = |one: &Typed, other: &Typed| has_part(other, |part| *part == one.expr);
             let is_apart = |it: &&Typed| !is_within(it, key) && !is_within(key, it) && !keys.contains(it);
-            let is_computed = |it: &Typed| it.expr.try_as_col().is_none();
+            // A choice, such as the label of a subtotal, stays one unless constants decide it.
+            let is_computed = |it: &Typed| !matches!(it.expr, Planned::Column(_) | Planned::Case(_));
             if others().any(|other| is_within(other, key))
                 && written().filter(is_rival).filter(is_apart).any(is_computed)
             {
