@@ -101,3 +101,44 @@ The wait is the longest through which enough was alive, in seconds.
 | zone-stores-438 | `--meters 50000` | 117 to 226 | 2 | 989,998 | 92 | P36 |
 | zone-stores-440 | `--meters 50000` | 163 to 187 | 2 | 1,004,498 | 72 | P36 |
 | zones-406 | `--meters 50000` | 132 to 169 | 52 | 1,602,998 | 8 |  |
+
+## After the next batch of fixes
+
+18 runs of `52f8450`, with 232 faults and 28 million records: **73 promises held, 1 was broken, and 14 were not checked.** No run lost an acknowledged record or got a result wrong.
+The checker was not changed. There was no time for `crashes` and `kafka`. P6, P9, P23, P32, P41, P43, P50, P51, P52, P55, P59, P64, P83 and P84 were not checked.
+
+**The three mends hold.**
+
+- A zone without the others' stores: `zone-stores` 438 and 440 and `whole-zones` 418 waited 49, 45 and 44 s, where they had waited 92, 72 and 65.
+  The runs named `wall-` are [further attacks](bugs/zone-behind-a-firewall.md), and are not among the checker's scenarios.
+- `longer-runs`, which is not among them either, stops one machine's workers for 900 ms and runs them for 25, for 150 s, at 100,000 readings a second.
+  The machine was left out after 13 s, and the longest wait was 7 s, where it had been 135.
+- In `given-up` 439 the watermark did not go back.
+
+**P67 broke: a new coordinator forgets the lag while a broker does not answer. Not mended when this was written.** In `whole-zones --seed 418` the coordinator changed while a zone's brokers were behind a firewall.
+The reported lag fell from 21 s to 2, and the status once said "Output is on time" while a partition had waited for 24 s.
+From reading: `Freshness::recall` leaves `next_mark_ms` at the time of the takeover. If the sources never say where they end, the first commit counts all input up to then as covered.
+It repeats on five machines with checkpoints of 5 s: drop the packets from other machines to one broker's port, and kill the coordinator 16 s later. Without the kill, no promise broke. Those two runs are not in the counts.
+
+Up to four clusters shared 8 cores of a busy computer. Each run was made once, but a first start of `longer-runs` was stopped for want of disk space, and was not judged.
+
+| run | options | load | faults | records | longest wait | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| careless-507 |  | 107 to 87 | 14 | 955,998 | 3 |  |
+| disks-508 |  | 107 to 89 | 6 | 195,998 | 5 |  |
+| given-up-439 |  | 57 to 83 | 16 | 11,564 | 2 |  |
+| growth-515 |  | 52 to 26 | 7 | not audited | 3 |  |
+| history-511 |  | 79 to 37 | 56 | 997,498 | 5 |  |
+| hostile-516 |  | 78 to 52 | 6 | 1,495,998 | 3 |  |
+| longer-runs-4 |  | 20 to 36 | 1 | 16,710,998 | 7 |  |
+| postgres-512 |  | 121 to 87 | 23 | 29,280 | 24 |  |
+| s3-514 |  | 63 to 26 | 28 | 46,060 | 16 |  |
+| storm-505 |  | 120 to 121 | 50 | 1,758,498 | 5 |  |
+| upgrades-509 |  | 65 to 39 | 8 | 458,998 | 3 |  |
+| wall-brokers-520 |  | 81 to 79 | 1 | 638,998 | 22 |  |
+| wall-own-501 |  | 120 to 100 | 2 | 717,498 | 39 |  |
+| wall-rare-504 |  | 87 to 65 | 2 | 924,498 | 48 |  |
+| wall-three-502 |  | 100 to 81 | 2 | 714,498 | 39 |  |
+| whole-zones-418 |  | 50 to 107 | 6 | 1,320,998 | 44 | P67 |
+| zone-stores-438 |  | 39 to 120 | 2 | 782,498 | 49 |  |
+| zone-stores-440 |  | 45 to 120 | 2 | 745,498 | 45 |  |

@@ -27,3 +27,9 @@ Before the fix its seeds 3 and 5 waited 72 and 65 s, and most took the first mac
 
 **Cost.** One write of 2 KiB for each worker whose restore takes over 4 s. A sound machine that waits for two silent stores is more easily left out along with the culprit.
 No format or protocol has changed.
+
+**Attack.** On real processes of `52f8450`, the three runs that had waited 65 to 92 s waited 44 to 49 s. Six more strikes did not break the fix: the coordinator's own zone, with its machine last (39 s),
+a zone of three machines (39 s), and checkpoints of 10 s (48 s), each twice, with 6 to 12 s between the machines. In `zone-stores` and in those six, no machine was taken back while the job waited for the next.
+The margin is 11 s, since the second round still takes a doubled limit. A firewall around a zone's brokers cost 22 s in one run and 40 s in another, where its two machines were left out and taken back in turn:
+the other partitions commit meanwhile, so no term is renewed. That run also showed [a wrong lag after a change of coordinator](../promises-after-third-fixes.md#after-the-next-batch-of-fixes).
+Not tried: a firewall around the stores that lets some packets through or stands for minutes, and a large state.
