@@ -9,3 +9,5 @@
 **Test.** `it_keeps_that_age_through_commits_while_a_source_does_not_say_where_it_ends` in `engine/src/coordinator/freshness/tests.rs`. It was seen to fail first.
 
 **Cost.** None.
+
+**Attack.** None yet, and the first case was not run again on real processes.
