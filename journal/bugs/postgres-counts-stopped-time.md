@@ -19,4 +19,5 @@ The last cost is real: when all processes were paused for that long, the changes
 A schema from before this change was refused, and a dump of it was the same afterwards. That was tried with a cluster founded again under the same id, also where the first epoch was only prepared, and with a cluster started from its savepoint, which then went on in another schema.
 `weir upgrade` from a job of `deca3871` is refused too, since `publish` lacks its new argument, and the old job goes on.
 
-**Mended.** At most two intervals and 2 s count between two epochs, so a job whose epochs are slower than that keeps its changes longer. `nor_does_most_of_a_time_in_which_it_is_frozen` failed before.
+**Mended.** At most two intervals and 2 s count between two epochs. A tester found that this went by the interval at the start, so that nothing expired once it was raised.
+Now the time between the two epochs before serves if it is longer. So the second of two freezes in a row counts. Nobody has attacked that. `nor_does_most_of_a_time_in_which_it_is_frozen` failed before.

@@ -51,6 +51,8 @@ pub struct PostgresSink {
     recovery: Cell<u64>,
     /// When this coordinator last published an epoch, unless the job has recovered since.
     published_at: Cell<Option<Moment>>,
+    /// How long that was after the one before.
+    last_gap: Cell<Duration>,
     /// Runs on a coordinator, from its first epoch on.
     scrub: OnceCell<Task<Infallible>>,
     buffers: Rc<RefCell<Vec<RowBuffer>>>,
@@ -68,7 +70,7 @@ impl PostgresSink {
     ) -> PostgresSink {
         let server = Rc::new(Server { host: host.clone(), connection: connection.clone() });
         let (owner, workers) = (Owner::new(realm, &connection.schema), Cell::new(settings.workers));
-        let (decided, recovery, published_at, scrub) = Default::default();
+        let (decided, recovery, published_at, last_gap, scrub) = Default::default();
         PostgresSink {
             server,
             owner,
@@ -77,6 +79,7 @@ impl PostgresSink {
             decided,
             recovery,
             published_at,
+            last_gap,
             scrub,
             buffers,
             parking: None,
@@ -95,9 +98,10 @@ impl PostgresSink {
     fn publication(&self, Commit { epoch, transactions, offsets }: Commit<'_>) -> String {
         let offsets = || offsets.iter().flat_map(|(topic, all)| all.iter().map(move |offset| (topic, offset)));
         let now = self.server.host.now();
-        // In a longer time the job was frozen, or got nowhere.
-        let longest = 2 * self.settings.interval + Duration::from_secs(2);
-        let passed = longest.min(now - self.published_at.replace(Some(now)).unwrap_or(now));
+        let gap = now - self.published_at.replace(Some(now)).unwrap_or(now);
+        // In a much longer time than usual the job was frozen. The interval may have been raised since this process began.
+        let usual = self.settings.interval.max(self.last_gap.replace(gap));
+        let passed = gap.min(2 * usual + Duration::from_secs(2));
         format!(
             "SELECT publish({}, {}, {}, {}, {}, {}, {}, {})",
             epoch.0,

@@ -87,6 +87,12 @@ fn nor_does_most_of_a_time_in_which_it_is_frozen() {
         job.write_epoch(2, |rows| set(rows, "a", 2)).await;
         let oldest = server.query("SET weir.expired_changes = 'skip'; SELECT min(epoch) FROM order_changes");
         assert_eq!(oldest.lines().last(), Some("1"));
+
+        // A second time as long is no freeze, but an interval that has been raised.
+        host.sleep(KEPT).await;
+        job.write_epoch(3, |rows| set(rows, "a", 3)).await;
+        let oldest = server.query("SET weir.expired_changes = 'skip'; SELECT min(epoch) FROM order_changes");
+        assert_eq!(oldest.lines().last(), Some("3"));
     });
 }
 
