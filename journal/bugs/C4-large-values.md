@@ -76,3 +76,6 @@ On real processes the case is now billed in 64 s with no abort, in one run.
 **Cost.** A fetch stays in memory while its keys wait for room. No format has changed. Speed was not measured.
 
 **Left.** That run took 569 MB, nearly nine budgets. It makes the same 11 million bills as the late price, whose case is open. One key's waiting records still go on all at once.
+
+The mend of late contracts was then attacked by somebody else. Three runs of the independent model, with 16 MiB a worker, kills and rescales, had no wrong row and no stall, and its first case takes 570 MB.
+Its test with two workers is weak: nothing shows that the wait for room in the exchange is needed by itself.

@@ -46,4 +46,7 @@ That mend first counted the tries of each batch. Its tester found that a produce
 But the mend has a new bug: **a producer with few retries never hears of a gap.** Neither client raises its epoch when a batch runs out of retries. Each later batch then runs out within its own 5 s, and the next begins the count again.
 After the stores had been paused for 20 s, librdkafka with 3 or 5 retries stored nothing in the 35 s that were watched, in both runs. Nor did Java's client with 3, in one of the two. Before the mend all had recovered within 5 s.
 Producers with the default retries, or with only a short timeout, recover. The count should be kept for the producer and its partition, and not for one batch.
-On real processes every such producer now writes again within 6 s, and the case of the paused broker still doubles nothing. Nobody else has attacked this last form.
+On real processes every such producer now writes again within 6 s, and the case of the paused broker still doubles nothing.
+
+**Open.** A tester then found that such a producer still never hears of its gap if its connection closes between its records. `so_does_one_that_has_a_new_connection_for_each_batch` is expected to fail.
+To count in the broker, for each producer, was not tried. The older bug doubled records, so the mend stays.

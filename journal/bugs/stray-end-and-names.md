@@ -34,3 +34,6 @@ So beside a key that is computed from another, no other value of its type may be
 **Attack on that mend.** The first cases are refused. But of 803 queries with two spellings of a key, 28 still had other subtotals than in PostgreSQL 15, which also puts the bodies of its SQL functions in their place.
 It takes `round(x)` for `round(x, 0)` and `1 + d` for `d + 1`, and does the like with `trunc`, `lpad`, `rpad`, `log`, `date_part` and intervals. The rule for `NULL` also misses `coalesce(id, NULL)` and `id IN (NULL)`.
 Each takes a computed key that overlaps another, and both spellings in one query.
+
+**Open.** A tester found that this last rule also refuses sound queries, such as `WHERE id % 2 = 1` with `ROLLUP (id / 100, id)`. And it misses a second spelling of a key that lies *within* another key.
+`nor_by_the_spelling_of_another_key_within_it` is expected to fail. To leave `WHERE` and aggregates out of the rule, and to refuse that too, was not tried.

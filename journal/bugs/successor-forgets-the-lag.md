@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Attack.** None yet, and the first case was not run again on real processes.
+**Attack.** Somebody else ran the first case again on real processes, and every promise held.

@@ -217,6 +217,17 @@ fn nor_by_anything_else_that_postgresql_rewrites() {
     assert_eq!(client.query_with(filtered, 0, "1").rows, ["1"; 3]);
 }
 
+// Expected to fail: a known issue. PostgreSQL takes the value for the key of ROLLUP, and so blanks it in the subtotal.
+#[test]
+#[should_panic(expected = "neither PostgreSQL's answer nor an error")]
+fn nor_by_the_spelling_of_another_key_within_it() {
+    let fixture = Fixture::small();
+    let sql =
+        "SELECT round(round(x)) FROM (VALUES (1.5)) v (x) GROUP BY round(x), ROLLUP (round(round(x, 0))) ORDER BY 1";
+    let answer = fixture.client().query(sql);
+    assert!(answer.error.is_some() || answer.rows == ["2", "NULL"], "neither PostgreSQL's answer nor an error");
+}
+
 #[test]
 fn current_role_is_no_column() {
     let fixture = Fixture::small();

@@ -109,6 +109,22 @@ fn a_producer_that_never_sends_a_batch_twice_hears_of_its_gap_too() {
     });
 }
 
+// Expected to fail: a known issue. Tries are counted for each connection.
+#[test]
+#[should_panic(expected = "it never hears of its gap")]
+fn so_does_one_that_has_a_new_connection_for_each_batch() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let first = world.new_producer().await;
+        let mut answer = write(&mut world.connect().await, small(first)).await;
+        for number in 2..12 {
+            simulation.sleep(seconds(5)).await;
+            answer = write(&mut world.connect().await, small(first.after(number))).await;
+        }
+        assert_eq!(answer, Err(ErrorCode::OutOfOrderSequenceNumber), "it never hears of its gap");
+    });
+}
+
 #[test]
 fn a_forgotten_producer_is_told_at_its_first_try() {
     check_seeds(0..1, async |simulation| {
