@@ -11,7 +11,9 @@ The one with jumps was run before the fix of E7. It sets an interval of 20 ms, w
 
 **Cost.** Late ticks and elections do not count, so records and epochs are kept a little longer than is set, and ages are known to 100 ms. Each entry has 8 bytes more. The voter's journal has format 4.
 
-**Left.** A producer that has really sent nothing for a day is still forgotten, as docs/log.md says.
+**Left.** A producer that has really sent nothing for a day is still forgotten, and a batch that it resends after that is stored twice
+(`a_batch_that_is_resent_after_its_producer_was_forgotten_is_stored_once`, expected to fail). No fix is possible in bounded memory: producers never say that they have ended, so the log must forget them,
+and then a resent batch looks just like the next batch of one that was only idle, which must be taken.
 
 **Attack.** Only read: a deposed leader that goes on counting, and a restart. The counts are joined by their maximum, so no time counts twice. The tests that passed a day by jumps now shorten the limits, and check that the producer was forgotten.
 `commit_gap.rs` passes each shortened expiry three times over. Both are as strict as before.

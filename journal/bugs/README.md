@@ -38,7 +38,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A30](A30-savepoint-outlives-its-program.md) | an upgrade deleted the only program that could export a savepoint | fixed |
 | [A31](A31-command-on-a-copy.md) | a command for a copy of a folder changed the original | fixed |
 | [A32](A32-stored-retry-is-refused.md) | a stored batch's retry got a final refusal | fixed |
-| [A33](A33-clock-jumps-and-stopped-time.md) | jumps of the clock, and stopped time, counted towards expiry | fixed |
+| [A33](A33-clock-jumps-and-stopped-time.md) | jumps of the clock, and stopped time, counted towards expiry | fixed; no fix is possible for a retry that really comes a day late |
 | [A34](A34-fetch-gives-old-end.md) | a fetch gave an old end of a partition | fixed |
 | [A35](A35-restore-of-kafka.md) | a restore of Apache Kafka that was not noticed skipped records | fixed in part; no fix is possible for the rest |
 | [A36](A36-edited-copy.md) | a copy of PostgreSQL with edited values was accepted | fixed |

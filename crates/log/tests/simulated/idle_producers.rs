@@ -36,6 +36,20 @@ fn a_forgotten_producer_is_told_enough_to_start_a_new_epoch() {
     });
 }
 
+// Expected to fail: known issue A33. The log gets just what it would from a producer that was only idle.
+#[test]
+#[should_panic(expected = "stored twice")]
+fn a_batch_that_is_resent_after_its_producer_was_forgotten_is_stored_once() {
+    check_seeds(0..1, async |simulation| {
+        let world = forgetful(&simulation).await;
+        let request = produce(batch("once", 0, Some(world.new_producer().await)));
+        assert_eq!(write(&mut world.connect().await, request.clone()).await, Ok(0));
+        idle_until_forgotten(&world).await;
+        write(&mut world.connect().await, request).await.unwrap();
+        assert_eq!(world.values().await, ["once"], "stored twice");
+    });
+}
+
 #[test]
 fn weirs_own_producer_carries_on_after_an_idle_day() {
     check_seeds(0..1, async |simulation| {
