@@ -137,6 +137,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A producer that outlived a restore had its records acknowledged and dropped](producer-ids-given-out-again.md) | a tester | fixed |
 | [After a loss was accepted, the other history's bytes were served](bytes-of-another-history.md) | a tester | fixed |
 | [One machine of a former founding stopped the new cluster for good](former-founding-halts-the-new.md) | a tester | open; a fix was tried and undone, and another is left to try |
+| [Moving to a new cluster as documented left acknowledged records behind](savepoint-lacks-records.md) | a tester | fixed |
 | [Refused and repeated batches pushed records out of the log](refused-batches-push-records-out.md) | a tester, by reading | fixed |
 | [In PostgreSQL, stopped time counted towards `kept_changes`](postgres-counts-stopped-time.md) | a tester, by reading | fixed |
 | [A broker that limped on a sound machine kept its partitions](limping-process-on-a-sound-machine.md) | the check of the promises | fixed |

@@ -72,6 +72,9 @@ pub enum Savepoint {
         /// A copy of the program that took it, or of the one that the job runs [default: wherever either was deployed from, or with --dir a machine's copy]
         #[arg(long, value_name = "PATH")]
         job: Option<PathBuf>,
+        /// Refuse unless it has counted every record that the job's sources have
+        #[arg(long)]
+        complete: bool,
     },
 }
 
@@ -97,10 +100,15 @@ impl Savepoint {
             Savepoint::Delete(Named { target, name }) => {
                 target.client()?.post("/api/savepoints/delete", &json!({ "name": name }))
             }
-            Savepoint::Export { savepoint: Named { target, name }, folder, job } => {
+            Savepoint::Export { savepoint: Named { target, name }, folder, job, complete } => {
                 let program = exporter(&target, &name, job.map(absolute).transpose()?.as_deref())?;
+                let config = target.config()?.as_the_cluster_has_it()?;
+                if complete {
+                    ask_here(&config, &program, &Question::CheckComplete(name.clone()))
+                        .context("nothing was exported")?;
+                }
                 let question = Question::Export { savepoint: name, folder: absolute(&folder)? };
-                let origin = ask_here(&target.config()?.as_the_cluster_has_it()?, &program, &question)?;
+                let origin = ask_here(&config, &program, &question)?;
                 say!("Exported {} to {}.", origin.epoch, folder.display())?;
                 Ok(say!("Its offsets, and so the records that it has counted, are in savepoint.json.")?)
             }

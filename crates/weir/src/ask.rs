@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use weir_catalog::job::ReleaseId;
 use weir_catalog::settings::Settings;
 pub use weir_engine::stored::{Changes, Fit, Found, Lookup, Origin};
-use weir_engine::stored::{Systems, check_fit, check_stand_in, check_systems, look_up};
+use weir_engine::stored::{Export, Systems, check_fit, check_stand_in, check_systems, look_up};
 use weir_engine::{Job, Pipeline};
 
 use crate::import::{self, Import, in_session};
@@ -41,6 +41,8 @@ pub enum Question {
     },
     /// The answer is a [`Found`].
     LookUp(Lookup),
+    /// Whether the savepoint of this name has counted all input. The answer is its [`Origin`].
+    CheckComplete(String),
     /// Write a savepoint to a new folder. The answer is its [`Origin`].
     Export {
         /// Its name.
@@ -66,7 +68,7 @@ impl Question {
             Question::Check { .. } | Question::CheckSystems { .. } => {
                 program.command_to_check(launch, ReleaseId::default())
             }
-            Question::LookUp(_) | Question::Export { .. } | Question::Import { .. } => {
+            Question::LookUp(_) | Question::CheckComplete(_) | Question::Export { .. } | Question::Import { .. } => {
                 program.command(launch, ReleaseId::default())?
             }
         };
@@ -108,6 +110,10 @@ impl Question {
                 check_systems(&proposed, &job, systems).await
             })),
             Question::LookUp(lookup) => print(in_session(launch, async |it| look_up(it, &job, &lookup).await)),
+            Question::CheckComplete(savepoint) => print(in_session(launch, async |it| {
+                let export = Export::open(it, &job, &savepoint).await?;
+                export.check_complete().await.map(|()| export.origin())
+            })),
             Question::Export { savepoint, folder } => {
                 print(in_session(launch, async |it| export::write(it, &job, &savepoint, &folder).await));
             }

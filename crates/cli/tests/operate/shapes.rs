@@ -27,7 +27,7 @@ fn a_single_voter_is_outgrown_by_moving_to_a_new_cluster() {
     fail(old.dir(), "drain m1 --dir .", "runs the only voter");
     assert!(succeed(old.dir(), "status --dir .").contains("not the loss of its only voter's disk"));
     succeed(old.dir(), "savepoint take --dir . last");
-    succeed(old.dir(), "savepoint export --dir . last exported");
+    succeed(old.dir(), "savepoint export --dir . last exported --complete");
     old.down().unwrap();
 
     let new = cluster(5, 2, true);
@@ -38,6 +38,16 @@ fn a_single_voter_is_outgrown_by_moving_to_a_new_cluster() {
     new.up().unwrap();
     send(new.dir(), r#"printf '0\treadings\t17\t9000000\t{"meter":17,"at":20,"milli_wh":100}\n'"#);
     wait_until(|| states(new.dir(), "accumulate 5")[0]["entries"][0]["value"]["total"]["usage"]["readings"] == 5);
+}
+
+#[test]
+fn a_savepoint_that_lacks_a_record_does_not_pass_for_complete() {
+    let cluster = cluster(1, 1, false);
+    succeed(cluster.dir(), "savepoint take --dir . early");
+    succeed(cluster.dir(), "savepoint export --dir . early empty --complete");
+    load(cluster.dir(), RECORDS);
+    fail(cluster.dir(), "savepoint export --dir . early exported --complete", "let the job catch up");
+    assert!(!cluster.dir().join("exported").exists());
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! Saved state is ordered by tokens, which differ in every cluster. So it leaves as plain entries, and an import
 //! deals them out again.
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use weir_catalog::job::Epoch;
 
@@ -46,6 +46,28 @@ impl Export {
         let Manifest { epoch, offsets, fingerprints, identities, former_sources, layout, clock, .. } =
             self.manifest.clone();
         Origin { epoch, offsets, fingerprints, identities, former_sources, layout, clock }
+    }
+
+    /// Fails unless it has counted every record that its sources have now.
+    pub async fn check_complete(&self) -> Result<()> {
+        for (name, counted) in &self.manifest.offsets {
+            let unknown = || format!("cannot tell where the source `{name}` ends");
+            let source = self.program.dataflow.outline.sources.get(name).with_context(unknown)?;
+            let identity = source.identity().await.with_context(unknown)?;
+            self.manifest.check_source(name, identity.as_ref())?;
+            let mut counted = counted.clone();
+            counted.extend(source.surely_added(&counted).await.with_context(unknown)?);
+            let ends = source.ends(&counted).await.with_context(unknown)?;
+            for (partition, &offset) in &counted {
+                let end = *ends.get(partition).with_context(unknown)?;
+                ensure!(
+                    offset == end,
+                    "the savepoint has counted partition {partition} of `{name}` up to offset {offset}, and it ends at \
+                     {end}. Stop the producers, let the job catch up, and take another"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// The names of its states.
