@@ -7,7 +7,7 @@ use std::{rc::Rc, time::Duration};
 use futures::future::OptionFuture;
 use tokio::sync::{Mutex, Notify};
 use weir_catalog::Command;
-use weir_catalog::log::{Glance, LayoutVersion, Survey};
+use weir_catalog::log::{Glance, LayoutVersion, Survey, UserId};
 use weir_kafka::BatchReader;
 use weir_meta::Meta;
 use weir_runtime::faults::reached;
@@ -15,7 +15,7 @@ use weir_runtime::{Host, TimedOut};
 use weir_store::Store;
 
 use crate::{Settings, group::Group, load::Load, staging::Staging, surplus::Surplus, tail::Tail, view::View};
-use crate::{door::Guest, memory::CommonPool};
+use crate::{door::Guest, doubt::Gaps, memory::CommonPool};
 
 /// How many times the isolation limit a call to the catalog may take.
 const MOST_WAITS: u32 = 4;
@@ -36,6 +36,8 @@ pub(crate) struct Broker {
     pub news: Notify,
     /// The consumer groups that this broker coordinates, by id.
     pub groups: RefCell<BTreeMap<String, Group>>,
+    /// Each user has room of their own, which outlasts their connections.
+    pub gaps: RefCell<BTreeMap<UserId, Gaps>>,
     /// Closes every connection.
     pub dismissal: Notify,
     /// Kept for the sake of its buffer.
@@ -67,6 +69,7 @@ impl Broker {
             users_memory: CommonPool::new(settings.users_bytes),
             news: Notify::new(),
             groups: RefCell::default(),
+            gaps: RefCell::default(),
             dismissal: Notify::new(),
             is_sequencing: Cell::new(false),
             sequenced: Notify::new(),

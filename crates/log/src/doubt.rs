@@ -2,89 +2,158 @@
 //!
 //! After a final error, librdkafka and Java's client begin a new epoch, and number afresh the batches that they still
 //! hold. librdkafka also does after "out of order". If one of those batches is stored already, nothing tells its copy
-//! from new records. So a client that was told to send something again is refused nothing until it has done so.
-//! Another broker may have told it that, so it hears of a gap only once it has shown that it will not fill it.
+//! from new records. So a client that was told to send something again is refused nothing until it has done so
+//! ([`Doubt`]). Another broker may have told it that, so it hears of a gap only once it has shown that it will not fill
+//! it ([`Gaps`]).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kafka_protocol::messages::produce_response::PartitionProduceResponse;
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
 use weir_catalog::Tokenizer;
 use weir_kafka::ErrorCode::{DuplicateSequenceNumber, NotEnoughReplicas, OutOfOrderSequenceNumber, UnknownProducerId};
-use weir_kafka::{Batch, ErrorCode};
+use weir_kafka::{Batch, ErrorCode, Sequence};
 use weir_runtime::{Moment, faults::reached};
 
 /// A client may send this many more requests before it heeds an answer. After them, a partition's batches come in order.
 const UNHEEDING_REQUESTS: u8 = 5;
 /// Time for the retries of other partitions. Clients back off for up to a second.
 const RETRY_TIME: Duration = Duration::from_secs(5);
-/// Bounds a connection's memory. A client with more gaps than this at once hears of the others straight away.
-const MOST_GAPS: usize = 256;
+/// For each user: about 2 MiB. Further gaps wait until there is room to count their tries.
+const MOST_GAPS: usize = 16_384;
+/// Producers that have gone leave their gaps behind. So a full table is emptied, but no more often than this.
+const FULL_TABLE_TIME: Duration = Duration::from_secs(60);
+
+/// The batches of one producer for one partition, in one epoch.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Stream {
+    producer: i64,
+    epoch: i16,
+    topic_hash: u64,
+    partition: i32,
+}
+
+/// The stream of each batch in `request`. Only an idempotent producer's batches have one.
+pub(crate) fn streams_of(request: &ProduceRequest) -> Vec<Option<Stream>> {
+    let streams = request.topic_data.iter().flat_map(|topic| {
+        let topic_hash = Tokenizer::new(0).bytes(topic.name.as_bytes()).0;
+        topic.partition_data.iter().map(move |data| {
+            let Sequence { producer, epoch, .. } = Batch::split_from(&mut data.records.clone()?).ok()??.sequence()?;
+            Some(Stream { producer, epoch, topic_hash, partition: data.index })
+        })
+    });
+    streams.collect()
+}
+
+/// Makes the refusals in `response` retriable, if it is too early for them. `streams` are those of its request.
+pub(crate) fn screen(
+    response: &mut ProduceResponse,
+    streams: &[Option<Stream>],
+    doubt: &mut Doubt,
+    gaps: &mut Gaps,
+    asked_at: Moment,
+    now: Moment,
+) {
+    let errors = Vec::from_iter(answers(response).filter_map(|answer| ErrorCode::try_from_code(answer.error_code)));
+    let is_in_doubt = doubt.note(&errors, asked_at, now);
+    for (answer, stream) in answers(response).zip(streams) {
+        let error = ErrorCode::try_from_code(answer.error_code);
+        let may_be_filled = stream.is_some_and(|stream| gaps.note(stream, error, asked_at, now));
+        if let Some(code) = error.filter(|&code| is_refusal(code) && (is_in_doubt || may_be_filled)) {
+            reached("log-defers-refusal");
+            let message = format!("nothing was stored ({code}). Send it again, after the batches that came before it");
+            (answer.error_code, answer.error_message) = (NotEnoughReplicas.code(), Some(message.into()));
+        }
+    }
+}
+
+fn answers(response: &mut ProduceResponse) -> impl Iterator<Item = &mut PartitionProduceResponse> {
+    response.responses.iter_mut().flat_map(|topic| &mut topic.partition_responses)
+}
+
+/// Whether a client may begin a new epoch on `code`, and can as well hear it later.
+fn is_refusal(code: ErrorCode) -> bool {
+    // A duplicate is a success. A forgotten producer is in no doubt, and librdkafka stops if it hears so on a retry.
+    !code.is_retriable() && !matches!(code, DuplicateSequenceNumber | UnknownProducerId)
+}
 
 /// Whether one connection's producer may still wonder what became of a batch.
 #[derive(Default)]
 pub(crate) struct Doubt {
     requests_left: u8,
     until: Moment,
-    /// By the topic's hash and the partition, until that has another answer.
-    gaps: BTreeMap<(u64, i32), Gap>,
-}
-
-/// How a partition's batches have come before their turn.
-struct Gap {
-    tries: u8,
-    since: Moment,
 }
 
 impl Doubt {
-    /// Sees each answer to an idempotent producer, in order, and makes its refusals retriable while there is doubt.
-    pub fn screen(&mut self, response: &mut ProduceResponse, asked_at: Moment, now: Moment) {
-        let mut errors = Vec::new();
-        for topic in &mut response.responses {
-            let name = Tokenizer::new(0).bytes(topic.name.as_bytes()).0;
-            for answer in &mut topic.partition_responses {
-                let code = ErrorCode::try_from_code(answer.error_code);
-                let may_be_filled = self.note_gap((name, answer.index), code == Some(OutOfOrderSequenceNumber), now);
-                errors.extend(code.map(|code| (code, (answer, may_be_filled))));
-            }
-        }
-        // A duplicate is a success. A forgotten producer is in no doubt, and librdkafka stops if it hears so on a retry.
-        let errors =
-            errors.into_iter().filter(|(code, _)| !matches!(code, DuplicateSequenceNumber | UnknownProducerId));
+    /// Sees the errors of each answer, in order, and says whether there is doubt.
+    fn note(&mut self, errors: &[ErrorCode], asked_at: Moment, now: Moment) -> bool {
         // Even if this attempt stored nothing, an earlier one may have.
-        let (retries, refusals): (Vec<_>, Vec<_>) = errors.partition(|(code, _)| code.is_retriable());
-
-        let is_in_doubt = !retries.is_empty() || self.requests_left > 0 || asked_at < self.until;
+        if errors.iter().any(|code| code.is_retriable()) {
+            *self = Doubt { requests_left: UNHEEDING_REQUESTS, until: now + RETRY_TIME };
+            return true;
+        }
+        let is_in_doubt = self.requests_left > 0 || asked_at < self.until;
         self.requests_left = self.requests_left.saturating_sub(1);
-        if !retries.is_empty() {
-            (self.requests_left, self.until) = (UNHEEDING_REQUESTS, now + RETRY_TIME);
-        }
-        for (code, (answer, _)) in refusals.into_iter().filter(|(_, (_, may_be_filled))| is_in_doubt || *may_be_filled)
-        {
-            reached("log-defers-refusal");
-            let message = format!("nothing was stored ({code}). Send it again, after the batches that came before it");
-            (answer.error_code, answer.error_message) = (NotEnoughReplicas.code(), Some(message.into()));
-        }
-    }
-
-    /// Says whether `partition` has a gap that the client may yet fill. Its batches may differ from try to try.
-    fn note_gap(&mut self, partition: (u64, i32), has_gap: bool, now: Moment) -> bool {
-        let gap = self.gaps.remove(&partition).unwrap_or(Gap { tries: 0, since: now });
-        if !has_gap {
-            return false;
-        }
-        let (may_be_filled, has_room) =
-            (gap.tries < UNHEEDING_REQUESTS || now - gap.since < RETRY_TIME, self.gaps.len() < MOST_GAPS);
-        if has_room {
-            self.gaps.insert(partition, Gap { tries: gap.tries.saturating_add(1), ..gap });
-        }
-        may_be_filled && has_room
+        is_in_doubt
     }
 }
 
-/// Whether `request` is an idempotent producer's. Others have no epochs.
-pub(crate) fn is_idempotent(request: &ProduceRequest) -> bool {
-    let mut records =
-        request.topic_data.iter().flat_map(|topic| &topic.partition_data).flat_map(|it| it.records.clone());
-    records.any(|mut bytes| matches!(Batch::split_from(&mut bytes), Ok(Some(batch)) if batch.sequence().is_some()))
+/// The streams of one user whose latest batch on this broker, by any connection, lay behind a gap.
+#[derive(Default)]
+pub(crate) struct Gaps {
+    by_stream: BTreeMap<Stream, Gap>,
+    kept_until: Moment,
+}
+
+/// How a stream's batches have come before their turn. They may differ from try to try.
+struct Gap {
+    tries: u8,
+    since: Moment,
+    last_counted: Moment,
+}
+
+impl Gaps {
+    /// Sees each answer to `stream`, and says whether it has a gap that its client may yet fill.
+    fn note(&mut self, stream: Stream, error: Option<ErrorCode>, asked_at: Moment, now: Moment) -> bool {
+        if error != Some(OutOfOrderSequenceNumber) {
+            self.by_stream.remove(&stream);
+            return false;
+        }
+        // To lack room, or to forget, only puts the news off. To give it early could double records.
+        if self.by_stream.len() >= MOST_GAPS && !self.by_stream.contains_key(&stream) {
+            if now < self.kept_until {
+                return true;
+            }
+            *self = Gaps { by_stream: BTreeMap::new(), kept_until: now + FULL_TABLE_TIME };
+        }
+        let gap = self.by_stream.entry(stream).or_insert(Gap { tries: 0, since: now, last_counted: asked_at });
+        // Requests that were under way together are one try. A broker that was paused finds many, on dead connections too.
+        if asked_at < gap.last_counted && gap.tries <= UNHEEDING_REQUESTS {
+            return true;
+        }
+        (gap.tries, gap.last_counted) = (gap.tries.saturating_add(1), now);
+        gap.tries <= UNHEEDING_REQUESTS || now - gap.since < RETRY_TIME
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn with_too_many_gaps_none_is_reported_early_and_each_is_in_the_end() {
+        let (mut gaps, count) = (Gaps::default(), 4 * MOST_GAPS as i64);
+        let mut untold = Vec::from_iter(0..count);
+        for second in 0..600 {
+            let now = Moment::default() + Duration::from_secs(second);
+            untold.retain(|&producer| {
+                let stream = Stream { producer, epoch: 0, topic_hash: 0, partition: 0 };
+                gaps.note(stream, Some(OutOfOrderSequenceNumber), now, now)
+            });
+            assert!(gaps.by_stream.len() <= MOST_GAPS);
+            assert!(second >= RETRY_TIME.as_secs() || untold.len() as i64 == count);
+        }
+        assert!(untold.is_empty());
+    }
 }

@@ -29,7 +29,7 @@ pub(super) async fn begin<'a>(
     let (host, frame_bytes) = (&broker.host, frame.len());
     let (mut request, held) = call.decode_for::<ProduceRequest>(guest, frame)?;
     let timeout = Duration::from_millis(request.timeout_ms.clamp(1_000, 30_000) as u64);
-    let (asked_at, is_idempotent) = (host.now(), doubt::is_idempotent(&request));
+    let (asked_at, streams) = (host.now(), doubt::streams_of(&request));
     let (valid, mut checks) = check_all(broker, guest, rights, &mut request, timeout / 2).await;
     rights::confirm(guest, rights)?;
     let is_urgent = request.acks != 0 && pace.borrow_mut().on_request(host.now());
@@ -56,8 +56,10 @@ pub(super) async fn begin<'a>(
         };
         pace.borrow_mut().on_answer(host.now());
         let mut response = response(broker, request, checks, fates.unwrap_or_default());
-        if is_idempotent {
-            guest.doubt.borrow_mut().screen(&mut response, asked_at, host.now());
+        if streams.iter().any(Option::is_some) {
+            let mut gaps = broker.gaps.borrow_mut();
+            let (doubt, gaps) = (&mut guest.doubt.borrow_mut(), gaps.entry(guest.allowance.user).or_default());
+            doubt::screen(&mut response, &streams, doubt, gaps, asked_at, host.now());
         }
         call.encode(&response)
     }))

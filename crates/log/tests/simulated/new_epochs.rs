@@ -109,9 +109,7 @@ fn a_producer_that_never_sends_a_batch_twice_hears_of_its_gap_too() {
     });
 }
 
-// Expected to fail: a known issue. Tries are counted for each connection.
 #[test]
-#[should_panic(expected = "it never hears of its gap")]
 fn so_does_one_that_has_a_new_connection_for_each_batch() {
     check_seeds(0..1, async |simulation| {
         let world = World::start(&simulation, 1, |_| {}).await;
@@ -122,6 +120,37 @@ fn so_does_one_that_has_a_new_connection_for_each_batch() {
             answer = write(&mut world.connect().await, small(first.after(number))).await;
         }
         assert_eq!(answer, Err(ErrorCode::OutOfOrderSequenceNumber), "it never hears of its gap");
+    });
+}
+
+#[test]
+fn the_tries_of_other_producers_and_epochs_do_not_count() {
+    check_seeds(0..1, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (mut connection, one, other) =
+            (world.connect().await, world.new_producer().await, world.new_producer().await);
+        world.expect_gap(&mut connection, small(one.after(1))).await;
+        world.expect_gap(&mut connection, small(other.after(1))).await;
+        world.expect_gap(&mut connection, small(Sequence { epoch: 1, ..one }.after(1))).await;
+    });
+}
+
+#[test]
+fn requests_that_a_paused_broker_finds_are_one_try() {
+    check_seeds(0..4, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (first, broker) = (world.new_producer().await, world.leader().await.process("log"));
+        let mut connections = [world.connect().await, world.connect().await];
+        broker.pause();
+        for connection in &mut connections {
+            for number in 1..6 {
+                connection.send(&small(first.after(number))).await.unwrap();
+            }
+        }
+        simulation.sleep(seconds(1) / 10).await;
+        broker.resume();
+        simulation.sleep(seconds(10)).await;
+        assert_eq!(write(&mut world.connect().await, small(first.after(1))).await, Err(NotEnoughReplicas));
     });
 }
 
