@@ -12,7 +12,9 @@ use std::time::Duration;
 use kafka_protocol::messages::produce_response::PartitionProduceResponse;
 use kafka_protocol::messages::{ProduceRequest, ProduceResponse};
 use weir_catalog::Tokenizer;
-use weir_kafka::ErrorCode::{DuplicateSequenceNumber, NotEnoughReplicas, OutOfOrderSequenceNumber, UnknownProducerId};
+use weir_kafka::ErrorCode::{
+    CorruptMessage, DuplicateSequenceNumber, NotEnoughReplicas, OutOfOrderSequenceNumber, UnknownProducerId,
+};
 use weir_kafka::{Batch, ErrorCode, Sequence};
 use weir_runtime::{Moment, faults::reached};
 
@@ -74,8 +76,13 @@ fn answers(response: &mut ProduceResponse) -> impl Iterator<Item = &mut Partitio
 
 /// Whether a client may begin a new epoch on `code`, and can as well hear it later.
 fn is_refusal(code: ErrorCode) -> bool {
-    // A duplicate is a success. A forgotten producer is in no doubt, and librdkafka stops if it hears so on a retry.
-    !code.is_retriable() && !matches!(code, DuplicateSequenceNumber | UnknownProducerId)
+    match code {
+        // A duplicate is a success. A forgotten producer is in no doubt, and librdkafka stops if it hears so on a retry.
+        DuplicateSequenceNumber | UnknownProducerId => false,
+        // Java sends such a batch again, but librdkafka gives it up.
+        CorruptMessage => true,
+        _ => !code.is_retriable(),
+    }
 }
 
 /// Whether one connection's producer may still wonder what became of a batch.
@@ -89,12 +96,13 @@ impl Doubt {
     /// Sees the errors of each answer, in order, and says whether there is doubt.
     fn note(&mut self, errors: &[ErrorCode], asked_at: Moment, now: Moment) -> bool {
         // Even if this attempt stored nothing, an earlier one may have.
-        if errors.iter().any(|code| code.is_retriable()) {
-            *self = Doubt { requests_left: UNHEEDING_REQUESTS, until: now + RETRY_TIME };
-            return true;
-        }
-        let is_in_doubt = self.requests_left > 0 || asked_at < self.until;
+        let all_retry = errors.iter().any(|&code| code.is_retriable() && !is_refusal(code));
+        let is_in_doubt = all_retry || self.requests_left > 0 || asked_at < self.until;
         self.requests_left = self.requests_left.saturating_sub(1);
+        // A refusal that is put off must not prolong the doubt, or it would never be told.
+        if all_retry || (!is_in_doubt && errors.contains(&CorruptMessage)) {
+            *self = Doubt { requests_left: UNHEEDING_REQUESTS, until: now + RETRY_TIME };
+        }
         is_in_doubt
     }
 }

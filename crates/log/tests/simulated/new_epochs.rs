@@ -1,7 +1,7 @@
 //! Answers on which a producer would begin a new epoch, and send again what is already stored.
 
 use kafka_protocol::messages::ProduceRequest;
-use weir_kafka::ErrorCode::{MessageTooLarge, NotEnoughReplicas, RequestTimedOut};
+use weir_kafka::ErrorCode::{CorruptMessage, MessageTooLarge, NotEnoughReplicas, RequestTimedOut};
 use weir_kafka::{Connection, ErrorCode, Sequence};
 use weir_log::{LogLimits, LogPolicy};
 use weir_simulator::check_seeds;
@@ -57,6 +57,24 @@ fn a_refusal_is_not_reported_to_requests_that_were_under_way_however_late_they_c
             assert_eq!(write(&mut connection, large(first.after(number))).await, Err(NotEnoughReplicas));
         }
         assert_eq!(write(&mut connection, large(first.after(1))).await, Err(MessageTooLarge));
+    });
+}
+
+/// librdkafka takes it as final, and Java does not.
+#[test]
+fn a_wrong_checksum_is_put_off_like_a_refusal_and_leaves_doubt_like_a_retry() {
+    check_seeds(0..2, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (mut connection, first) = (world.connect().await, world.new_producer().await);
+        let mut damaged = batch("small", 0, Some(first.after(1))).to_vec();
+        *damaged.last_mut().unwrap() ^= 1;
+        leave_in_doubt(&world, &mut connection, first).await;
+        for _ in 0..5 {
+            assert_eq!(write(&mut connection, produce(damaged.clone().into())).await, Err(NotEnoughReplicas));
+            simulation.sleep(seconds(2)).await;
+        }
+        assert_eq!(write(&mut connection, produce(damaged.into())).await, Err(CorruptMessage));
+        assert_eq!(write(&mut connection, large(first.after(2))).await, Err(NotEnoughReplicas));
     });
 }
 
