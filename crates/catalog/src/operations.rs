@@ -188,6 +188,7 @@ queries! {
 
     // The log.
     log::CommittedOffsets,
+    log::EpochEnds,
     log::FindRecords,
     log::Glance,
     log::LayoutVersion,

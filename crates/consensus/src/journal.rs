@@ -28,7 +28,7 @@ pub struct Owner {
 
 /// It covers what the entries and the snapshot hold too: the catalog's commands and state, and so also how the extents
 /// that the catalog names are laid out.
-const FORMAT: Format = Format { name: "the voter's journal", version: 6 };
+const FORMAT: Format = Format { name: "the voter's journal", version: 7 };
 
 /// The journal is not for this voter to read.
 #[derive(Debug, thiserror::Error)]

@@ -15,7 +15,7 @@ use weir_runtime::Format;
 use crate::Role;
 
 /// Which files and folders it has, and the form of those that have no version of their own.
-const FORMAT: Format = Format { name: "the machine's folder", version: 6 };
+const FORMAT: Format = Format { name: "the machine's folder", version: 7 };
 const FORMAT_NOTE: &str = "format";
 const OWNER_NOTE: &str = "owner";
 /// The store's folder may be a disk of its own, so it names its owner too. It holds only copies, any of which may be

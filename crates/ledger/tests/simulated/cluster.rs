@@ -18,7 +18,7 @@ pub const SECOND: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Cluster {
     pub machines: Vec<Machine>,
-    base: Rc<SimulatedCluster>,
+    pub base: Rc<SimulatedCluster>,
 }
 
 /// One process's handles.

@@ -5,5 +5,6 @@ mod commits;
 mod model;
 mod overlap;
 mod planted;
+mod restores;
 mod traps;
 mod upkeep;
