@@ -33,7 +33,6 @@ The first reproduction now stores each record once. So it does with Java, and wi
 When a partition's leader moves, the client may send a later batch to the new leader before it repeats the one that the old leader turned away. That connection has had no retriable error, so it is told of the gap.
 The client then begins a new epoch for all partitions, and sends again what the paused broker had stored. One such case was traced. With 40 producers, and the voters stopped for 0.2 s before each pause,
 three runs of 130 s doubled 9, 21 and 10 of 814,000 records. A minute without faults doubled none. Java's client was not tried.
-From reading only: `CORRUPT_MESSAGE` counts as retriable here and so is not put off, though librdkafka may take it as final.
 
 **Mended: gaps.** A batch behind a gap is now put off on any connection, until its partition has had no other answer there for five tries and 5 s. So a client that has really given a batch up hears of it that much later.
 `a_gap_that_the_client_will_fill_is_not_reported_on_a_connection_that_has_had_no_trouble` failed before. The tester's case doubled 9 to 21 records in each run, and now none of 1.5 million in two, with no new epoch.
@@ -48,5 +47,14 @@ After the stores had been paused for 20 s, librdkafka with 3 or 5 retries stored
 Producers with the default retries, or with only a short timeout, recover. The count should be kept for the producer and its partition, and not for one batch.
 On real processes every such producer now writes again within 6 s, and the case of the paused broker still doubles nothing.
 
-**Open.** A tester then found that such a producer still never hears of its gap if its connection closes between its records. `so_does_one_that_has_a_new_connection_for_each_batch` is expected to fail.
-To count in the broker, for each producer, was not tried. The older bug doubled records, so the mend stays.
+**Mended: a new connection for each batch.** A tester then found that such a producer still never heard of its gap if its connection closed between its records. Tries are now counted in the broker, for each producer,
+epoch and partition. `so_does_one_that_has_a_new_connection_for_each_batch` failed before. librdkafka with two retries and `connections.max.idle.ms=1000` stored none of eight later records, and now all but the first two.
+
+A count that outlasts connections could be reached too soon, so requests that were under way together are now one try (`requests_that_a_paused_broker_finds_are_one_try`). Each user has room for 16,384 gaps on a broker. Further ones wait,
+and a full table is emptied at most once a minute. So a lack of room only delays the news, where it used to give it at once. Forty librdkafka producers wrote 345,000 records through 11 pauses of a broker and two kills of three voters. None was doubled or lost.
+
+## A wrong checksum
+
+`CORRUPT_MESSAGE` counts as retriable, and so was not put off. librdkafka 2.16 does send the batch again, but 2.0.2 takes it as final. With the stores paused, and a proxy that changed one byte of the third batch, it stored `a b a b`.
+It is now put off like a refusal, and the same run stores each record once, the third too. When it is told, it still begins a time of doubt, since other clients retry.
+The test is `a_wrong_checksum_is_put_off_like_a_refusal_and_leaves_doubt_like_a_retry`.
