@@ -137,7 +137,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A producer that outlived a restore had its records acknowledged and dropped](producer-ids-given-out-again.md) | a tester | fixed |
 | [After a loss was accepted, the other history's bytes were served](bytes-of-another-history.md) | a tester | fixed |
 | [A consumer that outlived a restore skipped records in silence](offsets-given-out-again.md) | a tester | fixed for consumers that check leader epochs; no request of other readers shows it |
-| [One machine of a former founding stopped the new cluster for good](former-founding-halts-the-new.md) | a tester | open; a fix was tried and undone, and another is left to try |
+| [One machine of a former founding stopped the new cluster for good](former-founding-halts-the-new.md) | a tester | open; two fixes let an empty cluster serve, and none can be safe |
 | [Moving to a new cluster as documented left acknowledged records behind](savepoint-lacks-records.md) | a tester | fixed |
 | [Refused and repeated batches pushed records out of the log](refused-batches-push-records-out.md) | a tester, by reading | fixed |
 | [In PostgreSQL, stopped time counted towards `kept_changes`](postgres-counts-stopped-time.md) | a tester, by reading | fixed |

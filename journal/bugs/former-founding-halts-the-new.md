@@ -24,8 +24,23 @@ the other two to move their folders away. The same happened when two of the vote
 When all four kept their stores, nothing was served, but the status said only that no coordinator led the job. A number drawn by `weir format` would tell old images from a new founding.
 
 **Undone.** That fix let an empty cluster acknowledge records where it had halted, which is worse than the halt that it ended. So this bug is open, and both tests are expected to fail.
-Not tried: to draw the founding's number at `weir format`, and not at the first start. Disks that are put back would then be of the same founding, and formatting again would give another.
 
 **Attack on the undoing.** On real processes, voters that go back to images made just after `weir format` halt the cluster again, and the status says why. That held whether the other machines ran on or were restarted,
 and whether or not two voters' machines kept their stores. With the newest disks back, all 50 records were there. The first cases of [producer ids](producer-ids-given-out-again.md), in three forms,
 and of [another history's bytes](bytes-of-another-history.md), on three machines and on five, are still gone.
+
+## A number drawn by `weir format`
+
+**Tried, in the simulator, and not kept.** Each voter drew a number when it was formatted. They told each other theirs before their first term, and all five together gave the first 24 bits of every timeline.
+Callers and voters of another founding were turned away, as before. Both tests then passed, and voters that went back to images made just after their formatting still halted, in 20 seeds each.
+
+**Why it fails.** Formatting does not show that a new cluster is meant: [it is also done by mistake](A38-format-of-a-wiped-voter.md). Say that the disks of the voters' machines are not mounted, and a script formats the folders that it finds empty.
+In clusters of six and seven machines, an empty cluster then turned away the stores that knew better, and went on. It acknowledged a command, which was gone once the real disks were back, and nothing halted or told of that.
+Without the number, the first of those stores to call stops the cluster.
+
+**No fix is safe.** After that mistake, every disk and every message is as after a founding that was meant. So a cluster that goes on in the one case does so in the other. It does not help to turn away only one zone, since six machines are enough.
+Nor does it help to wait until the new cluster has run for a while: the longer a false one runs, the more it acknowledges. The same holds for a voter's former folder, which may be the first of the real disks to come back.
+
+Only the operator knows which is meant, and must say so by something that formatting again does not repeat. That exists: `weir configure` draws a new id, and then a former folder is refused and stops nothing.
+
+**Test.** `voters_that_are_all_formatted_by_mistake_are_stopped_and_go_on_with_their_disks_back` in `histories.rs` failed with the number, and passes without it. The two tests above are still expected to fail.

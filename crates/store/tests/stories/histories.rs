@@ -94,6 +94,30 @@ fn a_store_that_has_only_the_history_that_was_given_up_serves_none_of_it() {
     });
 }
 
+/// As when their disks are not mounted, and a script formats the folders that it finds empty. Every disk is as in the
+/// next story, which wants the opposite.
+#[test]
+fn voters_that_are_all_formatted_by_mistake_are_stopped_and_go_on_with_their_disks_back() {
+    check_seeds(0..20, async |simulation| {
+        let site = Site::of(&simulation, simulation.pick(&[6, 7])).await;
+        let meta = site.join().await;
+        meta.execute(Increment).await;
+        meta.leave().await;
+        simulation.sleep(2 * SECOND).await;
+        let real = site.back_up();
+        site.found_again().await;
+        site.machines[5..].iter().for_each(Machine::start);
+        simulation.sleep(10 * SECOND).await;
+        let count = simulation.within(MINUTE, "an answer", site.client().query(Count)).await;
+        assert!(count.is_err(), "an empty cluster serves");
+
+        site.machines.iter().for_each(Machine::cut_power);
+        site.restore(&real[..5]);
+        site.machines.iter().for_each(Machine::start);
+        assert_eq!(simulation.within(MINUTE, "the count", site.client().query(Count)).await, Ok(1));
+    });
+}
+
 // Expected to fail: a known issue. To the new cluster this looks like voters whose disks have gone back.
 #[test]
 #[should_panic(expected = "Err(Rewound")]
