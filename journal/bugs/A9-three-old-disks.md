@@ -86,8 +86,8 @@ And suspects were excused at once, which gave up P48 for two disks that take hal
 `stores_in_two_zones_that_were_both_away_remember_the_last_moment` is expected to fail.
 
 **Attack.** Somebody who had not written the fix found that it could lose the latest checkpoint. A store is told of its duties without waiting for slow witnesses, so it deleted the copies that a new checkpoint replaced.
-If the voters then lost that checkpoint, no bookmark showed it, and the cluster went on from one that was gone. A store now first asks a question that does wait for them (`remove_doomed` in `store/src/server/upkeep.rs`).
-That costs a query for each round of deletions. At first it waited [a minute at most](#stores-that-are-stuck-for-minutes).
+If the voters then lost that checkpoint, no bookmark showed it, and the cluster went on from one that was gone. A store now first waits for them (`remove_doomed` in `store/src/server/upkeep.rs`).
+That costs a request for each round of deletions. At first it waited [a minute at most](#stores-that-are-stuck-for-minutes).
 
 `slow_stores_keep_what_a_checkpoint_replaces_while_the_voters_may_yet_lose_that` shows it: without the fix, all ten seeds find the copies gone. As first written it was wrong, and failed with the fix too:
 its own client outlived the voters and knew of the lost change, as could a store whose sync was drawn short. The cluster then rightly stopped. Its writer now dies with the machines, and each bookmark is stuck.
@@ -108,8 +108,26 @@ Found by a tester who read the above.
 
 **Cost.** While promises wait for the stores, a disk that has room frees none.
 
-**Left.** A full store still deletes after a minute, or a cluster whose bookmarks lack room could never go on. `stuck_stores_keep_what_a_checkpoint_replaces_though_their_disks_are_full` is expected to fail.
+A full store still deleted after a minute, [until the next fix](#full-disks-and-merges).
 
 **Attack.** Somebody who had not written the fix blocked the renaming of all bookmarks in a real cluster, shortened `retention`, and after two minutes put back the voters' disks from before that. The old build had deleted 100 acknowledged records, and the new one still had them.
-With the voters left alone, it deleted them once the bookmarks moved. With full disks it deleted them after a minute, so what is left can cost the log's records as well as the job's state. A disk counts as full for this while it still has its reserve, and so has room for a bookmark.
+With the voters left alone, it deleted them once the bookmarks moved. With full disks it deleted them after a minute, which could cost the log's records as well as the job's state. A disk counted as full for this while it still had its reserve, and so had room for a bookmark.
 Disks that were full to the last byte for 75 s under load only delayed the job, and every bill was right.
+
+## Full disks, and merges
+
+**How it showed.** As above, with full disks. And a developer who read that fix found a second way, on disks with room. No bookmark moved, a merge replaced a ledger's file, and the stores deleted it at once.
+The voters then lost the merge, and the cluster went on with a committed epoch whose file was gone.
+
+**Cause.** A full store gave up waiting, for fear that no bookmark could move until something was deleted. And what it waited for was the last *promise*, while housekeeping drops copies too.
+
+**Fix.** Whoever deletes first waits, without limit, until all that it has been told is witnessed (`Meta::witnessed`). That is the stores, and the sweep of a bucket. The exception for full disks is gone.
+
+They do not need it. A bookmark moves by a rename, and a store leaves a tenth of its disk free, or 1 GiB. We also filled file systems to the last block, and renamed a bookmark 200 times beside each of 28 numbers of copies, from 50 to 3,000.
+On tmpfs no rename failed. On ext4, up to 6% did in large folders, where the next name then fitted. All did in the one folder whose single block was exactly full, until another file was deleted.
+
+**Test.** `stuck_stores_keep_what_a_checkpoint_replaces_though_their_disks_are_full`, which was an expected failure, and `stuck_stores_keep_what_a_merge_replaces_while_the_voters_may_yet_lose_that` in `deletions.rs`. Both were seen to fail first.
+`stores_that_are_full_to_the_last_byte_delete_once_their_bookmarks_move` guards the cost. No test shows the bucket's case.
+
+**Cost.** Each round of deletions may cost a round of bookmarks, in place of a query. Nothing is deleted while fewer stores can move their bookmarks than a write needs. If that is because something else has taken their disks' last block,
+a shorter retention frees nothing until the [runbook's first or second step](../../docs/runbook.md#a-full-disk) has. A voter on such a disk stops anyway. No format or protocol changed.

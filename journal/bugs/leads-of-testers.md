@@ -7,7 +7,7 @@ Each of these was then tried. None is left untried.
 | `retention_mib` counts refused and repeated batches | [real, and fixed](refused-batches-push-records-out.md) |
 | the PostgreSQL sink counts stopped time towards `kept_changes` | [real, and fixed](postgres-counts-stopped-time.md) |
 | after an import, a restore of Apache Kafka goes unnoticed | no bug: see below |
-| a store deletes a replaced copy after a minute without a bookmark | [real, and fixed unless its disk is full](A9-three-old-disks.md#stores-that-are-stuck-for-minutes) |
+| a store deletes a replaced copy after a minute without a bookmark | [real, and fixed](A9-three-old-disks.md#stores-that-are-stuck-for-minutes) |
 | a worker that spills can take more than eight times its budget | [real, and a known issue](C4-large-values.md#left) |
 | `weir upgrade` and `weir lookup` blame the program for absent stores | [real, and fixed](program-blamed-for-absent-stores.md) |
 | `CORRUPT_MESSAGE` is not put off as other refusals are | [real with librdkafka 2.0, and fixed](new-epoch-doubles-records.md#a-wrong-checksum) |

@@ -140,6 +140,14 @@ impl Meta {
         }
     }
 
+    /// Waits, for however long, until the stores have bookmarked every change that this session has been told of.
+    ///
+    /// Call it before deleting what the catalog has dropped. Housekeeping does not wait for slow stores, so until then
+    /// the voters may lose the change that dropped it, and no bookmark would show that.
+    pub async fn witnessed(&self) {
+        self.shared.ask(Ask::Witnessed { index: self.known_index() }, Bytes::new()).await;
+    }
+
     /// Waits until the session is found to be over. A role's main returns when this does.
     pub async fn ended(&self) -> Ended {
         loop {

@@ -54,6 +54,7 @@ impl Bucket {
             let dead = self.meta.query(DeadObjects(listed.clone())).await;
             swept.kept.extend(listed.into_iter().filter(|object| object.is_object() && !dead.contains(object)));
             if !dead.is_empty() {
+                self.meta.witnessed().await;
                 let mut dead: Vec<_> = dead.iter().map(|object| self.name_of(*object)).collect();
                 dead.extend(self.claim().await);
                 crash_point("bucket-before-delete");

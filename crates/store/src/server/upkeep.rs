@@ -3,14 +3,12 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::Range;
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use weir_catalog::changes::{Doubt, Rewound};
 use weir_catalog::extents::{CopyId, DutiesSince, ExtentId, GiveUpOnStore, NewsFor, ReportDamage, StoreId, StoreReady};
-use weir_catalog::job::LatestCheckpoint;
 use weir_runtime::Moment;
 use weir_runtime::faults::planted;
 
@@ -21,8 +19,6 @@ const PARALLEL_CHECKS: usize = 8;
 const DAMAGE_PER_COMMAND: usize = 1024;
 /// How often free space is looked at, and removals that failed are tried again.
 const ROUNDS: Duration = Duration::from_secs(5);
-/// A disk may be so full that no bookmark can move until something is deleted. A deletion that waits looks this often.
-const REPRIEVE: Duration = Duration::from_secs(60);
 /// Among many, a store rests after each piece of news, so that all together ask the catalog only so often.
 const FEW_STORES: usize = 10;
 const REST_PER_STORE: Duration = Duration::from_millis(15);
@@ -109,10 +105,8 @@ impl Server {
         loop {
             let (doomed, mut has_failed) = (self.doomed.take(), false);
             if !doomed.is_empty() {
-                // Duties are told without waiting for slow witnesses, but this is not. Until it is answered, the voters
-                // may lose the change that replaced these copies, and no bookmark would show it.
-                let mut answer = pin!(self.meta.query(LatestCheckpoint));
-                while self.host.timeout(REPRIEVE, &mut answer).await.is_err() && !self.is_full().await {}
+                // Even on a full disk: a bookmark moves by a rename, and has the reserve if that should need room.
+                self.meta.witnessed().await;
             }
             for copy in doomed {
                 if let Err(error) = self.files.remove(copy).await {

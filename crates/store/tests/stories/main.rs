@@ -5,6 +5,7 @@ mod basics;
 mod chaos;
 mod connections;
 mod damage;
+mod deletions;
 mod histories;
 mod old_disks;
 mod slow_stores;

@@ -521,9 +521,7 @@ fn stuck_stores_keep_what_a_checkpoint_replaces_for_however_long() {
     check_seeds(0..10, async |simulation| lose_unwitnessed_checkpoint(simulation, 3 * MINUTE, None).await);
 }
 
-// Expected to fail: known issue A9. On a full disk, no bookmark may be able to move until something is deleted.
 #[test]
-#[should_panic(expected = "it was deleted")]
 fn stuck_stores_keep_what_a_checkpoint_replaces_though_their_disks_are_full() {
     check_seeds(0..10, async |simulation| lose_unwitnessed_checkpoint(simulation, 3 * MINUTE, Some(0)).await);
 }
