@@ -131,7 +131,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 
 | what happened | found by | state |
 | --- | --- | --- |
-| [A stray `END` cut a query short, and two names were wrong](stray-end-and-names.md) | a tester | fixed; a sibling in `ROLLUP` is open, with a fix left to try |
+| [A stray `END` cut a query short, and two names were wrong](stray-end-and-names.md) | a tester | fixed |
 | [An upgrade misread plain, derived types](upgrade-misreads-derived-types.md) | a tester | fixed |
 | [A refusal made an idempotent producer store other records twice](new-epoch-doubles-records.md) | a tester | fixed in part; no broker can fix the rest |
 | [A producer that outlived a restore had its records acknowledged and dropped](producer-ids-given-out-again.md) | a tester | fixed |

@@ -35,5 +35,17 @@ So beside a key that is computed from another, no other value of its type may be
 It takes `round(x)` for `round(x, 0)` and `1 + d` for `d + 1`, and does the like with `trunc`, `lpad`, `rpad`, `log`, `date_part` and intervals. The rule for `NULL` also misses `coalesce(id, NULL)` and `id IN (NULL)`.
 Each takes a computed key that overlaps another, and both spellings in one query.
 
-**Open.** A tester found that this last rule also refuses sound queries, such as `WHERE id % 2 = 1` with `ROLLUP (id / 100, id)`. And it misses a second spelling of a key that lies *within* another key.
-`nor_by_the_spelling_of_another_key_within_it` is expected to fail. To leave `WHERE` and aggregates out of the rule, and to refuse that too, was not tried.
+**Attack on the last rule.** It also refused sound queries, such as `WHERE id % 2 = 1` with `ROLLUP (id / 100, id)`. And it missed a second spelling of a key that lies *within* another key.
+
+**Mended at the cause.** Each rule had named some of PostgreSQL's rewritings, and there were always more. But none of them changes a value. So one rule has replaced the three: beside a key that overlaps another,
+any other value or key of its type and columns must *differ from it in some made-up row* (`binder/samples.rs`), or the query is refused. `WHERE` and the arguments of aggregates are left out.
+
+Drawn queries then showed that PostgreSQL 15 can also *lose* a key, even a lone one, by merging it with what is around it. With `ROLLUP (id > 3)`, it gives `NOT id > 3` the value of some row in the total.
+The same goes for a key that constants decide, and for a cast that changes nothing, as `s::varchar`. Those are refused within another expression.
+
+**Test.** `nor_by_the_spelling_of_another_key_within_it`, ten lines of `traps.sql` that must be answered, and `dialect/tests/postgres/keys.rs`, which draws keys and values in many spellings. Both of the latter were seen to fail first.
+In 60,000 draws no subtotal differed. Over half of them are refused, as they are meant to be.
+
+**Cost.** Two values that differ only in rare rows may be taken for the same, and refused. The expressions' own constants are among the made-up values, to make that rare.
+
+**Left.** As with a plain `GROUP BY`, the two may disagree on whether a column is covered by a key that is spelled otherwise. Then one of them gives `42803`, and the other the answer.

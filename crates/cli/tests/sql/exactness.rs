@@ -217,9 +217,8 @@ fn nor_by_anything_else_that_postgresql_rewrites() {
     assert_eq!(client.query_with(filtered, 0, "1").rows, ["1"; 3]);
 }
 
-// Expected to fail: a known issue. PostgreSQL takes the value for the key of ROLLUP, and so blanks it in the subtotal.
+/// PostgreSQL takes the value for the key of ROLLUP, and so blanks it in the subtotal.
 #[test]
-#[should_panic(expected = "neither PostgreSQL's answer nor an error")]
 fn nor_by_the_spelling_of_another_key_within_it() {
     let fixture = Fixture::small();
     let sql =

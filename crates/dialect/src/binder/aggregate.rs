@@ -50,7 +50,8 @@ impl AggregateCall {
 
 impl Binder<'_> {
     pub(super) fn aggregate_call(&mut self, call: &Call) -> Result<Typed> {
-        let (function, arguments, result) = self.allowing_only_scalars(|binder| binder.aggregate(call))?;
+        let (function, arguments, result) =
+            self.allowing_only_scalars(|binder| binder.before_grouping(|it| it.aggregate(call)))?;
         refuse_same_draw(&arguments, self.level.aggregates.iter().flat_map(|known| &known.arguments))?;
         let picked = arguments.first().filter(|_| !call.within_group.is_empty());
         let declared = picked.and_then(|value| value.declared?.without_modifier());

@@ -17,6 +17,7 @@ mod names;
 mod plan;
 mod precedence;
 mod query;
+mod samples;
 mod select;
 mod series;
 mod set;
@@ -27,6 +28,7 @@ mod window;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -159,6 +161,8 @@ struct Level {
     aggregates: Vec<AggregateCall>,
     windows: Vec<WindowCall>,
     named_windows: Vec<ast::NamedWindowDefinition>,
+    /// Where in [`Binder::written`] its `WHERE` and its aggregates are.
+    ungrouped: Vec<Range<usize>>,
 }
 
 /// What the clause that is being bound may call.

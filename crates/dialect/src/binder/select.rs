@@ -54,7 +54,8 @@ impl Binder<'_> {
             // A parameter gets its type where it is first met, so the clauses are bound in PostgreSQL's order.
             let list = binder.allowing(Allowed::Windows, |binder| binder.select_list(&select.projection))?;
             let (names, mut values): (Vec<_>, Vec<_>) = list.into_iter().unzip();
-            let condition = select.selection.as_ref().map(|condition| binder.condition(condition)).transpose()?;
+            let condition = select.selection.as_ref().map(|it| binder.before_grouping(|binder| binder.condition(it)));
+            let condition = condition.transpose()?;
             binder.level.allowed = Allowed::Aggregates;
             let having = select.having.as_ref().map(|condition| binder.condition(condition)).transpose()?;
             binder.level.allowed = Allowed::Windows;
@@ -68,7 +69,7 @@ impl Binder<'_> {
                 }
                 _ => Vec::new(),
             };
-            grouping.iter().try_for_each(|grouping| binder.check_spelling(grouping))?;
+            grouping.iter().try_for_each(|grouping| binder.check_spelling(grouping, &input, having.as_ref()))?;
             let is_grouped = having.is_some() || !binder.level.aggregates.is_empty();
             Ok(Block {
                 input,

@@ -2,16 +2,20 @@
 //!
 //! With one grouping set that changes no value. With several, an expression is blank in other rows if it is taken for a
 //! key than if it is computed from another key. So a query is refused wherever the two ways might part.
+//!
+//! PostgreSQL rewrites expressions in many ways before it looks for keys, as `round(x)` into `round(x, 0)`. No rewriting
+//! changes a value, though. So an expression is surely not taken for a key if the two differ in some made-up row.
 
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use datafusion::common::tree_node::TreeNode;
-use datafusion::logical_expr::Expr as Planned;
+use datafusion::logical_expr::{Expr as Planned, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Ident, visit_expressions_mut};
 
 use super::Binder;
 use super::group::Grouping;
+use super::samples::Samples;
 use crate::error::{Result, SqlError, SqlState};
 use crate::numeric::fixed;
 use crate::typed::Typed;
@@ -39,58 +43,110 @@ impl Binder<'_> {
         written.push_mut((Typed { spelling, ..value }, self.scopes.len())).0.clone()
     }
 
+    /// Binds `WHERE` or an aggregate. They see the rows before these are grouped, so nobody looks for keys in them.
+    pub(super) fn before_grouping<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let first = self.written.as_ref().map_or(0, Vec::len);
+        let outcome = bind(self);
+        self.level.ungrouped.push(first..self.written.as_ref().map_or(0, Vec::len));
+        outcome
+    }
+
     /// Call it once all of the `SELECT` is bound.
-    pub(super) fn check_spelling(&self, Grouping { keys, sets, has_two_spellings }: &Grouping) -> Result<()> {
+    pub(super) fn check_spelling(
+        &self,
+        Grouping { keys, sets, has_two_spellings }: &Grouping,
+        input: &LogicalPlan,
+        having: Option<&Planned>,
+    ) -> Result<()> {
         if sets.len() <= 1 {
             return Ok(());
         }
         if *has_two_spellings {
             return Err(ambiguous("must be written the same way each time"));
         }
+        let is_grouped = |at: &usize| !self.level.ungrouped.iter().any(|range| range.contains(at));
+        let written = self.written.iter().flatten().enumerate().filter(|(at, _)| is_grouped(at));
+        let written: Vec<_> = written.map(|(_, entry)| entry).collect();
+        let values = || written.iter().map(|(value, _)| value).chain(keys);
+        let samples = Samples::new(input, values().chain(self.level.windows.iter().map(|call| &call.output)));
+        let may_be = |one: &Typed, other: &Typed| {
+            one == other || one.kind() == other.kind() && self.overlap(one, other) && !samples.tell_apart(one, other)
+        };
+
         for key in keys {
-            let others = || keys.iter().filter(|other| *other != key);
-            let read = self.columns_read([&key.expr]);
-            let overlaps = others().any(|other| !self.columns_read([&other.expr]).is_disjoint(&read));
-            // Two subqueries never have the same plan, however they are written.
-            let is_subquery = |part: &Planned| {
-                matches!(part, Planned::ScalarSubquery(_))
-                    || part.try_as_col().is_some_and(|column| self.dependent_of(column).is_some())
-            };
-            if overlaps && has_part(key, is_subquery) {
-                return Err(ambiguous("cannot have a subquery and a column of another key"));
-            }
-            if !overlaps || key.expr.try_as_col().is_some() {
+            self.check_kept_whole(key, &values().collect::<Vec<_>>(), having, &samples)?;
+            let others = || keys.iter().filter(|other| *other != key && self.overlap(other, key));
+            if others().next().is_none() {
                 continue;
             }
-            if is_part_of_a_form(key) && has_part(key, |part| others().any(|other| other.expr == *part)) {
+            // Two subqueries never have the same plan, however they are written.
+            if self.has_subquery(key) {
+                return Err(ambiguous("cannot have a subquery and a column of another key"));
+            }
+            if key.expr.try_as_col().is_some() {
+                continue;
+            }
+            let mut parts = values().filter(|value| *value != key && has_part(key, |part| *part == value.expr));
+            if is_part_of_a_form(key) && parts.any(|part| others().any(|other| may_be(part, other))) {
                 return Err(ambiguous("cannot be a condition, a choice or a cast of another key"));
             }
-            let written = || self.written.iter().flatten().map(|(value, _)| value).filter(|value| *value != key);
-            let is_condition =
-                |part: &Planned| written().any(|it| it.kind() == Some(Type::Boolean) && it.expr == *part);
-            let is_rival = |it: &&Typed| it.kind() == key.kind() && !self.columns_read([&it.expr]).is_disjoint(&read);
-            // PostgreSQL has many ways to rewrite those.
-            if has_part(key, is_condition) {
-                return Err(ambiguous("cannot have both a condition and a column of another key"));
+            if values().any(|value| value != key && may_be(value, key)) {
+                return Err(ambiguous("cannot stand beside a value that may be the same, but is written otherwise"));
             }
-            if written().filter(is_rival).chain([key]).any(|value| has_part(value, is_foregone)) {
-                return Err(ambiguous("cannot share a column with a condition or a choice that constants decide"));
-            }
-            let is_within = |one: &Typed, other: &Typed| has_part(other, |part| *part == one.expr);
-            let is_apart = |it: &&Typed| !is_within(it, key) && !is_within(key, it) && !keys.contains(it);
-            // A choice, such as the label of a subtotal, stays one unless constants decide it.
-            let is_computed = |it: &Typed| !matches!(it.expr, Planned::Column(_) | Planned::Case(_));
-            if others().any(|other| is_within(other, key))
-                && written().filter(is_rival).filter(is_apart).any(is_computed)
-            {
-                return Err(ambiguous("that is computed from another cannot stand beside a second value like it"));
-            }
-            let mut uses = self.written.iter().flatten().filter(|(value, _)| value == key);
+            let mut uses = written.iter().filter(|(value, _)| value == key);
             if uses.any(|(value, depth)| value.spelling != key.spelling || *depth != self.scopes.len()) {
                 return Err(ambiguous("must be written the same way each time, and not in a subquery"));
             }
         }
         Ok(())
+    }
+
+    /// PostgreSQL may merge a key with what is around it. It then computes that anew, even in rows that lack the key.
+    fn check_kept_whole(
+        &self,
+        key: &Typed,
+        values: &[&Typed],
+        having: Option<&Planned>,
+        samples: &Samples,
+    ) -> Result<()> {
+        let Some(spelling) = key.spelling.as_deref() else { return Ok(()) };
+        let has_key = |value: &Typed| has_part(value, |part| *part == key.expr);
+        let is_around = |value: &&Typed| match *value == key {
+            true => value.spelling.as_deref().is_some_and(|it| it != spelling && it.contains(spelling)),
+            false => has_key(value) || self.has_subquery(value) && self.overlap(value, key),
+        };
+        let mut arguments = self.level.windows.iter().flat_map(|call| &call.arguments);
+        let is_having = having == Some(&key.expr);
+        if !is_having && !values.iter().any(is_around) && !arguments.any(has_key) {
+            return Ok(());
+        }
+        let is_relabelled = |part: &&Typed| {
+            (part.kind() == key.kind() && part.declared != key.declared)
+                && has_part(key, |it| *it == part.expr)
+                && !samples.tell_apart(part, key)
+        };
+        let what = if is_having && is_chain(&key.expr) || values.iter().any(|it| has_part(it, |it| dissolves(key, it)))
+        {
+            "a condition"
+        } else if has_part(key, is_foregone) && !samples.show_to_vary(key) {
+            "decided by constants"
+        } else if (spelling.contains("::") || spelling.contains("cast(")) && values.iter().any(is_relabelled) {
+            "a cast which changes nothing"
+        } else {
+            return Ok(());
+        };
+        Err(ambiguous(&format!("that is {what} cannot be used within this expression")))
+    }
+
+    fn overlap(&self, one: &Typed, other: &Typed) -> bool {
+        !self.columns_read([&one.expr]).is_disjoint(&self.columns_read([&other.expr]))
+    }
+
+    fn has_subquery(&self, value: &Typed) -> bool {
+        has_part(value, |part| {
+            matches!(part, Planned::ScalarSubquery(_))
+                || part.try_as_col().is_some_and(|column| self.dependent_of(column).is_some())
+        })
     }
 }
 
@@ -113,6 +169,23 @@ fn is_part_of_a_form(key: &Typed) -> bool {
         Planned::ScalarFunction(call) if is_cast(call.name()) => true,
         other => matches!(other, Planned::Case(_)) || key.kind() == Some(Type::Boolean),
     }
+}
+
+/// Whether PostgreSQL may merge the condition `key` into `outer`, as it makes `id <= 3` of `NOT id > 3`.
+fn dissolves(key: &Typed, outer: &Planned) -> bool {
+    key.kind() == Some(Type::Boolean)
+        && match outer {
+            Planned::Not(operand) => **operand == key.expr,
+            Planned::BinaryExpr(both) => *both.left == key.expr || *both.right == key.expr,
+            Planned::InList(list) => *list.expr == key.expr,
+            _ => false,
+        }
+}
+
+/// PostgreSQL may hold it as a list of `AND`s or `OR`s, which it takes apart in `HAVING`.
+fn is_chain(condition: &Planned) -> bool {
+    matches!(condition, Planned::Not(_) | Planned::InList(_))
+        || matches!(condition, Planned::BinaryExpr(both) if both.op.is_logic_operator())
 }
 
 /// Whether PostgreSQL would put something simpler in its place before it looks for keys. The binder folds only calls.

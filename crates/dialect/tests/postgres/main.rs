@@ -5,6 +5,7 @@
 mod aggregates;
 mod expressions;
 mod grammar;
+mod keys;
 mod pair;
 mod queries;
 mod values;

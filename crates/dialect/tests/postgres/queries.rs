@@ -4,7 +4,7 @@ use super::grammar::Grammar;
 use super::pair::{Pair, Tally, Verdict, random, rounds};
 
 /// Two small tables with repeats, `NULL`s and edge values, and one that is empty.
-fn pair_with_tables() -> Pair {
+pub fn pair_with_tables() -> Pair {
     let pair = Pair::start();
     pair.add_table(
         "a",
