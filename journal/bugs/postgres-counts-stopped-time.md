@@ -20,4 +20,11 @@ A schema from before this change was refused, and a dump of it was the same afte
 `weir upgrade` from a job of `deca3871` is refused too, since `publish` lacks its new argument, and the old job goes on.
 
 **Mended.** At most two intervals and 2 s count between two epochs. A tester found that this went by the interval at the start, so that nothing expired once it was raised.
-Now the time between the two epochs before serves if it is longer. So the second of two freezes in a row counts. Nobody has attacked that. `nor_does_most_of_a_time_in_which_it_is_frozen` failed before.
+Now the time between the two epochs before serves if it is longer. So the second of two freezes in a row still counted, and changes were deleted early.
+
+**Mended at the cause.** The sink no longer guesses. Before each commit it asks the catalog for the running time by which the ledger expires its own changes (`RunningTime`), and adds what has passed of that since the last epoch.
+As before, nothing counts across a recovery, so neither does an outage of PostgreSQL. The schema is unchanged.
+
+**Test.** `nor_does_time_in_which_it_is_frozen_however_often`, seen to fail first, takes the place of a test which demanded that a second freeze counts. `changes_in_postgresql_outlast_two_freezes_in_a_row_and_then_expire` in `cli/tests/operate/settings.rs` freezes real processes. It need not fail without the fix, since a freeze may also end in a recovery.
+
+**Cost.** One question to the voters in each epoch, and a decided epoch is not published while they are away, as in the ledger. Their protocol is `WME8`, so a job's program must be built again.

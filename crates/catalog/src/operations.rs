@@ -215,6 +215,7 @@ queries! {
     job::CheckpointWanted,
     job::ReadDiary,
     job::FoundedAt,
+    job::RunningTime,
 
     // Objects.
     extents::DeadObjects,

@@ -13,7 +13,7 @@ use weir_runtime::rpc::Service;
 pub(crate) struct MetaService;
 
 impl Service for MetaService {
-    const TAG: [u8; 4] = *b"WME7";
+    const TAG: [u8; 4] = *b"WME8";
     // A snapshot of the catalog travels as one message.
     const LARGEST_MESSAGE: usize = 1 << 30;
     type Request = Request;

@@ -31,7 +31,7 @@ use weir_engine::connections::Postgres;
 use weir_engine::{Commit, Recovery, Settings, Sink, Skip, Transaction};
 use weir_ledger::{Epoch, Generation, RowBuffer, Store, TableSchema};
 use weir_runtime::rpc::Realm;
-use weir_runtime::{Host, Moment, Task, faults};
+use weir_runtime::{Host, Task, faults};
 
 use crate::names::{Owner, array, quote};
 use crate::recovery::{finish, list_prepared, making_way};
@@ -49,10 +49,9 @@ pub struct PostgresSink {
     decided: Cell<Option<Transaction>>,
     /// Tells the last recovery from one with the same generation in a copy of the cluster.
     recovery: Cell<u64>,
-    /// When this coordinator last published an epoch, unless the job has recovered since.
-    published_at: Cell<Option<Moment>>,
-    /// How long that was after the one before.
-    last_gap: Cell<Duration>,
+    running_time: Box<dyn Fn() -> LocalBoxFuture<'static, Duration>>,
+    /// The running time at which this coordinator last published an epoch, unless the job has recovered since.
+    published_at: Cell<Option<Duration>>,
     /// Runs on a coordinator, from its first epoch on.
     scrub: OnceCell<Task<Infallible>>,
     buffers: Rc<RefCell<Vec<RowBuffer>>>,
@@ -61,16 +60,19 @@ pub struct PostgresSink {
 
 impl PostgresSink {
     /// The sink of the cluster `realm`. It connects only when it is called.
+    ///
+    /// `running_time` tells for how long the cluster has run. Changes expire by that, as they do in the ledger.
     pub fn new(
         host: &Host,
         realm: Realm,
         connection: &Postgres,
         settings: &Settings,
         buffers: Rc<RefCell<Vec<RowBuffer>>>,
+        running_time: impl Fn() -> LocalBoxFuture<'static, Duration> + 'static,
     ) -> PostgresSink {
         let server = Rc::new(Server { host: host.clone(), connection: connection.clone() });
         let (owner, workers) = (Owner::new(realm, &connection.schema), Cell::new(settings.workers));
-        let (decided, recovery, published_at, last_gap, scrub) = Default::default();
+        let (decided, recovery, published_at, scrub) = Default::default();
         PostgresSink {
             server,
             owner,
@@ -78,8 +80,8 @@ impl PostgresSink {
             workers,
             decided,
             recovery,
+            running_time: Box::new(running_time),
             published_at,
-            last_gap,
             scrub,
             buffers,
             parking: None,
@@ -95,13 +97,9 @@ impl PostgresSink {
         self.buffers.borrow().iter().map(|table| table.schema().clone()).collect()
     }
 
-    fn publication(&self, Commit { epoch, transactions, offsets }: Commit<'_>) -> String {
+    fn publication(&self, Commit { epoch, transactions, offsets }: Commit<'_>, now: Duration) -> String {
         let offsets = || offsets.iter().flat_map(|(topic, all)| all.iter().map(move |offset| (topic, offset)));
-        let now = self.server.host.now();
-        let gap = now - self.published_at.replace(Some(now)).unwrap_or(now);
-        // In a much longer time than usual the job was frozen. The interval may have been raised since this process began.
-        let usual = self.settings.interval.max(self.last_gap.replace(gap));
-        let passed = gap.min(2 * usual + Duration::from_secs(2));
+        let passed = now.saturating_sub(self.published_at.replace(Some(now)).unwrap_or(now));
         format!(
             "SELECT publish({}, {}, {}, {}, {}, {}, {}, {})",
             epoch.0,
@@ -200,6 +198,8 @@ impl Sink for PostgresSink {
     }
 
     async fn commit(&self, commit: Commit<'_>) -> Result<()> {
+        // It is asked before the call, which would take a wait for the voters for a silence of the server.
+        let now = (self.running_time)().await;
         let publish = async |session: &Session| {
             let prepared = list_prepared(session, &self.owner).await?;
             for &transaction in commit.transactions.iter().filter(|transaction| prepared.contains(transaction)) {
@@ -211,7 +211,7 @@ impl Sink for PostgresSink {
                 let offer = format!("offered = {} AND head + 1 = {}", generation.0, epoch.0);
                 session.run(&format!("UPDATE job SET is_decided = true WHERE {offer}")).await?;
             }
-            session.run(&self.publication(commit)).await.map(drop)
+            session.run(&self.publication(commit, now)).await.map(drop)
         };
         self.server.call(&self.owner.coordinator(), publish).await
     }

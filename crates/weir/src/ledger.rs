@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use async_trait::async_trait;
+use futures::FutureExt;
 use futures::future::LocalBoxFuture;
+use weir_catalog::job::RunningTime;
 use weir_engine::{Commit, Destination, Environment, Pipeline, Sink, Skip, Transaction};
 pub use weir_ledger::{ColumnType, Row as Cells, TableSchema};
 use weir_ledger::{Epoch, EpochDescription, Generation, Offset, Progress, RowBuffer, TransactionId};
@@ -91,7 +93,13 @@ impl Ledger {
         let buffers = Buffers::default();
         let sink: Rc<dyn Sink> = match &connections.postgres {
             Some(postgres) => {
-                Rc::new(PostgresSink::new(host, meta.realm(), postgres, settings, buffers.clone()).parking_in(store))
+                let (realm, meta) = (meta.realm(), meta.clone());
+                let running_time = move || {
+                    let meta = meta.clone();
+                    async move { meta.query(RunningTime).await }.boxed_local()
+                };
+                let sink = PostgresSink::new(host, realm, postgres, settings, buffers.clone(), running_time);
+                Rc::new(sink.parking_in(store))
             }
             None => Rc::new(Tables {
                 ledger: weir_ledger::Ledger::new(host.clone(), meta.clone(), store.clone()),

@@ -13,6 +13,7 @@ mod sinks;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::{planted, reached};
@@ -326,6 +327,18 @@ impl Query for FoundedAt {
 
     fn answer(&self, Catalog { history, .. }: &Catalog) -> Self::Reply {
         history.first_stamp_ms.unwrap_or_default()
+    }
+}
+
+/// Asks for how long the cluster had run at the latest change. See [`Context::running_ms`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunningTime;
+
+impl Query for RunningTime {
+    type Reply = Duration;
+
+    fn answer(&self, Catalog { history, .. }: &Catalog) -> Duration {
+        Duration::from_millis(history.running_ms())
     }
 }
 

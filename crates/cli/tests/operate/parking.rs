@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use weir::connections::Postgres;
 use weir::{Commit, Epoch, Generation, Offsets, Settings, Sink, Transaction};
@@ -30,8 +31,10 @@ fn parked_rows_reach_postgres_once_and_in_order_with_or_without_room_to_prepare(
         let (store, buffers) = (Store::new(host.clone(), meta.clone()), tables.map(RowBuffer::new));
         let (buffers, settings) =
             (Rc::new(RefCell::new(buffers.into())), Settings { workers: 1, ..Settings::default() });
-        let sink =
-            PostgresSink::new(&host, meta.realm(), &connection, &settings, Rc::clone(&buffers)).parking_in(&store);
+        let sink = PostgresSink::new(&host, meta.realm(), &connection, &settings, Rc::clone(&buffers), || {
+            Box::pin(async { Duration::ZERO })
+        })
+        .parking_in(&store);
         sink.fence(Generation(1)).await.unwrap();
         for epoch in [1, 2] {
             for part in 0..4 {

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use weir_cluster::{Config, Layout, LocalCluster, Role, Settings};
 use weir_servers::postgres::Server;
@@ -99,6 +99,38 @@ fn the_job_follows_its_database_to_a_new_address_but_not_to_another_database() {
 
     assert!(succeed(dir, "set postgres.host localhost --dir .").contains("has completed epoch"));
     assert_eq!(await_commits(&cluster).ledger[0].host, "localhost");
+}
+
+#[test]
+fn changes_in_postgresql_outlast_two_freezes_in_a_row_and_then_expire() {
+    const KEPT: Duration = Duration::from_secs(12);
+    let server = Server::start("max_prepared_transactions = 3");
+    let cluster = three_machines(&postgres_section(&server));
+    succeed(cluster.dir(), "set kept_changes 12s --dir .");
+    await_commits(&cluster);
+    let job = |column: &str| server.query(&format!("SELECT {column} FROM public_weir.job")).parse::<u64>().unwrap();
+    let await_beyond = |column: &str, epoch: u64| {
+        let began = Instant::now();
+        while job(column) <= epoch {
+            assert!(began.elapsed() < 10 * KEPT, "`{column}` stays at {epoch}");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    };
+    let (began, before) = (Instant::now(), job("head"));
+    await_beyond("head", before);
+    let kept = job("head");
+    for _ in 0..2 {
+        cluster.machines().for_each(|machine| cluster.pause(machine).unwrap());
+        std::thread::sleep(KEPT);
+        let head = job("head");
+        cluster.machines().for_each(|machine| cluster.resume(machine).unwrap());
+        await_beyond("head", head);
+    }
+    // A commit deletes only a few epochs.
+    await_beyond("head", job("head") + 1);
+    // On a crowded computer, the cluster may have been awake for that long.
+    assert!(job("trimmed") < kept || began.elapsed() > 3 * KEPT, "a freeze has counted");
+    await_beyond("trimmed", kept);
 }
 
 #[test]

@@ -12,10 +12,12 @@ mod roles;
 mod tables;
 mod views;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::{FutureExt, ready};
 use weir::connections::Postgres;
 use weir::{Commit, Destination, Epoch, Generation, Offsets, Recovery, Settings, Sink, Transaction};
 use weir_ledger::{ColumnType, RowBuffer, TableSchema};
@@ -46,6 +48,8 @@ fn one_row(rows: &mut RowBuffer) {
 struct Process {
     sink: Rc<PostgresSink>,
     buffers: Rc<RefCell<Vec<RowBuffer>>>,
+    /// For how long its cluster has been frozen, which the catalog leaves out of the running time.
+    frozen: Rc<Cell<Duration>>,
 }
 
 impl Process {
@@ -55,7 +59,16 @@ impl Process {
 
     fn with(host: &Host, realm: Realm, connection: &Postgres, settings: &Settings, table: TableSchema) -> Process {
         let buffers = Rc::new(RefCell::new(vec![RowBuffer::new(table)]));
-        Process { sink: Rc::new(PostgresSink::new(host, realm, connection, settings, buffers.clone())), buffers }
+        let frozen = Rc::new(Cell::new(Duration::ZERO));
+        let (clock, began, left_out) = (host.clone(), host.now(), frozen.clone());
+        let running_time = move || ready((clock.now() - began).saturating_sub(left_out.get())).boxed_local();
+        let sink = PostgresSink::new(host, realm, connection, settings, buffers.clone(), running_time);
+        Process { sink: Rc::new(sink), buffers, frozen }
+    }
+
+    async fn freeze(&self, host: &Host, time: Duration) {
+        host.sleep(time).await;
+        self.frozen.set(self.frozen.get() + time);
     }
 
     async fn fence(&self, generation: u64) -> Result<()> {
@@ -121,7 +134,7 @@ fn meanwhile(server: &Server, user: &str, name: &str, statements: &str) -> std::
 
 async fn until(host: &Host, server: &Server, condition: &str) {
     while server.query(&format!("SELECT EXISTS (SELECT FROM {condition})")) != "t" {
-        host.sleep(std::time::Duration::from_millis(20)).await;
+        host.sleep(Duration::from_millis(20)).await;
     }
 }
 

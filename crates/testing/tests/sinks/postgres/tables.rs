@@ -75,24 +75,25 @@ fn time_in_which_the_cluster_is_stopped_does_not_count_towards_kept_changes() {
 }
 
 #[test]
-fn nor_does_most_of_a_time_in_which_it_is_frozen() {
+fn nor_does_time_in_which_it_is_frozen_however_often() {
     const KEPT: Duration = Duration::from_secs(3);
     let server = Server::start(SETTINGS);
+    let oldest = || server.query("SET weir.expired_changes = 'skip'; SELECT min(epoch) FROM order_changes");
     on_real_host(async |host| {
         let settings = Settings { kept_changes: KEPT, interval: Duration::from_millis(100), ..Settings::default() };
         let job = Process::with(&host, Realm::new(1, 0), &connection(&server), &settings, stock());
         job.fence(1).await.unwrap();
         job.write_epoch(1, |rows| set(rows, "a", 1)).await;
-        host.sleep(KEPT).await;
-        job.write_epoch(2, |rows| set(rows, "a", 2)).await;
-        let oldest = server.query("SET weir.expired_changes = 'skip'; SELECT min(epoch) FROM order_changes");
-        assert_eq!(oldest.lines().last(), Some("1"));
+        for epoch in [2, 3] {
+            job.freeze(&host, KEPT).await;
+            job.write_epoch(epoch, |rows| set(rows, "a", epoch as i64)).await;
+            assert_eq!(oldest().lines().last(), Some("1"));
+        }
 
-        // A second time as long is no freeze, but an interval that has been raised.
+        // The same time counts if the cluster runs, as it does with an interval that has been raised.
         host.sleep(KEPT).await;
-        job.write_epoch(3, |rows| set(rows, "a", 3)).await;
-        let oldest = server.query("SET weir.expired_changes = 'skip'; SELECT min(epoch) FROM order_changes");
-        assert_eq!(oldest.lines().last(), Some("3"));
+        job.write_epoch(4, |rows| set(rows, "a", 4)).await;
+        assert_eq!(oldest().lines().last(), Some("4"));
     });
 }
 
