@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Attack.** Somebody else ran the first case again on real processes, and every promise held.
+
+**A sibling.** The next check, in `whole-zones --seed 600`, saw one "Output is on time" between two reports of over 40 s. A new coordinator answered before it had read the diary.
+It now reads that before it leads. `a_new_coordinator_knows_the_lag_in_its_very_first_report` in `testing/tests/lag.rs` was seen to fail first.

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_catalog::job::{Epoch, ReadDiary, WriteDiary};
+use weir_catalog::job::{Epoch, WriteDiary};
 
 use super::Leading;
 use super::commit::Committer;
@@ -17,10 +17,8 @@ const LONGEST_PERIOD: Duration = Duration::from_secs(5);
 /// A crash loses the news since the last entry.
 const DIARY_PERIOD: Duration = Duration::from_secs(1);
 
-/// Takes over the catalog's diary and keeps it, and asks the sources where they end.
+/// Keeps the catalog's diary, and asks the sources where they end.
 pub(super) async fn keep(environment: Environment, committer: Rc<Committer>, leading: Leading) -> Infallible {
-    let diary = environment.meta.query(ReadDiary).await;
-    with(&leading, |machine| machine.recall(diary));
     tokio::select! {
         biased;
         never = keep_writing(&environment, &leading) => never,

@@ -30,7 +30,7 @@ use futures::future::LocalBoxFuture;
 use tokio::sync::mpsc;
 use weir_catalog::Command;
 use weir_catalog::health::TakeAllBack;
-use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation, ImportProgress, ImportState, Refusal};
+use weir_catalog::job::{ClaimJob, CurrentCoordinator, Generation, ImportProgress, ImportState, ReadDiary, Refusal};
 use weir_catalog::plan::{AssignmentOf, PlanNews, Revision};
 use weir_meta::Meta;
 use weir_runtime::{Moment, Task, faults, rpc};
@@ -134,11 +134,12 @@ async fn take_turns(environment: &Environment, committer: &Rc<Committer>, leadin
             }
         };
         last_seen = None;
-        let (assignment, in_vain) =
-            futures::join!(meta.query(AssignmentOf(meta.session())), giving_way.note_turn(meta));
+        let (assignment, diary, in_vain) =
+            futures::join!(meta.query(AssignmentOf(meta.session())), meta.query(ReadDiary), giving_way.note_turn(meta));
         let news = (assignment.revision, assignment.should_hand_over);
         let (settings, parts) = (settings.clone(), committer.job.parts());
-        let machine = Coordinator::new(host.now(), host.wall_clock_ms(), settings, parts, generation, assignment);
+        let mut machine = Coordinator::new(host.now(), host.wall_clock_ms(), settings, parts, generation, assignment);
+        machine.recall(diary);
         leading.replace(Some(machine.on(&meta.identity().machine, in_vain)));
         // Being taken for dead counts too: a successor may have come and gone since.
         let replaced = async {
