@@ -21,7 +21,7 @@ use weir_oracle::History;
 use crate::clients::read_meters;
 use crate::job::ask_here;
 use crate::output::{say, unless_reader_left};
-use crate::program::deployed;
+use crate::program::{deployed, is_weir};
 
 #[derive(Args)]
 pub struct Import {
@@ -153,6 +153,9 @@ impl Input {
                 let fill =
                     async |import: &weir::import::Import| weir_billing::history::import_files(import, files).await;
                 weir::import::run(&config.import_launch(options.part), options, weir_billing::billing, fill)?;
+            }
+            (Source::Files(_), Some(job)) if is_weir(job)? => {
+                bail!("nothing was done. The job runs another `weir`, so import with the one that was deployed")
             }
             (Source::Files(files), Some(job)) => {
                 config.import_progress()?.admits(options.part.map(|part| part.plan))?;

@@ -52,12 +52,20 @@ fn check_source(job: &Path) -> Result<()> {
 }
 
 fn source_of(job: &Path) -> Result<String> {
+    // A program that does without `weir::main` does not say.
+    Ok(version_of(job)?.strip_prefix("weir-job ").unwrap_or(weir::BUILD).to_owned())
+}
+
+/// Whether `job` is a build of this command, and so runs billing.
+pub fn is_weir(job: &Path) -> Result<bool> {
+    Ok(version_of(job)?.starts_with("weir "))
+}
+
+fn version_of(job: &Path) -> Result<String> {
     let answer = Command::new(job).arg("--version").output();
     let answer =
         answer.with_context(|| format!("cannot run {}: build the job, and give its program's path", job.display()))?;
-    // A program that does without `weir::main` does not say.
-    let answer = String::from_utf8_lossy(&answer.stdout);
-    Ok(answer.trim().strip_prefix("weir-job ").unwrap_or(weir::BUILD).to_owned())
+    Ok(String::from_utf8_lossy(&answer.stdout).trim().to_owned())
 }
 
 /// What to tell somebody who has rebuilt the job's `program`, and may think that the cluster runs the new build.

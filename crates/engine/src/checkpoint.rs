@@ -25,6 +25,9 @@ pub(crate) type Fingerprints = BTreeMap<String, BTreeMap<u32, String>>;
 /// Also, under `sink NAME`, [that](crate::Sink::identity) of each store that holds its transactions.
 pub(crate) type Identities = BTreeMap<String, String>;
 
+/// Extents, each with the end of the last bytes in it that are needed.
+pub(crate) type Ends = BTreeMap<ExtentId, u64>;
+
 /// The sources that upgrades have dropped, by name.
 pub(crate) type FormerSources = BTreeMap<String, FormerSource>;
 
@@ -80,7 +83,7 @@ pub(crate) struct StatePart {
     pub tokens: TokenRange,
     /// Says where the bytes are, in a form that only this kind of state understands.
     pub description: Bytes,
-    pub extents: BTreeSet<ExtentId>,
+    pub extents: Ends,
 }
 
 /// What one worker adds to a checkpoint.
@@ -97,7 +100,7 @@ pub(crate) struct WorkerSnapshot {
     pub sample: Option<ExtentId>,
 }
 
-const FORMAT: Format = Format { name: "the checkpoint", version: 9 };
+const FORMAT: Format = Format { name: "the checkpoint", version: 10 };
 /// An encoded manifest begins with a line of this, its own version, and that of the state which it lists.
 const HEADING: &str = "weir checkpoint ";
 
@@ -124,7 +127,13 @@ impl Manifest {
 
     /// The extents that must live for as long as this is the latest checkpoint.
     pub fn extents(&self) -> BTreeSet<ExtentId> {
-        self.state.iter().flat_map(|part| &part.extents).chain(&self.samples).copied().collect()
+        self.ends().into_keys().collect()
+    }
+
+    /// How much it needs of each of its [extents](Manifest::extents).
+    pub fn ends(&self) -> Ends {
+        let samples = self.samples.iter().map(|&sample| (sample, 1));
+        furthest(self.state.iter().flat_map(|part| part.extents.clone()).chain(samples))
     }
 
     /// Refuses a program with the `new` layout that would misread this, or lose anything but what it `drops`.
@@ -200,6 +209,15 @@ impl Manifest {
     }
 }
 
+/// The furthest of the `ends` in each extent.
+pub(crate) fn furthest(ends: impl IntoIterator<Item = (ExtentId, u64)>) -> Ends {
+    let mut furthest = Ends::new();
+    for (extent, end) in ends {
+        furthest.entry(extent).and_modify(|known| *known = end.max(*known)).or_insert(end);
+    }
+    furthest
+}
+
 /// Refuses to bring back a source whose `oldest` records lie beyond what the job had `read` of it.
 pub(crate) fn check_none_expired(
     name: &str,
@@ -228,6 +246,6 @@ mod tests {
         assert!(Manifest::decode(&Manifest::default().encode()).is_ok());
         let refusal = |bytes: &[u8]| Manifest::decode(bytes).unwrap_err().to_string();
         assert!(refusal(b"weir checkpoint 4 1\n").starts_with("the checkpoint has format 4,"));
-        assert!(refusal(b"weir checkpoint 9 9\n").starts_with("the job's saved state has format 9,"));
+        assert!(refusal(b"weir checkpoint 10 9\n").starts_with("the job's saved state has format 9,"));
     }
 }

@@ -145,12 +145,13 @@ impl Environment {
         Ok(bucket.check().await?)
     }
 
-    /// Fails unless this process can read those of `extents` that lie in a bucket.
-    pub(crate) async fn check_objects(&self, extents: impl IntoIterator<Item = ExtentId>) -> anyhow::Result<()> {
-        let objects = extents.into_iter().filter(|extent| extent.is_object());
-        let beginnings: Vec<_> = objects.map(|extent| Span { extent, offset: 0, length: 1 }).collect();
-        if !beginnings.is_empty() {
-            self.depot().read_many(&beginnings).await?;
+    /// Fails unless this process can read those of `ends` that lie in a bucket. A copy that was cut short lacks its end.
+    pub(crate) async fn check_objects(&self, ends: impl IntoIterator<Item = (ExtentId, u64)>) -> anyhow::Result<()> {
+        let objects = ends.into_iter().filter(|(extent, _)| extent.is_object());
+        let last_bytes =
+            Vec::from_iter(objects.map(|(extent, end)| Span { extent, offset: end.max(1) - 1, length: 1 }));
+        if !last_bytes.is_empty() {
+            self.depot().read_many(&last_bytes).await?;
         }
         Ok(())
     }

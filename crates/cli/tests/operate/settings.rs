@@ -168,6 +168,23 @@ fn snapshots_move_to_a_bucket_but_never_away_from_it() {
 }
 
 #[test]
+fn a_copy_of_the_bucket_must_have_its_objects_to_their_ends() {
+    let (server, cluster) = (S3Server::start(), three_machines(""));
+    let dir = cluster.dir();
+    succeed(dir, &format!("set s3 {} --dir .", inline(&server.section())));
+    let readings =
+        r#"seq 5000 | awk '{ printf "0\treadings\t%d\t0\t{\"meter\":%d,\"at\":20,\"milli_wh\":1}\n", $1, $1 }'"#;
+    crate::upgrade::load(dir, readings);
+    succeed(dir, "set interval 1h --dir .");
+    succeed(dir, "savepoint take --dir . last");
+
+    for object in server.objects() {
+        _ = std::fs::File::options().write(true).open(object).and_then(|file| file.set_len(4096));
+    }
+    fail(dir, "set s3.region eu-west-1 --dir .", "is damaged");
+}
+
+#[test]
 fn a_copy_of_the_bucket_must_have_the_savepoints_too() {
     let (server, cluster) = (S3Server::start(), three_machines(""));
     let dir = cluster.dir();

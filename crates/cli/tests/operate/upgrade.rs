@@ -266,6 +266,17 @@ fn a_machine_with_another_weir_runs_the_jobs_own() {
 }
 
 #[test]
+fn an_import_with_another_weir_than_the_jobs_says_so() {
+    let waiting = Settings { awaits_import: true, ..Settings::default() };
+    let cluster = cluster(Layout { settings: waiting, ..Layout::default() });
+    let dir = cluster.dir();
+    install(dir, WEIR, "other", "another build");
+    fs::write(dir.join("history.csv"), "17,1798761600,5,5560\n").unwrap();
+    succeed(dir, &format!("upgrade --dir . --job {}", dir.join("other").display()));
+    fail(dir, "import --dir . history.csv", "import with the one that was deployed");
+}
+
+#[test]
 fn a_savepoint_can_be_looked_into_and_starts_another_cluster() {
     let old = cluster(Layout::default());
     let dir = old.dir();

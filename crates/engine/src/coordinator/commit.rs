@@ -203,7 +203,8 @@ impl Committer {
         if let Some(bucket) = &self.environment.bucket {
             bucket.give_way().await?;
         }
-        let new = &manifest.extents() - &*self.known_extents.borrow();
+        let mut new = manifest.ends();
+        new.retain(|extent, _| !self.known_extents.borrow().contains(extent));
         self.environment.check_objects(new).await.with_context(|| {
             format!("{} is given up. Does the bucket's name lead to the same server on every machine?", manifest.epoch)
         })?;
@@ -231,7 +232,7 @@ impl Committer {
         let read = async {
             let manifest = Manifest::decode(&self.environment.depot().read(checkpoint.manifest).await?)?;
             // Workers may restore without a read. An older copy of the bucket lacks the newest object, if any.
-            self.environment.check_objects(manifest.extents().pop_last()).await?;
+            self.environment.check_objects(manifest.ends().pop_last()).await?;
             anyhow::Ok(manifest)
         };
         read.await.with_context(|| {

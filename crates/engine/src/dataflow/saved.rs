@@ -14,7 +14,7 @@ use weir_catalog::{Key, TokenRange};
 use weir_state::{Archive, ArchiveManifest, ArchiveOptions, ArchiveSnapshot, DepotWriter, Holds, Table, TableManifest};
 
 use super::{Contents, Context};
-use crate::checkpoint::StatePart;
+use crate::checkpoint::{StatePart, furthest};
 use crate::pipeline::contain_panics;
 use crate::protocol::Failure;
 use crate::report::ArchiveReport;
@@ -125,7 +125,8 @@ pub(crate) async fn save(context: &Context, appender: &DepotWriter, states: &Sta
     for (name, snapshot) in snapshots {
         let Durable { tokens, description, spans, holds } = snapshot(span).await;
         all_holds.add(&holds);
-        parts.push(StatePart { name, tokens, description, extents: spans.iter().map(|span| span.extent).collect() });
+        let extents = furthest(spans.iter().map(|span| (span.extent, span.offset + span.length)));
+        parts.push(StatePart { name, tokens, description, extents });
     }
     Ok(SavedState { parts, holds: all_holds, table_bytes })
 }

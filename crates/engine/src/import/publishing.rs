@@ -90,10 +90,7 @@ async fn join(environment: &Environment, parts: &StagedParts) -> Result<()> {
     let is_alike = built.windows(2).all(|pair| pair[0].layout == pair[1].layout);
     anyhow::ensure!(is_alike, "the parts were built by programs with different state, so run them again with one");
     let manifest = manifest_of(built.into_iter().map(BuiltShare));
-    environment
-        .check_objects(manifest.extents())
-        .await
-        .context("a part's state is not in the bucket, so run it again")?;
+    environment.check_objects(manifest.ends()).await.context("a part's state is not in the bucket, so run it again")?;
     let written = write(environment, &manifest).await;
     faults::crash_point("import-parts-before-joining");
     let command = ImportCheckpoint { manifest: written.span, extents: manifest.extents(), joins: Some(parts.clone()) };

@@ -70,9 +70,9 @@ pub async fn check_systems(environment: &Environment, job: &Job, systems: System
     Ok(generation)
 }
 
-/// A copy of the bucket may lack some objects.
+/// A copy of the bucket may lack some objects, or their ends.
 async fn check_objects(environment: &Environment, manifest: &Manifest) -> Result<()> {
-    environment.check_objects(manifest.extents()).await
+    environment.check_objects(manifest.ends()).await
 }
 
 /// Fails unless `job` has all that the latest checkpoint has in these `systems`. It would pass over what it lacks.
