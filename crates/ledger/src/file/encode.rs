@@ -51,7 +51,9 @@ pub(crate) fn encode(schema: &TableSchema, mut columns: Vec<Column>, tokenizer: 
     let rest_of_key = Vec::from_iter(columns[..schema.key_columns].iter().skip(1));
     let [first_rank, last_rank] = [0, rows - 1].map(|row| rank(&rest_of_key, row, tokenizer));
     let string_bytes = columns.iter().map(|column| column.string_bytes(0..rows) as u64).sum();
-    let bytes = write_parquet(schema, columns).expect("valid columns can be encoded in memory").into();
+    let bytes = write_parquet(schema, columns).expect("valid columns can be encoded in memory");
+    // Files wait until their lengths add up to an append. Rows that are alike fill almost none of the room made for them.
+    let bytes = bytes.into_boxed_slice().into();
     EncodedFile { bytes, rows, tokens, first_rank, last_rank, string_bytes, epochs }
 }
 

@@ -4,7 +4,7 @@ use parquet::record::RowAccessor;
 use weir_catalog::Tokenizer;
 use weir_catalog::ledger::{ColumnType, TableSchema};
 
-use super::encode;
+use super::{FILE_ROWS, encode};
 use crate::column::Values;
 
 fn read_by_the_library(file: Bytes) -> Vec<i64> {
@@ -26,4 +26,13 @@ fn integers_of_every_width_and_count_come_back() {
             }
         }
     }
+}
+
+/// A writer keeps files in memory until their lengths add up to an append, which for such files takes millions of rows.
+#[test]
+fn a_file_of_rows_that_are_alike_takes_no_more_memory_than_its_length() {
+    let schema = TableSchema::new("numbers").column("value", ColumnType::BigInt);
+    let file = encode(&schema, vec![Values::Integers(vec![7; FILE_ROWS]).into()], &Tokenizer::new(1));
+    let bytes = file.bytes.try_into_mut().unwrap();
+    assert!(bytes.capacity() <= bytes.len(), "a file of {} bytes takes {}", bytes.len(), bytes.capacity());
 }
