@@ -44,9 +44,12 @@ turned the second case into the first.
 - A value is still in memory whole, in several copies while it comes and goes. Three lists of 4 million prices, 48 MB each, took the worker to 856 MB.
 - While records take turns among more than fits, each pass over those values serves about 8,000 records of each topic. With those three lists that was 5,000 to 16,000 prices a second,
   on a crowded computer, and it falls with their total size. To end that, periods would have to be saved in pieces.
-- A job's own `Archive` still fetches all that was asked for, and its own `Spilling` state spills within an epoch only if it says so.
+  That changes the saved state of billing, and cannot help a job's own types: the engine lends an operator a whole value. So it was not tried.
+- A record that waits keeps the large values that it has read from a job's own `Archive`, and all records of a fetch go on side by side. So if each needs a hundred
+  such values, a hundred fetches' worth is in memory. [What was tried](#a-jobs-own-archive).
+- A job's own `Spilling` state spills within an epoch only if it says so.
 
-Two tests in `large_values.rs` are expected to fail: `a_worker_keeps_to_eight_times_its_budget_though_single_values_are_larger_than_that_budget` and `a_jobs_own_archive_does_not_bring_many_large_values_back_at_once`.
+Two tests in `large_values.rs` are expected to fail: `a_worker_keeps_to_eight_times_its_budget_though_single_values_are_larger_than_that_budget` and `…_though_many_records_each_need_many_large_values`.
 
 ## Attack
 
@@ -57,7 +60,7 @@ In two of them held usage, contracts and prices were all large, came in any orde
 Two cases still aborted a worker with 1 GB of address space, at each replay, with nothing lost. In both, 17,000 meters have one held reading in each of 672 months, so the charges cannot be merged.
 
 - **Late contracts.** Without the limit the worker took 1.7 GB. By reading: a fetch's records are resumed whether or not the next stage has room, and each contract emits all of its charges. [Fixed since](#late-contracts).
-- **A late price**, near the end of the epoch that makes the 11 million bills. Without the limit it took 682 MB, and 753 MB for twice as many, which is over the eight budgets that the documents give. It did so before this change too. The cause was not found.
+- **A late price**, near the end of the epoch that makes the 11 million bills. Without the limit it took 682 MB, and 753 MB for twice as many, which is over the eight budgets that the documents give. It did so before this change too. [Fixed since](#millions-of-bills).
 
 ## Late contracts
 
@@ -75,7 +78,39 @@ On real processes the case is now billed in 64 s with no abort, in one run.
 
 **Cost.** A fetch stays in memory while its keys wait for room. No format has changed. Speed was not measured.
 
-**Left.** That run took 569 MB, nearly nine budgets. It makes the same 11 million bills as the late price, whose case is open. One key's waiting records still go on all at once.
+**Left.** That run took 569 MB, nearly nine budgets. It makes the same 11 million bills as the late price, [whose case was mended later](#millions-of-bills). One key's waiting records still go on all at once.
 
 The mend of late contracts was then attacked by somebody else. Three runs of the independent model, with 16 MiB a worker, kills and rescales, had no wrong row and no stall, and its first case takes 570 MB.
 Its test with two workers is weak: nothing shows that the wait for room in the exchange is needed by itself.
+
+## Millions of bills
+
+The late price of the attack above: 17,000 meters, 672 months, and a budget of 64 MiB. The worker stayed near 400 MB until the epoch had closed, and went to 630 MB during its pre-commit.
+
+**Cause.** Each Parquet file kept all the room that had been made for it, two thirds of its rows' size. Files wait in memory until their *lengths* add up to an append of 16 MiB.
+Bills that are alike take very few bytes each, so hundreds of nearly empty buffers waited together.
+
+**Fix.** A file gives its spare room back once it is encoded (`ledger/src/file/encode.rs`). The ledger's merges encode their files there too.
+
+**Tried first.** Spilling the bills once more before their revisit, so that the end of the epoch has fewer to emit in one step. The worker still took 626 MB, so that was dropped.
+
+**Test.** `a_file_of_rows_that_are_alike_takes_no_more_memory_than_its_length`, in `ledger/src/file/tests.rs`. Before the fix a file of 455 bytes took 88,405.
+On real processes the case now takes 444 MB, seven budgets, and with 1 GB of address space it took 429 MB and no abort.
+Both times the count and the totals of its 11,424,000 bills were right. The late contracts were not run again.
+
+**Cost.** One reallocation for each file. No format has changed. Speed was not measured.
+
+## A job's own archive
+
+**Cause.** Its fetches brought all that had been asked for, which in the test was more than eight budgets.
+
+**Fix.** They are bounded as those for a table are, but never to under 128 KB (`Archive::fetch_some_to_keep`). No table takes these values in, so a record that still waits
+keeps its own key's large values, and no others (`Fetched::keep_for`).
+
+**Tried.** Letting go of those too, as tables do, would bound the case that is [left](#left). But then a record that needs more values than the cache holds never has them all, and the job stops.
+The planted bug `waiting-record-loses-its-large-values` shows that. To let only a few records at a time go on would take a new rule in the worker's scheduling, which was not tried.
+
+**Test.** In `large_values.rs`, `a_jobs_own_archive_does_not_bring_many_large_values_back_at_once` was expected to fail, and now also checks its rows.
+`a_record_that_needs_more_large_values_than_one_fetch_brings_gets_them_all` is new. This was run on the simulator only.
+
+**Cost.** Large values take more round trips. Billing's history has none. No format has changed.

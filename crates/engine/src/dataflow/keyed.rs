@@ -177,7 +177,7 @@ impl<O: Operator> KeyedNode<O> {
                 return Ok(true);
             }
         }
-        // Its large values are in their tables now, and the keys that still wait must not keep a second copy.
+        // Its large values are done with, in their tables, or kept by their own keys. The others must not keep them.
         resident.borrow_mut().iter_mut().for_each(Fetched::shrink);
         Ok(true)
     }
@@ -197,6 +197,8 @@ impl<O: Operator> KeyedNode<O> {
             if !self.try_process(Current::new(&key), input)? {
                 waiting.resident.retain(|earlier| !earlier.borrow().iter().all(Fetched::is_empty));
                 waiting.resident.push(resident.clone());
+                let its_own = Vec::from_iter(resident.borrow().iter().filter_map(|fetched| fetched.keep_for(&key)));
+                waiting.resident.extend((!its_own.is_empty()).then(|| Rc::new(RefCell::new(its_own))));
                 self.park(key, waiting);
                 break;
             }

@@ -179,7 +179,7 @@ impl<O: Operator> Setup<O> {
         let missed = state.clone();
         self.fetches.push(Box::new(move || {
             let misses = missed.misses.take();
-            Some(missed.archive.borrow_mut().fetch(misses.iter().map(|(key, slot)| (key, *slot))))
+            Some(missed.archive.borrow_mut().fetch_some_to_keep(misses.iter().map(|(key, slot)| (key, *slot))))
         }));
         Archive(state)
     }

@@ -10,8 +10,8 @@ use std::collections::btree_map::Entry;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_catalog::Token;
 use weir_catalog::extents::{BLOCK_BYTES, ExtentId};
+use weir_catalog::{Key, Token};
 use weir_runtime::faults::{planted, reached};
 
 use super::Lookup;
@@ -20,9 +20,12 @@ use super::position::{OwnedPosition, Position};
 use super::run::{Piece, Run};
 use super::tree::Tree;
 use crate::StateError;
+use crate::encoding::encode;
 
 /// The most slots looked for at once, which bounds the blocks that a fetch keeps in memory.
 const SLOTS_PER_ROUND: usize = 512;
+/// To let go of the only copy of so short a value would cost more in reads than it saves.
+const NEVER_LARGE_BYTES: usize = 1 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Keeps fetched slots in memory until it is dropped.
@@ -32,6 +35,8 @@ pub struct Fetched {
     positions: Vec<OwnedPosition>,
     /// About how much it may bring, if not all that was asked for.
     most_bytes: Option<usize>,
+    /// Whether the caller keeps no value that it has read, and may come back for it.
+    is_only_copy: bool,
 }
 
 /// How much more a fetch may bring. Until it has an answer it may go beyond that, so no value is too large.
@@ -45,15 +50,31 @@ struct Quota {
 type Needs = BTreeMap<(ExtentId, u64, Token), (Rc<Run>, Piece)>;
 
 impl Fetched {
-    pub(super) fn new(tree: Rc<Tree>, most_bytes: Option<usize>) -> Fetched {
-        Fetched { tree, positions: Vec::new(), most_bytes }
+    pub(super) fn new(tree: Rc<Tree>, most_bytes: Option<usize>, is_only_copy: bool) -> Fetched {
+        Fetched { tree, positions: Vec::new(), most_bytes, is_only_copy }
+    }
+
+    /// Keeps the large values of `key` in memory though this [shrinks](Fetched::shrink), if it is their only copy.
+    pub fn keep_for<K: Key>(&self, key: &K) -> Option<Fetched> {
+        self.is_only_copy.then_some(())?;
+        let mut bytes = Vec::new();
+        encode(key, &mut bytes);
+        let first = Position::new(key.token(&self.tree.storage.tokenizer), &bytes, u64::MAX);
+        let later = self.positions[self.positions.partition_point(|it| it.get() < first)..].iter();
+        let (mut kept, limit) = (Fetched::new(self.tree.clone(), None, true), self.small_value_limit());
+        for position in later.map(OwnedPosition::get).take_while(|position| position.has_key_of(first)) {
+            if matches!(self.tree.pins.borrow().get(position), Lookup::Found(value) if value.len() > limit) {
+                kept.add(position);
+            }
+        }
+        Some(kept).filter(|kept| !kept.is_empty() && !planted("waiting-record-loses-its-large-values"))
     }
 
     /// Lets go of what a [partial fetch](super::Archive::fetch_some) has left out, and of its large values.
     pub fn shrink(&mut self) {
-        let mut pins = self.tree.pins.borrow_mut();
+        let (mut pins, limit) = (self.tree.pins.borrow_mut(), self.small_value_limit());
         let is_spare = |pins: &Pins, position: &OwnedPosition| match pins.get(position.get()) {
-            Lookup::Found(value) => value.len() > self.tree.small_value_limit(),
+            Lookup::Found(value) => value.len() > limit,
             Lookup::Absent => false,
             Lookup::NotInMemory => true,
         };
@@ -67,6 +88,10 @@ impl Fetched {
     /// Whether it keeps nothing in memory.
     pub fn is_empty(&self) -> bool {
         self.positions.is_empty()
+    }
+
+    fn small_value_limit(&self) -> usize {
+        self.tree.small_value_limit().max(if self.is_only_copy { NEVER_LARGE_BYTES } else { 0 })
     }
 
     pub(super) fn add(&mut self, position: Position<'_>) {

@@ -44,6 +44,8 @@ use crate::encoding::{
 
 /// What is fetched is decoded in one go, which must not hold the worker up for long.
 const LARGEST_FETCH_BYTES: usize = 8 << 20;
+/// A batch of small values is not worth several round trips, however little memory there is.
+const WORTH_A_FETCH_BYTES: usize = 128 << 10;
 
 /// A map from a key and a *slot*, which is usually a time, to a value. It may be far larger than memory.
 ///
@@ -188,7 +190,7 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
     /// The archive may be used meanwhile, and any number of fetches may overlap. It waits for as long as the store
     /// cannot be read.
     pub fn fetch<'a>(&mut self, slots: impl IntoIterator<Item = (&'a K, u64)>) -> LocalBoxFuture<'static, Fetched> {
-        self.begin_fetch(slots, None)
+        self.begin_fetch(slots, None, false)
     }
 
     /// Like [`Archive::fetch`], but for only as many of the slots as take little memory together, and at least one.
@@ -196,15 +198,24 @@ impl<K: Key, V: Serialize + DeserializeOwned + 'static> Archive<K, V> {
         &mut self,
         slots: impl IntoIterator<Item = (&'a K, u64)>,
     ) -> LocalBoxFuture<'static, Fetched> {
-        self.begin_fetch(slots, Some(self.tree.block_limit().clamp(1, LARGEST_FETCH_BYTES)))
+        self.begin_fetch(slots, Some(self.tree.block_limit().clamp(1, LARGEST_FETCH_BYTES)), false)
+    }
+
+    /// Like [`Archive::fetch_some`], for a caller that keeps no value that it has read. See [`Fetched::keep_for`].
+    pub fn fetch_some_to_keep<'a>(
+        &mut self,
+        slots: impl IntoIterator<Item = (&'a K, u64)>,
+    ) -> LocalBoxFuture<'static, Fetched> {
+        self.begin_fetch(slots, Some(self.tree.block_limit().clamp(WORTH_A_FETCH_BYTES, LARGEST_FETCH_BYTES)), true)
     }
 
     fn begin_fetch<'a>(
         &mut self,
         slots: impl IntoIterator<Item = (&'a K, u64)>,
         most_bytes: Option<usize>,
+        is_only_copy: bool,
     ) -> LocalBoxFuture<'static, Fetched> {
-        let mut fetched = Fetched::new(self.tree.clone(), most_bytes);
+        let mut fetched = Fetched::new(self.tree.clone(), most_bytes, is_only_copy);
         for (key, slot) in slots {
             self.scratch.clear();
             encode(key, &mut self.scratch);

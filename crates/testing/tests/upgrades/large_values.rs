@@ -156,7 +156,8 @@ fn a_worker_keeps_to_eight_times_its_budget_though_single_values_are_larger_than
     });
 }
 
-struct Filer(Archive<u64, String>, Host);
+/// Each record needs a large value from each of so many slots of each archive, all at once.
+struct Filer(Vec<Archive<u64, String>>, u64, Host);
 
 impl Operator for Filer {
     type Key = u64;
@@ -164,35 +165,70 @@ impl Operator for Filer {
     type Output = i64;
 
     fn process(&mut self, key: Current<u64>, (): &(), output: &mut Output<Self>) -> Result<(), Interrupt> {
-        match self.0.get(key, 0)? {
-            Some(value) => GIVEN.with_borrow_mut(|given| *given.entry(self.1.now()).or_default() += value.len()),
-            None => self.0.put(key, 0, &"x".repeat(SAVED_BYTES)),
+        let Filer(archives, slots, host) = self;
+        let (text, mut found) = (|slot| format!("{} {slot} {}", *key, "x".repeat(VALUE_BYTES.get())), 0);
+        for archive in &*archives {
+            for slot in 0..*slots {
+                if let Some(value) = archive.get(key, slot)? {
+                    GIVEN.with_borrow_mut(|given| *given.entry(host.now()).or_default() += value.len());
+                    assert!(value == text(slot));
+                    found += 1;
+                }
+            }
         }
-        output.emit(key, 1);
+        if found == 0 {
+            archives.iter_mut().for_each(|archive| (0..*slots).for_each(|slot| archive.put(key, slot, &text(slot))));
+        }
+        output.emit(key, 1 + found / (archives.len() as i64 * *slots as i64));
         Ok(())
     }
 }
 
-// Expected to fail: known issue C4. Only a fetch for a `Spilling` state is bounded.
-#[test]
-#[should_panic(expected = "were in memory at once")]
-fn a_jobs_own_archive_does_not_bring_many_large_values_back_at_once() {
-    const KEYS: u64 = 600;
-    let job = |pipeline: &Pipeline| {
+fn read_files(keys: u64, archives: &'static [&str], slots: u64, value_bytes: usize, bug: Option<&'static str>) {
+    let job = move |pipeline: &Pipeline| {
         let numbers = weir::log::read(pipeline, "numbers", number).key_by(|number| (number, ()));
         let host = pipeline.environment().host.clone();
-        let counts = numbers.process("file", |setup| Filer(setup.archive("files", None), host));
+        let counts = numbers.process("file", |setup| {
+            Filer(archives.iter().map(|name| setup.archive(name, None)).collect(), slots, host)
+        });
         let rows = counts.into_stream().map(|(number, count)| Counted(number, count, [0; 2]));
         rows.write_to(Ledger::new(pipeline).table());
     };
     let settings = Settings { workers: 1, partitions: 1, memory_budget: BUDGET as u64, ..Settings::default() };
-    run_with(settings, job, async |cluster| {
-        take_turns(cluster, KEYS, 1).await;
-        take_turns(cluster, KEYS, 1).await;
+    VALUE_BYTES.set(value_bytes);
+    run_with(settings, job, async move |cluster| {
+        bug.into_iter().for_each(|bug| cluster.simulation().plant(bug));
+        take_turns(cluster, keys, 1).await;
+        take_turns(cluster, keys, 1).await;
         // To read the store takes time, so all that was given at one moment was in memory before it.
         let most = GIVEN.take().into_values().max().unwrap();
         assert!(most <= 8 * BUDGET, "with a budget of {BUDGET}, {most} bytes were in memory at once");
+        expect_counts(cluster, keys, 2).await;
     });
+}
+
+#[test]
+fn a_jobs_own_archive_does_not_bring_many_large_values_back_at_once() {
+    read_files(600, &["files"], 1, SAVED_BYTES, None);
+}
+
+#[test]
+fn a_record_that_needs_more_large_values_than_one_fetch_brings_gets_them_all() {
+    read_files(60, &["files", "more files"], 8, SAVED_BYTES, None);
+    read_files(1, &["files", "more files"], 24, SAVED_BYTES, None);
+}
+
+#[test]
+#[should_panic(expected = "no epoch covers the input")]
+fn it_never_does_if_it_loses_those_that_have_come() {
+    read_files(1, &["files", "more files"], 24, SAVED_BYTES, Some("waiting-record-loses-its-large-values"));
+}
+
+// Expected to fail: known issue C4. Each record keeps what it has got, and all those of a fetch go on side by side.
+#[test]
+#[should_panic(expected = "were in memory at once")]
+fn a_worker_keeps_to_eight_times_its_budget_though_many_records_each_need_many_large_values() {
+    read_files(64, &["files"], 100, 2 << 10, None);
 }
 
 thread_local! {
