@@ -96,7 +96,7 @@ Bills that are alike take very few bytes each, so hundreds of nearly empty buffe
 
 **Test.** `a_file_of_rows_that_are_alike_takes_no_more_memory_than_its_length`, in `ledger/src/file/tests.rs`. Before the fix a file of 455 bytes took 88,405.
 On real processes the case now takes 444 MB, seven budgets, and with 1 GB of address space it took 429 MB and no abort.
-Both times the count and the totals of its 11,424,000 bills were right. The late contracts were not run again.
+Twice as many bills took 434 MB. In all three runs the count and the totals of the bills were right. The late contracts were not run again.
 
 **Cost.** One reallocation for each file. No format has changed. Speed was not measured.
 
