@@ -59,6 +59,7 @@ ones to quote.
 | [promises-after-first-fixes](promises-after-first-fixes.md) | the same 88, once most of those bugs were fixed |
 | [promises-after-second-fixes](promises-after-second-fixes.md) | once more, now with Apache Kafka, PostgreSQL, S3 and event time |
 | [promises-after-third-fixes](promises-after-third-fixes.md) | once more, now with faults that leave a machine or a zone half working |
+| [promises-before-last-fixes](promises-before-last-fixes.md) | once more, now with power cuts, overflows, a long call and an idle day, so that none is unchecked |
 | [known-bugs-run-again](known-bugs-run-again.md) | the first reproductions, `weir chaos` and the promises of time, on the fixed code |
 | [reading](reading.md) | the code as a newcomer found it, and how to find unused public items |
 | **Running it** | |
