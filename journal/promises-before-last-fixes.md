@@ -9,7 +9,7 @@ No run lost an acknowledged record, got a result wrong, or showed a partial, old
 
 **P67: a new coordinator said "Output is on time" until it had read the diary.** In `whole-zones --seed 600` one status said so, between two that gave a lag of 42 and 43 s.
 It repeats on three machines: pause the workers, delay every link by 50 ms, and kill the coordinator ten times. 34 of 485 answers were then wrong. Without the kills none of 443 was, and without the delay none of 624.
-"Let a new coordinator read the diary before it reports" is [the fix](bugs/successor-forgets-the-lag.md). These runs came before it.
+"Let a new coordinator read the diary before it reports" is [the fix](bugs/successor-forgets-the-lag.md). These runs came before it. On `e14e6bef`, which has it, none of 669 answers was wrong.
 
 **P82: during two floods of `hostile --seed 600`, the waits were 5.1 and 4.9 s, where 4 are allowed.** The run then ended early, since no attacker in the last flood finished a pass.
 That scenario judges lag and must run alone, but shared its cores with up to six other clusters. So it was run once more, alone and with seed 601, and the longest wait was 2.4 s. That suggests the load was the cause, and does not prove it.
