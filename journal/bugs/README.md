@@ -136,7 +136,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [A refusal made an idempotent producer store other records twice](new-epoch-doubles-records.md) | a tester | fixed in part; no broker can fix the rest |
 | [A producer that outlived a restore had its records acknowledged and dropped](producer-ids-given-out-again.md) | a tester | fixed |
 | [After a loss was accepted, the other history's bytes were served](bytes-of-another-history.md) | a tester | fixed |
-| [A consumer that outlived a restore skipped records in silence](offsets-given-out-again.md) | a tester | fixed for consumers that check leader epochs; no request of other readers shows it |
+| [A consumer that outlived a restore skipped records in silence](offsets-given-out-again.md) | a tester | open; a fix was tried and undone, since it broke sound clients |
 | [One machine of a former founding stopped the new cluster for good](former-founding-halts-the-new.md) | a tester | open; two fixes let an empty cluster serve, and none can be safe |
 | [Moving to a new cluster as documented left acknowledged records behind](savepoint-lacks-records.md) | a tester | fixed |
 | [`weir set s3` accepted a copy with an object that was cut short](copy-with-a-cut-object.md) | a tester | fixed |

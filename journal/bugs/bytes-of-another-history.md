@@ -25,7 +25,7 @@ These were only read, apart from the sessions.
 | generations, epochs, transactions | PostgreSQL | a database that is newer than the cluster is refused |
 | generations, releases, revisions | running processes | such a process stops the cluster, or [is turned away](former-founding-halts-the-new.md), at its next request |
 | groups' members and generations | consumers | a member's id is random, and a generation counts only with it |
-| the log's offsets, the ledger's epochs | outside readers | **They are given out again.** That is the loss itself. [Leader epochs](offsets-given-out-again.md) now tell consumers of it |
+| the log's offsets, the ledger's epochs | outside readers | **They are given out again.** That is the loss itself. So [a reader must be set back](offsets-given-out-again.md) after a restore |
 
 **Attack.** The first case passes on three and on five machines. A worker that was frozen under load and woken in another history spoilt no bill: a new founding turned it away, and a
 restored cluster stopped. That it might pass for a peer was only read. It would take the real peer's place, which then never joins, so no checkpoint of that generation could complete.

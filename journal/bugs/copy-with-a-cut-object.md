@@ -12,3 +12,5 @@ The job stopped at the first late reading that needed those bytes. By then the o
 **Cost.** The checkpoint has format 10, and the workers' protocol is `WEN8`. A manifest has a few bytes more for each extent.
 
 **Left.** Damage in the middle of an object is found when it is read, as in any bucket. Wrong bytes are never used.
+
+**Attack.** The test failed on the old program. Under load and kills, a tester cut every object of a copy by one byte, and mended only those that `weir set s3` named. With the old bucket deleted, both savepoints exported, and the tables matched a model.

@@ -9,3 +9,5 @@
 **Test.** `an_import_with_another_weir_than_the_jobs_says_so` in `cli/tests/operate/upgrade.rs`.
 
 **Cost.** None.
+
+**Attack.** The test failed on the old program. The advice works, and so does an import in parts by an identical copy of the program.

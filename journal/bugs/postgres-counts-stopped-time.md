@@ -23,8 +23,12 @@ A schema from before this change was refused, and a dump of it was the same afte
 Now the time between the two epochs before serves if it is longer. So the second of two freezes in a row still counted, and changes were deleted early.
 
 **Mended at the cause.** The sink no longer guesses. Before each commit it asks the catalog for the running time by which the ledger expires its own changes (`RunningTime`), and adds what has passed of that since the last epoch.
-As before, nothing counts across a recovery, so neither does an outage of PostgreSQL. The schema is unchanged.
+The schema is unchanged.
 
 **Test.** `nor_does_time_in_which_it_is_frozen_however_often`, seen to fail first, takes the place of a test which demanded that a second freeze counts. `changes_in_postgresql_outlast_two_freezes_in_a_row_and_then_expire` in `cli/tests/operate/settings.rs` freezes real processes. It need not fail without the fix, since a freeze may also end in a recovery.
 
 **Cost.** One question to the voters in each epoch, and a decided epoch is not published while they are away, as in the ledger. Their protocol is `WME8`, so a job's program must be built again.
+
+**Attack.** Three freezes of 20 s in a row, paused voters, `weir down` and a stopped PostgreSQL expired nothing early, and all 7,310 readings were counted once through 16 kills and pauses.
+Time in which the cluster runs but the job does not, as while its workers are paused or its tables are locked, now counts. The guess had left most of that out. It is the ledger's rule, and a reader that is too late gets an error.
+The tester judged the new test stricter on freezes. It no longer demands that such a gap is left out.

@@ -11,3 +11,6 @@ That covers both cases, which making the barrier later would not. It cannot be t
 **Test.** `a_savepoint_that_lacks_a_record_does_not_pass_for_complete` in `cli/tests/operate/shapes.rs`.
 
 **Cost.** One more option. A job's program that was built before it cannot answer, so the export is then refused.
+
+**Attack.** In the first case `--complete` refused four savepoints and passed the fifth, and both ledgers then had 2,000,340 readings. It also judged rightly with one extra record in each topic,
+new partitions, killed brokers, an upgrade, and Apache Kafka with committed, aborted and open transactions.

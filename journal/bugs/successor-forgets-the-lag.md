@@ -14,3 +14,4 @@
 
 **A sibling.** The next check, in `whole-zones --seed 600`, saw one "Output is on time" between two reports of over 40 s. A new coordinator answered before it had read the diary.
 It now reads that before it leads. `a_new_coordinator_knows_the_lag_in_its_very_first_report` in `testing/tests/lag.rs` was seen to fail first.
+On real processes, 50 of 726 answers had said "on time", and now none of 612 did.

@@ -175,7 +175,7 @@ impl Catalog {
             Change::End(session) => self.end(Context { session, ..context }),
             Change::Judge(verdicts) => self.enter_verdicts(verdicts, context),
             Change::Tick => self.announce(Event::Tick, &context),
-            Change::BeginTimeline(runs) => self.begin_timeline(runs, stamp_ms),
+            Change::BeginTimeline(runs) => self.begin_timeline(runs),
             Change::Resume => (self.history.halted, self.history.doubter) = (None, None),
             Change::Halt(rewound) => {
                 self.history.halted = Some(rewound);
@@ -187,10 +187,7 @@ impl Catalog {
 
     /// A history that was lost has counted on from the same numbers, and its files and processes may still be about. So
     /// the ids by which they would pass for this one's skip ahead, by a random step.
-    fn begin_timeline(&mut self, runs: VoterRuns, now_ms: i64) {
-        if runs.may_have_forgotten_since(self.history.timelines.runs()) {
-            self.log.begin_leader_epoch(now_ms);
-        }
+    fn begin_timeline(&mut self, runs: VoterRuns) {
         self.history.timelines.begin(runs);
         let step = self.history.timelines.latest().timeline as u32;
         self.extents.skip_ids(step);

@@ -188,7 +188,6 @@ queries! {
 
     // The log.
     log::CommittedOffsets,
-    log::EpochEnds,
     log::FindRecords,
     log::Glance,
     log::LayoutVersion,

@@ -73,10 +73,9 @@ impl Timelines {
 }
 
 impl VoterRuns {
-    /// Whether so many voters have started again since `earlier` that something may have been lost.
-    pub fn may_have_forgotten_since(&self, earlier: &VoterRuns) -> bool {
-        let restarts = self.0.iter().enumerate().filter(|(slot, run)| earlier.0.get(*slot) != Some(run));
-        restarts.count() >= self.0.len().min(2)
+    /// How many voters have started again since `earlier`.
+    pub fn restarts_since(&self, earlier: &VoterRuns) -> usize {
+        self.0.iter().enumerate().filter(|(slot, run)| earlier.0.get(*slot) != Some(run)).count()
     }
 }
 

@@ -2,8 +2,8 @@ use bytes::{Bytes, BytesMut};
 use kafka_protocol::messages::{
     CreatePartitionsRequest, CreateTopicsRequest, DeleteGroupsRequest, FetchRequest, FindCoordinatorRequest,
     HeartbeatRequest, InitProducerIdRequest, JoinGroupRequest, ListOffsetsRequest, MetadataRequest,
-    OffsetCommitRequest, OffsetFetchRequest, OffsetForLeaderEpochRequest, ProduceRequest, RequestHeader,
-    ResponseHeader, SaslAuthenticateRequest, SaslHandshakeRequest,
+    OffsetCommitRequest, OffsetFetchRequest, ProduceRequest, RequestHeader, ResponseHeader, SaslAuthenticateRequest,
+    SaslHandshakeRequest,
 };
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use weir_runtime::{Address, Host, Realm, Tls};
@@ -44,7 +44,6 @@ versions! {
     MetadataRequest => 10,
     OffsetCommitRequest => 7,
     OffsetFetchRequest => 5,
-    OffsetForLeaderEpochRequest => 3,
     ProduceRequest => 8,
     SaslAuthenticateRequest => 1,
     SaslHandshakeRequest => 1,

@@ -4,7 +4,7 @@
 //! leader, and tells readers that nothing is new. But its successor is one of the partition's replicas, and knows. So a
 //! leader is *confirmed* when every replica that it believes to be up has been asked, and none knows of a later one.
 //!
-//! The leader epochs of Weir's own brokers only tell of restores, and are not used here. They confirm their lead themselves, with the catalog.
+//! Weir's own brokers give no leader epochs. They confirm their lead themselves, with the catalog.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};

@@ -85,8 +85,7 @@ async fn flush(
     if planted("log-acknowledges-early") {
         answer(std::mem::take(&mut requests), &chunk.arrivals, &foresee(broker, &chunk.batches));
     }
-    let Appended { fates, pages, leader_epoch } = commit(broker, appender, &chunk, urgency).await;
-    broker.view.borrow_mut().hear_of(leader_epoch);
+    let Appended { fates, pages } = commit(broker, appender, &chunk, urgency).await;
     publish(broker, chunk.bytes, &chunk.batches, &fates);
     answer(requests, &chunk.arrivals, &fates);
     pages

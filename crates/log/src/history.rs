@@ -85,9 +85,7 @@ async fn read_once(
 ) -> Result<Vec<Stretch>, ReadError> {
     reached("log-reads-history");
     let mut selections = Vec::new();
-    let (leader_epoch, found) = broker.meta.query(FindRecords(wants.to_vec())).await;
-    broker.view.borrow_mut().hear_of(leader_epoch);
-    for (want, (bounds, entries)) in wants.iter().zip(found) {
+    for (want, (bounds, entries)) in wants.iter().zip(broker.meta.query(FindRecords(wants.to_vec())).await) {
         broker.view.borrow_mut().advance(want.partition, bounds);
         selections.push(if want.offset < bounds.start { Vec::new() } else { entries });
     }

@@ -1,6 +1,4 @@
-use std::cmp::Ordering;
-
-use weir_catalog::log::{Bounds, Broker, BrokerId, Layout, LeaderEpoch, PartitionId};
+use weir_catalog::log::{Bounds, Broker, BrokerId, Layout, PartitionId};
 use weir_catalog::sessions::SessionId;
 use weir_kafka::ErrorCode;
 
@@ -12,25 +10,15 @@ pub(crate) struct View {
     own_id: Option<BrokerId>,
     leaders: Vec<Option<BrokerId>>,
     bounds: Vec<Bounds>,
-    /// It may be ahead of the layout's.
-    leader_epoch: LeaderEpoch,
 }
 
 impl View {
     pub fn new(session: SessionId) -> View {
-        View {
-            session,
-            layout: Layout::default(),
-            own_id: None,
-            leaders: Vec::new(),
-            bounds: Vec::new(),
-            leader_epoch: LeaderEpoch::default(),
-        }
+        View { session, layout: Layout::default(), own_id: None, leaders: Vec::new(), bounds: Vec::new() }
     }
 
     /// Takes in a survey. Surveys may arrive in any order.
     pub fn update(&mut self, layout: Layout, bounds: Vec<Bounds>) {
-        self.hear_of(layout.leader_epoch);
         if layout.version > self.layout.version {
             self.own_id = layout.broker_of(self.session).map(|broker| broker.id);
             self.leaders = layout.leaders();
@@ -47,25 +35,6 @@ impl View {
         let known = &mut self.bounds[partition.0 as usize];
         let advanced = Bounds { start: known.start.max(start), end: known.end.max(end) };
         std::mem::replace(known, advanced) != advanced
-    }
-
-    /// Comes before any record of `epoch` is served. A consumer that got one under an earlier epoch would go back for it.
-    pub fn hear_of(&mut self, epoch: LeaderEpoch) {
-        self.leader_epoch = self.leader_epoch.max(epoch);
-    }
-
-    /// Consumers get all records under this one, also older records. It says of which history they are, and that is enough.
-    pub fn leader_epoch(&self) -> LeaderEpoch {
-        self.leader_epoch
-    }
-
-    /// Refuses a client that takes another epoch for the present one. Its offsets may be those of a lost history.
-    pub fn check_epoch(&self, named: i32) -> Result<(), ErrorCode> {
-        match LeaderEpoch::named(named).map(|named| named.cmp(&self.leader_epoch)) {
-            Some(Ordering::Less) => Err(ErrorCode::FencedLeaderEpoch),
-            Some(Ordering::Greater) => Err(ErrorCode::UnknownLeaderEpoch),
-            Some(Ordering::Equal) | None => Ok(()),
-        }
     }
 
     pub fn bounds(&self, partition: PartitionId) -> Bounds {

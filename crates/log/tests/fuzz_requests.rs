@@ -126,8 +126,6 @@ fn seeds() -> Vec<Vec<u8>> {
     let assignments = one!(sync_group_request::SyncGroupRequestAssignment, member_id: "member".into());
     let created = one!(create_topics_request::CreatableTopic, name: TopicName("new".into()), num_partitions: 1);
     let grown = one!(create_partitions_request::CreatePartitionsTopic, name: topic(), count: 3);
-    let ended = one!(offset_for_leader_epoch_request::OffsetForLeaderPartition, leader_epoch: 1);
-    let ended = one!(offset_for_leader_epoch_request::OffsetForLeaderTopic, topic: topic(), partitions: ended);
     let requests = [
         in_every_version(ApiVersionsRequest::default()),
         in_every_version(InitProducerIdRequest::default()),
@@ -143,7 +141,6 @@ fn seeds() -> Vec<Vec<u8>> {
             MetadataRequest::default()
                 .with_topics(Some(one!(metadata_request::MetadataRequestTopic, name: Some(topic())))),
         ),
-        in_every_version(OffsetForLeaderEpochRequest::default().with_topics(ended)),
         in_every_version(FindCoordinatorRequest::default().with_key("group".into())),
         in_every_version(OffsetCommitRequest::default().with_group_id(group()).with_topics(committed)),
         in_every_version(OffsetFetchRequest::default().with_group_id(group()).with_topics(Some(asked))),

@@ -65,8 +65,7 @@ async fn pace(host: &Host, per_second: u32, call: impl AsyncFn()) -> Vec<Duratio
 /// About 3 KB, with an item for each of 128 partitions.
 fn flush_sized_command() -> CommitOffsets {
     let note = |partition| "x".repeat(if partition == 0 { 2000 } else { 0 });
-    let offset =
-        |partition| (PartitionId(partition), Committed { offset: 1 << 30, leader_epoch: None, note: note(partition) });
+    let offset = |partition| (PartitionId(partition), Committed { offset: 1 << 30, note: note(partition) });
     CommitOffsets { origin: Origin::default(), group: "cost".into(), offsets: (0..128).map(offset).collect() }
 }
 

@@ -1,7 +1,7 @@
 use serde::{Deserialize, Serialize};
 use weir_runtime::faults::reached;
 
-use super::{BrokerId, LeaderEpoch, Log, Page, PartitionId, Sequence};
+use super::{BrokerId, Log, Page, PartitionId, Sequence};
 use crate::extents::{Refusal, Span};
 use crate::{Catalog, Command, Context};
 
@@ -55,8 +55,6 @@ pub struct Appended {
     pub fates: Vec<Fate>,
     /// To be stored with the next flush. If they are not, they are asked for again.
     pub pages: Vec<Page>,
-    /// The one in which the batches were appended.
-    pub leader_epoch: LeaderEpoch,
 }
 
 /// What became of a batch. Only the first kind changed the log.
@@ -109,8 +107,7 @@ impl Command for Append {
             }
         }
         let touched = self.batches.chunk_by(|one, other| one.partition == other.partition);
-        let pages = touched.flat_map(|batches| log.full_pages(batches[0].partition)).collect();
-        Ok(Appended { fates, pages, leader_epoch: log.layout.leader_epoch })
+        Ok(Appended { fates, pages: touched.flat_map(|batches| log.full_pages(batches[0].partition)).collect() })
     }
 }
 

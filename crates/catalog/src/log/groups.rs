@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{JOB_HOLD, LeaderEpoch, PartitionId, Sharers, UserId};
+use super::{JOB_HOLD, PartitionId, Sharers, UserId};
 use crate::{Catalog, Command, Context, Query};
 
 /// A group whose id starts with this never expires, and retention never passes its offsets.
@@ -102,8 +102,6 @@ struct Payer {
 pub struct Committed {
     /// The next offset to read.
     pub offset: i64,
-    /// The one in which it read up to there, if it said. The next consumer can then tell if the log has gone back.
-    pub leader_epoch: Option<LeaderEpoch>,
     /// Whatever the consumer wanted kept with it.
     pub note: String,
 }

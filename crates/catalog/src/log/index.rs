@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{BrokerId, LeaderEpoch, PartitionId, StagedPage};
+use super::{BrokerId, PartitionId, StagedPage};
 use crate::extents::{BLOCK_BYTES, Span};
 use crate::{Catalog, Query};
 
@@ -153,12 +153,12 @@ impl Want {
     }
 }
 
-/// Asks for the leader epoch and, for each want, for its partition's bounds and the entries that it [selects](Want::select) within them.
+/// Asks, for each want, for its partition's bounds and the entries that it [selects](Want::select) within them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindRecords(pub Vec<Want>);
 
 impl Query for FindRecords {
-    type Reply = (LeaderEpoch, Vec<(Bounds, Vec<Entry>)>);
+    type Reply = Vec<(Bounds, Vec<Entry>)>;
 
     fn answer(&self, Catalog { log, .. }: &Catalog) -> Self::Reply {
         let locate = |want: &Want| {
@@ -166,6 +166,6 @@ impl Query for FindRecords {
             let want = Want { offset: want.offset.max(partition.bounds.start), ..*want };
             Some((partition.bounds, want.select(partition.entries.iter().copied())))
         };
-        (log.layout.leader_epoch, self.0.iter().map(|want| locate(want).unwrap_or_default()).collect())
+        self.0.iter().map(|want| locate(want).unwrap_or_default()).collect()
     }
 }

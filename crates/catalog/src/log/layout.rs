@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use weir_runtime::Address;
 
 use super::index::Partition;
-use super::{Bounds, LeaderEpoch, Log, LogLimits};
+use super::{Bounds, Log, LogLimits};
 use crate::plan::Blueprint;
 use crate::sessions::{Session, SessionId, Sessions};
 use crate::{Catalog, Command, Context, Event, Query};
@@ -23,8 +23,6 @@ const FEWEST_HOMES: usize = 2;
 pub struct Layout {
     /// Grows with every change.
     pub version: u64,
-    /// The present one.
-    pub leader_epoch: LeaderEpoch,
     /// The brokers whose sessions have not ended, in order of id.
     pub brokers: Vec<Broker>,
     /// The topics, by name. They are never deleted.

@@ -5,7 +5,6 @@
 //! leadership ([`Layout`]) only says where clients should go.
 
 mod append;
-mod epochs;
 mod groups;
 mod index;
 mod job_hold;
@@ -24,7 +23,6 @@ use serde::{Deserialize, Serialize};
 use crate::sessions::{NodeId, Role};
 use crate::{Catalog, Context, Event};
 pub use append::{Append, Appended, Fate, StagedBatch, StagedPage};
-pub use epochs::{EpochEnds, LeaderEpoch};
 pub use groups::{
     CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, HOLD_PREFIX, Origin,
 };
@@ -47,7 +45,6 @@ pub struct Log {
     broker_ids: BTreeMap<NodeId, BrokerId>,
     /// Indexed by [`PartitionId`].
     partitions: Vec<index::Partition>,
-    ended_epochs: epochs::EndedEpochs,
     producers: producers::Producers,
     groups: groups::Groups,
     /// The topics that an upgrade adds to the job. They are kept whole until the new program has a checkpoint.

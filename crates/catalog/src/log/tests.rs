@@ -1,4 +1,3 @@
-mod epochs;
 mod sequencer;
 mod users;
 
@@ -91,7 +90,7 @@ impl Fixture {
             length: 100 * (batches.len() + pages.len()) as u64,
         };
         self.next_byte.1 = chunk.end() + 1;
-        let Appended { fates, pages, .. } = self.apply(Append { chunk, batches, pages }).unwrap();
+        let Appended { fates, pages } = self.apply(Append { chunk, batches, pages }).unwrap();
         self.pages = pages;
         fates
     }
@@ -106,9 +105,7 @@ impl Fixture {
 
     fn hold(&mut self, offset: i64) {
         let partitions = (0..self.catalog.log.partitions.len() as u32).map(PartitionId);
-        let offsets = partitions
-            .map(|partition| (partition, Committed { offset, leader_epoch: None, note: String::new() }))
-            .collect();
+        let offsets = partitions.map(|partition| (partition, Committed { offset, note: String::new() })).collect();
         self.apply(CommitOffsets { origin: Origin::default(), group: "hold:job".into(), offsets }).unwrap();
     }
 
@@ -297,8 +294,7 @@ fn the_catalog_levels_off_over_weeks_of_1024_partitions() {
 fn consumers_cannot_fill_the_catalog_with_notes() {
     let mut fixture = Fixture::new(16);
     let commit = |group: String, offset| {
-        let offsets = (0..16)
-            .map(|number| (PartitionId(number), Committed { offset, leader_epoch: None, note: "x".repeat(4096) }));
+        let offsets = (0..16).map(|number| (PartitionId(number), Committed { offset, note: "x".repeat(4096) }));
         CommitOffsets { origin: Origin::default(), group, offsets: offsets.collect() }
     };
     let refused = (0..1000).filter(|number| fixture.apply(commit(number.to_string(), 0)).is_err()).count();

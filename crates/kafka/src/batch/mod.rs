@@ -113,7 +113,7 @@ impl Batch {
 
     /// Notes its [footprint](Validation::footprint) in the batch that starts `bytes`, for as long as it is in the log.
     ///
-    /// This takes the place of the leader's epoch, which Weir's log does not store and the checksum does not cover.
+    /// This takes the place of the leader's epoch, which Weir's log has no use for and the checksum does not cover.
     pub fn note_footprint(bytes: &mut [u8], footprint: u32) {
         bytes[LEADER_EPOCH..MAGIC].copy_from_slice(&footprint.to_be_bytes());
     }
@@ -133,11 +133,11 @@ impl Batch {
         }
     }
 
-    /// Batches of the log as a consumer gets them: one after another, and all with `leader_epoch`.
-    pub fn join_for_consumer(batches: &[Batch], leader_epoch: crate::LeaderEpoch) -> Bytes {
+    /// Batches of the log as a consumer gets them: one after another, and with no leader's epoch.
+    pub fn join_for_consumer(batches: &[Batch]) -> Bytes {
         let mut bytes = Vec::with_capacity(batches.iter().map(|batch| batch.0.len()).sum());
         for Batch(batch) in batches {
-            for piece in [&batch[..LEADER_EPOCH], &leader_epoch.to_be_bytes(), &batch[MAGIC..]] {
+            for piece in [&batch[..LEADER_EPOCH], &(-1i32).to_be_bytes(), &batch[MAGIC..]] {
                 bytes.extend_from_slice(piece);
             }
         }

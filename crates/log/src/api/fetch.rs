@@ -102,7 +102,6 @@ fn resolve(broker: &Broker, request: &FetchRequest) -> Cursors {
     let (view, mut named) = (broker.view.borrow(), BTreeSet::new());
     let asked = request.topics.iter().flat_map(|topic| topic.partitions.iter().map(|asked| (&topic.topic, asked)));
     let cursors = asked.map(|(topic, asked)| {
-        view.check_epoch(asked.current_leader_epoch)?;
         let partition = view.find_led(topic, asked.partition)?;
         if !named.insert(partition) {
             return Err(ErrorCode::InvalidRequest);
@@ -245,5 +244,5 @@ fn answer(
         .with_high_watermark(bounds.end)
         .with_last_stable_offset(bounds.end)
         .with_log_start_offset(bounds.start)
-        .with_records(Some(Batch::join_for_consumer(&batches, broker.view.borrow().leader_epoch().0))))
+        .with_records(Some(Batch::join_for_consumer(&batches))))
 }

@@ -13,15 +13,12 @@ use crate::{broker::Broker, door::Guest, expansion::Expansion, history};
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 const NONE: i64 = -1;
-/// The first version whose answers have a leader epoch.
-const WITH_EPOCH: i16 = 4;
 
 /// Every answer is as new as the catalog, so any broker can give it, leader or not.
 pub(super) async fn list(
     broker: &Rc<Broker>,
     guest: &Guest,
     request: ListOffsetsRequest,
-    version: i16,
 ) -> Result<ListOffsetsResponse> {
     if !planted("log-trusts-stale-view") {
         let asked = (request.topics.iter())
@@ -40,10 +37,7 @@ pub(super) async fn list(
                 Err(code) => Err(code),
             };
             let (offset, timestamp) = outcome.unwrap_or((NONE, NONE));
-            let mut answer = ListOffsetsPartitionResponse::default().with_partition_index(asked.partition_index);
-            if version >= WITH_EPOCH && offset != NONE {
-                answer.leader_epoch = broker.view.borrow().leader_epoch().0;
-            }
+            let answer = ListOffsetsPartitionResponse::default().with_partition_index(asked.partition_index);
             answers.push(answer.with_error_code(code_of(&outcome)).with_offset(offset).with_timestamp(timestamp));
         }
         topics.push(ListOffsetsTopicResponse::default().with_name(topic.name).with_partitions(answers));

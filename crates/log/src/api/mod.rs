@@ -1,6 +1,5 @@
 //! Kafka's requests. An `Err` from here closes the connection, which is the protocol's only answer to some things.
 
-mod epochs;
 mod fetch;
 mod groups;
 mod list_offsets;
@@ -50,7 +49,6 @@ const VERSIONS: &[(ApiKey, i16, i16)] = &[
     (ApiKey::CreateTopics, 2, 7),
     (ApiKey::CreatePartitions, 0, 3),
     (ApiKey::InitProducerId, 0, 4),
-    (ApiKey::OffsetForLeaderEpoch, 2, 4),
     (ApiKey::DeleteGroups, 0, 2),
 ];
 
@@ -84,8 +82,7 @@ async fn respond(broker: &Rc<Broker>, key: ApiKey, line: Line, asked: Asked<'_>)
     match key {
         ApiKey::ApiVersions => asked.serve(async |_: ApiVersionsRequest| Ok(versions(VERSIONS))).await,
         ApiKey::Fetch => asked.serve(async |it| fetch::fetch(broker, guest, it).await).await,
-        ApiKey::ListOffsets => asked.serve(async |it| list_offsets::list(broker, guest, it, version).await).await,
-        ApiKey::OffsetForLeaderEpoch => asked.serve(async |it| epochs::find_ends(broker, guest, it).await).await,
+        ApiKey::ListOffsets => asked.serve(async |it| list_offsets::list(broker, guest, it).await).await,
         ApiKey::Metadata => asked.serve(async |it| topics::describe(broker, guest, it, version).await).await,
         ApiKey::CreateTopics => asked.serve(async |it| topics::create(broker, guest, it).await).await,
         ApiKey::CreatePartitions => asked.serve(async |it| topics::grow(broker, guest, it).await).await,

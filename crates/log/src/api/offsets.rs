@@ -12,8 +12,8 @@ use kafka_protocol::messages::{
     delete_groups_response::DeletableGroupResult, offset_commit_request::OffsetCommitRequestPartition,
 };
 use weir_catalog::log::{
-    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, JOB_HOLD, LeaderEpoch,
-    Origin, PartitionId, Sharers,
+    CommitOffsets, Committed, CommittedOffsets, DeleteGroup, GroupRefusal, GroupTooLarge, JOB_HOLD, Origin,
+    PartitionId, Sharers,
 };
 use weir_kafka::{ErrorCode, is_signed};
 use weir_security::Right;
@@ -28,7 +28,7 @@ const LONGEST_NOTE: usize = 4096;
 const ORDINARY_GROUP_BYTES: usize = 256 << 10;
 /// The work for each byte that a voter sends. It is dearer than a broker's, since all brokers share that voter.
 const VOTER_WORK: usize = 4;
-/// About what an offset takes in a command, without its note.
+/// The most that an offset takes in a command, without its note.
 const OFFSET_BYTES: usize = 16;
 /// The offsets of 512 partitions.
 const ORDINARY_COMMIT_BYTES: usize = 8 << 10;
@@ -172,8 +172,7 @@ fn check(
     if note.len() > LONGEST_NOTE {
         return Err(ErrorCode::OffsetMetadataTooLarge);
     }
-    let leader_epoch = LeaderEpoch::named(asked.committed_leader_epoch);
-    Ok((partition, Committed { offset: asked.committed_offset, leader_epoch, note: note.to_owned() }))
+    Ok((partition, Committed { offset: asked.committed_offset, note: note.to_owned() }))
 }
 
 pub(super) async fn fetch(
@@ -202,9 +201,8 @@ pub(super) async fn fetch(
     let topics = asked.into_iter().map(|(name, numbers)| {
         let answers = numbers.into_iter().map(|number| {
             let (offset, note) = find(&name, number).map_or((-1, ""), |found| (found.offset, &found.note));
-            let epoch = find(&name, number).and_then(|found| found.leader_epoch).map_or(-1, |epoch| epoch.0);
             let answer = OffsetFetchResponsePartition::default().with_partition_index(number);
-            answer.with_committed_offset(offset).with_committed_leader_epoch(epoch).with_metadata(Some(text(note)))
+            answer.with_committed_offset(offset).with_metadata(Some(text(note)))
         });
         OffsetFetchResponseTopic::default().with_partitions(answers.collect()).with_name(name)
     });

@@ -11,7 +11,6 @@ use kafka_protocol::messages::fetch_response::{FetchableTopicResponse, Partition
 use kafka_protocol::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
 use kafka_protocol::messages::offset_commit_response::{OffsetCommitResponsePartition, OffsetCommitResponseTopic};
 use kafka_protocol::messages::offset_fetch_response::{OffsetFetchResponsePartition, OffsetFetchResponseTopic};
-use kafka_protocol::messages::offset_for_leader_epoch_response::{EpochEndOffset, OffsetForLeaderTopicResult};
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::Request;
 use weir_catalog::log::HOLD_PREFIX;
@@ -111,17 +110,6 @@ impl Guarded for ListOffsetsRequest {
             ListOffsetsTopicResponse::default().with_name(topic.name.clone()).with_partitions(answers.collect())
         });
         (!rights.allow(Right::Read)).then(|| ListOffsetsResponse::default().with_topics(topics.collect()))
-    }
-}
-
-impl Guarded for OffsetForLeaderEpochRequest {
-    fn refusal(&self, rights: Rights) -> Option<OffsetForLeaderEpochResponse> {
-        let topics = self.topics.iter().map(|topic| {
-            let answer = EpochEndOffset::default().with_error_code(for_topic());
-            let answers = topic.partitions.iter().map(|it| answer.clone().with_partition(it.partition));
-            OffsetForLeaderTopicResult::default().with_topic(topic.topic.clone()).with_partitions(answers.collect())
-        });
-        (!rights.allow(Right::Read)).then(|| OffsetForLeaderEpochResponse::default().with_topics(topics.collect()))
     }
 }
 

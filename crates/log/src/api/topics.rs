@@ -56,7 +56,6 @@ fn describe_topic(view: &View, name: Option<TopicName>) -> MetadataResponseTopic
             .with_partition_index(number)
             .with_error_code(if leader.is_some() { 0 } else { ErrorCode::LeaderNotAvailable.code() })
             .with_leader_id(leader.unwrap_or(BrokerId(-1)))
-            .with_leader_epoch(view.leader_epoch().0)
             .with_replica_nodes(Vec::from_iter(leader))
             .with_isr_nodes(Vec::from_iter(leader));
         Some(described)

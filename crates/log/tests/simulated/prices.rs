@@ -91,7 +91,6 @@ fn a_fetch_is_limited_by_what_it_expands_to() {
                 for _ in 0..=*most {
                     write(&mut connection, produce(sent.clone())).await.unwrap();
                 }
-                let epoch = world.leader_epoch().await;
                 let (end, mut counts) = (world.offset(Position::Latest).await, Vec::new());
                 while offset < end {
                     let mut request = fetch(offset);
@@ -99,7 +98,7 @@ fn a_fetch_is_limited_by_what_it_expands_to() {
                     let mut fetched = connection.call(&request).await.unwrap();
                     let mut bytes = fetched.responses[0].partitions[0].records.take().unwrap();
                     let batches = Vec::from_iter(std::iter::from_fn(|| Batch::split_from(&mut bytes).unwrap()));
-                    assert!(batches.iter().all(|batch| batch.leader_epoch() == Some(epoch)), "the footprint shows");
+                    assert!(batches.iter().all(|batch| batch.bytes()[12..16] == [0xff; 4]), "no leader epoch is given");
                     offset = batches.last().unwrap().next_offset();
                     counts.push(batches.len());
                 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{
-    FetchRequest, FindCoordinatorRequest, InitProducerIdRequest, MetadataRequest, ProduceRequest, TopicName,
+    FetchRequest, FindCoordinatorRequest, InitProducerIdRequest, ProduceRequest, TopicName,
 };
 use weir_kafka::{
     BatchBuilder, BatchReader, Client, Compression, Connection, Consumer, ConsumerSettings, Error, ErrorCode, Position,
@@ -52,11 +52,6 @@ impl World {
     pub async fn leader(&self) -> Machine {
         let metadata = self.client.metadata(&[TOPIC]).await.unwrap();
         self.simulation.machine(&metadata.leader(&self.partitions[0]).unwrap().host)
-    }
-
-    pub async fn leader_epoch(&self) -> i32 {
-        let metadata = self.connect().await.call(&MetadataRequest::default().with_topics(None)).await.unwrap();
-        metadata.topics[0].partitions[0].leader_epoch
     }
 
     pub fn set_stores_paused(&self, are_paused: bool) {

@@ -60,7 +60,7 @@ impl Stake {
         match query {
             // It only asks whether the layout has changed.
             Glance(glance) if glance.0.is_empty() => Stake::Housekeeping,
-            CommittedOffsets(_) | EpochEnds(_) | FindRecords(_) | Glance(_) | ReadView(_) | LatestCheckpoint(_)
+            CommittedOffsets(_) | FindRecords(_) | Glance(_) | ReadView(_) | LatestCheckpoint(_)
             | ListSavepoints(_) | DeadObjects(_) | Count(_) => Stake::Telling,
             // Those who only look on, as the status does, ask these without a session.
             Survey(_) | Head(_) | JobState(_) if has_session => Stake::Telling,

@@ -28,7 +28,7 @@ pub(super) struct Vouching {
 impl Vouching {
     /// `None` if too few voters have started again for anything to have been lost.
     pub fn begin(catalog: &Catalog, runs: &VoterRuns, founding_stores: usize) -> Option<Vouching> {
-        let is_needed = runs.may_have_forgotten_since(catalog.history.timelines.runs());
+        let is_needed = runs.restarts_since(catalog.history.timelines.runs()) >= runs.0.len().min(2);
         let vouching = Vouching { vouched: BTreeSet::new(), founding_stores, ticks: 0 };
         (is_needed && !vouching.is_done(catalog)).then_some(vouching)
     }

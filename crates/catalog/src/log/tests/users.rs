@@ -24,8 +24,7 @@ fn origin(user: &str) -> Origin {
 }
 
 fn commit(user: &str, group: impl ToString, note_bytes: usize) -> CommitOffsets {
-    let offsets = (0..16)
-        .map(|number| (PartitionId(number), Committed { offset: 1, leader_epoch: None, note: "x".repeat(note_bytes) }));
+    let offsets = (0..16).map(|number| (PartitionId(number), Committed { offset: 1, note: "x".repeat(note_bytes) }));
     CommitOffsets { origin: origin(user), group: group.to_string(), offsets: offsets.collect() }
 }
 
