@@ -161,6 +161,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [`weir upgrade` and `weir lookup` blamed the job's program while most stores were away](program-blamed-for-absent-stores.md) | a developer | fixed |
 | [Two copies of the job's program were made at once](two-copies-of-a-program-at-once.md) | a test | fixed |
 | [A rolling restart cut off the answer to an upgrade](restart-cuts-off-an-upgrade.md) | a test | fixed |
+| [After a pause, a broker named no brokers, and librdkafka never connected again](metadata-names-no-broker.md) | a tester | fixed |
 | [A test of two PostgreSQL servers failed now and then](two-servers-test-was-flaky.md) | a test | fixed |
 
 Also:

@@ -61,6 +61,10 @@ impl View {
         self.leaders.contains(&self.own_id)
     }
 
+    pub fn is_up(&self) -> bool {
+        self.layout.broker_of(self.session).is_some_and(|broker| broker.is_up)
+    }
+
     /// Whether clients are told of this broker.
     pub fn is_serving(&self) -> bool {
         self.layout.serving().any(|broker| broker.session == self.session)

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kafka_protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
@@ -20,6 +20,9 @@ const COPIES: i16 = 3;
 const NO_ASSIGNMENTS: &str = "Weir places partitions itself; give a number of partitions instead";
 
 /// A broker that cannot reach the catalog closes the connection rather than name leaders that may be out of date.
+///
+/// So does one that the catalog still takes for down, as after a pause. It might name no broker that is alive, and
+/// librdkafka forgets all that an answer leaves out.
 pub(super) async fn describe(
     broker: &Broker,
     guest: &Guest,
@@ -29,6 +32,7 @@ pub(super) async fn describe(
     broker.refresh_layout().await?;
     guest.allowance.take_turn().await;
     let view = broker.view.borrow();
+    ensure!(view.is_up(), "the catalog takes this broker for down");
     let names: BTreeSet<_> = match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
         Some(topics) => topics.into_iter().map(|topic| topic.name).collect(),
         None => view.layout.topics.keys().map(|name| Some(TopicName(text(name)))).collect(),

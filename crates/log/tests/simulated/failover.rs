@@ -1,5 +1,5 @@
-use kafka_protocol::messages::ListOffsetsRequest;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::{ListOffsetsRequest, MetadataRequest};
 use weir_catalog::log::SpreadLeaders;
 use weir_catalog::settings::{ChangeSettings, ReadSettings};
 use weir_kafka::{Client, Consumer, ConsumerSettings, ErrorCode, Position, Producer, ProducerSettings, Sequence};
@@ -299,4 +299,32 @@ fn an_acknowledged_record_outlives_the_broker_that_took_it() {
     };
     check_seeds(0..10, story);
     PlantedBug::new("log-acknowledges-early", "was lost").assert_caught(0..10, story);
+}
+
+/// librdkafka forgets every broker that an answer leaves out. If that leaves none, it never connects again.
+#[test]
+fn a_broker_that_wakes_from_a_pause_names_no_brokers_until_it_is_among_them() {
+    check_seeds(0..20, async |simulation| {
+        let world = World::start(&simulation, 1, |_| {}).await;
+        let (waking, others) = world.brokers.processes().split_first().unwrap();
+        // First no broker is up. Then only one is, which has died unnoticed.
+        for (paused, dying) in [(others, None), (&others[1..], others.first())] {
+            paused.iter().chain([waking]).for_each(|broker| broker.pause());
+            simulation.sleep(seconds(4)).await;
+            dying.iter().for_each(|broker| broker.stop());
+            waking.resume();
+            let ask = async {
+                loop {
+                    let mut connection = world.connect_to(&waking.machine()).await;
+                    if let Ok(answer) = connection.call(&MetadataRequest::default()).await {
+                        return Vec::from_iter(answer.brokers.iter().map(|broker| broker.host.to_string()));
+                    }
+                }
+            };
+            let named = simulation.within(seconds(2), "an answer", ask).await;
+            assert!(named.iter().any(|host| host == waking.machine().name()), "it named only {named:?}");
+            paused.iter().for_each(|broker| broker.resume());
+            simulation.sleep(seconds(5)).await;
+        }
+    });
 }
