@@ -162,6 +162,7 @@ cost, and what somebody else did to break it. What is left of those that are not
 | [Two copies of the job's program were made at once](two-copies-of-a-program-at-once.md) | a test | fixed |
 | [A rolling restart cut off the answer to an upgrade](restart-cuts-off-an-upgrade.md) | a test | fixed |
 | [After a pause, a broker named no brokers, and librdkafka never connected again](metadata-names-no-broker.md) | a tester | fixed |
+| [A `timestamp` constant was taken for the equal `timestamptz`](timestamp-taken-for-timestamptz.md) | a tester | fixed |
 | [A test of two PostgreSQL servers failed now and then](two-servers-test-was-flaky.md) | a test | fixed |
 
 Also:

@@ -18,6 +18,15 @@ use crate::kernel::{Input, Kernel, check_batch_length};
 /// The one kernel that gives another result each time.
 pub(crate) const RANDOM: &str = "random";
 
+/// A constant of any type. Use it, and not `lit`, wherever the value may be a time.
+///
+/// DataFusion takes a `timestamp` for the equal `timestamptz`, and so all that is computed from them. It does compare
+/// their metadata, so one of them gets some. That is empty, so that no schema changes.
+pub(crate) fn literal(value: ScalarValue) -> Expr {
+    let has_zone = matches!(value, ScalarValue::TimestampMicrosecond(_, Some(_)));
+    Expr::Literal(value, has_zone.then(Default::default))
+}
+
 /// A call of `kernel`, or its value if that is known already.
 pub(crate) fn call(name: &'static str, kernel: Kernel, result: DataType, arguments: Vec<Expr>) -> Expr {
     let volatility = if name == RANDOM { Volatility::Volatile } else { Volatility::Immutable };
@@ -26,7 +35,7 @@ pub(crate) fn call(name: &'static str, kernel: Kernel, result: DataType, argumen
         count => logical::Signature::any(count, volatility),
     };
     let call = ScalarUDF::new_from_impl(Call { name, kernel, result, signature }).call(arguments);
-    value_of_call(&call).map_or(call, lit)
+    value_of_call(&call).map_or(call, literal)
 }
 
 /// An expression of type `result` that fails with `error` as soon as a row needs its value.
@@ -58,7 +67,7 @@ pub(crate) fn guard_long_constants(expr: Expr) -> Expr {
 
 /// Replaces the calls on constants in `expr` with their values. One that fails stays, since no row may need it.
 pub(crate) fn fold_constants(expr: Expr) -> Expr {
-    let fold = |expr: Expr| Ok(value_of_call(&expr).map_or(Transformed::no(expr), |it| Transformed::yes(lit(it))));
+    let fold = |expr: Expr| Ok(value_of_call(&expr).map_or(Transformed::no(expr), |it| Transformed::yes(literal(it))));
     expr.transform_up(fold).expect("folding does not fail").data
 }
 

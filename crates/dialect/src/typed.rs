@@ -9,7 +9,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Case, Expr, lit};
 
-use crate::call::{call, check_constants};
+use crate::call::{call, check_constants, literal};
 use crate::error::{Result, SqlState, unsupported};
 use crate::kernel::{Argument, IntoKernel, Kernel};
 use crate::numeric::Numeric;
@@ -61,7 +61,7 @@ impl Typed {
 
     pub fn constant(value: impl Into<ScalarValue>) -> Self {
         let value = value.into();
-        Self::new(lit(value.clone()), value.data_type())
+        Self::new(literal(value.clone()), value.data_type())
     }
 
     pub fn null(data_type: &DataType) -> Self {

@@ -14,7 +14,7 @@ use datafusion::execution::TaskContext;
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use datafusion::physical_plan::{ExecutionPlan, collect};
 
-use crate::call::{failure, fold_constants};
+use crate::call::{failure, fold_constants, literal};
 use crate::error::{SqlError, too_many_rows};
 
 type Values = HashMap<Arc<LogicalPlan>, Expr>;
@@ -30,7 +30,7 @@ pub async fn prepare(
     for subquery in candidates(&plan)?.into_iter().rev() {
         if !values.contains_key(&subquery) {
             let value = match only_value(with_values((*subquery).clone(), &values)?, session, context).await {
-                Ok(value) => lit(value),
+                Ok(value) => literal(value),
                 Err(error) => failure(error, subquery.schema().field(0).data_type().clone()),
             };
             values.insert(subquery, value);

@@ -750,3 +750,26 @@ WITH RECURSIVE r (n) AS (SELECT time(6) '01:00' UNION ALL SELECT n + interval '1
 SELECT id, (SELECT sum(b.id::float8) FROM a b WHERE b.k = a.k) IN (SELECT k * 2 FROM c), (SELECT max(n / 2) FROM c WHERE c.k = a.k) > ALL (SELECT n FROM e) FROM a
 SELECT id, (k, 1) NOT IN (SELECT c.k, (SELECT min(d.id::float8) FROM c d WHERE d.k = a.k) FROM c WHERE c.s = a.s) FROM a
 SELECT id, CASE WHEN k <> 0 THEN (SELECT max(c.id::float8 / a.k) FROM c) >= ALL (SELECT id FROM c) END FROM a
+
+-- A timestamp is not taken for the equal timestamptz
+SELECT DISTINCT timestamp '2027-01-01', timestamptz '2027-01-01' FROM a
+SELECT DISTINCT NULL::timestamptz, NULL::timestamp FROM a
+SELECT DISTINCT CASE WHEN id > 3 THEN timestamp '2027-01-01' END, CASE WHEN id > 3 THEN timestamptz '2027-01-01' END FROM a
+SELECT (CASE WHEN id > 3 THEN timestamp '2027-01-01' END)::text, (CASE WHEN id > 3 THEN timestamptz '2027-01-01' END)::text FROM a ORDER BY 1, 2, id
+SELECT DISTINCT (CASE WHEN id > 3 THEN now() END)::text LIKE '%+00', (CASE WHEN id > 3 THEN localtimestamp END)::text LIKE '%+00' FROM a
+SELECT x::text LIKE '%+00', y::text LIKE '%+00' FROM (SELECT DISTINCT now() x, localtimestamp y FROM a) p
+SELECT timestamp '2027-01-01', timestamptz '2027-01-01', count(*) FROM a GROUP BY 1, 2
+SELECT CASE WHEN id > 3 THEN timestamp '2027-01-01' END, CASE WHEN id > 3 THEN timestamptz '2027-01-01' END FROM a GROUP BY 1, 2
+SELECT CASE WHEN id > 3 THEN timestamptz '2027-01-01' END FROM a GROUP BY id, CASE WHEN id > 3 THEN timestamp '2027-01-01' END
+SELECT CASE WHEN id > 3 THEN timestamptz '2027-01-01' END FROM a GROUP BY CASE WHEN id > 3 THEN timestamp '2027-01-01' END
+SELECT coalesce(t, '2027-01-01'), count(*) FROM a GROUP BY coalesce(t, timestamptz '2027-01-01')
+SELECT CASE WHEN id > 3 THEN timestamp '2027-01-01' END, CASE WHEN k > 1 THEN timestamptz '2027-01-01' END FROM a GROUP BY ROLLUP (1, 2)
+SELECT max(timestamp '2027-01-01'), max(timestamptz '2027-01-01'), min(DISTINCT timestamp '2027-01-01') FROM a
+SELECT max((CASE WHEN id > 3 THEN timestamp '2027-01-01' END)::text), max((CASE WHEN id > 3 THEN timestamptz '2027-01-01' END)::text) FROM a
+SELECT id, max(timestamp '2027-01-01') OVER (), max(timestamptz '2027-01-01') OVER () FROM a
+SELECT id, lag(timestamp '2027-01-01') OVER w, lag(timestamptz '2027-01-01') OVER w, lag(t, 1, '2027-01-01') OVER w FROM a WINDOW w AS (ORDER BY id)
+SELECT DISTINCT ON (1, 2) timestamptz '2027-01-01', timestamp '2027-01-01', id FROM a ORDER BY 1, 2, 3
+SELECT DISTINCT CASE WHEN id > 3 THEN (SELECT timestamp '2027-01-01') END, CASE WHEN id > 3 THEN (SELECT timestamptz '2027-01-01') END FROM a
+SELECT timestamp '2027-01-01', timestamptz '2027-01-01' UNION SELECT timestamp '2027-01-01', t FROM a
+SELECT * FROM (SELECT timestamp '2027-01-01' x, id FROM a) p FULL JOIN (SELECT timestamptz '2027-01-01' y, id FROM c) q ON x = y AND p.id = q.id
+WITH RECURSIVE r (x, y) AS (SELECT timestamp '2027-01-01', timestamptz '2027-01-01' UNION ALL SELECT x, y + interval '1 day' FROM r WHERE y < '2027-01-03') SELECT * FROM r
