@@ -12,5 +12,6 @@ So an answer names the broker that gives it, unless that is a suspect and others
 **Other answers.** `FindCoordinator` gives the retriable `COORDINATOR_NOT_AVAILABLE` while no broker is up. `DescribeCluster` is not served, and no other answer names a broker.
 
 **Test.** `a_broker_that_wakes_from_a_pause_names_no_brokers_until_it_is_among_them` in `log/tests/simulated/failover.rs` was seen to fail first.
+The tester's case was run again on real processes: in six pauses no answer was empty, and all 30 clients went on.
 
 **Cost.** A client that asks in that moment must connect again.
